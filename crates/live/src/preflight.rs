@@ -29,7 +29,7 @@ const BUILDER_MEMORY_BYTES: f64 = 60e6;
 const BUFFERED_PAYLOAD_COUNT: f64 = 3.0;
 const SUPERVISOR_MEMORY_BYTES: f64 = 200e6;
 const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
-const THREADS_PER_NODE: f64 = 6.0;
+const THREADS_PER_NODE: f64 = 7.0;
 const DESCRIPTORS_PER_NODE: f64 = 100.0;
 /// Descriptors that a process needs besides one for each node, which the host agent and a builder may hold.
 const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;

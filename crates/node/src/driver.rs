@@ -8,6 +8,7 @@ use crate::network::InFlight;
 use crate::process::Process;
 use crate::proof_delay::ProofDelays;
 use crate::queue::{TimeQueue, Urgency};
+use crate::scheduling::PriorityThread;
 use crate::workers::Workers;
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
 use anyhow::Context as _;
@@ -51,8 +52,16 @@ pub struct Driver<'process> {
 }
 
 impl<'process> Driver<'process> {
-    pub fn new(process: &'process mut Process, clock: Clock, store: Store) -> Result<Self, NodeError> {
-        let workers = Workers::start(clock, process.notifier.clone(), store.get_flusher(), store.get_reader())
+    pub fn new(
+        process: &'process mut Process,
+        clock: Clock,
+        store: Store,
+        priority_thread: &PriorityThread,
+    ) -> Result<Self, NodeError> {
+        let (notifier, flusher, reader) = (process.notifier.clone(), store.get_flusher(), store.get_reader());
+        // A flusher that waits for a core also holds up the disk's queue for all others.
+        let workers = priority_thread
+            .run_job(|| Workers::start(clock, notifier, flusher, reader))
             .context("cannot start the flusher thread")?;
         Ok(Driver {
             queue: TimeQueue::new(process.get_bulk_slack()),

@@ -1,6 +1,7 @@
 //! The event loop: it waits for sockets, workers and the clock, and gives the node its inputs in timestamp order.
 
 use crate::driver::{Driver, Item, TimedInput};
+use crate::scheduling::{PriorityThread, assigns_duty};
 use crate::sys::{self, WakeTimer};
 use crate::transport::Received;
 use crate::workers::Completion;
@@ -39,6 +40,7 @@ pub struct EventLoop<'a, 'process> {
     descriptors: Vec<pollfd>,
     received: Vec<Received>,
     next_maintenance: Nanos,
+    duty_end: Nanos,
 }
 
 impl<'a, 'process> EventLoop<'a, 'process> {
@@ -52,15 +54,35 @@ impl<'a, 'process> EventLoop<'a, 'process> {
             descriptors: Vec::new(),
             received: Vec::new(),
             next_maintenance,
+            duty_end: Nanos::MIN,
         })
     }
 
-    pub fn run(&mut self) -> Result<LoopExit, NodeError> {
+    pub fn run(&mut self, priority_thread: &PriorityThread) -> Result<LoopExit, NodeError> {
         loop {
+            let exit = if self.has_duty() {
+                priority_thread.run_job(|| self.run_until_duty_changes())?
+            } else {
+                self.run_until_duty_changes()?
+            };
+            if let Some(exit) = exit {
+                return Ok(exit);
+            }
+        }
+    }
+
+    /// Returns whether other nodes are likely to wait for this one.
+    fn has_duty(&self) -> bool {
+        self.driver.clock.get_time() < self.duty_end
+    }
+
+    fn run_until_duty_changes(&mut self) -> Result<Option<LoopExit>, NodeError> {
+        let has_duty = self.has_duty();
+        while self.has_duty() == has_duty {
             let polled_at = self.driver.clock.get_time();
             self.wait_for_events(polled_at).context("cannot poll the sockets")?;
             if !self.handle_commands()? {
-                return Ok(LoopExit::ControlPipeClosed);
+                return Ok(Some(LoopExit::ControlPipeClosed));
             }
             if self.descriptors[NOTIFIER_INDEX].revents != 0 {
                 self.queue_completions()?;
@@ -70,9 +92,10 @@ impl<'a, 'process> EventLoop<'a, 'process> {
             let is_chain_damaged = now >= self.next_maintenance && self.run_maintenance(now)?;
             self.driver.release_effects()?;
             if is_chain_damaged {
-                return Ok(LoopExit::ChainDamaged);
+                return Ok(Some(LoopExit::ChainDamaged));
             }
         }
+        Ok(None)
     }
 
     /// Sleeps until there is work, then queues the messages that the sockets hold.
@@ -104,6 +127,9 @@ impl<'a, 'process> EventLoop<'a, 'process> {
     fn queue_received_messages(&mut self) {
         for received in self.received.drain(..) {
             if let Some(in_flight) = self.driver.process.network.hold_message(received, self.driver.clock) {
+                if assigns_duty(&in_flight.envelope.message) {
+                    self.duty_end = in_flight.receipt_time + self.driver.process.config.timing.slot_duration / 2;
+                }
                 let urgency = self.driver.get_urgency(&in_flight.envelope.message);
                 self.driver.queue.push(in_flight.envelope.stamp.arrival, urgency, Item::Arrival(in_flight));
             }

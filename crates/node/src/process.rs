@@ -50,7 +50,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         return Err(anyhow!("--id is {id}, but the run has {} nodes", config.get_node_count()).into());
     }
     let address = genesis.addresses[id.as_usize()];
-    scheduling::configure_scheduling(&genesis, id)?;
+    let priority_thread = scheduling::configure_scheduling(&genesis, id)?;
     sys::prefault_heap(PREFAULTED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     let open_store =
         || Store::open(&arguments.data_directory, config.clone(), id).map_err(|error| NodeError::Disk(error.into()));
@@ -63,10 +63,10 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
 
     loop {
         let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
-        let mut driver = Driver::new(&mut process, clock, store)?;
+        let mut driver = Driver::new(&mut process, clock, store, &priority_thread)?;
         driver.handle_input(clock.get_time(), TimedInput { input: Input::Start(stored_state), host_delay: 0 })?;
         driver.release_effects()?;
-        let exit = EventLoop::new(&mut driver)?.run();
+        let exit = EventLoop::new(&mut driver)?.run(&priority_thread);
         if !matches!(exit, Ok(LoopExit::ChainDamaged)) {
             // Events of the last batch remain after an error, and that error matters more than one from here.
             let _ = driver.process.log.write_frames();

@@ -7,8 +7,9 @@ use crate::{Genesis, sys};
 use anyhow::{Context, Result};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_core::RelayRole;
-use slotsim_types::NodeId;
+use slotsim_types::{Message, NodeId};
 use std::sync::OnceLock;
 
 /// Fewer nodes per core do not delay a proof for long, and lower priorities would let unrelated programs starve them.
@@ -24,14 +25,38 @@ const CALLING_THREAD: Pid = Pid::from_raw(0);
 
 static PROVER_CORES: OnceLock<CpuSet> = OnceLock::new();
 
+/// The thread that keeps a validator's normal priority. An unprivileged thread cannot raise its priority again, so a
+/// validator that other nodes wait for moves its work to this one.
+#[derive(Default)]
+pub struct PriorityThread(Option<ThreadPool>);
+
+impl PriorityThread {
+    /// Runs `job` at the normal priority, which the threads that it starts inherit.
+    pub fn run_job<T: Send>(&self, job: impl FnOnce() -> T + Send) -> T {
+        match &self.0 {
+            Some(pool) => pool.install(job),
+            None => job(),
+        }
+    }
+}
+
+/// Returns whether other nodes will wait for the recipient of `message`: as their first relay, as the proposer, or as
+/// the source of a payload. The many relays of a retry do not count.
+pub fn assigns_duty(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Relay { skipped: None, .. } | Message::Aggregate(_) | Message::Bid(_) | Message::PayloadRequest { .. }
+    )
+}
+
 /// Sets the priority and the cores of the calling thread, and of the threads that it starts afterwards.
-pub fn configure_scheduling(genesis: &Genesis, node: NodeId) -> Result<()> {
+pub fn configure_scheduling(genesis: &Genesis, node: NodeId) -> Result<PriorityThread> {
     let ip_address = genesis.addresses[node.as_usize()].peer.ip();
     let local_node_count = genesis.addresses.iter().filter(|other| other.peer.ip() == ip_address).count();
     let mut allowed_cores = sched_getaffinity(CALLING_THREAD).context("cannot read the CPU affinity")?;
     let cores: Vec<_> = (0..CpuSet::count()).filter(|&core| allowed_cores.is_set(core) == Ok(true)).collect();
     if local_node_count <= CROWDED_NODES_PER_CORE * cores.len() {
-        return Ok(());
+        return Ok(PriorityThread::default());
     }
     if cores.len() >= MIN_CORE_COUNT_FOR_RESERVATION {
         let mut prover_cores = CpuSet::new();
@@ -43,14 +68,15 @@ pub fn configure_scheduling(genesis: &Genesis, node: NodeId) -> Result<()> {
         PROVER_CORES.get_or_init(|| prover_cores);
     }
     // Each role can preempt the next.
-    if genesis.config.is_validator(node) {
-        match RelayRole::compute(&genesis.config, node) {
-            RelayRole::ProofRelay => {}
-            RelayRole::Rotating => sys::lower_priority(19),
-            RelayRole::Spare => sys::use_idle_scheduling(),
-        }
-    }
-    Ok(())
+    let lower_priority = match genesis.config.is_validator(node).then(|| RelayRole::compute(&genesis.config, node)) {
+        None | Some(RelayRole::ProofRelay) => return Ok(PriorityThread::default()),
+        Some(RelayRole::Rotating) => || sys::lower_priority(19),
+        Some(RelayRole::Spare) => sys::use_idle_scheduling,
+    };
+    let builder = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "priority".into());
+    let pool = builder.build().context("cannot start the priority thread")?;
+    lower_priority();
+    Ok(PriorityThread(Some(pool)))
 }
 
 /// Moves the calling thread to the cores that are reserved for provers, if there are any.
