@@ -1,10 +1,11 @@
 //! Validates the protocol parameters of a scenario and resolves them to a [`Config`].
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
-use crate::settings::{AvailabilityMode, GossipName, NetworkSettings, Settings, TimingSettings};
+use crate::settings::{AvailabilityMode, GossipName, NetworkSettings, ProposerSelectionName, Settings, TimingSettings};
 use crate::units::{Duration, Size, SlotTime};
 use slotsim_types::{
-    Availability, Config, GossipConfig, GossipMode, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND, SECOND, Timing,
+    Availability, Config, GossipConfig, GossipMode, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND, ProposerSelection,
+    SECOND, Timing,
 };
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
@@ -33,6 +34,11 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     rule.committee_size = check_range("protocol.committee_size", committee_size, 1..=validator_count)?;
     let threshold = protocol.committee_threshold.unwrap_or(committee_size / 2 + 1);
     rule.committee_threshold = check_range("protocol.committee_threshold", threshold, 1..=committee_size)?;
+
+    config.proposer_selection = match protocol.proposer_selection {
+        None | Some(ProposerSelectionName::Scheduled) => ProposerSelection::Scheduled,
+        Some(ProposerSelectionName::SkipAbsent) => ProposerSelection::SkipAbsent,
+    };
 
     let sample_count = protocol.sample_count.unwrap_or(DEFAULT_SAMPLE_COUNT.min(validator_count - 1));
     check_range("protocol.sample_count", sample_count, 1..=validator_count - 1)?;

@@ -95,6 +95,8 @@ define_table! {
     ProtocolSettings {
         /// `view-merge`, `view-merge-unsigned`, `frozen-only`, `committee`, or a rule added to the core.
         voting_rule: String = "view-merge".into(),
+        /// Default: `scheduled`.
+        proposer_selection: Option<ProposerSelectionName> = None,
         availability: AvailabilityMode = AvailabilityMode::Full,
         /// Shards that each validator samples under `sampling`. Default: 16, or every other validator's if fewer.
         sample_count: Option<u32> = None,
@@ -248,6 +250,14 @@ pub struct ClassSettings {
     pub downlink: Bandwidth,
     /// One-way latency that this end adds to every message. Default: none.
     pub access_latency: Option<Duration>,
+}
+
+/// `scheduled` follows the seeded schedule; `skip-absent` skips validators that did not sign a recent certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProposerSelectionName {
+    Scheduled,
+    SkipAbsent,
 }
 
 /// What a validator needs, besides its own shard, to have a payload: all of it, or random samples.

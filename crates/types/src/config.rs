@@ -1,6 +1,6 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{Digest, Nanos, NodeId, Slot, derive_index};
+use crate::{Digest, Nanos, NodeId, ProposerSelection, Slot};
 use serde::{Deserialize, Serialize};
 
 /// The protocol parameters of a run. A scenario resolves to one `Config`, which the genesis file holds.
@@ -13,6 +13,9 @@ pub struct Config {
     pub builder_count: u32,
     pub timing: Timing,
     pub voting_rule: VotingRuleConfig,
+    /// The default is not serialized, so that files of version 0.1.0 keep their hashes.
+    #[serde(default, skip_serializing_if = "ProposerSelection::is_scheduled")]
+    pub proposer_selection: ProposerSelection,
     pub availability: Availability,
     /// Relays per group that a broadcast starts with. Each also aggregates the group's attestations.
     pub relay_count: u32,
@@ -138,10 +141,6 @@ impl Config {
         (self.validator_count..self.validator_count + self.builder_count).map(NodeId)
     }
 
-    pub fn get_proposer(&self, slot: Slot) -> NodeId {
-        NodeId(derive_index(self.seed, "proposer", &[slot.0], self.validator_count as usize) as u32)
-    }
-
     /// Returns the slot that contains `time`; slot 0 for any earlier time.
     pub fn get_slot_at(&self, time: Nanos) -> Slot {
         Slot((time.max(0) / self.timing.slot_duration) as u64)
@@ -197,6 +196,7 @@ impl Config {
                 committee_size: validator_count.min(512),
                 committee_threshold: validator_count.min(512) / 2 + 1,
             },
+            proposer_selection: ProposerSelection::Scheduled,
             availability: Availability::Full,
             relay_count: 1,
             max_payload_bytes: 2_000_000,

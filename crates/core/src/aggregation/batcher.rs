@@ -1,7 +1,9 @@
 //! A relay's aggregation of its group's attestations.
 
-use super::Round;
+use super::{Phase, Round};
+use crate::chain::BlockTree;
 use slotsim_types::{Aggregate, Attestation, Bitmap, Context, Message, NodeId, Slot, Statement, Timer};
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// An equivocating validator can sign any number of statements; a batch takes this many of them.
@@ -13,6 +15,22 @@ struct Batch {
     timer_id: u64,
     outstanding_count: usize,
     attestations: Vec<(NodeId, Attestation)>,
+    /// The candidates that solicited the round through this relay.
+    origins: SmallVec<[NodeId; 4]>,
+}
+
+impl Batch {
+    /// S3: returns the recipients of the aggregates. Observations are also sent without a solicitation.
+    fn list_collectors(&self, context: &Context, tree: &BlockTree) -> SmallVec<[NodeId; 4]> {
+        let mut collectors = self.origins.clone();
+        if collectors.is_empty() || self.round.phase == Phase::Observation {
+            let proposer = tree.get_expected_proposer(context.config, self.round.get_collector_slot());
+            if !collectors.contains(&proposer) {
+                collectors.push(proposer);
+            }
+        }
+        collectors
+    }
 }
 
 /// Sends disjoint, verified aggregates: one when every solicited member has answered, or else after each timeout.
@@ -27,20 +45,31 @@ pub struct Batcher {
 impl Batcher {
     fn get_batch_index(&mut self, round: Round, outstanding_count: usize) -> usize {
         self.batches.iter().position(|batch| batch.round == round).unwrap_or_else(|| {
-            self.batches.push(Batch { round, timer_id: 0, outstanding_count, attestations: Vec::new() });
+            self.batches.push(Batch {
+                round,
+                timer_id: 0,
+                outstanding_count,
+                attestations: Vec::new(),
+                origins: SmallVec::new(),
+            });
             self.batches.len() - 1
         })
     }
 
-    /// Notes that this relay has solicited `member_count` attestations of `round`.
-    pub fn expect_attestations(&mut self, round: Round, member_count: usize) {
+    /// Notes that this relay has solicited `member_count` attestations of `round` for `origin`.
+    pub fn expect_attestations(&mut self, round: Round, origin: NodeId, member_count: usize) {
         let index = self.get_batch_index(round, member_count);
-        self.batches[index].outstanding_count = member_count;
+        let batch = &mut self.batches[index];
+        batch.outstanding_count = member_count;
+        if !batch.origins.contains(&origin) {
+            batch.origins.push(origin);
+        }
     }
 
     pub fn add_attestation(
         &mut self,
         context: &mut Context,
+        tree: &BlockTree,
         signer: NodeId,
         attestation: Attestation,
         group_size: usize,
@@ -57,7 +86,7 @@ impl Batcher {
         batch.attestations.push((signer, attestation));
         batch.outstanding_count = batch.outstanding_count.saturating_sub(1);
         if batch.outstanding_count == 0 {
-            self.send_batch(context, index);
+            self.send_batch(context, tree, index);
         } else if batch.attestations.len() == 1 {
             self.timer_count += 1;
             batch.timer_id = self.timer_count;
@@ -66,11 +95,17 @@ impl Batcher {
     }
 
     /// Sends the batch of `timer_id` unless `is_complete` holds for its round.
-    pub fn handle_timer(&mut self, context: &mut Context, timer_id: u64, is_complete: impl Fn(Round) -> bool) {
+    pub fn handle_timer(
+        &mut self,
+        context: &mut Context,
+        tree: &BlockTree,
+        timer_id: u64,
+        is_complete: impl Fn(Round) -> bool,
+    ) {
         if let Some(index) =
             self.batches.iter().position(|batch| batch.timer_id == timer_id && !is_complete(batch.round))
         {
-            self.send_batch(context, index);
+            self.send_batch(context, tree, index);
         }
     }
 
@@ -78,14 +113,15 @@ impl Batcher {
         self.batches.retain(|batch| batch.round.is_near(slot));
     }
 
-    fn send_batch(&mut self, context: &mut Context, index: usize) {
-        let collector = self.batches[index].round.get_collector(context.config);
+    fn send_batch(&mut self, context: &mut Context, tree: &BlockTree, index: usize) {
+        let collectors = self.batches[index].list_collectors(context, tree);
         let mut remaining = std::mem::take(&mut self.batches[index].attestations);
         while let Some(statement) = remaining.first().map(|(_, attestation)| attestation.statement) {
             let attestations =
                 remaining.extract_if(.., |(_, attestation)| attestation.statement == statement).collect();
             if let Some(aggregate) = self.aggregate_valid(context, statement, attestations) {
-                context.send(collector, Message::Aggregate(Arc::new(aggregate)));
+                let aggregate = Arc::new(aggregate);
+                collectors.iter().for_each(|&collector| context.send(collector, Message::Aggregate(aggregate.clone())));
             }
         }
     }

@@ -14,7 +14,7 @@ pub use broadcast::Broadcast;
 pub use collector::Collector;
 pub use groups::{Groups, RelayRole};
 
-use slotsim_types::{Announcement, Config, NodeId, Slot, Statement, StatementKind};
+use slotsim_types::{Announcement, Slot, Statement, StatementKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -52,9 +52,9 @@ impl Round {
         }
     }
 
-    /// Returns the proposer that collects this round: the one whose slot depends on the result.
-    pub fn get_collector(&self, config: &Config) -> NodeId {
-        config.get_proposer(if self.phase == Phase::Observation { self.slot + 1 } else { self.slot })
+    /// Returns the slot whose proposer collects this round, because it depends on the result.
+    pub fn get_collector_slot(&self) -> Slot {
+        if self.phase == Phase::Observation { self.slot + 1 } else { self.slot }
     }
 
     /// Returns whether the round is within one slot of `slot`. Attestations of other rounds are dropped.

@@ -96,7 +96,10 @@ impl Bidder {
         let is_open = context.now < config.get_slot_start(self.bid_slot) + config.timing.prevote_deadline / 2;
         let tree = &follower.chain.tree;
         let head = tree.get_head();
-        if !is_open || head.reference.slot >= self.bid_slot || !tree.get_slot_entries(self.bid_slot).is_empty() {
+        if !is_open
+            || head.reference.slot >= self.bid_slot
+            || tree.count_proposed_blocks(config, self.bid_slot, config.get_proposer(self.bid_slot, &head.block)) > 0
+        {
             return;
         }
         let decision = self.decide_outcome(context, follower.protocol.voting_rule, head, executor);
@@ -187,7 +190,8 @@ impl Bidder {
             bid_value: plan.value,
         });
         let signature = context.sign(SigningDomain::Bid, header.get_digest());
-        context.send(context.config.get_proposer(slot), Message::Bid(Arc::new(Bid { header, signature })));
+        let proposer = context.config.get_proposer(slot, &tree.get_head().block);
+        context.send(proposer, Message::Bid(Arc::new(Bid { header, signature })));
         true
     }
 }

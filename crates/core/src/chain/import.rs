@@ -1,38 +1,49 @@
 //! Import of blocks, certificates and proofs from peers.
 
-use super::{Chain, ChainChange, Entry, validation};
+use super::{Chain, ChainChange, Entry, Orphan, validation};
 use slotsim_types::{
-    Aggregate, Bid, Block, ChainSegment, Context, Event, Nanos, NodeId, Proof, Statement, StatementKind,
+    Aggregate, Bid, Block, ChainSegment, Context, Event, Nanos, NodeId, Proof, Slot, Statement, StatementKind,
 };
 use std::sync::Arc;
 
-/// An equivocating proposer can sign any number of blocks. Beyond this many, only a certified one is imported.
-const MAX_BLOCKS_PER_SLOT: usize = 2;
+/// An equivocating proposer can sign any number of blocks. Beyond this many in a slot, only a certified one is
+/// imported. The limit applies to each signer, so that one candidate cannot keep out the block of another (S2).
+const MAX_BLOCKS_PER_PROPOSER: usize = 2;
 const MAX_EARLY_PROOFS: usize = 16;
 
 impl Chain {
     /// Imports a block that a peer announced, or keeps it until its parent has been fetched.
     pub fn import_block(&mut self, context: &mut Context, from: NodeId, block: Arc<Block>, received_at: Nanos) {
-        let is_orphan = self.tree.find_entry(&block.get_parent()).is_none();
-        if !is_orphan {
+        if self.tree.find_entry(&block.get_parent()).is_some() {
             self.import_child(context, block, received_at);
         } else if block.slot.0.abs_diff(context.get_slot().0) <= 1
-            && self.orphans.iter().filter(|(orphan, _)| orphan.slot == block.slot).count() < MAX_BLOCKS_PER_SLOT
-            && self.orphans.iter().all(|(orphan, _)| *orphan != block)
+            && context
+                .config
+                .iter_proposer_candidates(block.slot)
+                .any(|node| self.has_orphan_capacity(block.slot, node))
+            && self.orphans.iter().all(|orphan| orphan.block != block)
             && block.get_parent().slot > self.get_tip_slot()
-            && validation::verify_proposer_signature(context, &block)
+            && let Some(signer) = validation::find_signing_candidate(context, &block)
+            && self.has_orphan_capacity(block.slot, signer)
         {
-            self.orphans.push((block.clone(), received_at));
+            self.orphans.push(Orphan { block: block.clone(), signer, received_at });
             self.import_certificate(context, from, block.parent_certificate.clone(), StatementKind::Prevote);
         }
         self.apply_pending(context);
+    }
+
+    fn has_orphan_capacity(&self, slot: Slot, signer: NodeId) -> bool {
+        let orphans = self.orphans.iter().filter(|orphan| (orphan.block.slot, orphan.signer) == (slot, signer));
+        orphans.count() < MAX_BLOCKS_PER_PROPOSER
     }
 
     fn import_child(&mut self, context: &mut Context, block: Arc<Block>, received_at: Nanos) {
         let reference = block.get_ref();
         let is_acceptable = self.synchronizer.has_certificate(&reference)
             || (block.slot <= context.get_slot() + 1
-                && self.tree.get_slot_entries(block.slot).len() < MAX_BLOCKS_PER_SLOT);
+                && self.tree.find_proposer(context.config, &block).is_some_and(|proposer| {
+                    self.tree.count_proposed_blocks(context.config, block.slot, proposer) < MAX_BLOCKS_PER_PROPOSER
+                }));
         if is_acceptable
             && self.tree.find_entry(&reference).is_none()
             && self.has_valid_parent_certificate(context, &block.bid)
@@ -111,9 +122,9 @@ impl Chain {
     /// Imports the orphans and certificates whose blocks have arrived.
     pub(super) fn apply_pending(&mut self, context: &mut Context) {
         while let Some(index) =
-            self.orphans.iter().position(|(block, _)| self.tree.find_entry(&block.get_parent()).is_some())
+            self.orphans.iter().position(|orphan| self.tree.find_entry(&orphan.block.get_parent()).is_some())
         {
-            let (block, received_at) = self.orphans.remove(index);
+            let Orphan { block, received_at, .. } = self.orphans.remove(index);
             self.import_child(context, block, received_at);
         }
         for kind in [StatementKind::Prevote, StatementKind::Vote] {

@@ -9,7 +9,7 @@ pub mod validation;
 pub use tree::{BlockTree, Entry};
 
 use slotsim_types::{
-    Aggregate, Block, ChainSegment, Context, Event, FrozenView, Nanos, Output, PayloadId, Proof, Record, Slot,
+    Aggregate, Block, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof, Record, Slot,
     Statement, View, WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
@@ -30,12 +30,19 @@ pub enum FlushAction {
 pub enum ChainChange {
     Imported {
         payload: PayloadId,
-        builder: slotsim_types::NodeId,
+        builder: NodeId,
     },
     /// The block of this payload is saved as `proven`.
     Proven(PayloadId),
     /// Every block of this payload is saved as `noop` or is off the committed chain.
     Discarded(PayloadId),
+}
+
+/// A block whose parent is unknown.
+struct Orphan {
+    block: Arc<Block>,
+    signer: NodeId,
+    received_at: Nanos,
 }
 
 pub struct Chain {
@@ -47,8 +54,7 @@ pub struct Chain {
     durable_tip: Arc<Block>,
     /// One list for each outstanding flush; the flag marks the last action of a list.
     flush_actions: VecDeque<(FlushAction, bool)>,
-    /// Blocks whose parent is unknown, with their arrival times.
-    orphans: Vec<(Arc<Block>, Nanos)>,
+    orphans: Vec<Orphan>,
     /// Proofs that precede their block, with their arrival times.
     early_proofs: Vec<(Arc<Proof>, Nanos)>,
     synchronizer: sync::Synchronizer,
@@ -195,7 +201,7 @@ impl Chain {
 
     /// Forgets buffered blocks and proofs that are not for `slot` or a neighbouring one.
     pub fn prune(&mut self, slot: Slot) {
-        self.orphans.retain(|(block, _)| block.slot.0.abs_diff(slot.0) <= 1);
+        self.orphans.retain(|orphan| orphan.block.slot.0.abs_diff(slot.0) <= 1);
         self.early_proofs.retain(|(proof, _)| proof.claim.block.slot.0.abs_diff(slot.0) <= 1);
     }
 }

@@ -1,6 +1,6 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
-use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, PayloadId, Proof, Slot, View, Write};
+use slotsim_types::{Aggregate, Block, BlockRef, Config, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
 use std::sync::Arc;
 
 pub struct Entry {
@@ -117,6 +117,23 @@ impl BlockTree {
 
     pub fn is_certified(&self, block: &BlockRef) -> bool {
         self.find_entry(block).is_some_and(|entry| entry.certificate.is_some())
+    }
+
+    /// Returns the proposer of `slot` on the chain of the highest certified block below it.
+    pub fn get_expected_proposer(&self, config: &Config, slot: Slot) -> NodeId {
+        let parent = self.entries.iter().rfind(|entry| entry.reference.slot < slot && entry.certificate.is_some());
+        parent.map_or_else(|| config.get_scheduled_proposer(slot), |parent| config.get_proposer(slot, &parent.block))
+    }
+
+    /// Returns the validator that has to sign `block`, if its parent is here.
+    pub fn find_proposer(&self, config: &Config, block: &Block) -> Option<NodeId> {
+        self.find_entry(&block.get_parent()).map(|parent| config.get_proposer(block.slot, &parent.block))
+    }
+
+    /// Returns the number of blocks of `slot` that `proposer` signed.
+    pub fn count_proposed_blocks(&self, config: &Config, slot: Slot, proposer: NodeId) -> usize {
+        let entries = self.get_slot_entries(slot).iter();
+        entries.filter(|entry| self.find_proposer(config, &entry.block) == Some(proposer)).count()
     }
 
     /// Adds `entry`, whose parent must be here. The certificate in its block certifies that parent.

@@ -1,6 +1,6 @@
 //! Static validity (B1, B2). Live import, catch-up and the proposer's choice of a bid all use these functions.
 
-use slotsim_types::{Aggregate, Bid, Block, Context, Proof, SigningDomain, Slot};
+use slotsim_types::{Aggregate, Bid, Block, Context, NodeId, Proof, SigningDomain, Slot};
 
 /// Returns whether `certificate` is a prevote or vote certificate signed by a quorum.
 pub fn verify_certificate(context: &mut Context, certificate: &Aggregate) -> bool {
@@ -39,9 +39,16 @@ pub fn validate_bid(context: &mut Context, bid: &Bid, parent: &Block, known_proo
 
 /// B1, without the parent's certificate, which the caller has verified or inferred from a certified descendant.
 pub fn validate_block(context: &mut Context, block: &Block, parent: &Block, known_proof: Option<&Proof>) -> bool {
-    verify_proposer_signature(context, block) && validate_bid(context, &block.bid, parent, known_proof)
+    let proposer = context.config.get_proposer(block.slot, parent);
+    verify_proposer_signature(context, block, proposer) && validate_bid(context, &block.bid, parent, known_proof)
 }
 
-pub fn verify_proposer_signature(context: &mut Context, block: &Block) -> bool {
-    context.verify(context.config.get_proposer(block.slot), SigningDomain::Block, block.get_id(), &block.signature)
+/// Returns the candidate that signed `block`. Without the parent, a node cannot tell whether that is the proposer.
+pub fn find_signing_candidate(context: &mut Context, block: &Block) -> Option<NodeId> {
+    let mut candidates = context.config.iter_proposer_candidates(block.slot);
+    candidates.find(|&candidate| verify_proposer_signature(context, block, candidate))
+}
+
+fn verify_proposer_signature(context: &mut Context, block: &Block, proposer: NodeId) -> bool {
+    context.verify(proposer, SigningDomain::Block, block.get_id(), &block.signature)
 }

@@ -126,7 +126,7 @@ impl Custody {
     pub fn request_parent_shard(&self, context: &mut Context, follower: &mut Follower, block: &BlockRef) {
         let path = follower.chain.tree.get_path(block);
         let [.., parent, child] = path[..] else { return };
-        let mut sources = [child.block.builder, context.config.get_proposer(block.slot)];
+        let mut sources = [child.block.builder, context.config.get_proposer(block.slot, &parent.block)];
         // After a slot without a certified block the proposer is known to hold the payload.
         if parent.reference.slot + 1 < block.slot {
             sources.reverse();

@@ -62,7 +62,7 @@ impl Validator {
             }
             Message::Announcement(announcement) => self.handle_announcement(context, from, received_at, announcement),
             Message::Attestation(attestation) => {
-                return self.relay.add_attestation(context, &follower.protocol, from, attestation);
+                return self.relay.add_attestation(context, follower, from, attestation);
             }
             Message::RelayAcknowledgement(id) => return self.proposer.handle_acknowledgement(follower, from, id),
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),

@@ -33,16 +33,18 @@ impl Relay {
         announcement: &Announcement,
         skipped: Option<&Bitmap>,
     ) -> bool {
+        // S3: a relay that lacks the parent cannot tell which candidate is the proposer.
         let config = context.config;
+        let is_candidate = |slot| config.is_proposer_candidate(slot, origin);
         let is_entitled = match announcement {
-            Announcement::Block(block) => origin == config.get_proposer(block.slot),
+            Announcement::Block(block) => is_candidate(block.slot),
             Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
-                origin == config.get_proposer(certificate.statement.slot)
+                is_candidate(certificate.statement.slot)
             }
             Announcement::Proof(_) => config.is_builder(origin),
-            Announcement::ObservationRequest(slot) => origin == config.get_proposer(*slot + 1),
+            Announcement::ObservationRequest(slot) => is_candidate(*slot + 1),
             Announcement::Observations(aggregates) => {
-                aggregates.iter().all(|aggregate| origin == config.get_proposer(aggregate.statement.slot + 1))
+                aggregates.iter().all(|aggregate| is_candidate(aggregate.statement.slot + 1))
             }
         };
         if !is_entitled {
@@ -57,7 +59,7 @@ impl Relay {
         }
         context.send(origin, Message::RelayAcknowledgement(id));
         if let Some(round) = Round::from_announcement(announcement).filter(|round| round.is_near(context.get_slot())) {
-            self.batcher.expect_attestations(round, member_count);
+            self.batcher.expect_attestations(round, origin, member_count);
         }
         true
     }
@@ -65,19 +67,26 @@ impl Relay {
     pub fn add_attestation(
         &mut self,
         context: &mut Context,
-        protocol: &Protocol,
+        follower: &Follower,
         signer: NodeId,
         attestation: Attestation,
     ) {
-        if protocol.groups.are_in_one_group(context.node, signer)
+        let groups = &follower.protocol.groups;
+        if groups.are_in_one_group(context.node, signer)
             && Round::from_statement(&attestation.statement).is_near(context.get_slot())
         {
-            self.batcher.add_attestation(context, signer, attestation, protocol.groups.get_group(signer).members.len());
+            self.batcher.add_attestation(
+                context,
+                &follower.chain.tree,
+                signer,
+                attestation,
+                groups.get_group(signer).members.len(),
+            );
         }
     }
 
     pub fn handle_batch_timer(&mut self, context: &mut Context, chain: &Chain, timer_id: u64) {
-        self.batcher.handle_timer(context, timer_id, |round| match round.phase {
+        self.batcher.handle_timer(context, &chain.tree, timer_id, |round| match round.phase {
             Phase::Prevote => chain.tree.get_head().reference.slot >= round.slot,
             Phase::Vote => chain.get_tip_slot() >= round.slot,
             Phase::Observation => false,

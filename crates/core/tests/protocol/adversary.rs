@@ -32,7 +32,7 @@ impl Workload for FixedWorkload {
 /// Returns a cluster and its validators, of which the first proposes slot 4.
 fn create_attacked_cluster(availability: Availability) -> (Cluster, [NodeId; 4]) {
     let config = Arc::new(Config { availability, ..Config::new_uniform(4, 2) });
-    let validators = std::array::from_fn(|index| NodeId((config.get_proposer(Slot(4)).0 + index as u32) % 4));
+    let validators = std::array::from_fn(|index| NodeId((config.get_scheduled_proposer(Slot(4)).0 + index as u32) % 4));
     let backend = Arc::new(ModelledBackend::new(config.clone()));
     let protocol = Protocol::new(config, &*backend, Arc::new(FixedWorkload)).unwrap();
     (Cluster::with_nodes(protocol, backend, Box::new(slotsim_core::create_node)), validators)
@@ -179,8 +179,8 @@ fn clock_that_steps_back_allows_no_vote_below_a_prevote() {
         validators,
         |_, message| matches!(message.get_announcement(), Some(Announcement::PrevoteCertificate(certificate)) if certificate.statement.slot >= Slot(4)),
     );
-    let slot = (5..).map(Slot).find(|&slot| config.get_proposer(slot) != validators[0]).unwrap();
-    let node = *validators[1..].iter().find(|&&node| node != config.get_proposer(slot)).unwrap();
+    let slot = (5..).map(Slot).find(|&slot| config.get_scheduled_proposer(slot) != validators[0]).unwrap();
+    let node = *validators[1..].iter().find(|&&node| node != config.get_scheduled_proposer(slot)).unwrap();
     cluster.run_until(config.get_prevote_deadline(slot));
     let last_statement = *list_statements(&cluster, node).last().unwrap();
     assert_eq!((last_statement.kind, last_statement.slot), (StatementKind::Prevote, slot));
@@ -274,7 +274,7 @@ fn view_whose_shard_is_lost_becomes_late() {
 fn discarded_sibling_with_the_same_payload_removes_no_shard() {
     let (mut cluster, validators) = create_attacked_cluster(Availability::Sampling { sample_count: 1 });
     let config = cluster.protocol.config.clone();
-    let (proposer, backend) = (config.get_proposer(Slot(3)), ModelledBackend::new(config.clone()));
+    let (proposer, backend) = (config.get_scheduled_proposer(Slot(3)), ModelledBackend::new(config.clone()));
     // Every validator has the first block by now, and the vote certificate has not formed.
     cluster.run_until(config.get_slot_start(Slot(3)) + 2 * LATENCY);
     let block = cluster.hosts[proposer.as_usize()].disk.working_set.blocks.last().unwrap().clone();

@@ -27,7 +27,8 @@ fn relays_that_acknowledge_and_forward_nothing_cost_no_slot() {
     let mut cluster = create_cluster(49, 2);
     let config = cluster.protocol.config.clone();
     drop_messages(&mut cluster, move |slot, from, _, message| {
-        let is_proposer = [slot, slot + 1].iter().any(|&slot| config.get_proposer(slotsim_types::Slot(slot)) == from);
+        let is_proposer =
+            [slot, slot + 1].iter().any(|&slot| config.get_scheduled_proposer(slotsim_types::Slot(slot)) == from);
         from.0 < 16
             && !is_proposer
             && matches!(message, Message::Announcement(_) | Message::Aggregate(_) | Message::Attestation(_))

@@ -39,7 +39,7 @@ fn ignores_a_block_for_a_far_future_slot() {
             evidence: None,
             ..parent.clone()
         });
-        let from = config.get_proposer(slot);
+        let from = config.get_scheduled_proposer(slot);
         let signature = backend.sign(from, SigningDomain::Block, header.get_digest());
         let bid = Bid { signature: backend.sign(header.builder, SigningDomain::Bid, header.get_digest()), header };
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid, signature })));

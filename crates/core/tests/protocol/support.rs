@@ -60,7 +60,9 @@ pub fn assert_agreement(cluster: &Cluster, nodes: &[NodeId], slot: usize) -> Str
 
 /// Returns the outcomes of `slots` if exactly those whose proposer is in `down` are lost.
 pub fn predict_outcomes(cluster: &Cluster, slots: std::ops::RangeInclusive<u64>, down: &[NodeId]) -> String {
-    slots.map(|slot| if down.contains(&cluster.protocol.config.get_proposer(Slot(slot))) { '-' } else { 'P' }).collect()
+    slots
+        .map(|slot| if down.contains(&cluster.protocol.config.get_scheduled_proposer(Slot(slot))) { '-' } else { 'P' })
+        .collect()
 }
 
 pub fn list_statements(cluster: &Cluster, node: NodeId) -> Vec<Statement> {

@@ -53,7 +53,7 @@ impl Equivocation {
         }
     }
 
-    /// Signs `statement` regardless of V1 to V4, and sends it straight to the proposer, as a relay would.
+    /// Signs `statement` regardless of V1 to V4, and sends it straight to every candidate for proposer.
     fn attest_statement(&mut self, context: &mut Context, statement: Statement) {
         if self.signed_statements.contains(&statement) {
             return;
@@ -61,9 +61,11 @@ impl Equivocation {
         self.signed_statements.truncate(MAX_STATEMENT_COUNT - 1);
         self.signed_statements.insert(0, statement);
         let signers = Bitmap::from_iter([context.node]);
-        let aggregate = Aggregate { statement, signers, signature: context.sign_statement(&statement) };
+        let aggregate = Arc::new(Aggregate { statement, signers, signature: context.sign_statement(&statement) });
         context.report(Event::Attested(statement));
-        context.send(context.config.get_proposer(statement.slot), Message::Aggregate(Arc::new(aggregate)));
+        for candidate in context.config.iter_proposer_candidates(statement.slot) {
+            context.send(candidate, Message::Aggregate(aggregate.clone()));
+        }
     }
 
     /// Adds `part` to the collection for the second block, and announces a certificate that it completes.

@@ -43,7 +43,7 @@ impl ValidatorWrapper {
         let schedule = self.schedule.load();
         let faults = schedule.get_validator_faults(slot, context.node);
         // Bids arrive in the slot before the one in which the proposer equivocates.
-        let needs_bids = config.get_proposer(slot + 1) == context.node
+        let needs_bids = config.is_proposer_candidate(slot + 1, context.node)
             && schedule.get_validator_faults(slot + 1, context.node).equivocate;
         if faults == ValidatorFaults::default() && !needs_bids {
             self.honest_times = config.get_slot_start(slot)..config.get_slot_start(slot + 1);

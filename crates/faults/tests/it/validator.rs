@@ -43,7 +43,7 @@ fn list_certified_blocks(fixture: &Fixture, slot: u64, kind: StatementKind) -> H
 }
 
 fn find_faulty_proposer_slot(fixture: &Fixture) -> u64 {
-    (2..).find(|&slot| fixture.cluster.protocol.config.get_proposer(Slot(slot)).0 < FAULTY_COUNT).unwrap()
+    (2..).find(|&slot| fixture.cluster.protocol.config.get_scheduled_proposer(Slot(slot)).0 < FAULTY_COUNT).unwrap()
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn equivocating_third_signs_conflicts_and_certifies_at_most_one_block() {
     let outcomes = fixture.run_slots(30);
     for (slot, letter) in (1..).zip(outcomes.chars()) {
         assert!(
-            letter == 'P' || fixture.cluster.protocol.config.get_proposer(Slot(slot)).0 < FAULTY_COUNT,
+            letter == 'P' || fixture.cluster.protocol.config.get_scheduled_proposer(Slot(slot)).0 < FAULTY_COUNT,
             "{outcomes}"
         );
         assert!(list_certified_blocks(&fixture, slot, StatementKind::Prevote).len() <= 1);
@@ -107,7 +107,7 @@ fn invalid_signatures_of_a_third_cost_no_slot_of_an_honest_proposer() {
         let outcomes = fixture.run_slots(12);
         for (slot, letter) in (1..).zip(outcomes.chars()) {
             assert!(
-                letter == 'P' || fixture.cluster.protocol.config.get_proposer(Slot(slot)).0 < FAULTY_COUNT,
+                letter == 'P' || fixture.cluster.protocol.config.get_scheduled_proposer(Slot(slot)).0 < FAULTY_COUNT,
                 "{outcomes}"
             );
         }

@@ -1,6 +1,6 @@
 //! A sequence of draws that depends only on a seed, on every platform.
 
-use slotsim_types::derive_index;
+use slotsim_types::{derive_index, derive_random};
 use std::ops::RangeInclusive;
 
 pub struct Random {
@@ -11,6 +11,11 @@ pub struct Random {
 impl Random {
     pub fn new(seed: u64) -> Random {
         Random { seed, draw_count: 0 }
+    }
+
+    /// Returns an independent sequence, whose draws change none of this one's.
+    pub fn fork(&self, stream: &str) -> Random {
+        Random::new(derive_random(self.seed, stream, &[]))
     }
 
     pub fn draw_integer(&mut self, range: RangeInclusive<u64>) -> u64 {

@@ -48,6 +48,7 @@ impl Settings {
         let work_time_factor = (slot_ms * random.choose_item(&[0, 1, 1, 1])) as f64 / STANDARD_SLOT_MS as f64;
         // Real cryptography and execution take about a hundred times as long.
         let is_real = validator_count <= 7 && max_kb <= 20 && random.draw_boolean(1) && random.draw_boolean(25);
+        let proposer_selection = random.fork("proposer selection").choose_item(&["scheduled", "skip-absent"]);
         let tables = format!(
             r#"
 [validators]
@@ -66,6 +67,7 @@ aggregator_timeout = "{aggregator_percent}%"
 clock_skew = "{skew_us}us"
 
 [protocol]
+proposer_selection = "{proposer_selection}"
 availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}

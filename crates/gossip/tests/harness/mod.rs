@@ -167,7 +167,7 @@ impl Simulation {
 
     /// Returns when the slot's block reaches `node`: a builder directly from the proposer, a validator through a relay.
     fn get_block_arrival(&self, node: NodeId) -> Nanos {
-        let latency = self.topology.get_latency(self.config.get_proposer(self.slot), node);
+        let latency = self.topology.get_latency(self.config.get_scheduled_proposer(self.slot), node);
         let get_delay = |rule: &NetworkRule| if let NetworkEffect::Delay(delay) = rule.effect { delay } else { 0 };
         let added_delay: Nanos = self.conditions.rules.iter().map(get_delay).sum();
         let relay_delay =

@@ -5,12 +5,13 @@ use crate::{
     evidence::{Action, CounterKind, Frame, HostDelay, MilestoneKind, PayloadAudit, SampleKind},
     histogram::Histogram,
 };
-use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, PrevoteRefusal, Slot, StatementKind, View};
+use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Slot, StatementKind, View};
 
 #[derive(Default)]
 pub(super) struct SlotActivity {
     pub fault_label: String,
-    pub is_proposer_down: bool,
+    /// The candidates for proposer that were down or recovering. The saved chain decides which one was the proposer.
+    pub absent_candidates: Vec<NodeId>,
     pub down_validator_count: u32,
     pub host_delay: Option<HostDelay>,
     /// The slot during which an honest node first saved this one.

@@ -23,6 +23,8 @@ pub(crate) struct Chain {
     pub tip: Arc<Block>,
     /// The slots from 1 up to the one before the tip's.
     slots: Vec<ChainSlot>,
+    /// The proposers of the slots from 1 up to the tip's.
+    proposers: Vec<NodeId>,
     /// The first honest report of each slot that `slots` does not reach yet.
     unverified_reports: BTreeMap<Slot, (NodeId, Record)>,
 }
@@ -30,7 +32,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(config: &Config, genesis_root: Digest) -> Chain {
         let tip = Arc::new(Block::new_genesis(config, genesis_root));
-        Chain { tip, slots: Vec::new(), unverified_reports: BTreeMap::new() }
+        Chain { tip, slots: Vec::new(), proposers: Vec::new(), unverified_reports: BTreeMap::new() }
     }
 
     pub fn get_last_slot(&self) -> Slot {
@@ -39,6 +41,12 @@ impl Chain {
 
     pub fn get_slot(&self, slot: Slot) -> Option<&ChainSlot> {
         self.slots.get(slot.0.checked_sub(1)? as usize)
+    }
+
+    /// Returns the validator that may extend this chain in `slot`.
+    pub fn get_proposer(&self, config: &Config, slot: Slot) -> NodeId {
+        let committed = slot.0.checked_sub(1).and_then(|index| self.proposers.get(index as usize));
+        committed.copied().unwrap_or_else(|| config.get_proposer(slot, &self.tip))
     }
 
     /// Returns the payload of `slot` if the slot is proven.
@@ -51,6 +59,7 @@ impl Chain {
     /// Makes `child` the tip, which decides the slots from the old tip's up to the one before its own (V5).
     fn append_block(&mut self, config: &Config, child: &Arc<Block>) {
         let parent = std::mem::replace(&mut self.tip, child.clone());
+        self.proposers.extend((parent.slot.0 + 1..=child.slot.0).map(|slot| config.get_proposer(Slot(slot), &parent)));
         let post_state = child.parent_proof.as_ref().map_or(parent.pre_state, |proof| proof.claim.post_state);
         if parent.slot > Slot::GENESIS {
             let record = Record {

@@ -195,8 +195,7 @@ impl Checker {
         (self.current_slot, self.next_frame_slot) = (frame.slot, frame.slot + 1);
         self.byzantine.union_with(&frame.faults.byzantine);
         self.clock_offset.union_with(&frame.faults.clock_offset);
-        let proposer = self.config.get_proposer(frame.slot);
-        let was_proposer_absent = self.nodes[proposer.as_usize()].is_absent(frame.slot);
+        let mut absent_candidates = self.list_candidates(frame.slot, |state| state.is_absent(frame.slot));
 
         // Votes come first, because the records of this frame may rest on them.
         let reporters = self.group_reporters(frame);
@@ -216,15 +215,19 @@ impl Checker {
         self.update_recovery();
 
         let down_validator_count = self.count_validators(|_, state| state.is_down) as u32;
-        let proposer_state = &self.nodes[proposer.as_usize()];
-        let is_proposer_down = was_proposer_absent || proposer_state.is_down;
+        absent_candidates.extend(self.list_candidates(frame.slot, |state| state.is_down));
         if let Some(activity) = self.get_activity(frame.slot) {
-            activity.is_proposer_down = is_proposer_down;
+            activity.absent_candidates = absent_candidates;
             activity.down_validator_count = down_validator_count;
         }
         self.check_retrievals(frame);
         self.statistics.add_frame(frame, self.saved_slot);
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);
+    }
+
+    /// Returns the candidates for proposer of `slot` that satisfy `is_listed`.
+    fn list_candidates(&self, slot: Slot, is_listed: impl Fn(&NodeState) -> bool) -> Vec<NodeId> {
+        self.config.iter_proposer_candidates(slot).filter(|node| is_listed(&self.nodes[node.as_usize()])).collect()
     }
 
     /// Returns the nodes that performed each of the frame's actions.

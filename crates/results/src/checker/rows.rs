@@ -54,7 +54,7 @@ impl Checker {
                 let is_dropped = self.check_noop_slot(slot, block);
                 (RowOutcome::Noop, if is_dropped { Reason::TimelyProofDropped } else { explain_noop(activity, block) })
             }
-            Some((Outcome::Empty, _)) => (RowOutcome::Empty, self.explain_empty_slot(activity, block)),
+            Some((Outcome::Empty, _)) => (RowOutcome::Empty, self.explain_empty_slot(slot, activity, block)),
             None => (RowOutcome::Unsaved, Reason::Unsaved),
         };
         if slot.0 > self.slot_count {
@@ -100,12 +100,12 @@ impl Checker {
         let prover_cpu_time = get_count(CounterKind::ProverCpu) as Nanos;
         SlotRow {
             slot: slot.0,
-            proposer: self.config.get_proposer(slot).0,
+            proposer: self.chain.get_proposer(&self.config, slot).0,
             timely_count: block.timely.len() as u32,
             prevote_count: block.prevoters.len() as u32,
             vote_count: block.voters.len() as u32,
             fault: activity.fault_label.clone(),
-            proposer_down: activity.is_proposer_down,
+            proposer_down: self.is_proposer_down(slot, activity),
             down_validator_count: activity.down_validator_count,
             prover_cpu_ms: (prover_cpu_time > 0).then(|| to_milliseconds(prover_cpu_time)),
             payload_release_ms: get_offset(PayloadPublished).map(to_milliseconds),
@@ -140,9 +140,13 @@ impl Checker {
         }
     }
 
-    fn explain_empty_slot(&self, activity: &SlotActivity, block: &BlockActivity) -> Reason {
+    fn is_proposer_down(&self, slot: Slot, activity: &SlotActivity) -> bool {
+        activity.absent_candidates.contains(&self.chain.get_proposer(&self.config, slot))
+    }
+
+    fn explain_empty_slot(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
         if activity.blocks.is_empty() {
-            return if activity.is_proposer_down { Reason::ProposerDown } else { Reason::NoBlock };
+            return if self.is_proposer_down(slot, activity) { Reason::ProposerDown } else { Reason::NoBlock };
         }
         if block.get_milestone_time(MilestoneKind::PrevoteCertificate).is_some() || !block.voters.is_empty() {
             return Reason::Orphaned;

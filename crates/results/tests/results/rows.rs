@@ -38,8 +38,8 @@ fn reasons_come_from_events_and_not_from_the_schedule() {
         !(slot == 4 && matches!(event, Event::PayloadReceived { .. }))
     });
     set_views(&mut run, 5, 0..3, View::Timely);
-    let proposer = run.options.config.get_proposer(Slot(7));
-    assert_ne!(proposer, run.options.config.get_proposer(Slot(8)));
+    let proposer = run.options.config.get_scheduled_proposer(Slot(7));
+    assert_ne!(proposer, run.options.config.get_scheduled_proposer(Slot(8)));
     run.restart_node(proposer.0, 7, 9, 5, false);
     let (summary, rows) = run.check();
     use Reason::*;

@@ -137,7 +137,7 @@ impl Run {
     fn script_block(&mut self, block: &Arc<Block>, proof: Option<Arc<Proof>>) {
         let (config, reference) = (self.options.config.clone(), block.get_ref());
         let at = |offset_ms| get_time(block.slot.0, offset_ms);
-        let proposer = config.get_proposer(block.slot).0;
+        let proposer = config.get_scheduled_proposer(block.slot).0;
         let certificate = self.create_certificate(Statement::new_vote(reference), config.validator_count);
         self.add_event(at(0), proposer, Event::Proposed(block.clone()));
         self.add_event(at(10), block.builder.0, Event::PayloadPublished(reference));

@@ -1,6 +1,6 @@
 //! A2: the proposer's choice among the bids.
 
-use crate::chain::validation;
+use crate::chain::{Entry, validation};
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use slotsim_types::{Aggregate, Announcement, Bid, Context, Message, NodeId, PayloadPart, Slot, StatementKind, View};
@@ -71,7 +71,8 @@ impl Auction {
                     || parent.reference.slot + 1 == bid.header.slot
                     || follower.payloads.get_payload(&parent.block.get_payload_id()).is_some()
             });
-            match acceptable_parent {
+            let is_own = |parent: &&Entry| context.config.get_proposer(bid.header.slot, &parent.block) == context.node;
+            match acceptable_parent.filter(is_own) {
                 None => index += 1,
                 Some(parent)
                     if follower.chain.has_valid_parent_certificate(context, bid)

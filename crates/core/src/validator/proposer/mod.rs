@@ -5,7 +5,7 @@ mod auction;
 mod duty;
 mod observations;
 
-use crate::aggregation::{Phase, Round};
+use crate::aggregation::Round;
 use crate::follower::Follower;
 use duty::Duty;
 use slotsim_types::{Aggregate, Bid, BroadcastId, Context, NodeId, Slot, Timer};
@@ -23,13 +23,13 @@ impl Proposer {
         !self.duties.is_empty()
     }
 
-    /// Returns the duty of `slot`, provided that this validator proposes it and it is the current or the next slot.
+    /// Returns the duty of `slot`, provided that this validator is a candidate and it is the current or the next slot.
     fn find_or_create_duty(&mut self, context: &mut Context, slot: Slot) -> Option<&mut Duty> {
         if let Some(index) = self.duties.iter().position(|duty| duty.slot == slot) {
             return Some(&mut self.duties[index]);
         }
         if !(context.get_slot()..=context.get_slot() + 1).contains(&slot)
-            || context.config.get_proposer(slot) != context.node
+            || !context.config.is_proposer_candidate(slot, context.node)
         {
             return None;
         }
@@ -46,7 +46,9 @@ impl Proposer {
                 context.now + timing.relay_timeout + timing.aggregator_timeout,
                 Timer::ObservationCollection(slot - 1),
             );
-            auction::prefetch_head_payload(context, follower, slot);
+            if is_proposer(context, follower, slot) {
+                auction::prefetch_head_payload(context, follower, slot);
+            }
         }
     }
 
@@ -65,15 +67,16 @@ impl Proposer {
         relay: NodeId,
         aggregate: Arc<Aggregate>,
     ) {
-        let round = Round::from_statement(&aggregate.statement);
-        let slot = if round.phase == Phase::Observation { round.slot + 1 } else { round.slot };
+        let slot = Round::from_statement(&aggregate.statement).get_collector_slot();
         if let Some(duty) = self.find_or_create_duty(context, slot) {
             duty.add_aggregate(context, follower, relay, aggregate);
         }
     }
 
     pub fn request_observations(&mut self, context: &mut Context, follower: &Follower, observed_slot: Slot) {
-        if let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == observed_slot + 1) {
+        if let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == observed_slot + 1)
+            && is_proposer(context, follower, duty.slot)
+        {
             duty.request_observations(context, follower);
         }
     }
@@ -90,7 +93,11 @@ impl Proposer {
     pub fn advance(&mut self, context: &mut Context, follower: &Follower, first_slot: Slot) {
         for duty in &mut self.duties {
             duty.publish_observations(context, follower);
-            if duty.slot >= first_slot && duty.slot > self.proposed_slot && duty.try_propose(context, follower) {
+            if duty.slot >= first_slot
+                && duty.slot > self.proposed_slot
+                && is_proposer(context, follower, duty.slot)
+                && duty.try_propose(context, follower)
+            {
                 self.proposed_slot = duty.slot;
             }
         }
@@ -99,4 +106,9 @@ impl Proposer {
     pub fn prune(&mut self, slot: Slot) {
         self.duties.retain(|duty| duty.slot.0.abs_diff(slot.0) <= 1);
     }
+}
+
+/// Every candidate keeps bids and observations, because its head may still change. Only the proposer acts on them.
+fn is_proposer(context: &Context, follower: &Follower, slot: Slot) -> bool {
+    follower.chain.tree.get_expected_proposer(context.config, slot) == context.node
 }
