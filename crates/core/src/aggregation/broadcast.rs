@@ -5,7 +5,7 @@ use slotsim_types::{Announcement, Bitmap, BroadcastId, Context, Message, NodeId,
 use std::sync::Arc;
 
 /// Each attempt uses this many times the relays of the one before, so that the third covers a group of 36.
-const RELAY_GROWTH_FACTOR: usize = 6;
+pub const RELAY_GROWTH_FACTOR: usize = 6;
 
 #[derive(Clone, Copy)]
 struct GroupProgress {

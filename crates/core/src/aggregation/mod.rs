@@ -10,7 +10,7 @@ mod collector;
 mod groups;
 
 pub use batcher::Batcher;
-pub use broadcast::Broadcast;
+pub use broadcast::{Broadcast, RELAY_GROWTH_FACTOR};
 pub use collector::Collector;
 pub use groups::{Groups, RelayRole};
 

@@ -107,39 +107,63 @@ impl Payloads {
         self.gossip.prune(context, slot - 1);
     }
 
+    /// Obtains this validator's shard of `payload` from a rebuilder, even if it could derive it. A third of the
+    /// validators may need their shards at once, and one encoding serves them all.
+    pub fn retrieve_shard_in_background(&mut self, context: &mut Context, payload: PayloadId) {
+        let requester = Requester::Local(PayloadPart::Shard);
+        if self.find_retrieval_index(&payload).is_some()
+            || self.cache.get_encoded(&payload).is_some()
+            || self.retrievals.len() >= MAX_RETRIEVALS
+        {
+            self.retrieve(context, payload, requester, &[]);
+        } else {
+            self.start_retrieval(context, payload, requester, &[]);
+        }
+    }
+
     /// Obtains `payload` for `requester`, asking the nodes in `sources` first.
     pub fn retrieve(&mut self, context: &mut Context, payload: PayloadId, requester: Requester, sources: &[NodeId]) {
         let is_peer = matches!(requester, Requester::Peer(..));
-        if let Some(retrieval) = self.retrievals.iter_mut().find(|retrieval| retrieval.payload == payload) {
-            if retrieval.requesters.contains(&requester) {
-                return;
+        let is_held = self.get_payload(&payload).is_some();
+        let Some(index) = self.find_retrieval_index(&payload) else {
+            if is_held || self.retrievals.len() >= if is_peer { MAX_RETRIEVALS_FOR_PEERS } else { MAX_RETRIEVALS } {
+                return self.answer_requester(context, payload, requester);
             }
-            retrieval.requesters.push(requester);
-            if let Stage::Download(download) = &mut retrieval.stage {
-                // A peer that asks has chosen this node as the one that rebuilds.
-                if is_peer {
-                    retrieval.stage = Stage::Rebuild(Rebuild::new(context));
-                } else if requester != Requester::Local(PayloadPart::Shard) && download.part == PayloadPart::Shard {
-                    *download = Download::new(PayloadPart::Whole, sources);
-                }
+            return self.start_retrieval(context, payload, requester, sources);
+        };
+        let Retrieval { requesters, stage, .. } = &mut self.retrievals[index];
+        let is_new = !requesters.contains(&requester);
+        requesters.extend(is_new.then_some(requester));
+        if is_held {
+            return self.finish_retrieval(context, &payload);
+        }
+        let Stage::Download(download) = stage else { return };
+        match requester {
+            // A peer that asks has chosen this node as the one that rebuilds.
+            Requester::Peer(..) => *stage = Stage::Rebuild(Rebuild::new(context)),
+            // V3 cannot wait for a retrieval in the background.
+            Requester::Local(PayloadPart::Shard) if download.part == PayloadPart::Shard && !sources.is_empty() => {
+                *download = Download::new(PayloadPart::Shard, sources);
+                self.advance_retrieval(context, index);
             }
-        } else if self.get_payload(&payload).is_some()
-            || self.retrievals.len() >= if is_peer { MAX_RETRIEVALS_FOR_PEERS } else { MAX_RETRIEVALS }
-        {
-            self.answer_requester(context, payload, requester);
-        } else {
-            let stage = match requester {
-                Requester::Peer(..) => Stage::Rebuild(Rebuild::new(context)),
-                Requester::Local(part) => Stage::Download(Download::new(part, sources)),
-                Requester::Client => Stage::Download(Download::new(PayloadPart::Whole, sources)),
-            };
-            let delay =
-                if let Stage::Download(download) = &stage { download.get_start_delay(context, &payload) } else { 0 };
-            self.retrievals.push(Retrieval { payload, requesters: vec![requester], stage, timer_id: 0 });
-            match delay {
-                0 => self.advance_retrieval(context, self.retrievals.len() - 1),
-                _ => self.set_timer(context, self.retrievals.len() - 1, delay),
-            }
+            Requester::Local(PayloadPart::Shard) => {}
+            _ if download.part == PayloadPart::Shard => *download = Download::new(PayloadPart::Whole, sources),
+            _ => {}
+        }
+    }
+
+    fn start_retrieval(&mut self, context: &mut Context, payload: PayloadId, requester: Requester, sources: &[NodeId]) {
+        let stage = match requester {
+            Requester::Peer(..) => Stage::Rebuild(Rebuild::new(context)),
+            Requester::Local(part) => Stage::Download(Download::new(part, sources)),
+            Requester::Client => Stage::Download(Download::new(PayloadPart::Whole, sources)),
+        };
+        let delay =
+            if let Stage::Download(download) = &stage { download.get_start_delay(context, &payload) } else { 0 };
+        self.retrievals.push(Retrieval { payload, requesters: vec![requester], stage, timer_id: 0 });
+        match delay {
+            0 => self.advance_retrieval(context, self.retrievals.len() - 1),
+            _ => self.set_timer(context, self.retrievals.len() - 1, delay),
         }
     }
 
@@ -263,8 +287,9 @@ impl Payloads {
 
     /// Sends the next requests of a retrieval, or ends it when none is left.
     fn advance_retrieval(&mut self, context: &mut Context, index: usize) {
-        let Retrieval { payload, stage, .. } = &mut self.retrievals[index];
-        let payload = *payload;
+        let payload = self.retrievals[index].payload;
+        let is_held = self.get_payload(&payload).is_some();
+        let stage = &mut self.retrievals[index].stage;
         match stage {
             Stage::Download(download) => {
                 if download.ask_next_source(context, payload) {
@@ -275,6 +300,7 @@ impl Payloads {
                     self.advance_retrieval(context, index);
                 }
             }
+            Stage::Rebuild(_) if is_held => self.finish_retrieval(context, &payload),
             Stage::Rebuild(rebuild) => match rebuild.request_shards(context, payload) {
                 Some(timeout) => self.set_timer(context, index, timeout),
                 None => self.finish_retrieval(context, &payload),

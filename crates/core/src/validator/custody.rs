@@ -4,10 +4,11 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
 use slotsim_types::{
-    BlockRef, Context, Event, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
-    StoredState, Write,
+    Aggregate, BlockRef, Context, Event, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
+    ReadPurpose, StatementKind, StoredState, View, Write,
 };
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 /// Below the capacity of the rebuilder's cache, and low enough that repair leaves the links to the slot path.
 const MAX_CONCURRENT_REPAIRS: usize = 3;
@@ -31,6 +32,8 @@ pub struct Custody {
     /// Those of `missing` that are yet to be requested in this pass, oldest first.
     repair_queue: VecDeque<PayloadId>,
     active_repairs: Vec<PayloadId>,
+    /// Unverified `timely` observations of a block, kept until that block is the head.
+    timely_observations: Option<Arc<Aggregate>>,
 }
 
 impl Custody {
@@ -139,6 +142,27 @@ impl Custody {
         );
     }
 
+    /// Notes which block the quorum of observations after a slot without a vote certificate shows to be `timely`.
+    pub fn handle_observations(&mut self, context: &Context, aggregates: &[Arc<Aggregate>]) {
+        let is_evidence = |aggregate: &&Arc<Aggregate>| {
+            aggregate.statement.kind == StatementKind::Observation(View::Timely)
+                && aggregate.signers.len() >= context.config.get_witness_threshold()
+        };
+        self.timely_observations = aggregates.iter().find(is_evidence).cloned();
+    }
+
+    /// Retrieves the head's shard before a block that proves the head requires it (V3). Validators that return from
+    /// an outage all lack it, and would have only the rest of the prevote round.
+    pub fn prefetch_head_shard(&mut self, context: &mut Context, follower: &mut Follower) {
+        let tree = &follower.chain.tree;
+        let is_of_head = |observations: &mut Arc<Aggregate>| observations.statement.block == tree.get_head().reference;
+        let Some(observations) = self.timely_observations.take_if(is_of_head) else { return };
+        let payload = tree.get_head().block.get_payload_id();
+        if !self.has_shard(&payload) && context.verify_aggregate(&observations) {
+            follower.payloads.retrieve_shard_in_background(context, payload);
+        }
+    }
+
     pub fn serve_shard(&mut self, context: &mut Context, follower: &Follower, peer: NodeId, payload: PayloadId) {
         if let Some(held) = self.find_shard(&payload) {
             context.send(peer, Message::Shard(held.shard.clone()));
@@ -192,7 +216,7 @@ impl Custody {
                 self.missing.remove(&payload);
             } else if self.missing.contains(&payload) {
                 self.active_repairs.push(payload);
-                follower.payloads.retrieve(context, payload, Requester::Local(PayloadPart::Shard), &[]);
+                follower.payloads.retrieve_shard_in_background(context, payload);
             }
         }
     }

@@ -93,6 +93,7 @@ impl Validator {
         }
         if let Announcement::Observations(aggregates) = &announcement {
             self.voter.handle_observations(context, aggregates);
+            self.custody.handle_observations(context, aggregates);
         }
         self.follower.import_announcement(context, from, received_at, announcement);
     }
@@ -135,6 +136,7 @@ impl Validator {
             }
             self.custody.handle_change(context, change);
         }
+        self.custody.prefetch_head_shard(context, follower);
         self.custody.start_repairs(context, follower);
         while let Some(result) = follower.payloads.results.pop_front() {
             match result {

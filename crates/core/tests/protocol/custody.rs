@@ -62,3 +62,19 @@ fn validators_without_the_payload_obtain_their_shard_before_prevoting_proven() {
     };
     assert_eq!((0..12).filter(has_shard).count(), 12);
 }
+
+#[test]
+fn returning_validators_obtain_the_head_shard_before_a_block_requires_it() {
+    let mut cluster = create_cluster(12, 2);
+    // Validators 8 to 11 miss the payload of slot 3, and no later block reaches anyone.
+    drop_messages(&mut cluster, |slot, _, to, message| match message {
+        Message::Gossip(_) | Message::Shard(_) if slot == 3 => (8..12).contains(&to.0),
+        Message::Bid(bid) => bid.header.slot > Slot(3),
+        Message::Gossip(_) => slot > 3,
+        _ => false,
+    });
+    cluster.run_until_slot(7);
+    let has_shard =
+        |index: &usize| cluster.hosts[*index].disk.working_set.shards.iter().any(|shard| shard.payload.slot == Slot(3));
+    assert_eq!((0..12).filter(has_shard).count(), 12);
+}

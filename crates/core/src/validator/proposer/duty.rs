@@ -4,7 +4,7 @@ use super::{
     auction::Auction,
     observations::{ObservationCollection, Publication},
 };
-use crate::aggregation::{Broadcast, Collector, Phase, Round};
+use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
 use slotsim_types::{
     Aggregate, Announcement, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, SigningDomain, Slot,
@@ -115,7 +115,7 @@ impl Duty {
         if let Some(observers) = self.observations.get_observers_if_incomplete(context, follower) {
             let announcement = Announcement::ObservationRequest(self.slot - 1);
             // The first relays have had their turn without a request.
-            self.start_broadcast(context, follower, announcement, 6, Some(&observers));
+            self.start_broadcast(context, follower, announcement, RELAY_GROWTH_FACTOR, Some(&observers));
         }
     }
 
