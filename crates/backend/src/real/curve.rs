@@ -1,6 +1,6 @@
 //! Safe wrappers of the BLS12-381 operations that blst's `min_sig` API does not expose separately.
 
-use blst::{BLST_ERROR, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar, min_sig};
+use blst::{BLST_ERROR, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, min_sig};
 use std::ptr;
 
 pub const PUBLIC_KEY_BYTES: usize = 192;
@@ -21,13 +21,9 @@ impl SecretScalar {
 
     /// Returns the compressed signature of `message`.
     pub fn sign(&self, message: &MessagePoint) -> [u8; 48] {
-        let scalar: &blst_scalar = (&self.0).into();
-        let (mut signature, mut bytes) = (blst_p1::default(), [0; 48]);
+        let (signature, mut bytes) = (slotsim_pairing::multiply_g1(&message.0, (&self.0).into()), [0; 48]);
         // SAFETY: every pointer comes from a reference, and `bytes` has the 48 bytes of a compressed point.
-        unsafe {
-            blst::blst_sign_pk_in_g2(&mut signature, &message.0, scalar);
-            blst::blst_p1_compress(bytes.as_mut_ptr(), &signature);
-        }
+        unsafe { blst::blst_p1_compress(bytes.as_mut_ptr(), &signature) };
         bytes
     }
 }
@@ -91,26 +87,19 @@ impl KeySum {
     pub fn verify_signature(self, message: &MessagePoint, signature: &[u8; 48]) -> bool {
         let (mut signature_point, mut message_point) = (blst_p1_affine::default(), blst_p1_affine::default());
         let mut negated_key = blst_p2_affine::default();
-        let (mut product, mut result) = (blst_fp12::default(), blst_fp12::default());
-        // SAFETY: every pointer comes from a reference or is blst's static generator, `signature` has the 48 bytes of
-        // a compressed point, and both arrays of the Miller loop have the 2 elements that it is told.
+        // SAFETY: every pointer comes from a reference, and `signature` has the 48 bytes of a compressed point.
         unsafe {
             if blst::blst_p1_uncompress(&mut signature_point, signature.as_ptr()) != BLST_ERROR::BLST_SUCCESS
                 || blst::blst_p1_affine_is_inf(&signature_point)
-                || !blst::blst_p1_affine_in_g1(&signature_point)
+                || !slotsim_pairing::is_in_g1(&signature_point)
                 || blst::blst_p2_is_inf(&self.0)
             {
                 return false;
             }
             blst::blst_p1_to_affine(&mut message_point, &message.0);
             blst::blst_p2_to_affine(&mut negated_key, &self.negate().0);
-            // One loop over both pairs shares its squarings, and the product needs one final exponentiation.
-            let g2_points = [blst::blst_p2_affine_generator(), &negated_key];
-            let g1_points = [&raw const signature_point, &raw const message_point];
-            blst::blst_miller_loop_n(&mut product, g2_points.as_ptr(), g1_points.as_ptr(), 2);
-            blst::blst_final_exp(&mut result, &product);
-            blst::blst_fp12_is_one(&result)
         }
+        slotsim_pairing::is_pairing_product_one(&signature_point, &message_point, &negated_key)
     }
 }
 

@@ -1,0 +1,58 @@
+//! Times each operation of `slotsim-pairing` beside blst's, in interleaved rounds, for `journal/pairing.md`.
+//!
+//! Usage: `cargo run --release -p slotsim-backend --example compare_pairings`
+
+use blst::{blst_p1, blst_p1_affine, blst_p2_affine, min_sig};
+use slotsim_backend::get_thread_cpu_time;
+use slotsim_pairing::portable;
+use std::hint::black_box;
+
+const SAMPLE_COUNT: usize = 301;
+
+/// Larger than the L2 cache.
+const EVICTION_BYTES: usize = 4 << 20;
+
+/// Prints the median thread CPU time of each action: with warm caches, and after an eviction of L1 and L2.
+fn compare(name: &str, actions: [&dyn Fn(); 2]) {
+    let mut buffer = vec![0_u8; EVICTION_BYTES];
+    print!("{name:<20}");
+    for evicted_length in [0, EVICTION_BYTES] {
+        let mut samples = [Vec::new(), Vec::new()];
+        for index in 0..2 * SAMPLE_COUNT {
+            black_box(&mut buffer[..evicted_length]).iter_mut().for_each(|byte| *byte ^= 1);
+            let start = get_thread_cpu_time();
+            actions[index % 2]();
+            samples[index % 2].push(get_thread_cpu_time() - start);
+        }
+        for mut nanos in samples {
+            print!("{:>14.1}", *nanos.select_nth_unstable(SAMPLE_COUNT / 2).1 as f64 / 1e3);
+        }
+    }
+    println!();
+}
+
+fn main() {
+    let secret = min_sig::SecretKey::key_gen(&[7; 32], &[]).expect("32 bytes of key material are sufficient");
+    let key: blst_p2_affine = secret.sk_to_pk().into();
+    let [signature, message]: [blst_p1_affine; 2] = [b"a", b"b"].map(|text| secret.sign(text, &[], &[]).into());
+    let mut point = blst_p1::default();
+    // SAFETY: every pointer comes from a reference.
+    unsafe { blst::blst_p1_from_affine(&mut point, &message) };
+    println!("{:<20}{:>14}{:>14}{:>14}{:>14}", "microseconds", "blst", "slotsim", "blst, cold", "slotsim, cold");
+    compare(
+        "pairing check",
+        [&|| _ = black_box(portable::compute_pairing_product(&signature, &message, &key)), &|| {
+            black_box(slotsim_pairing::is_pairing_product_one(&signature, &message, &key));
+        }],
+    );
+    compare(
+        "subgroup check",
+        [&|| assert!(portable::is_in_g1(&signature)), &|| assert!(slotsim_pairing::is_in_g1(&signature))],
+    );
+    compare(
+        "G1 multiplication",
+        [&|| _ = black_box(portable::multiply_g1(&point, (&secret).into())), &|| {
+            black_box(slotsim_pairing::multiply_g1(&point, (&secret).into()));
+        }],
+    );
+}

@@ -1,0 +1,141 @@
+//! Scalar multiplication and the subgroup check on the curve y^2 = x^3 + 4.
+
+use super::{CURVE_PARAMETER, fp::Fp, iter_parameter_bits, lanes::multiply_pairs};
+use blst::{blst_p1, blst_p1_affine, blst_scalar};
+
+/// The cube root of unity for which z^2 * (x, y) = (root * x, -y) holds in G1, as limbs of an [`Fp`].
+#[rustfmt::skip]
+const CUBE_ROOT: [i64; 8] = [
+    0xd75aaff33455f, 0xd095356b7cbb6, 0x953a2f6fa079f, 0x1080cf0a3d697,
+    0x3f7de3465fe7c, 0x01f71fd6896ec, 0xd9dd9cc172747, 0x07d91,
+];
+
+/// The number of odd multiples in the table of a scalar multiplication.
+const TABLE_LENGTH: usize = 8;
+
+/// The digits of half a scalar: 128 bits and a carry.
+const DIGIT_COUNT: usize = 129;
+
+/// A point in homogeneous coordinates, with a weight of up to 9.
+///
+/// The formulas are those of Renes, Costello and Batina. They have no exceptions, because the curve's order is odd.
+#[derive(Clone, Copy)]
+struct Point {
+    x: Fp,
+    y: Fp,
+    z: Fp,
+}
+
+impl Point {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn double(&self) -> Point {
+        let Point { x, y, z } = *self;
+        let [yy, zz, xy, yz] = multiply_pairs([(y, y), (z, z), (x, y), (y, z)]);
+        let difference = yy - zz * 36;
+        let [x, y_first, y_second, z] =
+            multiply_pairs([(xy, difference), (yy + zz * 12, difference), (yy, zz * 12), (yy, yz)]);
+        Point { x: x * 2, y: y_first + y_second * 8, z: z * 8 }
+    }
+
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn add(&self, other: &Point) -> Point {
+        let [xx, yy, zz, xy, yz, xz] = multiply_pairs([
+            (self.x, other.x),
+            (self.y, other.y),
+            (self.z, other.z),
+            (self.x + self.y, other.x + other.y),
+            (self.y + self.z, other.y + other.z),
+            (self.x + self.z, other.x + other.z),
+        ]);
+        let (xy, yz, xz) = (xy - xx - yy, yz - yy - zz, (xz - xx - zz) * 12);
+        let (sum, difference, xx) = (yy + zz * 12, yy - zz * 12, xx * 3);
+        let [x_first, x_second, y_first, y_second, z_first, z_second] =
+            multiply_pairs([(xy, difference), (yz, xz), (sum, difference), (xx, xz), (yz, sum), (xx, xy)]);
+        Point { x: x_first - x_second, y: y_first + y_second, z: z_first + z_second }
+    }
+
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn negate(&self) -> Point {
+        Point { y: self.y * -1, ..*self }
+    }
+
+    /// Returns z^2 * `self` if and only if `self` is in G1 (Scott).
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn apply_endomorphism(&self) -> Point {
+        let [x] = multiply_pairs([(self.x, Fp::from_limbs(CUBE_ROOT))]);
+        Point { x, ..self.negate() }
+    }
+
+    /// Returns -z * `self`.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn multiply_by_parameter(&self) -> Point {
+        iter_parameter_bits().fold(*self, |sum, is_set| if is_set { sum.double().add(self) } else { sum.double() })
+    }
+}
+
+/// See [`crate::is_in_g1`].
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn is_in_g1(point: &blst_p1_affine) -> bool {
+    // blst encodes infinity as (0, 0).
+    if *point == blst_p1_affine::default() {
+        return true;
+    }
+    let point = Point { x: Fp::from_blst(&point.x), y: Fp::from_blst(&point.y), z: Fp::one() };
+    point.multiply_by_parameter().multiply_by_parameter().add(&point.apply_endomorphism().negate()).z.is_zero()
+}
+
+/// Returns the remainder and the quotient of `scalar` / z^2. Both are below z^2, because the order of G1 is below z^4.
+fn split_scalar(scalar: &blst_scalar) -> [u128; 2] {
+    let divisor = u128::from(CURVE_PARAMETER);
+    let mut quotient = scalar.b;
+    let [low, high] = [(); 2].map(|()| {
+        quotient.iter_mut().rev().fold(0, |remainder, byte| {
+            let dividend = remainder << 8 | u128::from(*byte);
+            *byte = (dividend / divisor) as u8;
+            dividend % divisor
+        })
+    });
+    [high * divisor + low, u128::from_le_bytes(std::array::from_fn(|index| quotient[index]))]
+}
+
+/// Returns the windowed non-adjacent form of `value`: digits of radix 2 that are zero or odd, from the lowest.
+fn compute_digits(mut value: u128) -> [i8; DIGIT_COUNT] {
+    const WINDOW: i8 = 4 * TABLE_LENGTH as i8;
+    std::array::from_fn(|_| {
+        let residue = (value % WINDOW as u128) as i8;
+        let digit = if residue % 2 == 0 { 0 } else { (residue + WINDOW / 2) % WINDOW - WINDOW / 2 };
+        value = value.wrapping_sub(digit as u128) / 2;
+        digit
+    })
+}
+
+/// See [`crate::multiply_g1`].
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
+    // blst's coordinates are Jacobian.
+    let (x, y, z) = (Fp::from_blst(&point.x), Fp::from_blst(&point.y), Fp::from_blst(&point.z));
+    let [x, zz] = multiply_pairs([(x, z), (z, z)]);
+    let [z] = multiply_pairs([(z, zz)]);
+    let mut multiples = [Point { x, y, z }; TABLE_LENGTH];
+    let doubled = multiples[0].double();
+    for index in 1..TABLE_LENGTH {
+        multiples[index] = multiples[index - 1].add(&doubled);
+    }
+    let tables = [multiples, multiples.map(|multiple| multiple.apply_endomorphism())];
+    let digits = split_scalar(scalar).map(compute_digits);
+    let mut sum = Point { x: Fp::zero(), y: Fp::one(), z: Fp::zero() };
+    for index in (0..DIGIT_COUNT).rev() {
+        sum = sum.double();
+        for (table, digits) in tables.iter().zip(&digits) {
+            let multiple = &table[usize::from(digits[index].unsigned_abs() / 2)];
+            match digits[index] {
+                0 => {}
+                1.. => sum = sum.add(multiple),
+                _ => sum = sum.add(&multiple.negate()),
+            }
+        }
+    }
+    let [x, zz] = multiply_pairs([(sum.x, sum.z), (sum.z, sum.z)]);
+    let [y] = multiply_pairs([(sum.y, zz)]);
+    blst_p1 { x: x.to_blst(), y: y.to_blst(), z: sum.z.to_blst() }
+}

@@ -1,0 +1,43 @@
+//! The AVX-512 IFMA implementation.
+//!
+//! Formulas are written on single field elements. Each one passes up to 8 independent multiplications at a time to
+//! `multiply_pairs`, so its cost is the number of those calls, not the number of multiplications.
+
+mod fp;
+mod fp12;
+mod fp2;
+mod g1;
+mod lanes;
+mod pairing;
+#[cfg(test)]
+mod tests;
+
+use std::mem::MaybeUninit;
+
+pub use g1::{is_in_g1, multiply_g1};
+pub use pairing::compute_pairing_product;
+
+/// The absolute value of the curve's parameter z, which is negative.
+const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
+
+/// Returns whether the CPU has the target features that the functions of this module enable.
+pub fn is_supported() -> bool {
+    is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq")
+}
+
+/// Iterates over the bits of [`CURVE_PARAMETER`] below its leading bit, in descending order.
+fn iter_parameter_bits() -> impl Iterator<Item = bool> {
+    (0..CURVE_PARAMETER.ilog2()).rev().map(|index| CURVE_PARAMETER >> index & 1 == 1)
+}
+
+/// Equals `std::array::from_fn`, which lacks the target features and therefore cannot inline a closure that has them.
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn build_array<T: Copy, const N: usize>(get_element: impl Fn(usize) -> T) -> [T; N] {
+    let mut array = [MaybeUninit::uninit(); N];
+    for (index, element) in array.iter_mut().enumerate() {
+        element.write(get_element(index));
+    }
+    // SAFETY: the loop has initialized every element, and `MaybeUninit<T>` has the layout of `T`.
+    unsafe { array.as_ptr().cast::<[T; N]>().read() }
+}

@@ -1,0 +1,54 @@
+//! The BLS12-381 operations that dominate the CPU time of a live validator.
+//!
+//! On a CPU with AVX-512 IFMA, each operation spreads its field multiplications over 8 vector lanes. Any other CPU runs
+//! [`portable`]. The results are the same for all points on the curves. The vector code does not run in constant time,
+//! so it is unsuitable for keys of any value. `journal/pairing.md` has the design and its measurements.
+
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+pub mod portable;
+#[cfg(test)]
+mod tests;
+
+use blst::{blst_p1, blst_p1_affine, blst_p2_affine, blst_scalar};
+
+/// Calls the function of this name in `ifma` if the CPU supports it, and otherwise that in `portable`.
+macro_rules! dispatch {
+    ($function:ident($($argument:expr),*)) => {{
+        #[cfg(target_arch = "x86_64")]
+        if ifma::is_supported() {
+            // SAFETY: the CPU has every target feature that `ifma` enables.
+            return unsafe { ifma::$function($($argument),*) };
+        }
+        portable::$function($($argument),*)
+    }};
+}
+
+/// Returns whether e(`signature`, generator of G2) * e(`message`, `negated_key`) = 1. Checks no subgroup.
+pub fn is_pairing_product_one(
+    signature: &blst_p1_affine,
+    message: &blst_p1_affine,
+    negated_key: &blst_p2_affine,
+) -> bool {
+    let product = compute_pairing_product(signature, message, negated_key);
+    // SAFETY: the pointer comes from a reference.
+    unsafe { blst::blst_fp12_is_one(&product) }
+}
+
+fn compute_pairing_product(
+    signature: &blst_p1_affine,
+    message: &blst_p1_affine,
+    negated_key: &blst_p2_affine,
+) -> blst::blst_fp12 {
+    dispatch!(compute_pairing_product(signature, message, negated_key))
+}
+
+/// Returns whether `point`, which must be on the curve, is in the subgroup G1.
+pub fn is_in_g1(point: &blst_p1_affine) -> bool {
+    dispatch!(is_in_g1(point))
+}
+
+/// Returns `scalar` * `point`. `point` must be in G1, and `scalar` must be less than the order of G1.
+pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
+    dispatch!(multiply_g1(point, scalar))
+}

@@ -1,0 +1,141 @@
+//! Compares the public operations with blst. Without IFMA, only the expected verdicts are a meaningful check.
+
+use super::*;
+use blst::{BLST_ERROR, blst_p2};
+use fastrand::Rng;
+
+const GROUP_ORDER: &str = "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
+
+/// Returns the little-endian bytes of a hexadecimal number.
+fn parse_number(digits: &str) -> Vec<u8> {
+    let parse_byte = |pair| u8::from_str_radix(str::from_utf8(pair).unwrap(), 16).unwrap();
+    digits.as_bytes().rchunks(2).map(parse_byte).collect()
+}
+
+/// Returns what the blst function `$function` writes to its first parameter.
+macro_rules! call_blst {
+    ($function:ident($($argument:expr),*)) => {{
+        let mut output = Default::default();
+        // SAFETY: the tests pass references, blst's static points, and slices with their lengths.
+        unsafe { blst::$function(&mut output, $($argument),*) };
+        output
+    }};
+}
+#[cfg(target_arch = "x86_64")]
+pub(crate) use call_blst;
+
+fn create_scalar(bytes: &[u8]) -> blst_scalar {
+    call_blst!(blst_scalar_from_le_bytes(bytes.as_ptr(), bytes.len()))
+}
+
+fn draw_scalar(rng: &mut Rng) -> blst_scalar {
+    create_scalar(&[(); 32].map(|()| rng.u8(..)))
+}
+
+fn draw_g1_point(rng: &mut Rng) -> blst_p1 {
+    call_blst!(blst_p1_mult(blst::blst_p1_generator(), draw_scalar(rng).b.as_ptr(), 255))
+}
+
+fn convert_to_affine(point: &blst_p1) -> blst_p1_affine {
+    call_blst!(blst_p1_to_affine(point))
+}
+
+/// Draws compressed points until `uncompress` accepts one. Almost no such point is in the subgroup.
+fn draw_curve_point<T: Default>(rng: &mut Rng, uncompress: unsafe extern "C" fn(*mut T, *const u8) -> BLST_ERROR) -> T {
+    loop {
+        let (mut point, mut bytes) = (T::default(), [(); 96].map(|()| rng.u8(..)));
+        bytes[0] = bytes[0] & 0x3f | 0x80;
+        // SAFETY: `bytes` has the length of a compressed point of either curve.
+        if unsafe { uncompress(&mut point, bytes.as_ptr()) } == BLST_ERROR::BLST_SUCCESS {
+            return point;
+        }
+    }
+}
+
+#[test]
+fn only_the_signature_of_the_message_and_key_verifies() {
+    let mut rng = Rng::with_seed(1);
+    for _ in 0..50 {
+        let (secret, message) = (draw_scalar(&mut rng), draw_g1_point(&mut rng));
+        let signature = convert_to_affine(&multiply_g1(&message, &secret));
+        let mut key: blst_p2 = call_blst!(blst_sk_to_pk_in_g2(&secret));
+        let positive_key = call_blst!(blst_p2_to_affine(&key));
+        key.y = call_blst!(blst_fp2_cneg(&key.y, true));
+        let (negated_key, message) = (call_blst!(blst_p2_to_affine(&key)), convert_to_affine(&message));
+        let other_point = convert_to_affine(&draw_g1_point(&mut rng));
+        assert!(is_pairing_product_one(&signature, &message, &negated_key));
+        assert!(!is_pairing_product_one(&other_point, &message, &negated_key));
+        assert!(!is_pairing_product_one(&signature, &other_point, &negated_key));
+        assert!(!is_pairing_product_one(&signature, &message, &positive_key));
+    }
+}
+
+#[test]
+fn pairing_product_equals_that_of_blst_inside_and_outside_the_subgroups() {
+    // The cofactor of G2 divided by 13^2. The Miller loop of a key of order 13 reaches infinity.
+    let cofactor_part = parse_number(
+        "8d5fc7522f6c4d5a3c5663541d68b60a5f9bdc250555d81be2a9b0c6483045a5\
+         b213dcb71085945e0aef29c5e8629edf4046db800a8373336b3150941cfdd",
+    );
+    let mut rng = Rng::with_seed(2);
+    for _ in 0..10 {
+        let curve_key = draw_curve_point(&mut rng, blst::blst_p2_uncompress);
+        let mut small_key: blst_p2 = call_blst!(blst_p2_from_affine(&curve_key));
+        for factor in [&cofactor_part, &parse_number(GROUP_ORDER)] {
+            small_key = call_blst!(blst_p2_unchecked_mult(&small_key, factor.as_ptr(), 8 * factor.len()));
+        }
+        let annihilated: blst_p2 = call_blst!(blst_p2_unchecked_mult(&small_key, [13].as_ptr(), 8));
+        assert!(annihilated.z == Default::default() && small_key.z != Default::default());
+        let subgroup_key: blst_p2 = call_blst!(blst_sk_to_pk_in_g2(&draw_scalar(&mut rng)));
+        let [subgroup_key, small_key] = [subgroup_key, small_key].map(|key| call_blst!(blst_p2_to_affine(&key)));
+        for key in [subgroup_key, curve_key, small_key, blst_p2_affine::default()] {
+            let curve_point = draw_curve_point(&mut rng, blst::blst_p1_uncompress);
+            let points = [convert_to_affine(&draw_g1_point(&mut rng)), curve_point, blst_p1_affine::default()];
+            for (signature, message) in points.iter().flat_map(|first| points.iter().map(move |second| (first, second)))
+            {
+                let expected = portable::compute_pairing_product(signature, message, &key);
+                assert_eq!(compute_pairing_product(signature, message, &key), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn subgroup_check_rejects_every_cofactor_component() {
+    let mut rng = Rng::with_seed(3);
+    let order = parse_number(GROUP_ORDER);
+    assert!(is_in_g1(&blst_p1_affine::default()));
+    for index in 0..200 {
+        let member = draw_g1_point(&mut rng);
+        assert!(is_in_g1(&convert_to_affine(&member)));
+        let curve_point = draw_curve_point(&mut rng, blst::blst_p1_uncompress);
+        assert!(!is_in_g1(&curve_point));
+        // This multiple has the order 1 or `prime`, because the exponent of the curve's group is (1 - z) * r.
+        let prime = [3, 11, 10177, 859267, 52437899][index % 5];
+        let mut torsion: blst_p1 = call_blst!(blst_p1_from_affine(&curve_point));
+        for factor in [&order[..], &(0xd201_0000_0001_0001_u64 / prime).to_le_bytes()] {
+            torsion = call_blst!(blst_p1_unchecked_mult(&torsion, factor.as_ptr(), 8 * factor.len()));
+        }
+        for point in [torsion, call_blst!(blst_p1_add_or_double(&torsion, &member))] {
+            assert_eq!(is_in_g1(&convert_to_affine(&point)), torsion.z == Default::default());
+        }
+    }
+}
+
+#[test]
+fn scalar_multiple_equals_that_of_blst() {
+    let mut rng = Rng::with_seed(4);
+    let mut largest = parse_number(GROUP_ORDER);
+    largest[0] -= 1;
+    let parameter_square = 0xd201_0000_0001_0000_u128.pow(2);
+    let boundaries = (0..40).chain(parameter_square - 20..parameter_square + 20).chain([u128::MAX]);
+    let mut scalars: Vec<_> = boundaries.map(|value| create_scalar(&value.to_le_bytes())).collect();
+    scalars.push(create_scalar(&largest));
+    scalars.extend((0..200).map(|_| draw_scalar(&mut rng)));
+    for scalar in scalars {
+        for point in [draw_g1_point(&mut rng), blst_p1::default()] {
+            let expected = convert_to_affine(&portable::multiply_g1(&point, &scalar));
+            assert_eq!(convert_to_affine(&multiply_g1(&point, &scalar)), expected);
+        }
+    }
+}
