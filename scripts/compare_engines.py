@@ -5,15 +5,14 @@ It needs an otherwise idle machine that carries 1,000 live validators, and takes
 """
 
 import argparse
-import csv
 import itertools
-import json
 import statistics
 import subprocess
 import sys
 import tempfile
-from dataclasses import dataclass
 from pathlib import Path
+
+from run_results import RunResults, compute_percentile, read_results
 
 DEADLINE_MS = 900.0
 OUTCOME_MARGIN_MS = 50.0
@@ -21,34 +20,23 @@ MAX_COST_DIFFERENCE_MS = 10.0
 MAX_ARRIVAL_DIFFERENCE = 0.2
 
 
-@dataclass
-class Run:
-    rows: list[dict[str, str]]
-    payload_histogram: list[tuple[float, int]]
-    validator_count: int
-
-
-def run_scenario(binary: str, engine: str, arguments: list[str], parent_directory: str) -> Run:
+def run_scenario(binary: str, engine: str, arguments: list[str], parent_directory: str) -> RunResults:
     with tempfile.TemporaryDirectory(dir=parent_directory) as output_directory:
         command = [binary, "run", *arguments, "--engine", engine, "--output", output_directory]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
-        summary_path = Path(output_directory, "summary.json")
-        summary = json.loads(summary_path.read_text()) if summary_path.exists() else {}
-        if not summary.get("complete") or any(promise["status"] != "holds" for promise in summary["promises"].values()):
-            sys.exit(f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr[-2000:]}")
-        if not summary["timing_valid"]:
-            slot_count = summary["host_overloaded_slots"]["slot_count"]
-            print(f"note: the host delayed {slot_count} slots of the {engine} run, which adds to the difference")
-        with Path(output_directory, "slots.csv").open(newline="") as file:
-            return Run(
-                list(csv.DictReader(file)), summary["histograms"]["payload_arrival_ms"], summary["validator_count"]
-            )
+        run = read_results(Path(output_directory))
+    if run is None or run.list_failures():
+        sys.exit(f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr[-2000:]}")
+    if not run.summary["timing_valid"]:
+        slot_count = run.summary["host_overloaded_slots"]["slot_count"]
+        print(f"note: the host delayed {slot_count} slots of the {engine} run, which adds to the difference")
+    return run
 
 
-def estimate_half_timely_cost(run: Run) -> float:
+def estimate_half_timely_cost(run: RunResults) -> float:
     """Returns the cost that best separates the slots in which most validators were timely from the other slots."""
     slots = sorted(
-        (float(row["proving_cost_ms"]), 2 * int(row["timely_count"]) >= run.validator_count)
+        (float(row["proving_cost_ms"]), 2 * int(row["timely_count"]) >= run.summary["validator_count"])
         for row in run.rows
         if row["proving_cost_ms"]
     )
@@ -59,16 +47,7 @@ def estimate_half_timely_cost(run: Run) -> float:
     )
 
 
-def compute_percentile(histogram: list[tuple[float, int]], share: float) -> float:
-    remaining_count = share * sum(count for _, count in histogram)
-    for upper_edge, count in histogram:
-        remaining_count -= count
-        if remaining_count <= 0:
-            return upper_edge
-    raise ValueError("the payload arrival histogram is empty")
-
-
-def compare_deadline(live: Run, virtual: Run) -> bool:
+def compare_deadline(live: RunResults, virtual: RunResults) -> bool:
     live_cost, virtual_cost = estimate_half_timely_cost(live), estimate_half_timely_cost(virtual)
     print(f"cost at which half are timely: live {live_cost:.1f} ms, virtual {virtual_cost:.1f} ms")
     pairs = [
@@ -81,10 +60,14 @@ def compare_deadline(live: Run, virtual: Run) -> bool:
     return abs(live_cost - virtual_cost) <= MAX_COST_DIFFERENCE_MS and 0 < match_count == len(pairs)
 
 
-def compare_arrival(live: Run, virtual: Run) -> bool:
+def compare_arrival(live: RunResults, virtual: RunResults) -> bool:
     differences = []
-    for name, share in [("p50", 0.5), ("p99", 0.99)]:
-        live_ms, virtual_ms = (compute_percentile(run.payload_histogram, share) for run in (live, virtual))
+    for name, percent in [("p50", 50), ("p99", 99)]:
+        live_ms, virtual_ms = (
+            compute_percentile(run.summary["histograms"]["payload_arrival_ms"], percent) for run in (live, virtual)
+        )
+        if live_ms is None or virtual_ms is None:
+            raise ValueError("the payload arrival histogram is empty")
         differences.append(virtual_ms / live_ms - 1)
         print(f"payload arrival {name}: live {live_ms:.1f} ms, virtual {virtual_ms:.1f} ms ({differences[-1]:+.0%})")
     return all(abs(difference) <= MAX_ARRIVAL_DIFFERENCE for difference in differences)
