@@ -75,10 +75,10 @@ impl Fp12 {
         // The coefficients of `self` * w^power start at index 6 - power. Lanes 6 and 7 are unused.
         let wrapped: [Fp2; 14] =
             build_array(|index| if index < 6 { self.0[index].multiply_by_nonresidue() } else { self.0[index % 6] });
-        let mut sums = ProductSums::zero();
-        for (power, &coefficient) in powers.iter().zip(coefficients) {
-            let shifted = wrapped[6 - power..].first_chunk().expect("at least 8 elements follow index 6");
-            sums.add_products(shifted, &[coefficient; 8]);
+        let shift = |power: usize| wrapped[6 - power..].first_chunk().expect("8 elements start at index 6");
+        let mut sums = ProductSums::new(shift(powers[0]), &[coefficients[0]; 8]);
+        for index in 1..powers.len() {
+            sums.add_products(shift(powers[index]), &[coefficients[index]; 8]);
         }
         let sums = sums.reduce();
         Fp12(build_array(|power| sums[power]))
@@ -91,13 +91,12 @@ impl Fp12 {
         // other product in Fp6.
         let [a0, b0, a1, b1, a2, b2] = self.0;
         let mut left = [[a0, a1, a2], [a0 + b0, a1 + b1, a2 + b2]];
-        let mut sums = ProductSums::zero();
-        for right in [[b0, a0 + b2.multiply_by_nonresidue()], [b1, a1 + b0], [b2, a2 + b1]] {
-            sums.add_products(
-                &build_array(|lane| left[lane / 3 % 2][lane % 3]),
-                &build_array(|lane| right[lane / 3 % 2]),
-            );
+        let spread_left = |left: [[Fp2; 3]; 2]| build_array(|lane| left[lane / 3 % 2][lane % 3]);
+        let spread_right = |right: [Fp2; 2]| build_array(|lane| right[lane / 3 % 2]);
+        let mut sums = ProductSums::new(&spread_left(left), &spread_right([b0, a0 + b2.multiply_by_nonresidue()]));
+        for right in [[b1, a1 + b0], [b2, a2 + b1]] {
             left = [multiply_by_v(left[0]), multiply_by_v(left[1])];
+            sums.add_products(&spread_left(left), &spread_right(right));
         }
         let [ab0, ab1, ab2, mixed @ ..] = sums.reduce();
         let vab = multiply_by_v([ab0, ab1, ab2]);

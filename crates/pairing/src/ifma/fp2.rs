@@ -3,7 +3,7 @@
 use super::{
     build_array,
     fp::Fp,
-    lanes::{Columns, Lanes},
+    lanes::{Columns, Factors, Lanes, reduce_columns},
 };
 use blst::blst_fp2;
 use std::ops::{Add, Mul, Sub};
@@ -65,27 +65,39 @@ impl Mul<i64> for Fp2 {
     }
 }
 
+/// Returns the operands of Karatsuba's three products: the real parts, the imaginary parts, and their sums.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn pack_factors(elements: &[Fp2; 8]) -> [Factors; 3] {
+    let real = Lanes::pack(build_array(|index| elements[index].real));
+    let imaginary = Lanes::pack(build_array(|index| elements[index].imaginary));
+    [real.propagate_carries(), imaginary.propagate_carries(), real.add(imaginary).propagate_carries()]
+}
+
 /// 8 sums of up to 33 products each, as Karatsuba's three partial products. Each sum is reduced only once.
 pub struct ProductSums([Columns; 3]);
 
 impl ProductSums {
-    #[inline]
+    /// Starts sum i with `left[i] * right[i]`.
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn zero() -> ProductSums {
-        ProductSums([Columns::zero(); 3])
+    pub fn new(left: &[Fp2; 8], right: &[Fp2; 8]) -> ProductSums {
+        let (left, right) = (pack_factors(left), pack_factors(right));
+        ProductSums([
+            Columns::zero().add_product(&left[0], &right[0]),
+            Columns::zero().add_product(&left[1], &right[1]),
+            Columns::zero().add_product(&left[2], &right[2]),
+        ])
     }
 
     /// Adds `left[i] * right[i]` to sum i.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn add_products(&mut self, left: &[Fp2; 8], right: &[Fp2; 8]) {
-        let (left_real, right_real) = (build_array(|index| left[index].real), build_array(|index| right[index].real));
-        let (left_real, right_real) = (Lanes::pack(left_real), Lanes::pack(right_real));
-        self.0[0].add_product(left_real, right_real);
-        let left_imaginary = Lanes::pack(build_array(|index| left[index].imaginary));
-        let right_imaginary = Lanes::pack(build_array(|index| right[index].imaginary));
-        self.0[1].add_product(left_imaginary, right_imaginary);
-        self.0[2].add_product(left_real.add(left_imaginary), right_real.add(right_imaginary));
+        let (left, right) = (pack_factors(left), pack_factors(right));
+        for (part, columns) in self.0.iter_mut().enumerate() {
+            *columns = columns.add_product(&left[part], &right[part]);
+        }
     }
 
     /// Returns the sums, with weight 1.
@@ -93,8 +105,8 @@ impl ProductSums {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn reduce(&self) -> [Fp2; 8] {
         let [reals, imaginaries, sums] = &self.0;
-        let (real, imaginary) =
-            (reals.subtract(imaginaries).reduce(), sums.subtract(reals).subtract(imaginaries).reduce());
+        let [real, imaginary] =
+            reduce_columns([reals.subtract(imaginaries), sums.subtract(reals).subtract(imaginaries)]);
         build_array(|index| Fp2 { real: real[index], imaginary: imaginary[index] })
     }
 }
@@ -103,8 +115,7 @@ impl ProductSums {
 #[inline]
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn multiply_pairs<const N: usize>(pairs: [(Fp2, Fp2); N]) -> [Fp2; N] {
-    let mut sums = ProductSums::zero();
-    sums.add_products(&build_array(|index| pairs[index % N].0), &build_array(|index| pairs[index % N].1));
-    let products = sums.reduce();
+    let (left, right) = (build_array(|index| pairs[index % N].0), build_array(|index| pairs[index % N].1));
+    let products = ProductSums::new(&left, &right).reduce();
     build_array(|index| products[index])
 }

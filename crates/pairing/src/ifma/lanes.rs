@@ -10,10 +10,10 @@ use std::arch::x86_64::*;
 const NEGATED_MODULUS_INVERSE: i64 = 0x3fffcfffcfffd;
 
 /// The multiple of p that makes an element of weight 500 positive. The sum of two such elements is below 2^12 * p, and
-/// each of its limbs is below 2^62 + 2^61 in absolute value.
+/// each of its limbs is below 2^62 in absolute value.
 const OFFSET_FACTOR: i64 = 750;
 
-/// 8 positive integers: vector i has limb i of each.
+/// 8 positive integers with signed limbs: vector i has limb i of each.
 #[derive(Clone, Copy)]
 pub struct Lanes([__m512i; 8]);
 
@@ -42,17 +42,20 @@ impl Lanes {
         Lanes(build_array(|index| _mm512_add_epi64(self.0[index], other.0[index])))
     }
 
-    /// Propagates the carries. It does not clear the upper 12 bits of a limb, because IFMA ignores them.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn propagate_carries(self) -> [__m512i; 8] {
+    pub fn propagate_carries(self) -> Factors {
         let mut limbs = self.0;
         for index in 1..8 {
             limbs[index] = _mm512_add_epi64(limbs[index], _mm512_srai_epi64::<LIMB_BITS>(limbs[index - 1]));
         }
-        limbs
+        Factors(limbs)
     }
 }
+
+/// [`Lanes`] whose carries are propagated. The upper 12 bits of a limb are not cleared, because IFMA ignores them.
+#[derive(Clone, Copy)]
+pub struct Factors([__m512i; 8]);
 
 /// Repeats `$body` for `$index` in 0..8. Unlike a loop, this guarantees that the columns stay in registers.
 macro_rules! unroll {
@@ -74,17 +77,20 @@ impl Columns {
         Columns([_mm512_setzero_si512(); 16])
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn add_product(&mut self, left: Lanes, right: Lanes) {
-        let (left, right, mut columns) = (left.propagate_carries(), right.propagate_carries(), self.0);
-        unroll!(row => {
-            unroll!(index => {
-                columns[row + index] = _mm512_madd52lo_epu64(columns[row + index], left[row], right[index]);
-                columns[row + index + 1] = _mm512_madd52hi_epu64(columns[row + index + 1], left[row], right[index]);
+    // The 16 columns stay in registers only if this is inlined, and `inline(always)` excludes `target_feature`.
+    #[inline(always)]
+    pub fn add_product(self, Factors(left): &Factors, Factors(right): &Factors) -> Columns {
+        let mut columns = self.0;
+        // SAFETY: only a function with the target features constructs `self`, so the CPU has them.
+        unsafe {
+            unroll!(row => {
+                unroll!(index => {
+                    columns[row + index] = _mm512_madd52lo_epu64(columns[row + index], left[row], right[index]);
+                    columns[row + index + 1] = _mm512_madd52hi_epu64(columns[row + index + 1], left[row], right[index]);
+                });
             });
-        });
-        self.0 = columns;
+        }
+        Columns(columns)
     }
 
     #[inline]
@@ -92,13 +98,17 @@ impl Columns {
     pub fn subtract(&self, other: &Columns) -> Columns {
         Columns(build_array(|index| _mm512_sub_epi64(self.0[index], other.0[index])))
     }
+}
 
-    /// Divides each sum by 2^416 modulo p. The results have weight 1.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn reduce(&self) -> [Fp; 8] {
-        let (mut columns, zero, mask) = (self.0, _mm512_setzero_si512(), _mm512_set1_epi64(LIMB_MASK));
-        unroll!(row => {
+/// Divides each sum by 2^416 modulo p. The results have weight 1.
+///
+/// Each row depends on the previous one, so interleaving the rows of `N` independent sums shortens the latency.
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn reduce_columns<const N: usize>(mut sums: [Columns; N]) -> [[Fp; 8]; N] {
+    let (zero, mask) = (_mm512_setzero_si512(), _mm512_set1_epi64(LIMB_MASK));
+    unroll!(row => {
+        for Columns(columns) in &mut sums {
             let quotient = _mm512_madd52lo_epu64(zero, columns[row], _mm512_set1_epi64(NEGATED_MODULUS_INVERSE));
             // The lowest partial product would round this column up to a multiple of 2^52.
             let carry = _mm512_srai_epi64::<LIMB_BITS>(_mm512_add_epi64(columns[row], mask));
@@ -108,23 +118,32 @@ impl Columns {
                 columns[row + index] = _mm512_madd52lo_epu64(columns[row + index], quotient, limb);
                 columns[row + index + 1] = _mm512_madd52hi_epu64(columns[row + index + 1], quotient, limb);
             });
-        });
+        }
+    });
+    build_array(|sum_index| {
+        let columns = &sums[sum_index].0;
         let limbs = transpose(build_array(|index| {
             let column = columns[8 + index];
             let carry = if index == 0 { zero } else { _mm512_srai_epi64::<LIMB_BITS>(columns[7 + index]) };
             _mm512_add_epi64(if index == 7 { column } else { _mm512_and_si512(column, mask) }, carry)
         }));
         build_array(|index| Fp(limbs[index]))
-    }
+    })
 }
 
-/// Transposes a matrix of 8 by 8 words. Each of the 3 steps rotates the 6 bits of a word's index by one.
+/// Transposes a matrix of 8 by 8 words: first within each block of 2 by 2, and then the blocks in 2 steps.
 #[inline]
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn transpose(mut rows: [__m512i; 8]) -> [__m512i; 8] {
-    let halves = [_mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11), _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15)];
-    for _ in 0..3 {
-        rows = build_array(|index| _mm512_permutex2var_epi64(rows[index / 2], halves[index % 2], rows[index / 2 + 4]));
+fn transpose(rows: [__m512i; 8]) -> [__m512i; 8] {
+    let mut rows: [__m512i; 8] = build_array(|index| match index % 2 {
+        0 => _mm512_unpacklo_epi64(rows[index], rows[index + 1]),
+        _ => _mm512_unpackhi_epi64(rows[index - 1], rows[index]),
+    });
+    for distance in [2, 4] {
+        rows = build_array(|index| match index & distance {
+            0 => _mm512_shuffle_i64x2::<0b10_00_10_00>(rows[index], rows[index + distance]),
+            _ => _mm512_shuffle_i64x2::<0b11_01_11_01>(rows[index - distance], rows[index]),
+        });
     }
     rows
 }
@@ -140,7 +159,6 @@ pub fn multiply_pairs<const N: usize>(pairs: [(Fp, Fp); N]) -> [Fp; N] {
 #[inline(never)]
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn multiply_lanes(left: &[Fp; 8], right: &[Fp; 8]) -> [Fp; 8] {
-    let mut columns = Columns::zero();
-    columns.add_product(Lanes::pack(*left), Lanes::pack(*right));
-    columns.reduce()
+    let (left, right) = (Lanes::pack(*left).propagate_carries(), Lanes::pack(*right).propagate_carries());
+    reduce_columns([Columns::zero().add_product(&left, &right)])[0]
 }

@@ -81,8 +81,8 @@ fn longest_sum_of_products_equals_that_of_blst() {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn check(rng: &mut Rng) {
         let [left, right]: [[Fp2; 8]; 2] = from_fn(|_| from_fn(|_| draw_fp2(rng, 500)));
-        let mut sums = ProductSums::zero();
-        (0..33).for_each(|_| sums.add_products(&left, &right));
+        let mut sums = ProductSums::new(&left, &right);
+        (1..33).for_each(|_| sums.add_products(&left, &right));
         for (lane, sum) in sums.reduce().into_iter().enumerate() {
             let product: blst_fp2 = call_blst!(blst_fp2_mul(&left[lane].to_blst(), &right[lane].to_blst()));
             assert_eq!(sum.to_blst(), (Fp2::from_blst(&product) * 33).to_blst());
