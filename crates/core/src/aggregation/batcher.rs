@@ -38,8 +38,10 @@ impl Batch {
 pub struct Batcher {
     batches: Vec<Batch>,
     timer_count: u64,
-    /// Members whose last signature was invalid. Theirs are verified one by one, so that they spoil no second batch.
+    /// Members that have sent an invalid signature. Theirs are verified one by one, so that they spoil no second batch.
     suspects: Bitmap,
+    /// Those of them that did so since the last observation deadline. Their attestations are not even verified.
+    offenders: Bitmap,
 }
 
 impl Batcher {
@@ -111,43 +113,56 @@ impl Batcher {
 
     pub fn prune(&mut self, slot: Slot) {
         self.batches.retain(|batch| batch.round.is_near(slot));
+        self.offenders = Bitmap::default();
     }
 
     fn send_batch(&mut self, context: &mut Context, tree: &BlockTree, index: usize) {
         let collectors = self.batches[index].list_collectors(context, tree);
+        let recent_signers = &tree.get_head_certificate().signers;
         let mut remaining = std::mem::take(&mut self.batches[index].attestations);
         while let Some(statement) = remaining.first().map(|(_, attestation)| attestation.statement) {
             let attestations =
                 remaining.extract_if(.., |(_, attestation)| attestation.statement == statement).collect();
-            if let Some(aggregate) = self.aggregate_valid(context, statement, attestations) {
+            if let Some(aggregate) = self.aggregate_valid(context, statement, attestations, recent_signers) {
                 let aggregate = Arc::new(aggregate);
                 collectors.iter().for_each(|&collector| context.send(collector, Message::Aggregate(aggregate.clone())));
             }
         }
     }
 
-    /// Aggregates those of `attestations` whose signature is valid.
+    /// Aggregates those of `attestations` whose signature is valid. `recent_signers` are the signers of a recent
+    /// certificate, whose signatures are probably valid again.
     fn aggregate_valid(
         &mut self,
         context: &mut Context,
         statement: Statement,
         mut attestations: Vec<(NodeId, Attestation)>,
+        recent_signers: &Bitmap,
     ) -> Option<Aggregate> {
-        attestations.retain(|member| !self.suspects.contains(member.0) || verify_attestation(context, member));
-        let aggregate = combine_attestations(context, statement, &attestations);
+        attestations.retain(|member| !self.suspects.contains(member.0) || self.verify_member(context, member));
         // A member that an origin addresses directly is its own relay, and has no need to verify its own signature.
         let is_own = attestations.iter().all(|&(signer, _)| signer == context.node);
+        let aggregate = combine_attestations(context, statement, &attestations);
         if let Some(aggregate) = aggregate.filter(|aggregate| is_own || context.verify_aggregate(aggregate)) {
             return Some(aggregate);
         }
-        attestations.retain(|member| {
-            let is_valid = verify_attestation(context, member);
-            if !is_valid {
-                self.suspects.insert(member.0);
-            }
-            is_valid
-        });
+        let likely_valid: Vec<_> =
+            attestations.iter().filter(|member| recent_signers.contains(member.0)).copied().collect();
+        let are_valid = likely_valid.len() < attestations.len()
+            && combine_attestations(context, statement, &likely_valid)
+                .is_some_and(|part| context.verify_aggregate(&part));
+        attestations
+            .retain(|member| (are_valid && recent_signers.contains(member.0)) || self.verify_member(context, member));
         combine_attestations(context, statement, &attestations)
+    }
+
+    fn verify_member(&mut self, context: &mut Context, member: &(NodeId, Attestation)) -> bool {
+        let is_valid = !self.offenders.contains(member.0) && verify_attestation(context, member);
+        if !is_valid {
+            self.suspects.insert(member.0);
+            self.offenders.insert(member.0);
+        }
+        is_valid
     }
 }
 

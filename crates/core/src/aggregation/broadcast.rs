@@ -2,10 +2,14 @@
 
 use super::Groups;
 use slotsim_types::{Announcement, Bitmap, BroadcastId, Context, Message, NodeId, Slot, Timer};
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// Each attempt uses this many times the relays of the one before, so that the third covers a group of 36.
 pub const RELAY_GROWTH_FACTOR: usize = 6;
+
+/// The timeouts that relays get to find the invalid signatures of their groups before more relays repeat that work.
+const BACKOFF_TIMEOUT_COUNT: i64 = 3;
 
 #[derive(Clone, Copy)]
 struct GroupProgress {
@@ -20,8 +24,12 @@ pub struct Broadcast {
     slot: Slot,
     /// Validators that recently signed or acknowledged something.
     responsive: Bitmap,
+    /// The relays that were sent the announcement.
+    addressed: Bitmap,
     progress: Vec<GroupProgress>,
     timeout_count: i64,
+    /// The timeout before which a stalled round is not retried, once an invalid aggregate has been seen.
+    backoff_end: Option<i64>,
     previous_attested_count: usize,
 }
 
@@ -43,7 +51,9 @@ impl Broadcast {
             slot: context.get_slot(),
             responsive,
             progress: vec![progress; groups.groups.len()],
+            addressed: Bitmap::default(),
             timeout_count: 0,
+            backoff_end: None,
             previous_attested_count: 0,
         };
         broadcast.send_attempts(context, groups, attested, false);
@@ -57,9 +67,14 @@ impl Broadcast {
         }
     }
 
+    pub fn has_addressed(&self, relay: NodeId) -> bool {
+        self.addressed.contains(relay)
+    }
+
     /// Keeps the next attempt to a few relays per group. They find invalid signatures in parallel, whereas direct
     /// answers would leave the origin to verify every validator's.
     pub fn limit_relay_count(&mut self) {
+        self.backoff_end.get_or_insert(0);
         for progress in &mut self.progress {
             progress.next_relay_count = progress.next_relay_count.min(RELAY_GROWTH_FACTOR);
         }
@@ -78,16 +93,17 @@ impl Broadcast {
         // While answers keep arriving, the relays that acknowledged are probably only slow, and retries add load.
         let attested_count = attested.map_or(0, Bitmap::len);
         let has_progressed = std::mem::replace(&mut self.previous_attested_count, attested_count) < attested_count;
+        let count = self.timeout_count;
         let is_stalled = attested.is_some()
-            && match self.announcement {
+            && match (self.backoff_end, &self.announcement) {
+                (Some(backoff_end), _) => count >= backoff_end.max(2),
                 // Votes have three times as long as prevotes, and follow the slot's largest burst of work.
-                Announcement::PrevoteCertificate(_) => {
-                    self.timeout_count >= 4
-                        && self.timeout_count % 2 == 0
-                        && (!has_progressed || self.timeout_count % 6 == 0)
+                (None, Announcement::PrevoteCertificate(_)) => {
+                    count >= 4 && count % 2 == 0 && (!has_progressed || count % 6 == 0)
                 }
-                _ => self.timeout_count >= 2 && (!has_progressed || self.timeout_count % 3 == 0),
+                (None, _) => count >= 2 && (!has_progressed || count % 3 == 0),
             };
+        self.backoff_end = self.backoff_end.map(|end| if is_stalled { count + BACKOFF_TIMEOUT_COUNT } else { end });
         self.send_attempts(context, groups, attested, is_stalled);
         true
     }
@@ -106,20 +122,27 @@ impl Broadcast {
             if (progress.is_finished && !is_stalled) || unanswered.peek().is_none() {
                 continue;
             }
-            let mut send = |relay, skipped| {
-                context.send(relay, Message::Relay { id: self.id, announcement: self.announcement.clone(), skipped })
-            };
-            if progress.tried_count + progress.next_relay_count >= group.members.len() {
-                unanswered.for_each(|&member| send(member, Some(groups.all_validators.clone())));
-                progress.is_finished = true;
+            let is_direct = progress.tried_count + progress.next_relay_count >= group.members.len();
+            let relays: SmallVec<[NodeId; RELAY_GROWTH_FACTOR]> = if is_direct {
+                unanswered.copied().collect()
             } else {
                 let first = matches!(self.announcement, Announcement::Proof(_)).then(|| group.get_proof_relay());
                 let others = group.iter_relays(self.slot, &self.responsive).filter(|&relay| Some(relay) != first);
-                let relays = first.into_iter().chain(others).skip(progress.tried_count);
-                relays.take(progress.next_relay_count).for_each(|relay| send(relay, skipped.clone()));
+                let untried = first.into_iter().chain(others).filter(|&relay| !self.addressed.contains(relay));
+                // A retry spreads over the group, because the fastest members may all be down or faulty.
+                let count_responsive = || untried.clone().filter(|&relay| self.responsive.contains(relay)).count();
+                let step = if progress.tried_count == 0 { 1 } else { count_responsive() / progress.next_relay_count };
+                untried.step_by(step.max(1)).take(progress.next_relay_count).collect()
+            };
+            for relay in relays {
+                let skipped = if is_direct { Some(groups.all_validators.clone()) } else { skipped.clone() };
+                context.send(relay, Message::Relay { id: self.id, announcement: self.announcement.clone(), skipped });
+                self.addressed.insert(relay);
+            }
+            progress.is_finished = is_direct;
+            if !is_direct {
                 progress.tried_count += progress.next_relay_count;
                 progress.next_relay_count *= RELAY_GROWTH_FACTOR;
-                progress.is_finished = false;
             }
         }
         context.set_timer(context.now + context.config.timing.relay_timeout, Timer::Broadcast(self.id));

@@ -45,7 +45,7 @@ impl Group {
 
     /// Iterates over all members in the order in which to try them as relays in `slot`: those in `responsive` first,
     /// and within each part the fast ones first, rotated by slot.
-    pub fn iter_relays<'a>(&'a self, slot: Slot, responsive: &'a Bitmap) -> impl Iterator<Item = NodeId> + 'a {
+    pub fn iter_relays<'a>(&'a self, slot: Slot, responsive: &'a Bitmap) -> impl Iterator<Item = NodeId> + Clone + 'a {
         let rotate = move |members: &'a [NodeId]| {
             let (front, back) = members.split_at((slot.0 % members.len().max(1) as u64) as usize);
             back.iter().chain(front).copied()

@@ -107,9 +107,9 @@ impl Payloads {
         self.gossip.prune(context, slot - 1);
     }
 
-    /// Obtains this validator's shard of `payload` from a rebuilder, even if it could derive it. A third of the
-    /// validators may need their shards at once, and one encoding serves them all.
-    pub fn retrieve_shard_in_background(&mut self, context: &mut Context, payload: PayloadId) {
+    /// Obtains this validator's shard of `payload` from `sources` or a rebuilder, even if it could derive it. A third
+    /// of the validators may need their shards at once, and one encoding serves them all.
+    pub fn retrieve_shard_in_background(&mut self, context: &mut Context, payload: PayloadId, sources: &[NodeId]) {
         let requester = Requester::Local(PayloadPart::Shard);
         if self.find_retrieval_index(&payload).is_some()
             || self.cache.get_encoded(&payload).is_some()
@@ -117,7 +117,7 @@ impl Payloads {
         {
             self.retrieve(context, payload, requester, &[]);
         } else {
-            self.start_retrieval(context, payload, requester, &[]);
+            self.start_retrieval(context, payload, requester, sources);
         }
     }
 

@@ -5,7 +5,7 @@ use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
 use slotsim_types::{
     Aggregate, BlockRef, Context, Event, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
-    ReadPurpose, StatementKind, StoredState, View, Write,
+    ReadPurpose, StatementKind, StoredState, View, Write, derive_index,
 };
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -159,7 +159,12 @@ impl Custody {
         let Some(observations) = self.timely_observations.take_if(is_of_head) else { return };
         let payload = tree.get_head().block.get_payload_id();
         if !self.has_shard(&payload) && context.verify_aggregate(&observations) {
-            follower.payloads.retrieve_shard_in_background(context, payload);
+            // Every requester chooses the same observer, which has just shown that it is up and has had the payload.
+            let observers = &observations.signers;
+            let index = derive_index(context.config.seed, "observer", &[context.get_slot().0], observers.len());
+            let sources: Vec<_> =
+                observers.iter().nth(index).into_iter().chain([tree.get_head().block.builder]).collect();
+            follower.payloads.retrieve_shard_in_background(context, payload, &sources);
         }
     }
 
@@ -216,7 +221,7 @@ impl Custody {
                 self.missing.remove(&payload);
             } else if self.missing.contains(&payload) {
                 self.active_repairs.push(payload);
-                follower.payloads.retrieve_shard_in_background(context, payload);
+                follower.payloads.retrieve_shard_in_background(context, payload, &[]);
             }
         }
     }

@@ -54,8 +54,10 @@ impl Duty {
             follower.chain.fetch_observed_block(context, relay, &aggregate);
             return self.observations.add_aggregate(follower, relay, aggregate);
         }
+        // Otherwise every faulty validator could cost the proposer a verification.
+        let is_solicited = self.broadcasts.iter().any(|broadcast| broadcast.has_addressed(relay));
         let Some((statement, collector)) =
-            self.collection.as_mut().filter(|(statement, _)| *statement == aggregate.statement)
+            self.collection.as_mut().filter(|(statement, _)| is_solicited && *statement == aggregate.statement)
         else {
             return;
         };
@@ -136,8 +138,10 @@ impl Duty {
     ) {
         self.broadcast_count += 1;
         let id = BroadcastId(self.slot.0.wrapping_mul(BROADCAST_IDS_PER_SLOT).wrapping_add(self.broadcast_count));
-        // The latest observers are better known to be up than the signers of the head's certificate.
-        self.responsive.union_with(&self.observations.get_observers());
+        // The latest observers are better known to be up than the signers of the head's certificate, but unverified.
+        if !self.observations.has_seen_invalid_aggregate() {
+            self.responsive.union_with(&self.observations.get_observers());
+        }
         let responsive = if self.responsive.is_empty() {
             &follower.chain.tree.get_head_certificate().signers
         } else {
