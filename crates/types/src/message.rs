@@ -90,6 +90,8 @@ pub enum Message {
     Snapshot(Blob),
     /// From the builder that a client called to the other builders.
     Transfer(Transfer),
+    /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
+    Heartbeat(Slot),
 }
 
 /// The queue of a link that a message uses.
@@ -147,6 +149,7 @@ impl Message {
                 Message::SnapshotRequest(_) => size_of::<Digest>(),
                 Message::Snapshot(_) => SNAPSHOT_WIRE_BYTES,
                 Message::Transfer(_) => size_of::<Transfer>(),
+                Message::Heartbeat(_) => size_of::<Slot>(),
             }
     }
 

@@ -1,4 +1,4 @@
-//! S1 and S2: which validator proposes a slot.
+//! S1 to S3: which validator proposes a slot.
 
 use crate::{Config, Header, NodeId, Slot, derive_index};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ pub enum ProposerSelection {
     /// S1: the seeded schedule alone.
     #[default]
     Scheduled,
-    /// S2: skips candidates that did not sign a recent certificate, which saves most slots of proposers that are down.
+    /// S2 and S3: skips candidates that appear to be down, which saves most of their slots.
     /// It is off by default because it favours fast and Byzantine validators. Turn it on to study long outages
     /// (journal/absent-proposers.md).
     SkipAbsent,
@@ -42,16 +42,25 @@ impl Config {
         self.iter_proposer_candidates(slot).any(|candidate| candidate == node)
     }
 
-    /// Returns the one validator that may sign a child of `parent` in `slot`.
+    /// Returns whether S3 applies: one of the two slots before `slot` is empty on the chain of `parent`, whose
+    /// certificate is then too old to show which validators are up.
+    pub fn allows_takeover(&self, slot: Slot, parent: &Header) -> bool {
+        !self.proposer_selection.is_scheduled() && parent.get_parent().slot + 2 < slot
+    }
+
+    /// Iterates over the validators that may sign a child of `parent` in `slot`, in order of precedence. There is at
+    /// least one, and exactly one unless S3 applies.
     ///
-    /// It reads the certificate inside `parent`, which the parent's id covers. The parent's own certificate would be
+    /// S2 reads the certificate inside `parent`, which the parent's id covers. The parent's own certificate would be
     /// one slot more recent, but a block can have several.
-    pub fn get_proposer(&self, slot: Slot, parent: &Header) -> NodeId {
-        let signers = &parent.parent_certificate.signers;
-        let is_recent = parent.slot + 1 == slot;
-        self.iter_proposer_candidates(slot)
-            .find(|&candidate| is_recent && signers.contains(candidate))
-            .unwrap_or_else(|| self.get_scheduled_proposer(slot))
+    pub fn iter_proposers(&self, slot: Slot, parent: &Header) -> impl Iterator<Item = NodeId> + use<'_> {
+        let (first_rank, count) = if self.allows_takeover(slot, parent) {
+            (0, CANDIDATE_COUNT as usize)
+        } else {
+            let signers = &parent.parent_certificate.signers;
+            (self.iter_proposer_candidates(slot).position(|candidate| signers.contains(candidate)).unwrap_or(0), 1)
+        };
+        self.iter_proposer_candidates(slot).skip(first_rank).take(count)
     }
 
     fn draw_proposer(&self, counters: &[u64]) -> NodeId {

@@ -20,13 +20,15 @@ struct Batch {
 }
 
 impl Batch {
-    /// S3: returns the recipients of the aggregates. Observations are also sent without a solicitation.
+    /// S4: returns the recipients of the aggregates. Observations are also sent without a solicitation.
     fn list_collectors(&self, context: &Context, tree: &BlockTree) -> SmallVec<[NodeId; 4]> {
         let mut collectors = self.origins.clone();
         if collectors.is_empty() || self.round.phase == Phase::Observation {
-            let proposer = tree.get_expected_proposer(context.config, self.round.get_collector_slot());
-            if !collectors.contains(&proposer) {
-                collectors.push(proposer);
+            let slot = self.round.get_collector_slot();
+            for proposer in context.config.iter_proposers(slot, tree.get_expected_parent(slot)) {
+                if !collectors.contains(&proposer) {
+                    collectors.push(proposer);
+                }
             }
         }
         collectors

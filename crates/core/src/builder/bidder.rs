@@ -98,7 +98,9 @@ impl Bidder {
         let head = tree.get_head();
         if !is_open
             || head.reference.slot >= self.bid_slot
-            || tree.count_proposed_blocks(config, self.bid_slot, config.get_proposer(self.bid_slot, &head.block)) > 0
+            || config
+                .iter_proposers(self.bid_slot, &head.block)
+                .any(|node| tree.count_proposed_blocks(self.bid_slot, node) > 0)
         {
             return;
         }
@@ -190,8 +192,10 @@ impl Bidder {
             bid_value: plan.value,
         });
         let signature = context.sign(SigningDomain::Bid, header.get_digest());
-        let proposer = context.config.get_proposer(slot, &tree.get_head().block);
-        context.send(proposer, Message::Bid(Arc::new(Bid { header, signature })));
+        let bid = Arc::new(Bid { header, signature });
+        for proposer in context.config.iter_proposers(slot, &tree.get_head().block) {
+            context.send(proposer, Message::Bid(bid.clone()));
+        }
         true
     }
 }

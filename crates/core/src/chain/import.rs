@@ -7,7 +7,7 @@ use slotsim_types::{
 use std::sync::Arc;
 
 /// An equivocating proposer can sign any number of blocks. Beyond this many in a slot, only a certified one is
-/// imported. The limit applies to each signer, so that one candidate cannot keep out the block of another (S2).
+/// imported. The limit applies to each signer, so that one candidate cannot keep out the block of another.
 const MAX_BLOCKS_PER_PROPOSER: usize = 2;
 const MAX_EARLY_PROOFS: usize = 16;
 
@@ -23,7 +23,8 @@ impl Chain {
                 .any(|node| self.has_orphan_capacity(block.slot, node))
             && self.orphans.iter().all(|orphan| orphan.block != block)
             && block.get_parent().slot > self.get_tip_slot()
-            && let Some(signer) = validation::find_signing_candidate(context, &block)
+            && let Some(signer) =
+                validation::find_signer(context, &block, context.config.iter_proposer_candidates(block.slot))
             && self.has_orphan_capacity(block.slot, signer)
         {
             self.orphans.push(Orphan { block: block.clone(), signer, received_at });
@@ -39,16 +40,19 @@ impl Chain {
 
     fn import_child(&mut self, context: &mut Context, block: Arc<Block>, received_at: Nanos) {
         let reference = block.get_ref();
-        let is_acceptable = self.synchronizer.has_certificate(&reference)
-            || (block.slot <= context.get_slot() + 1
-                && self.tree.find_proposer(context.config, &block).is_some_and(|proposer| {
-                    self.tree.count_proposed_blocks(context.config, block.slot, proposer) < MAX_BLOCKS_PER_PROPOSER
-                }));
-        if is_acceptable
+        let block_limit = if self.synchronizer.has_certificate(&reference) {
+            usize::MAX
+        } else if block.slot <= context.get_slot() + 1 {
+            MAX_BLOCKS_PER_PROPOSER
+        } else {
+            0
+        };
+        let has_capacity = |node| self.tree.count_proposed_blocks(block.slot, node) < block_limit;
+        if context.config.iter_proposer_candidates(block.slot).any(has_capacity)
             && self.tree.find_entry(&reference).is_none()
             && self.has_valid_parent_certificate(context, &block.bid)
         {
-            self.insert_if_valid(context, block, received_at);
+            self.insert_if_valid(context, block, received_at, block_limit);
         }
     }
 
@@ -62,15 +66,24 @@ impl Chain {
         })
     }
 
-    /// The one path by which a peer's block enters the tree. Returns whether it did.
-    fn insert_if_valid(&mut self, context: &mut Context, block: Arc<Block>, received_at: Nanos) -> bool {
-        let Some(parent) = self.tree.find_entry_mut(&block.get_parent()) else { return false };
-        if !validation::validate_block(context, &block, &parent.block, parent.get_proof().map(|proof| &**proof)) {
+    /// The one path by which a peer's block enters the tree, unless that holds `block_limit` blocks of the same slot
+    /// and proposer. Returns whether it did.
+    fn insert_if_valid(
+        &mut self,
+        context: &mut Context,
+        block: Arc<Block>,
+        received_at: Nanos,
+        block_limit: usize,
+    ) -> bool {
+        let Some(parent) = self.tree.find_entry(&block.get_parent()) else { return false };
+        let proposer =
+            validation::validate_block(context, &block, &parent.block, parent.get_proof().map(|proof| &**proof));
+        if proposer.is_none_or(|proposer| self.tree.count_proposed_blocks(block.slot, proposer) >= block_limit) {
             return false;
         }
         let reference = block.get_ref();
         self.changes.push_back(ChainChange::Imported { payload: block.get_payload_id(), builder: block.builder });
-        self.tree.insert_entry(Entry::new(block, received_at));
+        self.tree.insert_entry(Entry { proposer, ..Entry::new(block, received_at) });
         while let Some(index) = self.early_proofs.iter().position(|(proof, _)| proof.claim.block == reference) {
             let (proof, proof_received_at) = self.early_proofs.remove(index);
             self.import_proof(context, proof, proof_received_at);
@@ -152,7 +165,7 @@ impl Chain {
             }
             for block in &segment.blocks {
                 let is_known = block.slot <= self.get_tip_slot() || self.tree.find_entry(&block.get_ref()).is_some();
-                if !is_known && !self.insert_if_valid(context, block.clone(), received_at) {
+                if !is_known && !self.insert_if_valid(context, block.clone(), received_at, usize::MAX) {
                     return false;
                 }
             }

@@ -1,12 +1,14 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
-use slotsim_types::{Aggregate, Block, BlockRef, Config, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
+use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
 use std::sync::Arc;
 
 pub struct Entry {
     pub reference: BlockRef,
     pub block: Arc<Block>,
     pub received_at: Nanos,
+    /// The validator that signed the block; `None` for a block from the node's own disk.
+    pub proposer: Option<NodeId>,
     /// The block's verified prevote certificate.
     pub certificate: Option<Arc<Aggregate>>,
     /// The first valid proof and its arrival time.
@@ -26,6 +28,7 @@ impl Entry {
             reference: block.get_ref(),
             block,
             received_at,
+            proposer: None,
             certificate: None,
             proof: None,
             has_invalid_proof: false,
@@ -119,21 +122,18 @@ impl BlockTree {
         self.find_entry(block).is_some_and(|entry| entry.certificate.is_some())
     }
 
-    /// Returns the proposer of `slot` on the chain of the highest certified block below it.
-    pub fn get_expected_proposer(&self, config: &Config, slot: Slot) -> NodeId {
+    /// Returns the block that an honest block of `slot` extends: the highest certified one below it, or else the tip.
+    pub fn get_expected_parent(&self, slot: Slot) -> &Block {
         let parent = self.entries.iter().rfind(|entry| entry.reference.slot < slot && entry.certificate.is_some());
-        parent.map_or_else(|| config.get_scheduled_proposer(slot), |parent| config.get_proposer(slot, &parent.block))
+        &parent.unwrap_or(self.get_tip()).block
     }
 
-    /// Returns the validator that has to sign `block`, if its parent is here.
-    pub fn find_proposer(&self, config: &Config, block: &Block) -> Option<NodeId> {
-        self.find_entry(&block.get_parent()).map(|parent| config.get_proposer(block.slot, &parent.block))
-    }
-
-    /// Returns the number of blocks of `slot` that `proposer` signed.
-    pub fn count_proposed_blocks(&self, config: &Config, slot: Slot, proposer: NodeId) -> usize {
-        let entries = self.get_slot_entries(slot).iter();
-        entries.filter(|entry| self.find_proposer(config, &entry.block) == Some(proposer)).count()
+    /// Returns the number of blocks of `slot` that `proposer` may have signed.
+    pub fn count_proposed_blocks(&self, slot: Slot, proposer: NodeId) -> usize {
+        self.get_slot_entries(slot)
+            .iter()
+            .filter(|entry| entry.proposer.is_none_or(|signer| signer == proposer))
+            .count()
     }
 
     /// Adds `entry`, whose parent must be here. The certificate in its block certifies that parent.

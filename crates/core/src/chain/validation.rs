@@ -38,17 +38,22 @@ pub fn validate_bid(context: &mut Context, bid: &Bid, parent: &Block, known_proo
 }
 
 /// B1, without the parent's certificate, which the caller has verified or inferred from a certified descendant.
-pub fn validate_block(context: &mut Context, block: &Block, parent: &Block, known_proof: Option<&Proof>) -> bool {
-    let proposer = context.config.get_proposer(block.slot, parent);
-    verify_proposer_signature(context, block, proposer) && validate_bid(context, &block.bid, parent, known_proof)
+/// Returns the proposer of a valid block.
+pub fn validate_block(
+    context: &mut Context,
+    block: &Block,
+    parent: &Block,
+    known_proof: Option<&Proof>,
+) -> Option<NodeId> {
+    find_signer(context, block, context.config.iter_proposers(block.slot, parent))
+        .filter(|_| validate_bid(context, &block.bid, parent, known_proof))
 }
 
-/// Returns the candidate that signed `block`. Without the parent, a node cannot tell whether that is the proposer.
-pub fn find_signing_candidate(context: &mut Context, block: &Block) -> Option<NodeId> {
-    let mut candidates = context.config.iter_proposer_candidates(block.slot);
-    candidates.find(|&candidate| verify_proposer_signature(context, block, candidate))
-}
-
-fn verify_proposer_signature(context: &mut Context, block: &Block, proposer: NodeId) -> bool {
-    context.verify(proposer, SigningDomain::Block, block.get_id(), &block.signature)
+/// Returns the one of `validators` that signed `block`.
+pub fn find_signer(
+    context: &mut Context,
+    block: &Block,
+    mut validators: impl Iterator<Item = NodeId>,
+) -> Option<NodeId> {
+    validators.find(|&validator| context.verify(validator, SigningDomain::Block, block.get_id(), &block.signature))
 }

@@ -129,7 +129,8 @@ impl Custody {
     pub fn request_parent_shard(&self, context: &mut Context, follower: &mut Follower, block: &BlockRef) {
         let path = follower.chain.tree.get_path(block);
         let [.., parent, child] = path[..] else { return };
-        let mut sources = [child.block.builder, context.config.get_proposer(block.slot, &parent.block)];
+        let proposer = child.proposer.unwrap_or_else(|| context.config.get_scheduled_proposer(block.slot));
+        let mut sources = [child.block.builder, proposer];
         // After a slot without a certified block the proposer is known to hold the payload.
         if parent.reference.slot + 1 < block.slot {
             sources.reverse();

@@ -67,6 +67,7 @@ impl Validator {
             Message::RelayAcknowledgement(id) => return self.proposer.handle_acknowledgement(follower, from, id),
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
+            Message::Heartbeat(slot) => return self.proposer.takeover.handle_heartbeat(context, from, slot),
             Message::ShardRequest(payload) => return self.custody.serve_shard(context, follower, from, payload),
             Message::Shard(shard) => {
                 follower.payloads.handle_shard(context, from, &shard);

@@ -33,7 +33,7 @@ impl Relay {
         announcement: &Announcement,
         skipped: Option<&Bitmap>,
     ) -> bool {
-        // S3: a relay that lacks the parent cannot tell which candidate is the proposer.
+        // S4: a relay that lacks the parent cannot tell which candidate is the proposer.
         let config = context.config;
         let is_candidate = |slot| config.is_proposer_candidate(slot, origin);
         let is_entitled = match announcement {

@@ -5,5 +5,6 @@ mod aggregation;
 mod clocks;
 mod custody;
 mod outcomes;
+mod proposers;
 mod recovery;
 mod support;

@@ -12,6 +12,8 @@ pub(super) struct SlotActivity {
     pub fault_label: String,
     /// The candidates for proposer that were down or recovering. The saved chain decides which one was the proposer.
     pub absent_candidates: Vec<NodeId>,
+    /// The candidates that were down when the previous slot began, and so sent no heartbeat (S3).
+    pub silent_candidates: Vec<NodeId>,
     pub down_validator_count: u32,
     pub host_delay: Option<HostDelay>,
     /// The slot during which an honest node first saved this one.

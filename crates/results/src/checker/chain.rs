@@ -1,7 +1,10 @@
 //! Derives the records from the committed blocks, and compares every node's reports with them (promises 1 and 4).
 
 use super::{Checker, describe_node};
-use slotsim_types::{Aggregate, Block, Config, Digest, Nanos, NodeId, Outcome, PayloadId, Record, Slot, StatementKind};
+use slotsim_types::{
+    Aggregate, Backend, Block, Config, Digest, Nanos, NodeId, Outcome, PayloadId, Record, SigningDomain, Slot,
+    StatementKind,
+};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A saved slot, as the committed blocks define it.
@@ -23,8 +26,8 @@ pub(crate) struct Chain {
     pub tip: Arc<Block>,
     /// The slots from 1 up to the one before the tip's.
     slots: Vec<ChainSlot>,
-    /// The proposers of the slots from 1 up to the tip's.
-    proposers: Vec<NodeId>,
+    /// The proposers of the slots from 1 up to the tip's; `None` for an empty slot under S3.
+    proposers: Vec<Option<NodeId>>,
     /// The first honest report of each slot that `slots` does not reach yet.
     unverified_reports: BTreeMap<Slot, (NodeId, Record)>,
 }
@@ -43,10 +46,10 @@ impl Chain {
         self.slots.get(slot.0.checked_sub(1)? as usize)
     }
 
-    /// Returns the validator that may extend this chain in `slot`.
-    pub fn get_proposer(&self, config: &Config, slot: Slot) -> NodeId {
+    /// Returns the validator that signed the block of `slot`, or else the only one that could have.
+    pub fn find_proposer(&self, config: &Config, slot: Slot) -> Option<NodeId> {
         let committed = slot.0.checked_sub(1).and_then(|index| self.proposers.get(index as usize));
-        committed.copied().unwrap_or_else(|| config.get_proposer(slot, &self.tip))
+        committed.copied().unwrap_or_else(|| find_sole_proposer(config, slot, &self.tip))
     }
 
     /// Returns the payload of `slot` if the slot is proven.
@@ -57,9 +60,13 @@ impl Chain {
     }
 
     /// Makes `child` the tip, which decides the slots from the old tip's up to the one before its own (V5).
-    fn append_block(&mut self, config: &Config, child: &Arc<Block>) {
+    fn append_block(&mut self, config: &Config, backend: &dyn Backend, child: &Arc<Block>) {
         let parent = std::mem::replace(&mut self.tip, child.clone());
-        self.proposers.extend((parent.slot.0 + 1..=child.slot.0).map(|slot| config.get_proposer(Slot(slot), &parent)));
+        let empty_slots = (parent.slot.0 + 1..child.slot.0).map(Slot);
+        self.proposers.extend(empty_slots.map(|slot| find_sole_proposer(config, slot, &parent)));
+        let is_signer = |&node: &NodeId| backend.verify(node, SigningDomain::Block, child.get_id(), &child.signature);
+        let find_signer = || config.iter_proposers(child.slot, &parent).find(is_signer);
+        self.proposers.push(find_sole_proposer(config, child.slot, &parent).or_else(find_signer));
         let post_state = child.parent_proof.as_ref().map_or(parent.pre_state, |proof| proof.claim.post_state);
         if parent.slot > Slot::GENESIS {
             let record = Record {
@@ -90,6 +97,10 @@ impl Chain {
             self.slots.push(ChainSlot { record, block: None });
         }
     }
+}
+
+fn find_sole_proposer(config: &Config, slot: Slot, parent: &Block) -> Option<NodeId> {
+    config.iter_proposers(slot, parent).next().filter(|_| !config.allows_takeover(slot, parent))
 }
 
 impl Checker {
@@ -124,7 +135,7 @@ impl Checker {
         self.promises.order.add_examined("block_links", blocks.len() as u64);
         for block in blocks {
             self.check_parent_outcome(block);
-            self.chain.append_block(&self.config, block);
+            self.chain.append_block(&self.config, &*self.backend, block);
         }
         let later_reports = self.chain.unverified_reports.split_off(&(self.chain.get_last_slot() + 1));
         for (node, record) in std::mem::replace(&mut self.chain.unverified_reports, later_reports).into_values() {

@@ -196,6 +196,10 @@ impl Checker {
         self.byzantine.union_with(&frame.faults.byzantine);
         self.clock_offset.union_with(&frame.faults.clock_offset);
         let mut absent_candidates = self.list_candidates(frame.slot, |state| state.is_absent(frame.slot));
+        let silent_candidates = self.list_candidates(frame.slot + 1, |state| state.is_down);
+        if let Some(activity) = self.get_activity(frame.slot + 1) {
+            activity.silent_candidates = silent_candidates;
+        }
 
         // Votes come first, because the records of this frame may rest on them.
         let reporters = self.group_reporters(frame);

@@ -9,7 +9,7 @@ use crate::{
     evidence::{CounterKind, MilestoneKind, SampleKind},
     histogram::{BinScale, to_milliseconds},
 };
-use slotsim_types::{Nanos, Outcome, PrevoteRefusal, Slot};
+use slotsim_types::{Nanos, NodeId, Outcome, PrevoteRefusal, Slot};
 
 impl Checker {
     /// Makes the rows of the verified slots final that were saved during `saved_in_slot` or before.
@@ -94,13 +94,14 @@ impl Checker {
         let get_time = |kind, percent| get_samples(kind).get_percentile(percent).map(|bin| scale.get_time(bin));
         let get_milliseconds = |kind, percent| get_time(kind, percent).map(to_milliseconds);
         let get_offset = |kind| block.get_milestone_time(kind).map(|time| time - self.config.get_slot_start(slot));
-        let get_delay = |start: Option<Nanos>, end: Option<Nanos>| Some(to_milliseconds((end? - start?).max(0)));
+        let get_delay =
+            |start: Option<Nanos>, end: Option<Nanos>| Some(to_milliseconds(end?.saturating_sub(start?).max(0)));
         let get_count = |kind: CounterKind| activity.counters[kind as usize];
         let quorum_vote_time = get_samples(VoteSent).get_bin_at_rank(self.quorum as u64).map(|bin| scale.get_time(bin));
         let prover_cpu_time = get_count(CounterKind::ProverCpu) as Nanos;
         SlotRow {
             slot: slot.0,
-            proposer: self.chain.get_proposer(&self.config, slot).0,
+            proposer: self.get_proposer(slot, activity).0,
             timely_count: block.timely.len() as u32,
             prevote_count: block.prevoters.len() as u32,
             vote_count: block.voters.len() as u32,
@@ -140,8 +141,15 @@ impl Checker {
         }
     }
 
+    fn get_proposer(&self, slot: Slot, activity: &SlotActivity) -> NodeId {
+        let mut candidates = self.config.iter_proposer_candidates(slot);
+        (self.chain.find_proposer(&self.config, slot))
+            .or_else(|| candidates.find(|candidate| !activity.silent_candidates.contains(candidate)))
+            .unwrap_or_else(|| self.config.get_scheduled_proposer(slot))
+    }
+
     fn is_proposer_down(&self, slot: Slot, activity: &SlotActivity) -> bool {
-        activity.absent_candidates.contains(&self.chain.get_proposer(&self.config, slot))
+        activity.absent_candidates.contains(&self.get_proposer(slot, activity))
     }
 
     fn explain_empty_slot(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {

@@ -71,7 +71,9 @@ impl Auction {
                     || parent.reference.slot + 1 == bid.header.slot
                     || follower.payloads.get_payload(&parent.block.get_payload_id()).is_some()
             });
-            let is_own = |parent: &&Entry| context.config.get_proposer(bid.header.slot, &parent.block) == context.node;
+            let is_own = |parent: &&Entry| {
+                context.config.iter_proposers(bid.header.slot, &parent.block).any(|node| node == context.node)
+            };
             match acceptable_parent.filter(is_own) {
                 None => index += 1,
                 Some(parent)

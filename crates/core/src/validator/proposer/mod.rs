@@ -4,6 +4,7 @@
 mod auction;
 mod duty;
 mod observations;
+mod takeover;
 
 use crate::aggregation::Round;
 use crate::follower::Follower;
@@ -13,7 +14,9 @@ use std::sync::Arc;
 
 #[derive(Default)]
 pub struct Proposer {
+    /// Every candidate keeps bids and observations, because it may yet become the proposer.
     duties: Vec<Duty>,
+    pub takeover: takeover::Takeover,
     /// Keeps a clock that steps back from causing a second block for a slot.
     proposed_slot: Slot,
 }
@@ -46,7 +49,8 @@ impl Proposer {
                 context.now + timing.relay_timeout + timing.aggregator_timeout,
                 Timer::ObservationCollection(slot - 1),
             );
-            if is_proposer(context, follower, slot) {
+            takeover::send_heartbeats(context, follower, slot);
+            if self.takeover.is_proposer(context, follower, slot) {
                 auction::prefetch_head_payload(context, follower, slot);
             }
         }
@@ -75,7 +79,7 @@ impl Proposer {
 
     pub fn request_observations(&mut self, context: &mut Context, follower: &Follower, observed_slot: Slot) {
         if let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == observed_slot + 1)
-            && is_proposer(context, follower, duty.slot)
+            && self.takeover.is_proposer(context, follower, duty.slot)
         {
             duty.request_observations(context, follower);
         }
@@ -92,10 +96,13 @@ impl Proposer {
     /// `first_slot` is the first slot in which the validator may sign a block (R3).
     pub fn advance(&mut self, context: &mut Context, follower: &Follower, first_slot: Slot) {
         for duty in &mut self.duties {
-            duty.publish_observations(context, follower);
+            // A candidate that has yielded would repeat the proposer's publications.
+            if !self.takeover.has_yielded(context, follower, duty.slot) {
+                duty.publish_observations(context, follower);
+            }
             if duty.slot >= first_slot
                 && duty.slot > self.proposed_slot
-                && is_proposer(context, follower, duty.slot)
+                && self.takeover.is_proposer(context, follower, duty.slot)
                 && duty.try_propose(context, follower)
             {
                 self.proposed_slot = duty.slot;
@@ -106,9 +113,4 @@ impl Proposer {
     pub fn prune(&mut self, slot: Slot) {
         self.duties.retain(|duty| duty.slot.0.abs_diff(slot.0) <= 1);
     }
-}
-
-/// Every candidate keeps bids and observations, because its head may still change. Only the proposer acts on them.
-fn is_proposer(context: &Context, follower: &Follower, slot: Slot) -> bool {
-    follower.chain.tree.get_expected_proposer(context.config, slot) == context.node
 }
