@@ -37,7 +37,7 @@ const getRow = (columns, slot) =>
   Object.fromEntries(Object.entries(columns).map(([name, values]) => [name, values[slot - 1]]));
 
 function describeBlock(row) {
-  if (row.builder === null) return `Validator ${row.proposer} was the scheduled proposer.`;
+  if (row.builder === null) return `Validator ${row.proposer} was the proposer.`;
   return (
     `Validator ${row.proposer} proposed the block of builder ${row.builder}, with a payload of ` +
     `${formatBytes(row.payload_bytes)} and a declared proving cost of ${formatMilliseconds(row.proving_cost_ms)}.`

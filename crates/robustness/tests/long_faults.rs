@@ -18,6 +18,20 @@ fn get_max_signing_slots(summary: &Summary) -> f64 {
     summary.recovery_slots.signing.as_ref().expect("a validator restarted").max
 }
 
+#[test]
+fn rows_name_the_proposer_that_signed_when_absent_ones_are_skipped() {
+    let text = "slots = 1000\nprotocol.proposer_selection = \"skip-absent\"\n\
+                [[faults]]\nkind = \"crash\"\nvalidators = \"0-4\"\nslots = \"2-1000\"";
+    let rows = run_scenario(text, RunOptions::default()).rows;
+    for row in &rows[1..] {
+        let is_down = row.proposer <= 4;
+        assert_eq!((row.outcome == RowOutcome::Empty, row.proposer_down), (is_down, is_down), "{row:?}");
+    }
+    // The schedule alone loses 5 slots in 16, and four candidates about 1 in 100.
+    let empty_count = rows.iter().filter(|row| row.proposer_down).count();
+    assert!((1..30).contains(&empty_count), "{empty_count} slots are empty");
+}
+
 /// What all nodes did in one interval of slots.
 #[derive(Clone, Copy, Debug, Default)]
 struct Usage {

@@ -89,15 +89,16 @@ fn fault_free_run_sends_no_more_messages() {
         let counter = count.clone();
         cluster.filter = Box::new(move |_, _, _, message| {
             assert!(!matches!(message, Message::Heartbeat(_)));
-            // These follow the groups alone. A proposer that is also a relay saves a few others, in either mode.
-            counter.set(counter.get() + u32::from(matches!(message, Message::Bid(_) | Message::Attestation(_))));
+            counter.set(counter.get() + 1);
             Some(0)
         });
         cluster.run_until_slot(22);
         assert_slots_proven(&cluster, 1..=20, &[]);
         count.get()
     };
-    assert!(count_messages(ProposerSelection::SkipAbsent) <= count_messages(ProposerSelection::Scheduled));
+    let [scheduled_count, count] = [ProposerSelection::Scheduled, ProposerSelection::SkipAbsent].map(count_messages);
+    // In either mode, a proposer that happens to be a relay sends a few messages to itself, which are not counted.
+    assert!(count <= scheduled_count + scheduled_count / 200, "{count} messages, expected {scheduled_count}");
 }
 
 #[test]
