@@ -95,6 +95,7 @@ fn pairing_product_equals_that_of_blst_inside_and_outside_the_subgroups() {
             {
                 let expected = portable::compute_pairing_product(signature, message, &key);
                 assert_eq!(compute_pairing_product(signature, message, &key), expected);
+                assert!(key != small_key || expected.fp6 == [blst::blst_fp6::default(); 2]);
             }
         }
     }

@@ -6,7 +6,7 @@ use super::{
     fp12::Fp12,
     iter_parameter_bits,
 };
-use blst::{blst_fp2, blst_fp6, blst_fp12, blst_p1_affine, blst_p2_affine};
+use blst::{blst_fp6, blst_fp12, blst_p1_affine, blst_p2_affine};
 use std::{array::from_fn, sync::OnceLock};
 
 /// 63 doublings and 5 additions.
@@ -86,9 +86,12 @@ impl MillerLoop {
         [[c0, c1, c2], [dy_key_x - dx_key_y, chord_x * -1, chord_y]]
     }
 
-    /// Returns the product of both Miller functions, or `None` if a multiple of `key` is infinity or equals `key`.
+    /// Returns the product of both Miller functions.
+    ///
+    /// Among the points of the curve, only a key of order 13 is an exception of the addition formula. The product is
+    /// then zero, as in blst.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn compute_product(&mut self) -> Option<Fp12> {
+    fn compute_product(&mut self) -> Fp12 {
         let mut generator_lines = get_generator_lines().iter();
         let mut get_next_line = || generator_lines.next().expect("the table has a line for each step");
         let multiply_by_lines = |product: &Fp12, [first, second]: &[Line; 2]| {
@@ -101,8 +104,7 @@ impl MillerLoop {
                 product = multiply_by_lines(&product, &self.add_key(get_next_line()));
             }
         }
-        // Either exception sets z to zero, and every later step keeps it zero.
-        (self.multiple[2].to_blst() != blst_fp2::default()).then(|| product.conjugate())
+        product.conjugate()
     }
 }
 
@@ -150,9 +152,6 @@ pub fn compute_pairing_product(
     let embed = |point: &blst_p1_affine| [point.x, point.y].map(|value| Fp2::from_real(Fp::from_blst(&value)));
     let key = [Fp2::from_blst(&negated_key.x), Fp2::from_blst(&negated_key.y)];
     let multiple = [key[0], key[1], Fp2::from_real(Fp::one())];
-    match (MillerLoop { signature: embed(signature), message: embed(message), key, multiple }).compute_product() {
-        Some(product) => apply_final_exponentiation(&product).to_blst(),
-        // The key has a small order. The pairing is undefined, so its value depends on the formulas.
-        None => crate::portable::compute_pairing_product(signature, message, negated_key),
-    }
+    let mut miller_loop = MillerLoop { signature: embed(signature), message: embed(message), key, multiple };
+    apply_final_exponentiation(&miller_loop.compute_product()).to_blst()
 }
