@@ -26,6 +26,8 @@ pub struct Broadcast {
     responsive: Bitmap,
     /// The relays that were sent the announcement.
     addressed: Bitmap,
+    /// Those of them that were asked to forward it.
+    tried: Bitmap,
     progress: Vec<GroupProgress>,
     timeout_count: i64,
     /// The timeout before which a stalled round is not retried, once an invalid aggregate has been seen.
@@ -52,6 +54,7 @@ impl Broadcast {
             responsive,
             progress: vec![progress; groups.groups.len()],
             addressed: Bitmap::default(),
+            tried: Bitmap::default(),
             timeout_count: 0,
             backoff_end: None,
             previous_attested_count: 0,
@@ -128,7 +131,7 @@ impl Broadcast {
             } else {
                 let first = matches!(self.announcement, Announcement::Proof(_)).then(|| group.get_proof_relay());
                 let others = group.iter_relays(self.slot, &self.responsive).filter(|&relay| Some(relay) != first);
-                let untried = first.into_iter().chain(others).filter(|&relay| !self.addressed.contains(relay));
+                let untried = first.into_iter().chain(others).filter(|&relay| !self.tried.contains(relay));
                 // A retry spreads over the group, because the fastest members may all be down or faulty.
                 let count_responsive = || untried.clone().filter(|&relay| self.responsive.contains(relay)).count();
                 let step = if progress.tried_count == 0 { 1 } else { count_responsive() / progress.next_relay_count };
@@ -138,6 +141,9 @@ impl Broadcast {
                 let skipped = if is_direct { Some(groups.all_validators.clone()) } else { skipped.clone() };
                 context.send(relay, Message::Relay { id: self.id, announcement: self.announcement.clone(), skipped });
                 self.addressed.insert(relay);
+                if !is_direct {
+                    self.tried.insert(relay);
+                }
             }
             progress.is_finished = is_direct;
             if !is_direct {

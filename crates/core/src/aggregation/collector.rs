@@ -1,47 +1,11 @@
 //! A proposer's merging of the relays' aggregates of one round.
 
-use super::Groups;
-use slotsim_types::{Aggregate, Bitmap, BlsSignature, Context, NodeId, Statement};
-use std::{cmp::Reverse, sync::Arc};
+use super::{Groups, tally::Tally};
+use slotsim_types::{Aggregate, Bitmap, Context, NodeId, Statement};
+use std::sync::Arc;
 
 /// Bounds the aggregates that one relay can make a collector keep.
 const MAX_PARTS_PER_RELAY: usize = 64;
-
-struct Part {
-    aggregate: Arc<Aggregate>,
-    relay: NodeId,
-    signer_count: usize,
-    is_merged: bool,
-    is_verified: bool,
-}
-
-/// The aggregates of one statement.
-struct Tally {
-    /// The statement and the signers of the merged parts, which are disjoint. Its signature is not yet computed.
-    merged: Aggregate,
-    parts: Vec<Part>,
-}
-
-impl Tally {
-    /// Chooses disjoint parts greedily: verified before unverified among the largest.
-    fn merge_parts(&mut self) {
-        self.parts.sort_by_key(|part| Reverse((part.signer_count, part.is_verified)));
-        self.merged.signers = Bitmap::default();
-        for part in &mut self.parts {
-            part.is_merged = self.merged.signers.count_common(&part.aggregate.signers) == 0;
-            if part.is_merged {
-                self.merged.signers.union_with(&part.aggregate.signers);
-            }
-        }
-    }
-
-    fn combine_parts(&self, context: &mut Context) -> Option<Aggregate> {
-        let merged_parts = self.parts.iter().filter(|part| part.is_merged);
-        let signatures: Vec<_> = merged_parts.clone().map(|part| part.aggregate.signature).collect();
-        let aggregate = Aggregate { signature: context.combine_signatures(&signatures)?, ..self.merged.clone() };
-        (merged_parts.clone().all(|part| part.is_verified) || context.verify_aggregate(&aggregate)).then_some(aggregate)
-    }
-}
 
 /// Verifies only the merged aggregate, and its parts one by one only if that fails.
 #[derive(Default)]
@@ -62,29 +26,29 @@ impl Collector {
     }
 
     pub fn add_aggregate(&mut self, groups: &Groups, relay: NodeId, aggregate: Arc<Aggregate>) {
-        let parts = self.tallies.iter().flat_map(|tally| &tally.parts);
         if self.banned_relays.contains(relay)
             || aggregate.signers.is_empty()
             || !aggregate.signers.is_within(groups.all_validators.len() as u32)
             || !aggregate.signers.iter().all(|signer| groups.are_in_one_group(signer, relay))
-            || parts.filter(|part| part.relay == relay).count() >= MAX_PARTS_PER_RELAY
+            || self.tallies.iter().map(|tally| tally.count_parts(relay)).sum::<usize>() >= MAX_PARTS_PER_RELAY
         {
             return;
         }
         let statement = aggregate.statement;
         let index = self.find_tally_index(&statement).unwrap_or_else(|| {
-            let merged = Aggregate { statement, signers: Bitmap::default(), signature: BlsSignature([0; 48]) };
-            self.tallies.push(Tally { merged, parts: Vec::new() });
+            self.tallies.push(Tally::new(statement));
             self.tallies.len() - 1
         });
-        let tally = &mut self.tallies[index];
-        let (signer_count, common_count) =
-            (aggregate.signers.len(), tally.merged.signers.count_common(&aggregate.signers));
-        tally.merged.signers.union_with(&aggregate.signers);
-        tally.parts.push(Part { signer_count, aggregate, relay, is_merged: common_count == 0, is_verified: false });
-        // A part that adds no signer is only a spare, in case a merged one turns out to be invalid.
-        if (1..signer_count).contains(&common_count) {
-            tally.merge_parts();
+        self.tallies[index].add_part(relay, groups.get_group_index(relay), aggregate);
+    }
+
+    /// Drops the invalid parts before a retry, because they hide the members that it must reach. `recent_signers` are
+    /// the signers of a recent certificate, whose parts are probably valid.
+    pub fn verify_claims(&mut self, context: &mut Context, recent_signers: &Bitmap) {
+        for tally in &mut self.tallies {
+            tally.verify_jointly(context, |_| true);
+            tally.verify_jointly(context, |relay| recent_signers.contains(relay));
+            tally.verify_individually(context, &mut self.banned_relays);
         }
     }
 
@@ -111,24 +75,49 @@ impl Collector {
         &mut self,
         context: &mut Context,
         statement: &Statement,
+        recent_signers: &Bitmap,
         is_sufficient: impl Fn(&Aggregate) -> bool,
     ) -> Option<Arc<Aggregate>> {
         let index = self.find_tally_index(statement)?;
         let tally = &mut self.tallies[index];
-        while !tally.parts.is_empty() && is_sufficient(&tally.merged) {
-            if let Some(aggregate) = tally.combine_parts(context) {
+        // The first search for invalid parts is cheap, and the second is complete.
+        for attempt in 0..3 {
+            if tally.merged.signers.is_empty() || !is_sufficient(&tally.merged) {
+                break;
+            }
+            if let Some(aggregate) = tally.build_aggregate(context) {
                 return Some(Arc::new(aggregate));
             }
-            for part in tally.parts.iter_mut().filter(|part| part.is_merged && !part.is_verified) {
-                part.is_verified =
-                    !self.banned_relays.contains(part.relay) && context.verify_aggregate(&part.aggregate);
-                if !part.is_verified {
-                    self.banned_relays.insert(part.relay);
-                }
+            if attempt == 0 {
+                tally.verify_jointly(context, |relay| recent_signers.contains(relay));
+            } else {
+                tally.forget_joint_verification();
             }
-            tally.parts.retain(|part| part.is_verified || !self.banned_relays.contains(part.relay));
-            tally.merge_parts();
+            tally.verify_individually(context, &mut self.banned_relays);
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::{BlockRef, BlsSignature, Config};
+
+    #[test]
+    fn overlapping_batches_leave_no_gap() {
+        let groups = Groups::new(&Config::new_uniform(100, 1));
+        let members = &groups.groups[0].members;
+        let batches = [(0, 0..4), (0, 4..7), (0, 7..10), (1, 2..9)];
+        for first_index in 0..batches.len() {
+            let mut collector = Collector::default();
+            for (relay, range) in batches.iter().cycle().skip(first_index).take(batches.len()).cloned() {
+                let (statement, signers) =
+                    (Statement::new_prevote(BlockRef::default()), members[range].iter().copied());
+                let aggregate = Aggregate { statement, signers: signers.collect(), signature: BlsSignature([0; 48]) };
+                collector.add_aggregate(&groups, members[relay], Arc::new(aggregate));
+            }
+            assert_eq!(collector.get_signers(|_| true).len(), 10, "first batch {first_index}");
+        }
     }
 }

@@ -8,6 +8,7 @@ mod batcher;
 mod broadcast;
 mod collector;
 mod groups;
+mod tally;
 
 pub use batcher::Batcher;
 pub use broadcast::{Broadcast, RELAY_GROWTH_FACTOR};

@@ -90,7 +90,7 @@ impl Validator {
         announcement: Announcement,
     ) {
         if let Some(round) = Round::from_announcement(&announcement) {
-            self.relay.handle_solicitation(context, &self.follower.protocol, from, round);
+            self.relay.handle_solicitation(context, &self.follower, from, round);
         }
         if let Announcement::Observations(aggregates) = &announcement {
             self.voter.handle_observations(context, aggregates);

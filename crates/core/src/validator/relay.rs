@@ -12,8 +12,9 @@ pub struct Relay {
     solicitations: Vec<(Round, NodeId)>,
     /// This validator's latest attestation of each phase.
     attestations: [Option<Attestation>; 3],
-    /// The relay that solicited last, and the slot of its round.
-    latest_relay: Option<(Slot, NodeId)>,
+    /// The relay for unsolicited attestations, and the slot in which it solicited. It is the first that has signed the
+    /// head's certificate, so that retries do not scatter a group's observations over many relays.
+    default_relay: Option<(Slot, NodeId)>,
     batcher: Batcher,
 }
 
@@ -94,11 +95,16 @@ impl Relay {
     }
 
     /// Sends `relay` this validator's attestation of `round`, now or once there is one.
-    pub fn handle_solicitation(&mut self, context: &mut Context, protocol: &Protocol, relay: NodeId, round: Round) {
-        if !protocol.groups.are_in_one_group(context.node, relay) || !round.is_near(context.get_slot()) {
+    pub fn handle_solicitation(&mut self, context: &mut Context, follower: &Follower, relay: NodeId, round: Round) {
+        if !follower.protocol.groups.are_in_one_group(context.node, relay) || !round.is_near(context.get_slot()) {
             return;
         }
-        self.latest_relay = Some((round.slot, relay));
+        let recent_signers = &follower.chain.tree.get_head_certificate().signers;
+        if self.default_relay.is_none_or(|(slot, known)| {
+            slot != round.slot || (!recent_signers.contains(known) && recent_signers.contains(relay))
+        }) {
+            self.default_relay = Some((round.slot, relay));
+        }
         match self.attestations[round.phase as usize] {
             Some(attestation) if attestation.statement.slot == round.slot => {
                 context.send(relay, Message::Attestation(attestation))
@@ -122,7 +128,7 @@ impl Relay {
         }
         if !is_sent {
             let relay =
-                self.latest_relay.filter(|&(slot, _)| slot == round.slot).map(|(_, relay)| relay).or_else(|| {
+                self.default_relay.filter(|&(slot, _)| slot == round.slot).map(|(_, relay)| relay).or_else(|| {
                     let group = follower.protocol.groups.get_group(context.node);
                     group.iter_relays(round.slot, &follower.chain.tree.get_head_certificate().signers).next()
                 });

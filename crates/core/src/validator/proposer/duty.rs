@@ -62,8 +62,10 @@ impl Duty {
             return;
         };
         collector.add_aggregate(&follower.protocol.groups, relay, aggregate);
-        let quorum = context.config.get_quorum();
-        let Some(certificate) = collector.build_aggregate(context, statement, |merged| merged.signers.len() >= quorum)
+        let (quorum, recent_signers) =
+            (context.config.get_quorum(), &follower.chain.tree.get_head_certificate().signers);
+        let Some(certificate) =
+            collector.build_aggregate(context, statement, recent_signers, |merged| merged.signers.len() >= quorum)
         else {
             return;
         };
@@ -167,16 +169,16 @@ impl Duty {
 
     pub fn handle_broadcast_timer(&mut self, context: &mut Context, follower: &Follower, id: BroadcastId) {
         let Some(index) = self.broadcasts.iter().position(|broadcast| broadcast.id == id) else { return };
-        let attested =
-            Round::from_announcement(&self.broadcasts[index].announcement).and_then(|round| match &self.collection {
-                _ if round.phase == Phase::Observation => {
-                    self.observations.get_observers_if_incomplete(context, follower)
-                }
-                Some((statement, collector)) if Round::from_statement(statement) == round => {
-                    Some(collector.get_signers(|_| true))
-                }
-                _ => None,
-            });
+        let attested = Round::from_announcement(&self.broadcasts[index].announcement).and_then(|round| match &mut self
+            .collection
+        {
+            _ if round.phase == Phase::Observation => self.observations.get_observers_if_incomplete(context, follower),
+            Some((statement, collector)) if Round::from_statement(statement) == round => {
+                collector.verify_claims(context, &follower.chain.tree.get_head_certificate().signers);
+                Some(collector.get_signers(|_| true))
+            }
+            _ => None,
+        });
         if self.observations.has_seen_invalid_aggregate()
             || self.collection.as_ref().is_some_and(|(_, collector)| collector.has_seen_invalid_aggregate())
         {

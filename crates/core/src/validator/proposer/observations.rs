@@ -66,12 +66,13 @@ impl ObservationCollection {
     pub fn poll_publication(&mut self, context: &mut Context, follower: &Follower) -> Option<Publication> {
         let (config, rule, head) =
             (context.config, follower.protocol.voting_rule, follower.chain.tree.get_head().reference);
+        let recent_signers = &follower.chain.tree.get_head_certificate().signers;
         for view in [View::Timely, View::Late] {
             let statement = Statement { kind: StatementKind::Observation(view), slot: self.slot, block: head };
             if !self.published_evidence.contains(&(head, view))
-                && let Some(evidence) = self
-                    .collector
-                    .build_aggregate(context, &statement, |merged| rule.is_evidence(config, merged, head, view))
+                && let Some(evidence) = self.collector.build_aggregate(context, &statement, recent_signers, |merged| {
+                    rule.is_evidence(config, merged, head, view)
+                })
             {
                 self.published_evidence.push((head, view));
                 return Some(Publication::Evidence(evidence));
@@ -86,7 +87,7 @@ impl ObservationCollection {
         statements.truncate(MAX_QUORUM_STATEMENTS);
         let aggregates: Vec<_> = statements
             .iter()
-            .filter_map(|(_, statement)| self.collector.build_aggregate(context, statement, |_| true))
+            .filter_map(|(_, statement)| self.collector.build_aggregate(context, statement, recent_signers, |_| true))
             .collect();
         let observers: Bitmap = aggregates.iter().flat_map(|aggregate| aggregate.signers.iter()).collect();
         self.is_quorum_published = observers.len() >= config.get_quorum();
