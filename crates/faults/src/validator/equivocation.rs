@@ -1,7 +1,7 @@
 //! `equivocate`: two blocks for one slot, attestations of every block, and observations of both views.
 //!
-//! The honest proposer broadcasts and certifies the first block. This module does both for the second, so that a
-//! protocol which lets both reach a quorum ends up with conflicting certificates.
+//! The honest proposer broadcasts the first block, and this module the second. It also collects the attestations of
+//! both, unsolicited ones included, so that a protocol which lets both reach a quorum has conflicting certificates.
 
 use super::attestations::{is_observation, sign_attestation};
 use crate::{delay::DelayedOutputs, forgery::invert_view};
@@ -21,8 +21,8 @@ pub struct Equivocation {
     bids: Vec<Arc<Bid>>,
     signed_statements: Vec<Statement>,
     second_block: Option<Arc<Block>>,
-    /// The prevote or vote that is being collected for `second_block`, with the sum of its parts so far.
-    collection: Option<(Statement, Option<Aggregate>)>,
+    /// The prevote or vote that is being collected for each block, with the sum of its parts so far.
+    collections: Vec<(Statement, Option<Aggregate>)>,
 }
 
 /// Validators with an odd index get the second block first.
@@ -68,9 +68,9 @@ impl Equivocation {
         }
     }
 
-    /// Adds `part` to the collection for the second block, and announces a certificate that it completes.
+    /// Adds `part` to the collection for its block, and announces a certificate that it completes.
     fn collect_aggregate(&mut self, context: &mut Context, part: &Aggregate) -> Option<()> {
-        let (statement, sum) = self.collection.as_mut().filter(|(statement, _)| *statement == part.statement)?;
+        let (statement, sum) = self.collections.iter_mut().find(|(statement, _)| *statement == part.statement)?;
         let mut merged = part.clone();
         if let Some(sum) = sum.as_ref() {
             (sum.signers.count_common(&part.signers) == 0).then_some(())?;
@@ -85,7 +85,7 @@ impl Equivocation {
             *statement = Statement::new_vote(statement.block);
             Announcement::PrevoteCertificate(certificate)
         } else {
-            self.collection = None;
+            self.collections.retain(|(statement, _)| *statement != certificate.statement);
             Announcement::VoteCertificate(certificate)
         };
         for node in context.config.iter_validators().chain(context.config.iter_builders()) {
@@ -147,7 +147,7 @@ impl Equivocation {
             let message = Message::Announcement(Announcement::Block(lacked_block.clone()));
             delayed_outputs.emit_at(context, context.now + config.timing.relay_timeout, Output::Send { to, message });
         }
-        self.collection = Some((Statement::new_prevote(second_block.get_ref()), None));
+        self.collections = [block, &second_block].map(|block| (Statement::new_prevote(block.get_ref()), None)).into();
         self.second_block = Some(second_block);
     }
 }
