@@ -83,8 +83,8 @@ of a case but not for a long run.
 Lasting link overload is not drawn: bursts of 2 MB last four slots at most. With 16 MB payloads over `whole` gossip, a
 client's retrieval can time out although the shards exist. The checker reported that against availability, because it
 excused only injected network faults. It now also excuses a failure within 16 slots of a payload whose delay was a whole slot
-beyond the bound. Seeds 1 and 3 of that study configuration, which had failed, both hold. Reporting queue drops to the
-checker would be more exact, but needs a new measurement in both engines.
+beyond the bound. Seeds 1 and 3 of that study configuration, which had failed, both hold. Reported queue drops have since
+replaced that rule ([checker.md](checker.md)).
 
 ## Mutations
 

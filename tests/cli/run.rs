@@ -3,9 +3,10 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use nix::sys::signal::Signal;
 use slotsim_results::{RowOutcome, RunDirectory};
 
-use crate::cluster::{Workspace, assert_output, assert_promises_hold, get_process_state, lock_machine};
+use crate::cluster::{Workspace, assert_output, assert_promises_hold, get_process_state, lock_machine, wait_until};
 
 #[test]
 fn runs_quickstart_by_default() {
@@ -56,4 +57,23 @@ fn runs_and_checks_on_the_virtual_engine() {
     assert_output(&workspace.execute("check out"), 0, "all five promises hold");
     assert_output(&workspace.execute("resume out"), 0, "already complete");
     assert_output(&workspace.execute("fault out crash --validators 0"), 2, "no live cluster");
+}
+
+#[test]
+fn live_nodes_report_the_drops_of_their_full_queues() {
+    // One chunk occupies a link for 50 ms, and a message may wait 1 ms.
+    for (uplink, downlink) in [("1Mbit/s", "1000Gbit/s"), ("1000Gbit/s", "1Mbit/s")] {
+        let settings = format!(
+            "network.time_scale = 1\nnetwork.max_queue_delay = \"1ms\"\nnetwork.mesh.chunk_size = \"6kB\"\n\
+             network.classes = [{{ name = \"slow\", share = 1.0, uplink = \"{uplink}\", downlink = \"{downlink}\" }}]"
+        );
+        let (_lock, workspace) = (lock_machine(), Workspace::new(30, &settings));
+        let run = workspace.spawn_run();
+        let read_drop_count =
+            || slotsim_live::check(&RunDirectory::open(&workspace.get_path("out")).ok()?).ok()?.queue_drop_count;
+        wait_until("the evidence has a queue drop", || read_drop_count() > Some(0));
+        run.send_signal(Signal::SIGINT);
+        run.wait_for_output();
+        assert!(workspace.open_run().read_summary().unwrap().queue_drop_count > Some(0));
+    }
 }

@@ -31,7 +31,7 @@ fn main() {
             now += 30_000;
             let (size, priority) = black_box((65_536, Priority::Bulk));
             let arrival = links[from].0.send_message(&topology, &conditions, now, NodeId(to as u32), size, priority);
-            black_box(arrival.and_then(|arrival| links[to].1.receive_message(&topology, arrival, size, priority)));
+            black_box(arrival.ok().and_then(|arrival| links[to].1.receive_message(&topology, arrival, size, priority)));
         }
         let nanos_per_message = start.elapsed().as_nanos() as f64 / (PAIR_COUNT * ROUND_COUNT) as f64;
         println!("{node_count} nodes: {nanos_per_message:.1} ns per message");

@@ -16,5 +16,5 @@ mod topology;
 
 pub use conditions::{NetworkConditions, NetworkEffect, NetworkRule};
 pub use profile::{LinkClass, NodeAssignment, Profile, Region};
-pub use queue::{Downlink, Uplink};
+pub use queue::{Downlink, DropCause, Uplink};
 pub use topology::{Topology, TopologyOptions};

@@ -5,6 +5,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_types::{Nanos, NodeId, Priority};
 
+/// Why a message does not leave an uplink, or does not arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropCause {
+    /// It would wait longer than the topology's `max_queue_delay`.
+    QueueFull,
+    /// An injected partition or loss.
+    Fault,
+}
+
 /// The sending side of a node's link.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Uplink {
@@ -54,8 +63,8 @@ impl Uplink {
         Uplink { node, backlog: Backlog::EMPTY, message_count: 0 }
     }
 
-    /// Returns the time at which the last bit of a message sent at `now` reaches the downlink of `to`, or `None` if the
-    /// message is dropped. The result is at least `now + topology.get_latency(node, to)`.
+    /// Returns the time at which the last bit of a message sent at `now` reaches the downlink of `to`.
+    /// The result is at least `now + topology.get_latency(node, to)`.
     #[inline]
     pub fn send_message(
         &mut self,
@@ -65,18 +74,18 @@ impl Uplink {
         to: NodeId,
         wire_size: usize,
         priority: Priority,
-    ) -> Option<Nanos> {
+    ) -> Result<Nanos, DropCause> {
         let random_bits = topology.derive_message_bits(self.node, self.message_count);
         self.message_count += 1;
         let impairment = conditions.get_impairment(self.node, to, random_bits);
         if impairment.is_partitioned {
-            return None;
+            return Err(DropCause::Fault);
         }
         let upload_time = topology.get_upload_time(self.node, wire_size);
-        let start = self.backlog.enqueue(topology, priority, now, upload_time)?;
+        let start = self.backlog.enqueue(topology, priority, now, upload_time).ok_or(DropCause::QueueFull)?;
         let transfer_time = upload_time.max(topology.get_download_time(to, wire_size));
         let latency = topology.apply_jitter(topology.get_latency(self.node, to), random_bits);
-        (!impairment.is_lost).then_some(start + transfer_time + latency + impairment.delay)
+        (!impairment.is_lost).then_some(start + transfer_time + latency + impairment.delay).ok_or(DropCause::Fault)
     }
 }
 

@@ -37,12 +37,14 @@ fn send_chunks(topology: &Topology, priorities: &[Priority]) -> Vec<Option<Nanos
     let arrivals = priorities
         .iter()
         .map(|priority| uplink.send_message(topology, &conditions, 0, NodeId(1), CHUNK_BYTES, *priority));
+    let arrivals = arrivals.map(|arrival| arrival.inspect_err(|&cause| assert_eq!(cause, DropCause::QueueFull)).ok());
     arrivals.map(|arrival| arrival.map(|time| (time - LATENCY) / MILLISECOND)).collect()
 }
 
 fn send_empty_message(conditions: &NetworkConditions, from: u32, to: u32) -> Option<Nanos> {
     let topology = create_uniform_topology(EXACT_OPTIONS);
-    Uplink::new(NodeId(from)).send_message(&topology, conditions, 0, NodeId(to), 0, Priority::Control)
+    let arrival = Uplink::new(NodeId(from)).send_message(&topology, conditions, 0, NodeId(to), 0, Priority::Control);
+    arrival.inspect_err(|&cause| assert_eq!(cause, DropCause::Fault)).ok()
 }
 
 fn create_conditions(effect: NetworkEffect, one_way: bool) -> NetworkConditions {
@@ -54,8 +56,9 @@ fn slower_end_limits_an_uncongested_transfer() {
     let topology = create_uniform_topology(EXACT_OPTIONS);
     for (from, to, transfer_time) in [(0, 1, 10 * MILLISECOND), (4, 1, 5 * MILLISECOND), (0, 4, 10 * MILLISECOND)] {
         let conditions = NetworkConditions::default();
-        let arrival =
-            Uplink::new(NodeId(from)).send_message(&topology, &conditions, 0, NodeId(to), CHUNK_BYTES, Priority::Bulk);
+        let arrival = Uplink::new(NodeId(from))
+            .send_message(&topology, &conditions, 0, NodeId(to), CHUNK_BYTES, Priority::Bulk)
+            .ok();
         assert_eq!(arrival, Some(LATENCY + transfer_time));
         assert_eq!(
             Downlink::new(NodeId(to)).receive_message(&topology, arrival.unwrap(), CHUNK_BYTES, Priority::Bulk),
@@ -119,7 +122,7 @@ fn loss_drops_its_share_of_messages() {
     let conditions = create_conditions(NetworkEffect::Loss { parts_per_billion: 250_000_000 }, false);
     let mut uplink = Uplink::new(NodeId(0));
     let arrivals = (0..10_000).map(|_| uplink.send_message(&topology, &conditions, 0, NodeId(2), 0, Priority::Control));
-    let lost_count = arrivals.filter(Option::is_none).count();
+    let lost_count = arrivals.filter(|&arrival| arrival == Err(DropCause::Fault)).count();
     assert!((2350..2650).contains(&lost_count), "{lost_count}");
 }
 

@@ -10,6 +10,7 @@ use nix::sys::statvfs::statvfs;
 use procfs::sys::{fs as kernel_files, kernel};
 use procfs::{Current, LoadAverage};
 use serde::Serialize;
+use slotsim_node::BUFFERED_PAYLOAD_COUNT;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
 use sysinfo::System;
@@ -26,7 +27,6 @@ const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
 const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
 const VALIDATOR_MEMORY_BYTES: f64 = 6e6;
 const BUILDER_MEMORY_BYTES: f64 = 60e6;
-const BUFFERED_PAYLOAD_COUNT: f64 = 3.0;
 const SUPERVISOR_MEMORY_BYTES: f64 = 200e6;
 const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
 const THREADS_PER_NODE: f64 = 7.0;
@@ -100,7 +100,7 @@ impl Preflight {
         let memory_bytes = SUPERVISOR_MEMORY_BYTES
             + validator_count * VALIDATOR_MEMORY_BYTES
             + builder_count * BUILDER_MEMORY_BYTES
-            + receiver_count * BUFFERED_PAYLOAD_COUNT * f64::from(config.max_payload_bytes);
+            + receiver_count * BUFFERED_PAYLOAD_COUNT as f64 * f64::from(config.max_payload_bytes);
         let estimate_store =
             |&node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32);
         let disk_bytes = nodes.iter().map(estimate_store).sum::<u64>() as f64

@@ -207,8 +207,9 @@ impl<'a, 'process> EventLoop<'a, 'process> {
         {
             sys::release_freed_memory();
         }
-        let traffic = driver.process.network.take_traffic();
-        driver.log_measurement(traffic);
+        for measurement in driver.process.network.take_traffic() {
+            driver.log_measurement(measurement);
+        }
         for delay in driver.proof_delays.take_delays() {
             driver.log_measurement(Measurement::ProofHostDelay(delay));
         }

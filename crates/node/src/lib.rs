@@ -24,4 +24,4 @@ pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, Log
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX};
 pub use ports::{NodeAddress, PortReservation};
-pub use process::run_node;
+pub use process::{BUFFERED_PAYLOAD_COUNT, run_node};

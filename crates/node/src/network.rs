@@ -6,10 +6,10 @@
 use crate::clock::Clock;
 use crate::transport::{Envelope, Received, Stamp, Transport};
 use slotsim_api::ApiHandle;
-use slotsim_link::{Downlink, NetworkConditions, Topology, Uplink};
+use slotsim_link::{Downlink, DropCause, NetworkConditions, Topology, Uplink};
 use slotsim_results::Measurement;
-use slotsim_types::{Config, Message, Nanos, NodeId, SECOND};
-use std::{mem, sync::Arc};
+use slotsim_types::{Config, Message, Nanos, NodeId, SECOND, Slot};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 /// Received bytes that may wait for their modelled arrival. Further messages are dropped.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -38,11 +38,14 @@ pub struct Network {
     config: Arc<Config>,
     topology: Arc<Topology>,
     api: Arc<ApiHandle>,
+    node: NodeId,
     uplink: Uplink,
     downlink: Downlink,
     held_bytes: usize,
     sent_byte_count: u64,
     sent_message_count: u64,
+    /// The messages that a full modelled queue dropped, by [`Message::get_retrieval_slot`].
+    queue_drop_counts: BTreeMap<Option<Slot>, u64>,
 }
 
 impl Network {
@@ -59,11 +62,13 @@ impl Network {
             config,
             topology,
             api,
+            node,
             uplink,
             downlink,
             held_bytes: 0,
             sent_byte_count: 0,
             sent_message_count: 0,
+            queue_drop_counts: BTreeMap::new(),
         }
     }
 
@@ -83,7 +88,10 @@ impl Network {
         counters.sent_bytes.inc_by(wire_size as u64);
         counters.sent_messages.inc_by(1);
         let arrival = self.uplink.send_message(&self.topology, conditions, departure, to, wire_size, priority);
-        let stamp = arrival.map(|arrival| Stamp { arrival, host_delay });
+        if arrival == Err(DropCause::QueueFull) {
+            *self.queue_drop_counts.entry(message.get_retrieval_slot()).or_default() += 1;
+        }
+        let stamp = arrival.ok().map(|arrival| Stamp { arrival, host_delay });
         if !stamp.is_some_and(|stamp| self.transport.queue_message(to, stamp, message, unix_time)) {
             counters.dropped_messages.inc_by(1);
         }
@@ -113,6 +121,7 @@ impl Network {
         let (stamp, priority) = (envelope.stamp, envelope.message.get_priority(&self.config));
         let counters = self.api.get_counters();
         let Some(modelled) = self.downlink.receive_message(&self.topology, stamp.arrival, *wire_size, priority) else {
+            *self.queue_drop_counts.entry(envelope.message.get_retrieval_slot()).or_default() += 1;
             counters.dropped_messages.inc_by(1);
             return None;
         };
@@ -127,10 +136,13 @@ impl Network {
         self.held_bytes = 0;
     }
 
-    /// Returns what the node has sent since the previous call.
-    pub fn take_traffic(&mut self) -> Measurement {
+    /// Returns what the node has sent, and what its full queues have dropped, since the previous call.
+    pub fn take_traffic(&mut self) -> impl Iterator<Item = Measurement> + use<> {
         let (byte_count, message_count) =
             (mem::take(&mut self.sent_byte_count), mem::take(&mut self.sent_message_count));
-        Measurement::Traffic { byte_count, message_count }
+        let (node, drops) = (self.node, mem::take(&mut self.queue_drop_counts).into_iter());
+        drops
+            .map(move |(retrieval_slot, message_count)| Measurement::QueueDrops { node, retrieval_slot, message_count })
+            .chain([Measurement::Traffic { byte_count, message_count }])
     }
 }

@@ -21,7 +21,7 @@ const MAX_QUEUED_CLIENT_INPUTS: usize = 1024;
 
 /// Gossip holds the payloads of this many slots. Their memory is touched before slot 1, so that the first slots do
 /// not pay for the page faults.
-const PREFAULTED_PAYLOAD_COUNT: usize = 3;
+pub const BUFFERED_PAYLOAD_COUNT: usize = 3;
 
 /// Bulk data may wait for the slot length divided by this, so that one wake-up handles several chunks.
 const BULK_SLACK_DIVISOR: Nanos = 300;
@@ -51,7 +51,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     }
     let address = genesis.addresses[id.as_usize()];
     let priority_thread = scheduling::configure_scheduling(&genesis, id)?;
-    sys::prefault_heap(PREFAULTED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
+    sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     let open_store =
         || Store::open(&arguments.data_directory, config.clone(), id).map_err(|error| NodeError::Disk(error.into()));
     // The listener is first: it fails if this node is already running, before its files are touched.

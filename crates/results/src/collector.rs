@@ -124,6 +124,13 @@ impl Collector {
                 frame.add_count(frame.slot, CounterKind::Bytes, byte_count);
                 frame.add_count(frame.slot, CounterKind::Messages, message_count);
             }
+            Measurement::QueueDrops { node, retrieval_slot, message_count } => {
+                frame.full_queue_nodes.insert(node);
+                frame.add_count(frame.slot, CounterKind::QueueDrops, message_count);
+                if let Some(slot) = retrieval_slot {
+                    frame.add_count(slot, CounterKind::RetrievalQueueDrops, message_count);
+                }
+            }
             Measurement::ProofHostDelay(delay) => frame.proof_delays.push(delay),
             Measurement::TimerHostDelay(delay) => frame.timer_delays.push(delay),
             Measurement::ProverCpu { slot, cpu_time } => {

@@ -1,6 +1,10 @@
 //! The run directory and its manifest.
 
-use crate::{Error, Result, SlotRow, Summary, error::WithPath, evidence_file::EvidenceReader};
+use crate::{
+    Error, Result, SlotRow, Summary,
+    error::WithPath,
+    evidence_file::{EVIDENCE_VERSION, EvidenceReader},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use slotsim_types::Config;
 use std::{
@@ -9,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// The version of every file in a run directory.
+/// The version of every file in a run directory but the evidence, which has its own.
 pub const FORMAT_VERSION: u32 = 1;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
@@ -22,6 +26,7 @@ pub const TRACE_FILE: &str = "trace.jsonl";
 /// The audit's execution state, with which `resume` avoids executing every payload again.
 pub const CHECKPOINT_FILE: &str = "audit-state.bin";
 
+const PROGRAM_VERSION: &str = env!("CARGO_PKG_VERSION");
 const DEFAULT_PARENT_DIRECTORY: &str = "runs";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +82,7 @@ impl RunDirectory {
         file.write_all(scenario_text.as_bytes()).and_then(|()| file.sync_all()).with_path(&scenario_path)?;
         let manifest = Manifest {
             format_version: FORMAT_VERSION,
-            program_version: env!("CARGO_PKG_VERSION").into(),
+            program_version: PROGRAM_VERSION.into(),
             scenario: scenario_name.into(),
             engine: engine.into(),
             host: Host {
@@ -129,6 +134,12 @@ impl RunDirectory {
     /// Returns the protocol parameters with which the evidence was recorded.
     pub fn read_config(&self) -> Result<Config> {
         Ok(EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.1.config)
+    }
+
+    /// Returns whether another version of the program, whose nodes may behave differently, recorded the run.
+    pub fn is_from_other_version(&self) -> Result<bool> {
+        Ok(self.read_manifest()?.program_version != PROGRAM_VERSION
+            || EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.0.version != EVIDENCE_VERSION)
     }
 
     /// Reads `slots.csv`, ignoring an unterminated last line, which a running or killed run may leave.

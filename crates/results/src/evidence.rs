@@ -40,6 +40,11 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
+    /// Returns `None` for a frame that was recorded with evidence version 1, which has no such count.
+    pub fn get_queue_drop_count(&self) -> Option<u64> {
+        self.counters.get(&(self.slot, CounterKind::QueueDrops)).copied()
+    }
+
     /// Returns whether every history names only existing nodes and actions.
     pub fn is_well_formed(&self, node_count: usize) -> bool {
         self.histories.iter().all(|history| {
@@ -65,15 +70,25 @@ pub(crate) struct SlotFaults {
 /// An event without its node and time.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Action {
-    Started { saved_slot: Slot, is_restart: bool },
-    Recovered { first_slot: Slot },
+    Started {
+        saved_slot: Slot,
+        is_restart: bool,
+    },
+    Recovered {
+        first_slot: Slot,
+    },
     Down,
     DiskLost,
     Attested(Statement),
-    PrevoteWithheld { block: BlockRef, reason: PrevoteRefusal },
+    PrevoteWithheld {
+        block: BlockRef,
+        reason: PrevoteRefusal,
+    },
     ViewFrozen(ViewReport),
     Saved(Record),
     Unobserved,
+    /// A queue of the node's modelled link dropped at least one message during the frame.
+    QueueFull,
 }
 
 impl Action {
@@ -81,7 +96,7 @@ impl Action {
     pub fn get_slot(&self) -> Slot {
         match self {
             Action::Started { saved_slot: slot, .. } | Action::Recovered { first_slot: slot } => *slot,
-            Action::Down | Action::DiskLost | Action::Unobserved => Slot::GENESIS,
+            Action::Down | Action::DiskLost | Action::Unobserved | Action::QueueFull => Slot::GENESIS,
             Action::Attested(statement) => statement.slot,
             Action::PrevoteWithheld { block, .. } | Action::ViewFrozen(ViewReport { block, .. }) => block.slot,
             Action::Saved(record) => record.slot,
@@ -146,10 +161,14 @@ pub(crate) enum CounterKind {
     DuplicateBytes,
     ProverCpu,
     RepairedShards,
+    /// Messages that the full queue of a modelled link dropped during the slot.
+    QueueDrops,
+    /// Those of them that requested or supplied the payload of the counter's slot.
+    RetrievalQueueDrops,
 }
 
 impl CounterKind {
-    pub const COUNT: usize = 5;
+    pub const COUNT: usize = 7;
 }
 
 /// The delay that the host added during a slot.

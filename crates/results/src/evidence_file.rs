@@ -1,6 +1,6 @@
 //! `evidence.bin`: a magic number and version, then a header and entries, each compressed and checksummed.
 
-use crate::{Error, FORMAT_VERSION, Result, error::WithPath, evidence::Entry};
+use crate::{Error, Result, error::WithPath, evidence::Entry};
 use serde::{Deserialize, Serialize};
 use slotsim_types::Config;
 use std::{
@@ -10,6 +10,10 @@ use std::{
 };
 
 const MAGIC: [u8; 8] = *b"slotsimE";
+
+/// Version 2 adds the action and the counters of queue drops. Every entry of an earlier version is valid in this one.
+pub(crate) const EVIDENCE_VERSION: u32 = 2;
+const PREFIX_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -25,16 +29,16 @@ pub(crate) struct EvidenceWriter {
 
 impl EvidenceWriter {
     pub fn create(path: &Path, header: &Header) -> Result<Self> {
-        let mut writer = Self::open_at(path, 0)?;
-        writer.file.write_all(&[&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat()).with_path(path)?;
+        let mut writer = Self::open_at(path, PREFIX_BYTES)?;
         writer.write_item(&serde_json::to_vec(header).with_path(path)?)?;
         writer.flush()?;
         Ok(writer)
     }
 
-    /// Truncates the file to `length` bytes and appends from there.
+    /// Truncates the file to `length` bytes, marks it with the current version and appends from there.
     pub fn open_at(path: &Path, length: u64) -> Result<Self> {
         let mut file = File::options().write(true).create(true).truncate(false).open(path).with_path(path)?;
+        file.write_all(&[&MAGIC[..], &EVIDENCE_VERSION.to_le_bytes()].concat()).with_path(path)?;
         file.set_len(length).and_then(|()| file.seek(SeekFrom::End(0))).with_path(path)?;
         Ok(Self { path: path.to_owned(), file: BufWriter::new(file), encoder: snap::raw::Encoder::new() })
     }
@@ -62,6 +66,7 @@ impl EvidenceWriter {
 pub(crate) struct EvidenceReader {
     path: PathBuf,
     file: BufReader<File>,
+    pub version: u32,
     /// The offset that follows the last intact item.
     pub offset: u64,
 }
@@ -73,10 +78,10 @@ impl EvidenceReader {
         if magic != MAGIC {
             return Err("not an evidence file").with_path(path);
         }
-        if found != FORMAT_VERSION {
-            return Err(Error::UnsupportedVersion { path: path.to_owned(), found, expected: FORMAT_VERSION });
+        if !(1..=EVIDENCE_VERSION).contains(&found) {
+            return Err(Error::UnsupportedVersion { path: path.to_owned(), found, expected: EVIDENCE_VERSION });
         }
-        let mut reader = Self { path: path.to_owned(), file, offset: (MAGIC.len() + size_of::<u32>()) as u64 };
+        let mut reader = Self { path: path.to_owned(), file, version: found, offset: PREFIX_BYTES };
         let bytes = reader.read_item()?.ok_or("the header is truncated or fails its checksum").with_path(path)?;
         let header = serde_json::from_slice(&bytes).with_path(path)?;
         Ok((reader, header))

@@ -5,6 +5,8 @@ use slotsim_types::{Bitmap, ChainSegment, Fragment, Nanos, NodeId, PayloadId, Sl
 use std::collections::BTreeMap;
 
 /// Something that the engine measured or did. It counts toward the slot that contains its time.
+///
+/// Event logs store the index of the variant, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Measurement {
     /// Bytes and messages sent on links. A slot's measurements add up.
@@ -24,6 +26,8 @@ pub enum Measurement {
     /// The node's host stopped answering, so its events from here on may be missing. Until it starts or reports a record
     /// again, it counts as down, and as a possible voter.
     NodeUnobserved(NodeId),
+    /// The full queue of the modelled link of `node` dropped messages with this [`slotsim_types::Message::get_retrieval_slot`].
+    QueueDrops { node: NodeId, retrieval_slot: Option<Slot>, message_count: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -32,6 +32,7 @@ pub(crate) struct OpenFrame {
     counters: Vec<((Slot, CounterKind), u64)>,
     pub milestones: Vec<Milestone>,
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
+    pub full_queue_nodes: Bitmap,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
     pub traced: Vec<(Nanos, NodeId, Event)>,
@@ -76,6 +77,7 @@ impl OpenFrame {
         self.late_samples.extend(other.late_samples);
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
+        self.full_queue_nodes.union_with(&other.full_queue_nodes);
         self.proof_delays.extend(other.proof_delays);
         self.timer_delays.extend(other.timer_delays);
         self.traced.extend(other.traced);
@@ -84,6 +86,9 @@ impl OpenFrame {
     /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start: a record, payload
     /// or proof of an earlier slot is catch-up, and gives no sample.
     pub fn seal(mut self, mut start_slots: Vec<Slot>) -> Frame {
+        // A count of 0 differs from an absent one: see `Frame::get_queue_drop_count`.
+        self.add_count(self.slot, CounterKind::QueueDrops, 0);
+        std::mem::take(&mut self.full_queue_nodes).iter().for_each(|node| self.add_action(node, Action::QueueFull, 0));
         let (steps, ends) = sort_by_node(&self.steps, start_slots.len());
         let mut histories: Vec<History> = Vec::new();
         let mut history_indices: HashMap<Vec<u32>, usize> = HashMap::new();

@@ -28,6 +28,8 @@ pub(crate) struct Statistics {
     pub digest: Digest,
     pub overloaded_slots: SlotSet,
     pub stalls: SlotSet,
+    /// `None` once a frame has no such count.
+    pub queue_drop_count: Option<u64>,
 }
 
 impl Statistics {
@@ -48,6 +50,7 @@ impl Statistics {
             digest: Digest::default(),
             overloaded_slots: SlotSet::default(),
             stalls: SlotSet::default(),
+            queue_drop_count: Some(0),
         }
     }
 
@@ -67,6 +70,8 @@ impl Statistics {
                 self.overloaded_slots.push(frame.slot.0);
             }
         }
+        self.queue_drop_count =
+            self.queue_drop_count.zip(frame.get_queue_drop_count()).map(|(total, count)| total.saturating_add(count));
         if saved_slot > self.saved_slot {
             (self.saved_slot, self.progress_slot) = (saved_slot, frame.slot);
         } else if saved_slot.0 < self.slot_count && frame.slot >= self.progress_slot + 2 {

@@ -32,6 +32,8 @@ pub struct Summary {
     pub host_overloaded_slots: SlotSet,
     /// Runs of two or more slots during which no slot was saved.
     pub finality_stalls: SlotSet,
+    /// Messages that the full queues of modelled links dropped; `None` if some evidence has version 1.
+    pub queue_drop_count: Option<u64>,
     pub time_to_save_ms: Option<Percentiles>,
     #[serde(flatten)]
     pub slots: SlotStatistics,

@@ -164,6 +164,17 @@ impl Message {
         }
     }
 
+    /// Returns the slot of the payload that this message requests or supplies outside gossip.
+    pub fn get_retrieval_slot(&self) -> Option<Slot> {
+        match self {
+            Message::ShardRequest(payload)
+            | Message::PayloadRequest { payload, .. }
+            | Message::RebuildStarted(payload) => Some(payload.slot),
+            Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(fragment.payload.slot),
+            _ => None,
+        }
+    }
+
     /// Returns the announcement that this message carries, relayed or not.
     pub fn get_announcement(&self) -> Option<&Announcement> {
         match self {

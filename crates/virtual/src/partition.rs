@@ -17,7 +17,7 @@ use crate::{
 };
 use parking_lot::Mutex;
 use slotsim_results::{Collector, Measurement};
-use slotsim_types::{BlockRef, Context, Event, Input, Nanos, NodeId, Output, Slot};
+use slotsim_types::{BlockRef, Context, Event, Input, Message, Nanos, NodeId, Output, Slot};
 use std::sync::Arc;
 
 /// Receives the node, the true time and the event of every report.
@@ -137,7 +137,13 @@ impl<'a> Partition<'a> {
                         event.kind = EventKind::Delivery;
                         return self.schedule.queue.push(EventKey { time, ..key });
                     }
-                    delivery_time => delivery_time.is_some(),
+                    Some(_) => true,
+                    None => {
+                        if let Input::Message { message, .. } = &event.input {
+                            record_queue_drop(&mut self.collector, machine.id, key.time, message);
+                        }
+                        false
+                    }
                 }
             }
             EventKind::Delivery => true,
@@ -200,4 +206,10 @@ impl<'a> Partition<'a> {
             self.apply_outputs(node_index);
         }
     }
+}
+
+#[cold]
+fn record_queue_drop(collector: &mut Collector, node: NodeId, time: Nanos, message: &Message) {
+    let retrieval_slot = message.get_retrieval_slot();
+    collector.record_measurement(time, Measurement::QueueDrops { node, retrieval_slot, message_count: 1 });
 }

@@ -247,7 +247,7 @@ impl Simulation {
         let message = Message::Gossip(message);
         let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
         let uplink = &mut self.links[from.as_usize()].0;
-        if let Some(at) = uplink.send_message(&self.topology, &self.conditions, now, to, wire_size, priority) {
+        if let Ok(at) = uplink.send_message(&self.topology, &self.conditions, now, to, wire_size, priority) {
             self.schedule(at, to, Action::Arrive { from, message });
         }
     }

@@ -2,8 +2,9 @@
 
 use super::{Checker, describe_node};
 use crate::{
-    RetrievalResult,
-    evidence::{Frame, PayloadAudit},
+    RetrievalResult, SlotRow,
+    evidence::{CounterKind, Frame, PayloadAudit},
+    histogram::to_milliseconds,
 };
 use slotsim_types::{Bitmap, Slot};
 
@@ -91,11 +92,36 @@ impl Checker {
         true
     }
 
-    /// A wrong payload from an honest node is always a violation, and a failure is one within the fault model.
-    pub(super) fn check_retrievals(&mut self, frame: &Frame) {
+    /// Records the faults and queue drops of `frame` that can excuse a failed retrieval or a slow recovery.
+    pub(super) fn record_impairments(&mut self, frame: &Frame) {
         if frame.faults.is_communication_impaired {
             self.impaired_slot = Some(frame.slot);
         }
+        match frame.get_queue_drop_count() {
+            None => self.uncounted_drop_slot = Some(frame.slot),
+            Some(0) => {}
+            Some(_) => self.queue_drop_slot = Some(frame.slot),
+        }
+        self.retrieval_drop_slots.retain(|_, drop_slot| *drop_slot + RETRIEVAL_WINDOW_SLOTS >= frame.slot);
+        for (&(slot, kind), &count) in &frame.counters {
+            if kind == CounterKind::RetrievalQueueDrops && count > 0 {
+                self.retrieval_drop_slots.insert(slot, frame.slot);
+            }
+        }
+    }
+
+    /// Evidence version 1 has no queue drops. So that its runs keep their verdicts, a payload that is a whole slot
+    /// beyond the delay bound counts there as impaired communication.
+    pub(super) fn infer_uncounted_drops(&mut self, row: &SlotRow) {
+        let limit_ms = self.statistics.slots.delay_bound.bound_ms + to_milliseconds(self.config.timing.slot_duration);
+        let slot = Some(Slot(row.slot));
+        if slot <= self.uncounted_drop_slot && row.payload_delay_ms.is_some_and(|delay| delay > limit_ms) {
+            self.impaired_slot = self.impaired_slot.max(slot);
+        }
+    }
+
+    /// A wrong payload from an honest node is always a violation, and a failure is one within the fault model.
+    pub(super) fn check_retrievals(&mut self, frame: &Frame) {
         for &(node, slot, result) in frame.retrievals.iter().filter(|(node, ..)| !self.byzantine.contains(*node)) {
             self.promises.availability.add_examined("client_retrievals", 1);
             let name = describe_node(&self.config, node);
@@ -104,7 +130,11 @@ impl Checker {
                 RetrievalResult::Failed if self.is_retrieval_promised(node, slot) => {
                     format!("{name} failed to return the payload in slot {}, with at most a third down", frame.slot)
                 }
-                _ => continue,
+                RetrievalResult::Failed => {
+                    self.promises.availability.add_examined("excused_retrievals", 1);
+                    continue;
+                }
+                RetrievalResult::Correct => continue,
             };
             self.promises.availability.add_violation(slot, message);
         }
@@ -117,10 +147,15 @@ impl Checker {
         let down_count = self.count_validators(|node, state| {
             was_down(state) || state.has_lost_disk_since(slot) || self.byzantine.contains(node)
         });
-        self.nodes.get(node.as_usize()).is_some_and(|state| !was_down(state) && state.saved_slot >= slot)
+        // A full queue that accepts the node's requests or their responses still delays them beyond their timeouts.
+        let can_retrieve = |state: &super::NodeState| {
+            !was_down(state) && state.saved_slot >= slot && !is_recent(state.queue_drop_slot)
+        };
+        self.nodes.get(node.as_usize()).is_some_and(can_retrieve)
             && self.chain.get_proven_payload(slot).is_some()
             && self.is_retained(slot)
             && !is_recent(self.impaired_slot)
+            && !self.retrieval_drop_slots.contains_key(&slot)
             && down_count <= self.config.validator_count as usize / 3
     }
 }

@@ -64,8 +64,14 @@ pub(crate) struct Checker {
     unobserved: Bitmap,
     /// Nodes that have a fault that offsets their clock by more than half a slot.
     clock_offset: Bitmap,
-    /// The last slot in which a retrieval could fail without breaking promise 3.
+    /// The last slot in which a fault could keep running nodes from responding to each other in time.
     impaired_slot: Option<Slot>,
+    /// The last slot in which the full queue of a modelled link dropped any message.
+    queue_drop_slot: Option<Slot>,
+    /// By a payload's slot, the last slot in which one dropped a message of its retrieval, if that is recent.
+    retrieval_drop_slots: BTreeMap<Slot, Slot>,
+    /// The last slot whose frame has evidence version 1, and so no count of those drops.
+    uncounted_drop_slot: Option<Slot>,
     fault_model_exceeded_in_slot: Option<Slot>,
     pub chain: Chain,
     activities: BTreeMap<Slot, SlotActivity>,
@@ -99,6 +105,9 @@ impl Checker {
             unobserved: Bitmap::default(),
             clock_offset: Bitmap::default(),
             impaired_slot: None,
+            queue_drop_slot: None,
+            retrieval_drop_slots: BTreeMap::new(),
+            uncounted_drop_slot: None,
             fault_model_exceeded_in_slot: None,
             chain: Chain::new(&config, backend.get_genesis_root()),
             activities: BTreeMap::new(),
@@ -178,6 +187,7 @@ impl Checker {
             timing_valid: statistics.is_timing_valid(),
             host_overloaded_slots: statistics.overloaded_slots.clone(),
             finality_stalls: statistics.stalls.clone(),
+            queue_drop_count: statistics.queue_drop_count,
             time_to_save_ms: compute_percentiles(histograms.time_to_save_ms.iter().copied()),
             slots: statistics.slots.clone(),
             recovery_slots: self.recovery_counts.get_times(),
@@ -224,6 +234,7 @@ impl Checker {
             activity.absent_candidates = absent_candidates;
             activity.down_validator_count = down_validator_count;
         }
+        self.record_impairments(frame);
         self.check_retrievals(frame);
         self.statistics.add_frame(frame, self.saved_slot);
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);

@@ -18,6 +18,8 @@ pub(super) struct NodeState {
     has_pending_disk_loss: bool,
     pub restart_slot: Option<Slot>,
     pub disk_loss_slot: Option<Slot>,
+    /// The last slot in which a queue of the node's modelled link dropped a message.
+    pub queue_drop_slot: Option<Slot>,
     /// The first slot in which the validator signs after its latest restart.
     first_signing_slot: Slot,
     pub signing: SigningHistory,
@@ -80,6 +82,10 @@ impl Checker {
                         }
                         Action::ViewFrozen(report) if is_honest => state.signing.add_view(report.block, report.view),
                         Action::PrevoteWithheld { .. } => None,
+                        Action::QueueFull => {
+                            state.queue_drop_slot = Some(frame.slot);
+                            None
+                        }
                         _ => {
                             self.apply_lifecycle_action(node, action, is_honest);
                             None

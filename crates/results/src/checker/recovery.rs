@@ -60,7 +60,7 @@ impl Checker {
                 continue;
             };
             let message = format!("{message} after its restart in slot {restart_slot}");
-            let unimpaired_slot = restart_slot.max(self.impaired_slot.unwrap_or_default());
+            let unimpaired_slot = restart_slot.max(self.impaired_slot.max(self.queue_drop_slot).unwrap_or_default());
             if self.saved_slot >= unimpaired_slot + RECOVERY_LIMIT_SLOTS {
                 promises.recovery.add_violation(restart_slot, message);
             } else {

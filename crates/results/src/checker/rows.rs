@@ -74,14 +74,7 @@ impl Checker {
             saved_in_slot: record.and(activity.saved_in_slot).map(|slot| slot.0),
             ..self.measure_slot(slot, activity, block)
         };
-        // A payload that is a whole slot beyond the bound shows full link queues, which drop a retrieval's messages.
-        let delay_bound = self.config.timing.slot_duration - self.config.timing.observation_deadline;
-        if row
-            .payload_delay_ms
-            .is_some_and(|delay| delay > to_milliseconds(delay_bound + self.config.timing.slot_duration))
-        {
-            self.impaired_slot = self.impaired_slot.max(Some(slot));
-        }
+        self.infer_uncounted_drops(&row);
         self.statistics.add_row(&row);
         self.rows.push(row);
     }

@@ -327,25 +327,40 @@ fn retrieval_may_fail_only_outside_the_fault_model_and_never_be_wrong() {
 }
 
 #[test]
-fn retrieval_may_fail_while_payloads_overload_the_links() {
-    let create_run = |payload_delay_ms, result| {
-        let mut run = Run::new(OUTCOMES);
-        run.alter_events(|_, _, event| {
-            match event {
-                Event::PayloadReceived { payload, received_at } if payload.slot == Slot(3) => {
-                    *received_at = get_time(3, payload_delay_ms)
-                }
-                _ => {}
-            }
-            true
-        });
-        run.add_measurement(get_time(10, 0), 0, Measurement::Retrieval { node: NodeId(0), slot: Slot(2), result });
+fn retrieval_may_fail_only_after_a_queue_drop_of_its_node_or_payload() {
+    // Node 0 retrieves the payload of slot 2 in slot 20.
+    let create_run = |(node, retrieval_slot, drop_slot): (u32, Option<u64>, u64), result| {
+        let (mut run, retrieval_slot) = (Run::new(OUTCOMES), retrieval_slot.map(Slot));
+        let drops = Measurement::QueueDrops { node: NodeId(node), retrieval_slot, message_count: 1 };
+        run.add_measurement(get_time(drop_slot, 0), node, drops);
+        run.add_measurement(get_time(20, 0), 0, Measurement::Retrieval { node: NodeId(0), slot: Slot(2), result });
         run
     };
-    // The threshold is the delay bound plus one slot: 1,500 ms.
-    assert_holds(create_run(1600, RetrievalResult::Failed));
-    assert_violation(create_run(1400, RetrievalResult::Failed), "availability", 2, "failed to return");
-    assert_violation(create_run(1600, RetrievalResult::Wrong), "availability", 2, "wrong payload");
+    for drop in [(1, Some(2), 4), (1, Some(2), 20), (0, None, 4), (0, None, 20)] {
+        assert_holds(create_run(drop, RetrievalResult::Failed));
+        assert_violation(create_run(drop, RetrievalResult::Wrong), "availability", 2, "wrong payload");
+    }
+    // More than 16 slots before the failure, after it, and on another node's link without that payload.
+    for drop in [(0, Some(2), 3), (0, Some(2), 21), (1, Some(3), 20), (1, None, 20)] {
+        assert_violation(create_run(drop, RetrievalResult::Failed), "availability", 2, "failed to return");
+    }
+}
+
+#[test]
+fn late_payload_does_not_excuse_a_failed_retrieval() {
+    let mut run = Run::new(OUTCOMES);
+    run.alter_events(|_, _, event| {
+        match event {
+            Event::PayloadReceived { payload, received_at } if payload.slot == Slot(3) => {
+                *received_at = get_time(3, 1600)
+            }
+            _ => {}
+        }
+        true
+    });
+    let result = RetrievalResult::Failed;
+    run.add_measurement(get_time(10, 0), 0, Measurement::Retrieval { node: NodeId(0), slot: Slot(2), result });
+    assert_violation(run, "availability", 2, "failed to return");
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Carries out a handler's outputs, each at the time when the work before it is done.
 
-use super::Partition;
+use super::{Partition, record_queue_drop};
 use crate::{
     event::{EventClass, EventKind, fill_input},
     machine::ProverJob,
 };
+use slotsim_link::DropCause;
 use slotsim_types::{BroadcastId, Input, Message, Nanos, NodeId, Output};
 
 /// Takes the place of a message that was sent. It owns no memory.
@@ -91,8 +92,9 @@ impl Partition<'_> {
             self.sent_message_count += 1;
             let conditions = setup.faults.get_network_conditions(send_time);
             match machine.uplink.send_message(&setup.topology, conditions, send_time, to, wire_size, priority) {
-                Some(time) => (time, EventKind::Arrival { wire_size: wire_size as u32, priority }),
-                None => return,
+                Ok(time) => (time, EventKind::Arrival { wire_size: wire_size as u32, priority }),
+                Err(DropCause::QueueFull) => return record_queue_drop(&mut self.collector, from, self.now, message),
+                Err(DropCause::Fault) => return,
             }
         };
         let input = if location.get_partition() == self.index {
