@@ -72,3 +72,33 @@ reported as violations of validity. With 40 builders all 8 became no-ops and the
 - Every `PayloadReceived` was first taken as a gossip arrival. `noop-run` then reported payload delays of 2.3 s in two
   slots without any network fault: restarted validators had fetched the previous payload. Arrivals at a node that
   restarted after the slot are now left out.
+
+## Excusing a failed retrieval by queue drops
+
+The first rule excused every failure within 16 slots of a payload whose delay was a whole slot beyond the bound. It was too
+loose, because a slow payload may come from a slow host or a bug and excused every node. It was also too tight: the delay is
+known only once the row is final, and under overload it is often below the threshold although queues are full.
+
+The test set was 147 virtual runs over `whole` gossip: 24, 40 and 100 validators with 12 and 16 MB payloads, time scales 6 and 10
+and 12 seeds, and three runs of 1,000 validators with 16 MB.
+
+| A failure is excused by | Runs with a violation |
+|---|---|
+| A dropped message that requests or supplies the payload | 10 |
+| That, or any drop on the asked node's own link (chosen) | 0, with excused failures in 38 |
+| The payload delay | 5 of the 8 that were tried among those 10 |
+
+The wrong guess was that a retrieval on full links fails because its own messages are dropped. A queue accepts a message that
+waits up to a slot, in each direction, while a rebuild gives up after about 1.5 s, so it can fail without losing one. In each of
+those runs the asked node's link had dropped other messages. Excusing by any drop anywhere was not built: runs with 8 MB payloads
+have hundreds of drops while every slot is proven, and would be exempt throughout.
+
+Recovery uses any drop, because a node's catch-up depends on the links of its peers, and there the excuse only turns a violation
+into an incomplete check. Evidence of version 1 keeps the delay rule; otherwise `check` would find violations in runs that had passed.
+
+## Resuming a virtual run of an older version
+
+`resume` replayed the whole run, found a row that differed, discarded the replay and advised another `resume`. Nothing was lost,
+but the run could never finish. Continuing from the old rows is impossible without the old nodes, because no simulated state is
+stored. The complete replay now becomes the result, and the old files move to a subdirectory. Within one version a difference
+remains an error, since it is the only sign of a determinism bug or an edited file.

@@ -76,10 +76,10 @@ pub fn drive_live(
 }
 
 /// Calls `run` with options that display progress and stop on Ctrl-C.
-pub fn drive_virtual(
+pub fn drive_virtual<T>(
     thread_count: Option<usize>,
-    run: impl FnOnce(slotsim_virtual::RunOptions) -> slotsim_virtual::Result<Summary>,
-) -> Result<Summary> {
+    run: impl FnOnce(slotsim_virtual::RunOptions) -> slotsim_virtual::Result<T>,
+) -> Result<T> {
     let (interrupt, mut display) = (register_interrupt()?, ProgressDisplay::new());
     let on_progress = &mut |progress: slotsim_virtual::RunProgress| {
         display.show_slot(progress.slot, progress.final_slot, &progress.results)
@@ -98,6 +98,8 @@ pub fn drive_virtual(
 /// Prints the summary, or the error that left the run without one, and returns the exit status.
 pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result<ExitCode> {
     let path = directory.get_path().display();
+    let error = result.as_ref().err().and_then(|error| error.downcast_ref());
+    let is_resumable = !matches!(error, Some(slotsim_virtual::Error::ReplayMismatch { .. }));
     let exit_status = match result {
         Ok(summary) => {
             println!("{summary}\n{:<14}{path}", "directory");
@@ -108,7 +110,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
             INCOMPLETE
         }
     };
-    if directory.read_manifest()?.state == RunState::Incomplete {
+    if is_resumable && directory.read_manifest()?.state == RunState::Incomplete {
         eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
     }
     Ok(exit_status.into())

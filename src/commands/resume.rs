@@ -6,7 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use slotsim_live::lock_directory;
-use slotsim_results::{RunDirectory, RunState};
+use slotsim_results::{RunDirectory, RunState, Summary};
+use slotsim_virtual::EarlierResults;
 
 use crate::engine::{Engine, drive_live, drive_virtual, finish_run};
 
@@ -30,7 +31,19 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let thread_count = arguments.threads.map(usize::from);
     let result = match Engine::read_from(&directory)? {
         Engine::Live => drive_live(&directory, |options| slotsim_live::resume(&directory, options)),
-        Engine::Virtual => drive_virtual(thread_count, |options| slotsim_virtual::resume(&directory, options)),
+        Engine::Virtual => resume_virtual(&directory, thread_count),
     };
     finish_run(&directory, result)
+}
+
+fn resume_virtual(directory: &RunDirectory, thread_count: Option<usize>) -> Result<Summary> {
+    let outcome = drive_virtual(thread_count, |options| slotsim_virtual::resume(directory, options))?;
+    if let Some(EarlierResults { path, slot }) = outcome.earlier_results {
+        eprintln!(
+            "warning: another version of slotsim started this run, and slot {slot} replays differently. Every result \
+             below is from this version. The earlier results are unchanged in {}",
+            path.display()
+        );
+    }
+    Ok(outcome.summary)
 }

@@ -5,6 +5,7 @@
 
 mod check;
 mod cluster;
+mod compatibility;
 mod faults;
 mod hosts;
 mod input;

@@ -18,8 +18,10 @@ pub enum Error {
     AlreadyComplete(PathBuf),
     #[error(
         "cannot resume {}: slot {slot} replays differently from slots.csv, so the program or the run's files have changed; \
-         resume has modified none of them",
-        .path.display()
+         resume has modified none of them. Resume with the build that started the run, or start again with: \
+         slotsim run {} --engine virtual",
+        .path.display(),
+        .path.join(slotsim_results::SCENARIO_FILE).display()
     )]
     ReplayMismatch { path: PathBuf, slot: u64 },
 }

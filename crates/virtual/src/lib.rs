@@ -28,7 +28,7 @@ mod slab;
 
 pub use error::{Error, Result};
 pub use partition::Observer;
-pub use resume::resume;
+pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
 
 use setup::Setup;

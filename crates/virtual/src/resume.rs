@@ -1,22 +1,45 @@
-//! Finishes an interrupted run by replaying it. The run's files change only once the replay has reproduced their rows.
+//! Finishes an interrupted run by replaying it. Each recorded row is reproduced, or kept in a subdirectory.
 
 use crate::{ENGINE_NAME, Error, Result, RunOptions, read_scenario, run};
 use slotsim_results::{
-    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, RunDirectory, RunState, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE,
-    SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
+    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE,
+    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
 };
-use std::{fs, io, path::Path};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 /// The subdirectory that holds the replay's files until they have been compared.
 const REPLAY_DIRECTORY: &str = "replay.tmp";
+const EARLIER_RESULTS_PREFIX: &str = "earlier-results";
 
 /// The order in which the replay's files replace the run's: no row precedes its evidence, and the manifest comes last.
 const RESULT_FILES: [&str; 7] =
     [EVIDENCE_FILE, CHECKPOINT_FILE, TRACE_FILE, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, MANIFEST_FILE];
 
-/// Replays the run in `directory` from its seed. It leaves the directory unchanged if a row of `slots.csv` replays
-/// differently, which is an error, or if the replay is interrupted before it has reproduced every row.
-pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
+/// The result of [`resume`].
+#[derive(Debug)]
+pub struct ResumeOutcome {
+    pub summary: Summary,
+    pub earlier_results: Option<EarlierResults>,
+}
+
+/// The results of another version of the program, which this version did not reproduce.
+#[derive(Debug)]
+pub struct EarlierResults {
+    /// The run directory that now holds them.
+    pub path: PathBuf,
+    /// The first slot whose row differs.
+    pub slot: u64,
+}
+
+/// Replays the run in `directory` from its seed.
+///
+/// If a row of `slots.csv` replays differently and another version recorded it, the complete replay becomes the run's
+/// result, and the earlier files move to a subdirectory. Within one version a difference is an error. After that error,
+/// or an interrupt before every row is reproduced, the directory is unchanged.
+pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<ResumeOutcome> {
     let manifest = directory.read_manifest()?;
     if manifest.state == RunState::Complete {
         return Err(Error::AlreadyComplete(directory.get_path().to_owned()));
@@ -28,32 +51,68 @@ pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<Summary> 
     let replay = RunDirectory::create(Some(&replay_path), &manifest.scenario, ENGINE_NAME, &scenario_text)?;
     let result = replay_and_compare(directory, &replay, options);
     let removal = add_path(fs::remove_dir_all(&replay_path), &replay_path);
-    result.and_then(|summary| removal.map(|()| summary))
+    result.and_then(|outcome| removal.map(|()| outcome))
 }
 
-fn replay_and_compare(directory: &RunDirectory, replay: &RunDirectory, options: RunOptions) -> Result<Summary> {
+fn replay_and_compare(directory: &RunDirectory, replay: &RunDirectory, options: RunOptions) -> Result<ResumeOutcome> {
     let path = directory.get_path();
     let earlier_rows: Vec<SlotRow> = if path.join(SLOTS_CSV_FILE).exists() { directory.read_rows()? } else { vec![] };
     let summary = run(&read_scenario(directory)?, replay, options)?;
-    let rows = replay.read_rows()?;
+    let (rows, is_complete) = (replay.read_rows()?, replay.read_manifest()?.state == RunState::Complete);
     let equal_count = earlier_rows.iter().zip(&rows).take_while(|(earlier_row, row)| earlier_row == row).count();
+    let mut earlier_results = None;
     if equal_count == earlier_rows.len() {
         replace_results(path, replay.get_path())?;
-    } else if equal_count < rows.len() || replay.read_manifest()?.state == RunState::Complete {
-        return Err(Error::ReplayMismatch { path: path.to_owned(), slot: equal_count as u64 + 1 });
+    } else if equal_count < rows.len() || is_complete {
+        let slot = equal_count as u64 + 1;
+        if !directory.is_from_other_version()? {
+            return Err(Error::ReplayMismatch { path: path.to_owned(), slot });
+        }
+        if is_complete {
+            earlier_results = Some(EarlierResults { path: copy_results(path, replay.get_path())?, slot });
+            // Without rows, a run that is killed during the replacement resumes like one that has just started.
+            remove_file(path, SLOTS_CSV_FILE)?;
+            replace_results(path, replay.get_path())?;
+        }
     }
-    Ok(summary)
+    Ok(ResumeOutcome { summary, earlier_results })
+}
+
+/// Copies the run in `path` durably to a new subdirectory, which appears only once it is complete, and returns that.
+fn copy_results(path: &Path, temporary_parent: &Path) -> Result<PathBuf> {
+    let temporary_path = temporary_parent.join(EARLIER_RESULTS_PREFIX);
+    add_path(fs::create_dir(&temporary_path), &temporary_path)?;
+    for name in RESULT_FILES.into_iter().chain([SCENARIO_FILE]).filter(|name| path.join(name).exists()) {
+        let target = temporary_path.join(name);
+        add_path(fs::copy(path.join(name), &target).and_then(|_| sync_path(&target)), &target)?;
+    }
+    let get_target = |number: usize| path.join(format!("{EARLIER_RESULTS_PREFIX}-{number}"));
+    let target = get_target(1 + (1..).take_while(|&number| get_target(number).exists()).count());
+    let result = sync_path(&temporary_path).and_then(|()| fs::rename(&temporary_path, &target));
+    add_path(result.and_then(|()| sync_path(path)), &target)?;
+    Ok(target)
 }
 
 fn replace_results(path: &Path, replay_path: &Path) -> Result<()> {
     for name in RESULT_FILES {
         let (source, target) = (replay_path.join(name), path.join(name));
-        let result =
-            if source.exists() { fs::rename(source, &target) } else { ignore_absent(fs::remove_file(&target)) };
-        // Syncing the directory keeps the order through a power failure.
-        add_path(result.and_then(|()| fs::File::open(path)?.sync_all()), &target)?;
+        if source.exists() {
+            // Syncing the directory keeps the order through a power failure.
+            add_path(fs::rename(source, &target).and_then(|()| sync_path(path)), &target)?;
+        } else {
+            remove_file(path, name)?;
+        }
     }
     Ok(())
+}
+
+fn remove_file(directory_path: &Path, name: &str) -> Result<()> {
+    let path = directory_path.join(name);
+    add_path(ignore_absent(fs::remove_file(&path)).and_then(|()| sync_path(directory_path)), &path)
+}
+
+fn sync_path(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
 }
 
 fn ignore_absent(result: io::Result<()>) -> io::Result<()> {

@@ -89,7 +89,7 @@ fn resumed_run_equals_an_uninterrupted_one() {
 
     run_and_interrupt(&scenario, &resumed, 3);
     assert_eq!(check(&resumed).unwrap().get_exit_status(), 3);
-    assert_eq!(resume(&resumed, Default::default()).unwrap().digest, expected_digest);
+    assert_eq!(resume(&resumed, Default::default()).unwrap().summary.digest, expected_digest);
 
     let read_csv = |directory: &RunDirectory| fs::read(directory.get_path().join("slots.csv")).unwrap();
     assert_eq!(read_csv(&resumed), read_csv(&whole));
@@ -110,6 +110,36 @@ fn resume_reports_a_prefix_that_replays_differently() {
 }
 
 #[test]
+fn run_of_another_version_is_replaced_only_by_a_complete_replay_and_is_kept() {
+    let (parent, scenario) = (tempfile::tempdir().unwrap(), create_scenario(5, 7, ""));
+    let directory = create_directory(parent.path(), &scenario);
+    run_and_interrupt(&scenario, &directory, 1);
+    // Another seed stands for nodes that behave differently.
+    let changed_scenario = create_scenario(6, 7, "");
+    fs::write(parent.path().join("scenario.toml"), changed_scenario.to_toml()).unwrap();
+    let manifest_path = parent.path().join("manifest.json");
+    let manifest = fs::read_to_string(&manifest_path).unwrap().replace(env!("CARGO_PKG_VERSION"), "0.0.1");
+    fs::write(manifest_path, manifest).unwrap();
+    let expected_files = read_files(parent.path());
+
+    let interrupt = AtomicBool::new(false);
+    let mut on_progress = |progress: RunProgress| interrupt.store(progress.slot.0 >= 20, Ordering::Relaxed);
+    let options = RunOptions { on_progress: Some(&mut on_progress), interrupt: Some(&interrupt), ..Default::default() };
+    assert_eq!(resume(&directory, options).unwrap().summary.get_exit_status(), 3);
+    assert!(read_files(parent.path()) == expected_files);
+
+    // What a resume leaves that was killed after its copy.
+    fs::create_dir(parent.path().join("earlier-results-1")).unwrap();
+    let earlier = resume(&directory, Default::default()).unwrap().earlier_results.unwrap();
+    assert_eq!((earlier.slot, &earlier.path), (1, &parent.path().join("earlier-results-2")));
+    assert!(read_files(&earlier.path).values().eq(expected_files.values()));
+    let expected_digest = run_in_memory(&changed_scenario, Default::default()).unwrap().summary.digest;
+    let summary = check(&directory).unwrap();
+    assert_eq!((summary.get_exit_status(), summary.digest), (0, expected_digest));
+    assert!(!directory.is_from_other_version().unwrap());
+}
+
+#[test]
 fn interrupted_resume_keeps_the_earlier_results() {
     let (parent, scenario) = (tempfile::tempdir().unwrap(), create_scenario(5, 7, ""));
     let directory = create_directory(parent.path(), &scenario);
@@ -120,9 +150,9 @@ fn interrupted_resume_keeps_the_earlier_results() {
     // What a killed replay leaves.
     create_directory(&parent.path().join("replay.tmp"), &scenario);
     let options = RunOptions { interrupt: Some(&AtomicBool::new(true)), ..Default::default() };
-    assert_eq!(resume(&directory, options).unwrap().get_exit_status(), 3);
+    assert_eq!(resume(&directory, options).unwrap().summary.get_exit_status(), 3);
     assert!(read_files(parent.path()) == expected_files);
-    assert_eq!(resume(&directory, Default::default()).unwrap().get_exit_status(), 0);
+    assert_eq!(resume(&directory, Default::default()).unwrap().summary.get_exit_status(), 0);
 }
 
 #[test]
