@@ -12,17 +12,28 @@ const MAX_TARGETS: usize = 8;
 const MAX_FAILURES_PER_CERTIFICATE: u32 = 10;
 /// Lower, because a faulty validator can name a block that does not exist.
 const MAX_FAILURES_PER_OBSERVATION: u32 = 3;
+/// From this many failures on, a request goes to as many further signers. Half of a certificate's signers can be down,
+/// and with exactly a quorum up, one node that draws them one by one for too long costs a slot.
+const PARALLEL_REQUEST_COUNT: u32 = 3;
 
 struct Target {
     /// A verified certificate, or unverified observations. Its signers are likely to have the block.
     aggregate: Arc<Aggregate>,
     peer: NodeId,
     failure_count: u32,
+    /// `peer` answered the previous request.
+    is_answered: bool,
 }
 
 impl Target {
     fn is_certificate(&self) -> bool {
         !matches!(self.aggregate.statement.kind, StatementKind::Observation(_))
+    }
+
+    fn draw_signer(&self, context: &Context, counters: &[u64]) -> NodeId {
+        let signers = &self.aggregate.signers;
+        let index = derive_index(context.config.seed, "sync peer", counters, signers.len());
+        signers.iter().nth(index).unwrap_or(self.peer)
     }
 }
 
@@ -73,7 +84,7 @@ impl Chain {
     /// Fetches the block that `aggregate` names: first from `peer`, then from its signers.
     pub(super) fn fetch_block(&mut self, context: &mut Context, peer: NodeId, aggregate: Arc<Aggregate>) {
         let targets = &mut self.synchronizer.targets;
-        targets.push(Target { aggregate, peer, failure_count: 0 });
+        targets.push(Target { aggregate, peer, failure_count: 0, is_answered: false });
         targets[1..]
             .sort_by_key(|target| std::cmp::Reverse((target.is_certificate(), target.aggregate.statement.block.slot)));
         targets.truncate(MAX_TARGETS);
@@ -97,7 +108,9 @@ impl Chain {
         let last_slot = segment.prevote_certificate.statement.slot;
         if is_linked && last_slot > after_slot {
             self.synchronizer.cursor = last_slot;
-            self.synchronizer.targets[0].peer = from;
+            let target = &mut self.synchronizer.targets[0];
+            // A long catch-up continues with the one peer that answered.
+            (target.peer, target.is_answered) = (from, true);
             self.send_sync_request(context);
         } else if is_expected && !is_linked {
             self.retry_sync(context);
@@ -119,14 +132,8 @@ impl Chain {
         synchronizer.cursor = Slot::GENESIS;
         let target = &mut synchronizer.targets[0];
         target.failure_count += 1;
-        let signers = &target.aggregate.signers;
-        let index = derive_index(
-            context.config.seed,
-            "sync peer",
-            &[context.node.0.into(), synchronizer.request_id],
-            signers.len(),
-        );
-        target.peer = signers.iter().nth(index).unwrap_or(target.peer);
+        target.is_answered = false;
+        target.peer = target.draw_signer(context, &[context.node.0.into(), synchronizer.request_id]);
         let limit = if target.is_certificate() { MAX_FAILURES_PER_CERTIFICATE } else { MAX_FAILURES_PER_OBSERVATION };
         if target.failure_count >= limit {
             synchronizer.targets.remove(0);
@@ -144,6 +151,12 @@ impl Chain {
         if let Some(target) = targets.first() {
             let request =
                 Message::SyncRequest { after_slot: self.get_sync_cursor(), target: target.aggregate.statement.block };
+            if target.failure_count >= PARALLEL_REQUEST_COUNT && !target.is_answered {
+                for index in 0..PARALLEL_REQUEST_COUNT {
+                    let counters = [context.node.0.into(), self.synchronizer.request_id, index.into()];
+                    context.send(target.draw_signer(context, &counters), request.clone());
+                }
+            }
             context.send(target.peer, request);
             let timeout = context.config.timing.relay_timeout * (1 + i64::from(target.failure_count.min(3)));
             context.set_timer(context.now + timeout, Timer::Sync(self.synchronizer.request_id));
