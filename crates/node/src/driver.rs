@@ -4,6 +4,7 @@
 //! finished, and takes the CPU time that it really used. Its messages enter the modelled uplink when it finishes
 //! there, so modelled latency absorbs short waits for a real core. No message is delivered before its actual receipt.
 
+use crate::handler_time::HandlerStopwatch;
 use crate::network::InFlight;
 use crate::process::Process;
 use crate::proof_delay::ProofDelays;
@@ -46,6 +47,7 @@ pub struct Driver<'process> {
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
     modelled_finish: Nanos,
+    stopwatch: HandlerStopwatch,
     unrequested_flush_count: usize,
     retrievals: Vec<(PayloadId, Option<Payload>)>,
     has_handled_input: bool,
@@ -73,6 +75,7 @@ impl<'process> Driver<'process> {
             proof_delays: ProofDelays::default(),
             outputs: Vec::new(),
             modelled_finish: Nanos::MIN,
+            stopwatch: HandlerStopwatch::default(),
             unrequested_flush_count: 0,
             retrievals: Vec::new(),
             has_handled_input: false,
@@ -143,12 +146,14 @@ impl<'process> Driver<'process> {
         let Process { id, config, backend, .. } = &*self.process;
         let mut context =
             Context { now: now + clock_offset, node: *id, config, backend: &**backend, outputs: &mut outputs };
-        let cpu_time_before = get_thread_cpu_time();
+        self.stopwatch.start_handler(get_thread_cpu_time);
         self.node.handle_input(&mut context, input);
-        self.modelled_finish = self.modelled_finish.max(due) + get_thread_cpu_time() - cpu_time_before;
+        let finished_at = self.clock.get_time();
+        let cpu_time = self.stopwatch.finish_handler(finished_at - now, get_thread_cpu_time);
+        self.modelled_finish = self.modelled_finish.max(due) + cpu_time;
         self.has_handled_input = true;
 
-        let timing = HandlerTiming { started_at: now, finished_at: self.clock.get_time(), clock_offset, host_delay };
+        let timing = HandlerTiming { started_at: now, finished_at, clock_offset, host_delay };
         outputs.drain(..).try_for_each(|output| self.handle_output(output, &timing))?;
         self.outputs = outputs;
         Ok(())
@@ -197,6 +202,7 @@ impl<'process> Driver<'process> {
 
     /// Makes the outputs of a batch of inputs visible to peers and clients, after their events are in the log.
     pub fn release_effects(&mut self) -> Result<(), NodeError> {
+        self.stopwatch.finish_batch();
         let now = self.clock.get_time();
         let process = &mut *self.process;
         process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;

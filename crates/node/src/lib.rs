@@ -9,6 +9,7 @@ mod environment;
 mod event_log;
 mod event_loop;
 mod genesis;
+mod handler_time;
 pub mod launch;
 mod network;
 mod ports;
