@@ -41,10 +41,30 @@ proof is the exception and starts with two, because a retry 60 ms later would tu
 follow regions, so nearly every batch completes before its timer. It stays at 2%, because on a loaded live host a shorter one
 splits batches, and each batch costs a verification.
 
+## Invalid signatures on the live engine
+
+With 333 validators sending invalid signatures, exactly Q valid ones exist. The live `byzantine` case at 1,000 validators lost
+10 of those 11 slots although every validator prevoted, and the virtual engine formed certificates as late as 790 ms. I assumed
+that verification saturated the host. That was only the first cause:
+
+| Step, each on top of the previous | Live: slots lost of 17 to 26 | Virtual: certificate of slot 17 |
+|---|---|---|
+| Proposers and relays at normal priority (`live-performance.md`) | 9 | 790 ms |
+| Relays ignore an offender for the slot; retries back off; only addressed relays count | not run | 653 ms |
+| Retries spread over the group, and verification is three times cheaper (`pairing.md`) | 8, on a host with spare time | 337 ms |
+| Each group's parts are also merged relay by relay; every part is verified on arrival after an invalid one | 2 | slot 23 lost on all 6 seeds |
+| Parts are verified jointly before a retry instead, and observations go to one relay | 0 | no such loss on 6 seeds |
+
+- The slots that stayed lost were a merge bug. Live relays send several batches each, and the largest disjoint ones from two
+  relays leave gaps. The virtual engine hid it, because its relays nearly always send one batch.
+- Verifying on arrival made the next proposer check hundreds of single observations, so that it missed its own slot. They were
+  single because each member answered whichever relay had asked it last.
+- Members that were addressed directly first counted as tried relays, which left later retries without candidates.
+
 ## Details that mattered
 
 - Batches are disjoint rather than cumulative. The proposer then only adds them up, and an overlap after a retry is resolved
-  by a greedy merge and, if that leaves someone out, by the next retry.
+  by the merge above and, if that leaves someone out, by the next retry.
 - Retrying on a fixed timer would feed an overloaded host more load. A group whose relay acknowledged is retried only when
   the count of attestations stops rising, or at every third timeout. That was still too eager for votes
   (`live-performance.md`), which now wait four timeouts.

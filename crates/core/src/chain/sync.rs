@@ -157,6 +157,14 @@ impl Chain {
                     context.send(target.draw_signer(context, &counters), request.clone());
                 }
             }
+            // A prevote waits for the parent of an announced block, which that block's builder and proposer both have.
+            let child =
+                self.orphans.iter().find(|orphan| orphan.block.get_parent() == target.aggregate.statement.block);
+            match child.filter(|_| !target.is_answered).map(|child| (child, target.failure_count)) {
+                Some((child, 1)) => context.send(child.block.builder, request.clone()),
+                Some((child, 2)) => context.send(child.signer, request.clone()),
+                _ => {}
+            }
             context.send(target.peer, request);
             let timeout = context.config.timing.relay_timeout * (1 + i64::from(target.failure_count.min(3)));
             context.set_timer(context.now + timeout, Timer::Sync(self.synchronizer.request_id));
