@@ -55,4 +55,13 @@ fn main() {
             black_box(slotsim_pairing::multiply_g1(&point, (&secret).into()));
         }],
     );
+    let derive_key = |index: u16| min_sig::SecretKey::key_gen(&index.to_le_bytes().repeat(16), &[]).expect("32 bytes");
+    let keys: Vec<blst_p2_affine> = (0..333).map(|index| derive_key(index).sk_to_pk().into()).collect();
+    for key_count in [12, 32, 333] {
+        let keys: Vec<_> = keys[..key_count].iter().collect();
+        compare(
+            &format!("sum of {key_count} keys"),
+            [&|| _ = black_box(portable::sum_g2(&keys)), &|| _ = black_box(slotsim_pairing::sum_g2(&keys))],
+        );
+    }
 }

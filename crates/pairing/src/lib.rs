@@ -10,7 +10,7 @@ pub mod portable;
 #[cfg(test)]
 mod tests;
 
-use blst::{blst_p1, blst_p1_affine, blst_p2_affine, blst_scalar};
+use blst::{blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
 
 /// Calls the function of this name in `ifma` if the CPU supports it, and otherwise that in `portable`.
 macro_rules! dispatch {
@@ -51,4 +51,9 @@ pub fn is_in_g1(point: &blst_p1_affine) -> bool {
 /// Returns `scalar` * `point`. `point` must be in G1, and `scalar` must be less than the order of G1.
 pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
     dispatch!(multiply_g1(point, scalar))
+}
+
+/// Returns the sum of `points`, which must be on the curve of G2 or infinity.
+pub fn sum_g2(points: &[&blst_p2_affine]) -> blst_p2 {
+    dispatch!(sum_g2(points))
 }

@@ -1,6 +1,6 @@
 //! The operations as calls of blst: the implementation without IFMA, and the reference of tests and benchmarks.
 
-use blst::{blst_fp12, blst_p1, blst_p1_affine, blst_p2_affine, blst_scalar};
+use blst::{blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
 
 /// Returns e(`signature`, generator of G2) * e(`message`, `negated_key`).
 pub fn compute_pairing_product(
@@ -31,4 +31,14 @@ pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
     // SAFETY: every pointer comes from a reference.
     unsafe { blst::blst_sign_pk_in_g2(&mut product, point, scalar) };
     product
+}
+
+/// See [`crate::sum_g2`]. It adds in affine coordinates, with one shared inversion for each level of a tree.
+pub fn sum_g2(points: &[&blst_p2_affine]) -> blst_p2 {
+    let mut sum = blst_p2::default();
+    if !points.is_empty() {
+        // SAFETY: a reference has the layout of a non-null pointer, and the slice is passed with its length.
+        unsafe { blst::blst_p2s_add(&mut sum, points.as_ptr().cast(), points.len()) };
+    }
+    sum
 }

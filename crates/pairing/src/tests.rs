@@ -1,7 +1,7 @@
 //! Compares the public operations with blst. Without IFMA, only the expected verdicts are a meaningful check.
 
 use super::*;
-use blst::{BLST_ERROR, blst_p2};
+use blst::BLST_ERROR;
 use fastrand::Rng;
 
 const GROUP_ORDER: &str = "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
@@ -137,6 +137,29 @@ fn scalar_multiple_equals_that_of_blst() {
         for point in [draw_g1_point(&mut rng), blst_p1::default()] {
             let expected = convert_to_affine(&portable::multiply_g1(&point, &scalar));
             assert_eq!(convert_to_affine(&multiply_g1(&point, &scalar)), expected);
+        }
+    }
+}
+
+#[test]
+fn sum_equals_that_of_blst_with_equal_opposite_and_infinite_points() {
+    let mut rng = Rng::with_seed(5);
+    let mut candidates = vec![blst_p2_affine::default()];
+    for _ in 0..100 {
+        let member: blst_p2 = call_blst!(blst_sk_to_pk_in_g2(&draw_scalar(&mut rng)));
+        for point in [call_blst!(blst_p2_to_affine(&member)), draw_curve_point(&mut rng, blst::blst_p2_uncompress)] {
+            candidates.extend([point, blst_p2_affine { y: call_blst!(blst_fp2_cneg(&point.y, true)), ..point }]);
+        }
+    }
+    for point_count in (0..70).chain([333, 10_000]) {
+        // With few candidates, most additions have equal, opposite or infinite operands.
+        for range in [0..1, 1..2, 1..3, 0..3, 0..5, 0..candidates.len()] {
+            let points: Vec<_> = (0..point_count).map(|_| &candidates[rng.usize(range.clone())]).collect();
+            let add_point = |sum: blst_p2, point: &&_| call_blst!(blst_p2_add_or_double_affine(&sum, *point));
+            let expected = points.iter().fold(blst_p2::default(), add_point);
+            for sum in [sum_g2(&points), portable::sum_g2(&points)] {
+                assert_eq!(sum, expected, "{point_count} points of candidates {range:?}");
+            }
         }
     }
 }

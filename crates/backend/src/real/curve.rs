@@ -59,15 +59,8 @@ impl KeyPoint {
 pub struct KeySum(blst_p2);
 
 impl KeySum {
-    /// Adds up `keys` in affine coordinates, with one shared inversion for each level of a tree of additions.
     pub fn compute<'a>(keys: impl Iterator<Item = &'a KeyPoint>) -> KeySum {
-        let pointers: Vec<*const blst_p2_affine> = keys.map(|key| &raw const key.0).collect();
-        let mut sum = blst_p2::default();
-        if !pointers.is_empty() {
-            // SAFETY: `pointers` holds that many non-null pointers to points that outlive the call.
-            unsafe { blst::blst_p2s_add(&mut sum, pointers.as_ptr(), pointers.len()) };
-        }
-        KeySum(sum)
+        KeySum(slotsim_pairing::sum_g2(&keys.map(|key| &key.0).collect::<Vec<_>>()))
     }
 
     pub fn add(self, other: KeySum) -> KeySum {

@@ -71,13 +71,22 @@ impl Fp {
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn from_blst(element: &blst_fp) -> Fp {
-        let words = multiply_blst(element, &FROM_BLST_FACTOR).l;
-        let get_word = |index: usize| u128::from(words.get(index).copied().unwrap_or(0));
-        Fp::from_limbs(std::array::from_fn(|index| {
-            let first_bit = index * LIMB_BITS as usize;
-            let window = get_word(first_bit / 64 + 1) << 64 | get_word(first_bit / 64);
-            (window >> (first_bit % 64)) as i64 & LIMB_MASK
-        }))
+        Fp::repack(&multiply_blst(element, &FROM_BLST_FACTOR))
+    }
+
+    /// Splits the words of `element` into limbs. The result is `element` / 2^32, because the Montgomery factors differ.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn repack(element: &blst_fp) -> Fp {
+        // SAFETY: the mask selects the 6 words of `element`.
+        let words = unsafe { _mm512_maskz_loadu_epi64(0x3f, element.l.as_ptr().cast()) };
+        // Limb i starts at bit 52 * i, and may continue in the next word.
+        let low_words = _mm512_permutexvar_epi64(_mm512_setr_epi64(0, 0, 1, 2, 3, 4, 4, 5), words);
+        let high_words = _mm512_permutexvar_epi64(_mm512_setr_epi64(1, 1, 2, 3, 4, 5, 5, 6), words);
+        let shifts = _mm512_setr_epi64(0, 52, 40, 28, 16, 4, 56, 44);
+        let high_bits = _mm512_sllv_epi64(high_words, _mm512_sub_epi64(_mm512_set1_epi64(64), shifts));
+        let limbs = _mm512_or_si512(_mm512_srlv_epi64(low_words, shifts), high_bits);
+        Fp(_mm512_and_si512(limbs, _mm512_set1_epi64(LIMB_MASK)))
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]

@@ -7,6 +7,7 @@ mod fp;
 mod fp12;
 mod fp2;
 mod g1;
+mod g2;
 mod lanes;
 mod pairing;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod tests;
 use std::mem::MaybeUninit;
 
 pub use g1::{is_in_g1, multiply_g1};
+pub use g2::sum_g2;
 pub use pairing::compute_pairing_product;
 
 /// The absolute value of the curve's parameter z, which is negative.
