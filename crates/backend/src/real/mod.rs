@@ -92,7 +92,7 @@ impl RealBackend {
     /// Encodes `bytes`, and returns the result if its commitment is that of `id`.
     fn encode_matching(&self, id: PayloadId, bytes: Vec<u8>) -> Option<Arc<dyn EncodedPayload>> {
         let payload = RealPayload::encode(self.config.clone(), self.code.clone(), id.slot, bytes);
-        (payload.get_id() == id).then(|| Arc::new(payload) as _)
+        (payload.get_id() == id).then(|| Arc::new(payload.discard_shards()) as _)
     }
 }
 
@@ -167,7 +167,6 @@ impl Backend for RealBackend {
     ) -> Arc<dyn EncodedPayload> {
         let state = (state as &dyn Any).downcast_ref().expect("`state` must come from a RealBackend");
         let bytes = transfers::generate_payload(self.config.seed, state, builder, length as usize, transfers);
-        self.code.retain_encoder();
         Arc::new(RealPayload::encode(self.config.clone(), self.code.clone(), slot, bytes))
     }
 }

@@ -48,34 +48,40 @@ pub fn iter_chunk_contents<'a>(config: &'a Config, payload: &'a Payload) -> impl
     payload.chunks.iter().map_while(|chunk| Some(split_fragment(config, TreeKind::Chunks, chunk)?.contents))
 }
 
-/// The bytes of a payload and both of its trees.
+/// A payload and both of its trees. At least one of `shards` and `chunks` is set, and each is derived from the other.
 ///
-/// Most payloads belong to a losing bid and are dropped unread, so chunks and recovery shards are made on first use.
+/// Most built payloads belong to a losing bid and never need chunks. A validator needs the chunks and only one shard.
 pub struct RealPayload {
     config: Arc<Config>,
     code: Arc<ErasureCode>,
     id: PayloadId,
-    bytes: Vec<u8>,
     chunk_tree: MerkleTree,
     shard_tree: MerkleTree,
+    /// The contents of all N shards, which start with the payload's bytes.
+    shards: OnceLock<Vec<u8>>,
     chunks: OnceLock<Vec<Fragment>>,
-    recovery_shards: OnceLock<Vec<Fragment>>,
+    /// The first shard that was requested while `shards` was not set.
+    first_shard: OnceLock<Fragment>,
 }
 
 impl RealPayload {
     pub fn encode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
-        let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, &bytes));
-        let mut leaves = Vec::with_capacity(config.validator_count as usize);
-        let mut add_leaf = |shard: &[u8]| leaves.push(merkle::hash_leaf(TreeKind::Shards, leaves.len(), shard));
-        (0..config.get_witness_threshold()).for_each(|index| add_leaf(&code.get_original_shard(&bytes, index)));
-        code.encode_recovery_shards(&bytes, add_leaf);
-        let shard_tree = MerkleTree::new(&leaves);
-
         let length = bytes.len() as u32;
+        let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, &bytes));
+        let shards = code.encode(length, [&bytes[..]]);
+        let shard_length = config.get_shard_length(length) as usize;
+        let shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());
         let id = PayloadId { slot, commitment, length };
-        let (chunks, recovery_shards) = Default::default();
-        RealPayload { config, code, id, bytes, chunk_tree, shard_tree, chunks, recovery_shards }
+        let (chunks, first_shard) = Default::default();
+        RealPayload { config, code, id, chunk_tree, shard_tree, shards: shards.into(), chunks, first_shard }
+    }
+
+    /// Replaces the shards by the chunks, which take a third of the memory.
+    pub fn discard_shards(mut self) -> RealPayload {
+        self.get_payload();
+        self.shards.take();
+        self
     }
 
     fn create_fragment(&self, kind: TreeKind, index: usize, contents: &[u8]) -> Fragment {
@@ -88,13 +94,8 @@ impl RealPayload {
         Fragment { payload: self.id, index: index as u32, data: Blob(parts.concat().into()) }
     }
 
-    fn create_recovery_shards(&self) -> Vec<Fragment> {
-        let mut shards = Vec::new();
-        self.code.encode_recovery_shards(&self.bytes, |contents| {
-            let index = self.config.get_witness_threshold() + shards.len();
-            shards.push(self.create_fragment(TreeKind::Shards, index, contents));
-        });
-        shards
+    fn encode_chunks(&self) -> Vec<u8> {
+        self.code.encode(self.id.length, iter_chunk_contents(&self.config, &self.get_payload()))
     }
 }
 
@@ -110,20 +111,24 @@ impl EncodedPayload for RealPayload {
 
     fn get_payload(&self) -> Payload {
         let chunks = self.chunks.get_or_init(|| {
-            let contents = split_into_chunks(&self.config, &self.bytes).enumerate();
+            let shards = self.shards.get().expect("`discard_shards` sets `chunks` first");
+            let contents = split_into_chunks(&self.config, &shards[..self.id.length as usize]).enumerate();
             contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, contents)).collect()
         });
         Payload { id: self.id, chunks: chunks.clone() }
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {
-        let index = validator.as_usize();
-        match index.checked_sub(self.config.get_witness_threshold()) {
-            None => self.create_fragment(TreeKind::Shards, index, &self.code.get_original_shard(&self.bytes, index)),
-            Some(recovery_index) => {
-                self.recovery_shards.get_or_init(|| self.create_recovery_shards())[recovery_index].clone()
+        let (index, length) = (validator.as_usize(), self.config.get_shard_length(self.id.length) as usize);
+        let create_shard =
+            |shards: &[u8]| self.create_fragment(TreeKind::Shards, index, &shards[index * length..][..length]);
+        if self.shards.get().is_none() {
+            let first_shard = self.first_shard.get_or_init(|| create_shard(&self.encode_chunks()));
+            if first_shard.index == validator.0 {
+                return first_shard.clone();
             }
         }
+        create_shard(self.shards.get_or_init(|| self.encode_chunks()))
     }
 }
 
@@ -132,6 +137,21 @@ mod tests {
     use super::*;
     use crate::RealBackend;
     use slotsim_types::Backend;
+
+    #[test]
+    fn discarded_shards_are_restored_only_for_a_second_validator() {
+        let config = Arc::new(Config::new_uniform(7, 1));
+        let code = Arc::new(ErasureCode::new(config.clone()).unwrap());
+        for length in [0, 500, 200_000] {
+            let bytes: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+            let encode = || RealPayload::encode(config.clone(), code.clone(), Slot(1), bytes.clone());
+            let (expected, payload) = (encode(), encode().discard_shards());
+            for (validator, has_shards) in [(5, false), (5, false), (0, true), (6, true), (5, true)] {
+                assert_eq!(payload.get_shard(NodeId(validator)), expected.get_shard(NodeId(validator)));
+                assert_eq!(payload.shards.get().is_some(), has_shards);
+            }
+        }
+    }
 
     #[test]
     fn rejects_commitment_whose_shards_encode_another_payload() {

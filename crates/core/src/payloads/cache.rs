@@ -3,7 +3,7 @@
 use slotsim_types::{EncodedPayload, Payload, PayloadId, Slot};
 use std::sync::Arc;
 
-/// An encoded payload occupies four times its length.
+/// An entry occupies its length, or four times that on a builder that serves its shards.
 const CAPACITY: usize = 4;
 const LIFETIME_SLOTS: u64 = 4;
 
