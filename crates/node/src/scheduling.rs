@@ -60,7 +60,8 @@ pub fn configure_scheduling(genesis: &Genesis, node: NodeId) -> Result<PriorityT
     }
     if cores.len() >= MIN_CORE_COUNT_FOR_RESERVATION {
         let mut prover_cores = CpuSet::new();
-        for &core in &cores[cores.len() - PROVER_CORE_COUNT..] {
+        // Linux delivers the interrupts of a disk with a single queue to the last core.
+        for &core in cores.iter().rev().skip(1).take(PROVER_CORE_COUNT) {
             allowed_cores.unset(core)?;
             prover_cores.set(core)?;
         }
