@@ -73,6 +73,7 @@ of verifying chunks on every validator, about 0.3 core-seconds a slot.
 - 39 of 40 payloads are never published. Encoding keeps only the bytes and the trees, and computes the recovery shards a
   second time if one is requested. The winner pays for a second encoding; the 39 others allocate no fragments.
 - A builder keeps the encoder's 6 MB buffer between slots. A validator frees it, because it encodes rarely.
+  [erasure-coding.md](erasure-coding.md) later replaced both of these choices.
 - The state is one flat buffer, which is also the snapshot. 38,000 account accesses touch all 25 pages, so tracking
   dirty pages would save nothing at this size. Copying and hashing costs 0.26 ms for a 50 kB payload too.
 

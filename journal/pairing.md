@@ -75,8 +75,26 @@ Whole calls, in three alternating runs of `work_costs`. The first column is the 
 | The same, 2/3 of 1,000 signers, 10% differ from the last set | 1,429, 1,004, 996 | 408, 426, 514 |
 | The same, independent random sets | 1,165, 1,157, 1,176 | 570, 744, 564 |
 
-By subtraction, hashing is about 55 us of each. A validator that has signed the statement has its hash cached. The sum of the keys is now a
-large share of the last two rows.
+By subtraction, hashing is about 55 us of each. A validator that has signed the statement has its hash cached. The sum of the keys was a
+large share of the last two rows, which predate the next section.
+
+## Sums of keys
+
+A certificate's verification adds about 330 keys, which cost as much as its pairing check. `g2.rs` keeps one partial sum in each lane
+and adds with the complete formulas: 12 Fp2 products and 9 reductions for 8 keys, without a branch for equal or opposite points.
+
+Homogeneous coordinates may be scaled, so a key enters as (x, y, 1) in blst's Montgomery form, only split into 52-bit limbs. That needs
+no second copy of the keys and no work at start-up. A mixed addition would save one product of 12, but needs z = 1 and therefore
+4 blst multiplications a key. It was not built.
+
+| Keys | blst (us), three runs at a load average of 260 | IFMA (us) |
+|---|---|---|
+| 8 | 12, 20, 20 | 8, 13, 13 |
+| 32 | 39, 51, 53 | 17, 23, 23 |
+| 333 | 328, 403, 412 | 127, 159, 161 |
+| 10,000 | 10,937, 12,008, 12,191 | 3,915, 4,766, 4,846 |
+
+The gain is 2.5 times, short of the target of 3. blst shares inversions and needs only about 6 products a key.
 
 ## Equality with blst
 

@@ -56,8 +56,8 @@ fn main() {
         }],
     );
     let derive_key = |index: u16| min_sig::SecretKey::key_gen(&index.to_le_bytes().repeat(16), &[]).expect("32 bytes");
-    let keys: Vec<blst_p2_affine> = (0..333).map(|index| derive_key(index).sk_to_pk().into()).collect();
-    for key_count in [12, 32, 333] {
+    let keys: Vec<blst_p2_affine> = (0..10_000).map(|index| derive_key(index).sk_to_pk().into()).collect();
+    for key_count in [8, 32, 333, 10_000] {
         let keys: Vec<_> = keys[..key_count].iter().collect();
         compare(
             &format!("sum of {key_count} keys"),

@@ -7,9 +7,6 @@ use super::{
 };
 use blst::{blst_fp2, blst_p2, blst_p2_affine};
 
-/// For fewer points, blst is faster than the 3 additions that combine the lanes.
-const MIN_POINT_COUNT: usize = 12;
-
 /// The homogeneous coordinates x, y and z of 8 points, with weight 1.
 type Points = [[Fp2; 8]; 3];
 
@@ -60,11 +57,9 @@ fn add_points(left: &Points, right: &Points) -> Points {
 /// See [`crate::sum_g2`].
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn sum_g2(points: &[&blst_p2_affine]) -> blst_p2 {
-    if points.len() < MIN_POINT_COUNT {
-        return crate::portable::sum_g2(points);
-    }
-    let mut sums = load_points(&points[..8]);
-    for batch in points[8..].chunks(8) {
+    let Some((first_batch, rest)) = points.split_at_checked(8) else { return crate::portable::sum_g2(points) };
+    let mut sums = load_points(first_batch);
+    for batch in rest.chunks(8) {
         sums = add_points(&sums, &load_points(batch));
     }
     for distance in [4, 2, 1] {
