@@ -17,6 +17,7 @@ impl Chain {
         if self.tree.find_entry(&block.get_parent()).is_some() {
             self.import_child(context, block, received_at);
         } else if block.slot.0.abs_diff(context.get_slot().0) <= 1
+            && context.config.is_builder(block.builder)
             && context
                 .config
                 .iter_proposer_candidates(block.slot)

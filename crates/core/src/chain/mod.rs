@@ -38,7 +38,7 @@ pub enum ChainChange {
     Discarded(PayloadId),
 }
 
-/// A block whose parent is unknown.
+/// A block whose parent is unknown. Of B1, only `signer` and the range of the builder's id are checked.
 struct Orphan {
     block: Arc<Block>,
     signer: NodeId,

@@ -37,7 +37,7 @@ impl Target {
     }
 }
 
-/// At most one request is outstanding, and it is for the first target.
+/// At most one request is outstanding, possibly to several peers, and it is for the first target.
 #[derive(Default)]
 pub struct Synchronizer {
     targets: Vec<Target>,

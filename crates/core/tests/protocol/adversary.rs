@@ -290,3 +290,27 @@ fn discarded_sibling_with_the_same_payload_removes_no_shard() {
     cluster.run_until_slot(8);
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 5), "PPPPP");
 }
+
+/// R3: a sync request can go to the builder of a block whose parent is unknown, and B1 has not yet checked that block.
+#[test]
+fn orphan_with_an_unknown_builder_causes_no_message_to_it() {
+    let (mut cluster, _) = create_attacked_cluster(Availability::Full);
+    let config = cluster.protocol.config.clone();
+    let (proposer, backend) = (config.get_scheduled_proposer(Slot(5)), ModelledBackend::new(config.clone()));
+    let is_proposer = |node| (3..=5).any(|slot| config.get_scheduled_proposer(Slot(slot)) == node);
+    let isolated_node = config.iter_validators().find(|&node| !is_proposer(node)).unwrap();
+    let node_count = config.get_node_count();
+    drop_messages(&mut cluster, move |slot, _, to, message| {
+        assert!(to.as_usize() < node_count, "{message:?} is addressed to node {to}");
+        slot >= 4 && to == isolated_node
+    });
+    cluster.run_until(config.get_slot_start(Slot(5)) + 2 * LATENCY);
+    let block = cluster.hosts[proposer.as_usize()].disk.working_set.blocks.last().unwrap().clone();
+    assert_eq!((block.slot, block.get_parent().slot), (Slot(5), Slot(4)));
+    let header = Hashed::new(Header { builder: NodeId(u32::MAX), ..Header::clone(&block) });
+    let signature = backend.sign(proposer, SigningDomain::Block, header.get_digest());
+    let orphan = Arc::new(Block { bid: Bid { header, signature: block.bid.signature }, signature });
+    let message = Message::Announcement(Announcement::Block(orphan));
+    cluster.deliver_input(isolated_node, Input::Message { from: proposer, received_at: cluster.now, message });
+    cluster.run_until_slot(7);
+}
