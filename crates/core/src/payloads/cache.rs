@@ -3,7 +3,7 @@
 use slotsim_types::{EncodedPayload, Payload, PayloadId, Slot};
 use std::sync::Arc;
 
-/// An entry occupies its length, or four times that on a builder that serves its shards.
+/// An entry occupies its length, or four times that on a node that serves shards to several validators.
 const CAPACITY: usize = 4;
 const LIFETIME_SLOTS: u64 = 4;
 
