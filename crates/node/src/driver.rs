@@ -60,11 +60,9 @@ impl<'process> Driver<'process> {
         store: Store,
         priority_thread: &PriorityThread,
     ) -> Result<Self, NodeError> {
-        let (notifier, flusher, reader) = (process.notifier.clone(), store.get_flusher(), store.get_reader());
-        // A flusher that waits for a core also holds up the disk's queue for all others.
-        let workers = priority_thread
-            .run_job(|| Workers::start(clock, notifier, flusher, reader))
-            .context("cannot start the flusher thread")?;
+        let workers =
+            Workers::start(clock, process.notifier.clone(), store.get_flusher(), store.get_reader(), priority_thread)
+                .context("cannot start the flusher thread")?;
         Ok(Driver {
             queue: TimeQueue::new(process.get_bulk_slack()),
             node: process.environment.create_node(),

@@ -21,6 +21,9 @@ const PROVER_CORE_COUNT: usize = 2;
 /// A host with fewer cores cannot spare the provers' cores.
 const MIN_CORE_COUNT_FOR_RESERVATION: usize = 16;
 
+/// Above the other validators' event loops, and below the relays of a proof.
+const FLUSHER_NICE_INCREMENT: i32 = 12;
+
 const CALLING_THREAD: Pid = Pid::from_raw(0);
 
 static PROVER_CORES: OnceLock<CpuSet> = OnceLock::new();
@@ -37,6 +40,12 @@ impl PriorityThread {
             Some(pool) => pool.install(job),
             None => job(),
         }
+    }
+
+    /// Returns the nice increment for a flusher that [`Self::run_job`] starts. One that waits for a core behind all
+    /// event loops keeps its position in the disk's queue meanwhile, which delays every other node's flush.
+    pub fn get_flusher_nice_increment(&self) -> i32 {
+        self.0.as_ref().map_or(0, |_| FLUSHER_NICE_INCREMENT)
     }
 }
 

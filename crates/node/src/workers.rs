@@ -1,6 +1,7 @@
 //! The threads that keep blocking work off the event loop: fsync, reads and proving.
 
-use crate::{clock::Clock, sys::Notifier};
+use crate::sys::{self, Notifier};
+use crate::{clock::Clock, scheduling::PriorityThread};
 use slotsim_backend::burn_cpu_time;
 use slotsim_store::{Flusher, Reader, StoreError};
 use slotsim_types::{BlockRef, Nanos, Read, ReadPurpose, ReadResult};
@@ -63,12 +64,23 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(clock: Clock, notifier: Arc<Notifier>, flusher: Flusher, reader: Reader) -> io::Result<Workers> {
+    pub fn start(
+        clock: Clock,
+        notifier: Arc<Notifier>,
+        flusher: Flusher,
+        reader: Reader,
+        priority_thread: &PriorityThread,
+    ) -> io::Result<Workers> {
         let (sender, completions) = mpsc::channel();
         let completion_sender = CompletionSender { sender, notifier };
         let (flush_requests, requests) = mpsc::channel();
         let sender = completion_sender.clone();
-        let flush_thread = spawn_thread("flusher", move || run_flusher(clock, &flusher, &requests, &sender))?;
+        let nice_increment = priority_thread.get_flusher_nice_increment();
+        let run = move || {
+            sys::lower_priority(nice_increment);
+            run_flusher(clock, &flusher, &requests, &sender)
+        };
+        let flush_thread = priority_thread.run_job(|| spawn_thread("flusher", run))?;
         Ok(Workers {
             clock,
             completion_sender,
