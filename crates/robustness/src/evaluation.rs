@@ -38,6 +38,11 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
         broken_promises.push(format!("{name} is {:?}: {finding:?}", result.status));
     }
     broken_promises.extend((!summary.complete).then(|| "the run is incomplete".into()));
+    // No case overloads a link, so drops are the protocol's own doing and must excuse no failed retrieval.
+    let excused_count = summary.promises.availability.examined.get("excused_retrievals");
+    if let Some(count) = excused_count.filter(|_| summary.queue_drop_count > Some(0)) {
+        broken_promises.push(format!("{count} failed retrievals were excused in a run whose link queues overflowed"));
+    }
     for row in rows.iter().filter(|row| contains_slot(case.no_quorum_slots, row.slot)) {
         // A clock that is ahead can send the first slot's block just before the fault starts, which can certify it.
         let has_block = matches!(row.outcome, RowOutcome::Proven | RowOutcome::Noop)

@@ -40,7 +40,7 @@ impl Batch {
 pub struct Batcher {
     batches: Vec<Batch>,
     timer_count: u64,
-    /// Members that have sent an invalid signature. Theirs are verified one by one, so that they spoil no second batch.
+    /// Members that recently sent an invalid signature. Theirs are verified one by one, so as to spoil no second batch.
     suspects: Bitmap,
     /// Those of them that did so since the last observation deadline. Their attestations are not even verified.
     offenders: Bitmap,
@@ -115,7 +115,7 @@ impl Batcher {
 
     pub fn prune(&mut self, slot: Slot) {
         self.batches.retain(|batch| batch.round.is_near(slot));
-        self.offenders = Bitmap::default();
+        self.suspects = std::mem::take(&mut self.offenders);
     }
 
     fn send_batch(&mut self, context: &mut Context, tree: &BlockTree, index: usize) {
