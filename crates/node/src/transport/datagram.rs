@@ -14,7 +14,7 @@ use std::os::fd::{AsRawFd, RawFd};
 /// Longer frames use a stream. A shard of 2 MB fits from 400 validators up.
 pub const MAX_DATAGRAM_BYTES: usize = 16 * 1024;
 
-/// Datagrams that may wait for space in the send buffer: a shard for each validator, and more.
+/// Datagrams that may wait in each send queue: a shard for each validator, and more.
 const MAX_QUEUED_DATAGRAMS: usize = 32_768;
 
 const SEND_BATCH_SIZE: usize = 64;
@@ -35,7 +35,9 @@ const MAX_SOCKET_COUNT: usize = 8;
 /// is too small, several share the port, and the kernel spreads the senders over them.
 pub struct DatagramSockets {
     sockets: Vec<Socket>,
-    send_queue: VecDeque<(SocketAddr, Frame)>,
+    /// Control frames, and shards. The second queue waits for the first, so that a builder's proof does not wait for
+    /// its paced shards (`journal/multi-host.md`).
+    send_queues: [VecDeque<(SocketAddr, Frame)>; 2],
     receive_buffer: Box<[MaybeUninit<u8>]>,
     /// 0 on loopback.
     pacing_interval: Nanos,
@@ -60,8 +62,15 @@ impl DatagramSockets {
         }
         let receive_buffer = Box::new_uninit_slice(sys::RECEIVE_BATCH_SIZE * MAX_DATAGRAM_BYTES);
         let pacing_interval = if address.ip().is_loopback() { 0 } else { PACING_INTERVAL };
-        let send_queue = VecDeque::new();
-        Ok(DatagramSockets { sockets, send_queue, receive_buffer, pacing_interval, paced_time: 0, is_throttled: false })
+        let send_queues = Default::default();
+        Ok(DatagramSockets {
+            sockets,
+            send_queues,
+            receive_buffer,
+            pacing_interval,
+            paced_time: 0,
+            is_throttled: false,
+        })
     }
 
     /// Iterates over the sockets' descriptors. The first socket is the one that sends.
@@ -70,17 +79,18 @@ impl DatagramSockets {
     }
 
     /// Returns false if the queue is full.
-    pub fn queue_frame(&mut self, address: SocketAddr, frame: Frame) -> bool {
-        let has_space = self.send_queue.len() < MAX_QUEUED_DATAGRAMS;
+    pub fn queue_frame(&mut self, address: SocketAddr, frame: Frame, is_control: bool) -> bool {
+        let queue = &mut self.send_queues[usize::from(!is_control)];
+        let has_space = queue.len() < MAX_QUEUED_DATAGRAMS;
         if has_space {
-            self.send_queue.push_back((address, frame));
+            queue.push_back((address, frame));
         }
         has_space
     }
 
     /// Returns whether frames wait for space in the send buffer.
     pub fn is_blocked(&self) -> bool {
-        !self.send_queue.is_empty() && !self.is_throttled
+        self.send_queues.iter().any(|queue| !queue.is_empty()) && !self.is_throttled
     }
 
     /// Returns when to send the frames that wait for the pacing.
@@ -95,12 +105,12 @@ impl DatagramSockets {
         // The upper bound matters after the clock has stepped back.
         self.paced_time = self.paced_time.clamp(now, burst_end + SEND_BATCH_SIZE as Nanos * self.pacing_interval);
         self.is_throttled = false;
-        while !self.send_queue.is_empty() {
+        while let Some(queue) = self.send_queues.iter_mut().find(|queue| !queue.is_empty()) {
             self.is_throttled = self.paced_time > burst_end;
             if self.is_throttled {
                 return;
             }
-            let batch: Vec<_> = (self.send_queue.iter().take(SEND_BATCH_SIZE))
+            let batch: Vec<_> = (queue.iter().take(SEND_BATCH_SIZE))
                 .map(|(address, frame)| (SockAddr::from(*address), frame.0.each_ref().map(|part| IoSlice::new(part))))
                 .collect();
             let finished_count = match sys::send_datagrams(&self.sockets[0], &batch) {
@@ -109,7 +119,7 @@ impl DatagramSockets {
                 // The first recipient is unreachable, which is the same as a lost datagram.
                 Err(_) => 1,
             };
-            self.send_queue.drain(..finished_count);
+            queue.drain(..finished_count);
             self.paced_time += finished_count as Nanos * self.pacing_interval;
         }
     }
@@ -138,20 +148,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn paces_frames_beyond_the_burst() {
+    fn paces_frames_beyond_the_burst_and_sends_control_frames_first() {
         let mut sockets = DatagramSockets::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = sockets.sockets[0].local_addr().unwrap().as_socket().unwrap();
         sockets.pacing_interval = PACING_INTERVAL;
-        (0..3000).for_each(|_| assert!(sockets.queue_frame(address, Frame(Default::default()))));
+        (0..3000).for_each(|_| assert!(sockets.queue_frame(address, Frame(Default::default()), false)));
         let mut now = 0;
         sockets.send_queued_frames(now);
-        assert_eq!(3000 - sockets.send_queue.len(), PACING_BURST_COUNT as usize + SEND_BATCH_SIZE);
+        assert_eq!(3000 - sockets.send_queues[1].len(), PACING_BURST_COUNT as usize + SEND_BATCH_SIZE);
+        assert!(sockets.queue_frame(address, Frame(Default::default()), true));
         while let Some(resume_time) = sockets.get_resume_time() {
             assert!(resume_time > now && !sockets.is_blocked());
             now = resume_time;
             sockets.send_queued_frames(now);
+            assert!(sockets.send_queues[0].is_empty());
         }
-        assert!(sockets.send_queue.is_empty());
+        assert!(sockets.send_queues[1].is_empty());
         assert!((1900..2100).contains(&(now / PACING_INTERVAL)), "{now}");
     }
 }

@@ -61,12 +61,13 @@ impl Transport {
         // Short chunks also need flow control, because they come in bursts.
         let is_chunk = matches!(&message, Message::Gossip(gossip) if gossip.is_bulk())
             || matches!(message, Message::PayloadChunk(_));
+        let is_control = !matches!(message, Message::Shard(_));
         let frame = self.codec.encode_frame(to, stamp, message);
         let address = self.addresses[to.as_usize()];
         if is_chunk || frame.get_length() > MAX_DATAGRAM_BYTES {
             self.streams.queue_frame(&self.codec, to, address, frame, now)
         } else {
-            self.datagrams.queue_frame(address, frame)
+            self.datagrams.queue_frame(address, frame, is_control)
         }
     }
 
