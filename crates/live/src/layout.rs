@@ -58,6 +58,10 @@ impl Layout {
         self.root.join(format!("hosts/{host_index}"))
     }
 
+    pub fn get_genesis_cache_path(&self, host_index: usize) -> PathBuf {
+        self.get_host_directory(host_index).join("genesis.cache")
+    }
+
     pub fn get_host_state_path(&self, host_index: usize) -> PathBuf {
         self.get_host_directory(host_index).join("state.json")
     }
@@ -76,6 +80,7 @@ impl Layout {
         NodeArguments {
             id: node.0,
             genesis: self.get_genesis_path(),
+            genesis_cache: None,
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),
             event_log: directory.join("events.log"),

@@ -90,9 +90,12 @@ pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     Ok(contents)
 }
 
-/// Writes through a temporary file, so that a node which starts meanwhile reads the old or the new contents.
 fn write_versioned(path: &Path, contents: &impl Serialize, mode: u32) -> Result<()> {
-    let bytes = serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?;
+    replace_file(path, &serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?, mode)
+}
+
+/// Writes through a temporary file, so that a node which starts meanwhile reads the old or the new contents.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let temporary_path = path.with_added_extension("tmp");
     OpenOptions::new()
         .write(true)
@@ -100,7 +103,7 @@ fn write_versioned(path: &Path, contents: &impl Serialize, mode: u32) -> Result<
         .truncate(true)
         .mode(mode)
         .open(&temporary_path)
-        .and_then(|mut file| file.write_all(&bytes))
+        .and_then(|mut file| file.write_all(bytes))
         .and_then(|()| fs::rename(&temporary_path, path))
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -24,6 +24,9 @@ pub struct NodeArguments {
     /// The run's genesis file
     #[arg(long)]
     pub genesis: PathBuf,
+    /// The decoded genesis file that `slotsim host` has written, to use instead of --genesis
+    #[arg(long, hide = true)]
+    pub genesis_cache: Option<PathBuf>,
     /// The node's secret file
     #[arg(long)]
     pub secrets: PathBuf,
@@ -45,7 +48,8 @@ impl NodeArguments {
             ("--data-directory", self.data_directory.clone().into()),
             ("--event-log", self.event_log.clone().into()),
         ];
-        options.into_iter().flat_map(|(name, value)| [name.into(), value]).collect()
+        let cache_option = self.genesis_cache.clone().map(|path| ("--genesis-cache", path.into()));
+        options.into_iter().chain(cache_option).flat_map(|(name, value)| [name.into(), value]).collect()
     }
 }
 

@@ -9,6 +9,7 @@ mod environment;
 mod event_log;
 mod event_loop;
 mod genesis;
+mod genesis_cache;
 mod handler_time;
 pub mod launch;
 mod network;
@@ -23,6 +24,7 @@ mod workers;
 
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
+pub use genesis_cache::DecodedGenesis;
 pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX};
 pub use ports::{NodeAddress, PortReservation};
 pub use process::{BUFFERED_PAYLOAD_COUNT, run_node};

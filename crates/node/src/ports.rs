@@ -13,7 +13,7 @@ const PORT_RANGE: Range<u16> = 10_240..32_768;
 const BLOCK_PORT_COUNT: u16 = 128;
 
 /// Where a node listens.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct NodeAddress {
     /// UDP and TCP, for other nodes.
     pub peer: SocketAddr,

@@ -4,14 +4,14 @@ use crate::driver::{Driver, TimedInput};
 use crate::event_loop::{EventLoop, LoopExit};
 use crate::scheduling;
 use crate::sys::{self, Notifier};
-use crate::{Command, EventLogWriter, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets};
+use crate::{Command, DecodedGenesis, EventLogWriter, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets};
 use crate::{clock::Clock, control::ControlPipe, environment::Environment, network::Network, transport::Transport};
 use anyhow::{Context, Result, anyhow};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
 use slotsim_results::Measurement;
 use slotsim_store::{Reader, Store};
-use slotsim_types::{Backend, Config, Input, Nanos, NodeId, Slot, Status};
+use slotsim_types::{Availability, Backend, Config, Input, Nanos, NodeId, Slot, Status};
 use std::io::{self, Write};
 use std::net::TcpListener;
 use std::sync::{Arc, mpsc};
@@ -44,14 +44,19 @@ pub struct Process {
 pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     sys::retain_freed_memory();
     sys::watch_resumption();
-    let genesis = Genesis::read_file(&arguments.genesis)?;
+    let genesis = match &arguments.genesis_cache {
+        Some(path) => DecodedGenesis::map_cache(path)?,
+        None => DecodedGenesis::decode(Genesis::read_file(&arguments.genesis)?)?,
+    };
     let (id, config) = (NodeId(arguments.id), genesis.config.clone());
     if id.as_usize() >= config.get_node_count() {
         return Err(anyhow!("--id is {id}, but the run has {} nodes", config.get_node_count()).into());
     }
     let address = genesis.addresses[id.as_usize()];
     let priority_thread = scheduling::configure_scheduling(&genesis, id)?;
-    sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
+    if config.availability == Availability::Full || !config.is_validator(id) {
+        sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
+    }
     let open_store =
         || Store::open(&arguments.data_directory, config.clone(), id).map_err(|error| NodeError::Disk(error.into()));
     // The listener is first: it fails if this node is already running, before its files are touched.
@@ -84,11 +89,16 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
 }
 
 impl Process {
-    fn create(arguments: &NodeArguments, genesis: Genesis, listener: TcpListener, reader: Reader) -> Result<Process> {
+    fn create(
+        arguments: &NodeArguments,
+        genesis: DecodedGenesis,
+        listener: TcpListener,
+        reader: Reader,
+    ) -> Result<Process> {
         let (id, config) = (NodeId(arguments.id), genesis.config);
         let secrets = Secrets::read_file(&arguments.secrets)?;
         let backend: Arc<dyn Backend> =
-            Arc::new(RealBackend::new(config.clone(), &genesis.public_keys, [(id, secrets.signing_keys)])?);
+            Arc::new(RealBackend::from_key_table(config.clone(), genesis.keys.clone(), [(id, secrets.signing_keys)])?);
         let environment = Environment::new(&genesis.scenario, config.clone(), &*backend, id)?;
 
         let addresses: Vec<_> = genesis.addresses.iter().map(|address| address.peer).collect();
@@ -99,13 +109,13 @@ impl Process {
         let notifier = Arc::new(Notifier::new()?);
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
         let api_notifier = notifier.clone();
-        let public_keys = genesis.public_keys;
+        let keys = genesis.keys;
         let options = ApiOptions {
             config: config.clone(),
             node: id,
             backend: backend.clone(),
             reader,
-            get_public_keys: Box::new(move || public_keys.clone()),
+            get_public_keys: Box::new(move || keys.to_public_keys()),
             submit_input: Box::new(move |input| {
                 input_sender.try_send(input).inspect(|()| api_notifier.set_readable()).is_ok()
             }),

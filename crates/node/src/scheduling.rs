@@ -3,7 +3,7 @@
 //! All validators handle the payload and verify certificates at the same moment, which saturates such a host while the
 //! proof is computed and relayed. `journal/live-performance.md` has the measurements.
 
-use crate::{Genesis, sys};
+use crate::{DecodedGenesis, sys};
 use anyhow::{Context, Result};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
@@ -14,6 +14,9 @@ use std::sync::OnceLock;
 
 /// Fewer nodes per core do not delay a proof for long, and lower priorities would let unrelated programs starve them.
 const CROWDED_NODES_PER_CORE: usize = 16;
+
+/// The hosts of a run on several machines are taken to be otherwise idle. A validator on every core delays a prover.
+const CROWDED_NODES_PER_DEDICATED_CORE: usize = 1;
 
 /// Two, because a slow builder's prover may still run when that of the next slot starts.
 const PROVER_CORE_COUNT: usize = 2;
@@ -59,12 +62,14 @@ pub fn assigns_duty(message: &Message) -> bool {
 }
 
 /// Sets the priority and the cores of the calling thread, and of the threads that it starts afterwards.
-pub fn configure_scheduling(genesis: &Genesis, node: NodeId) -> Result<PriorityThread> {
+pub fn configure_scheduling(genesis: &DecodedGenesis, node: NodeId) -> Result<PriorityThread> {
     let ip_address = genesis.addresses[node.as_usize()].peer.ip();
     let local_node_count = genesis.addresses.iter().filter(|other| other.peer.ip() == ip_address).count();
     let mut allowed_cores = sched_getaffinity(CALLING_THREAD).context("cannot read the CPU affinity")?;
     let cores: Vec<_> = (0..CpuSet::count()).filter(|&core| allowed_cores.is_set(core) == Ok(true)).collect();
-    if local_node_count <= CROWDED_NODES_PER_CORE * cores.len() {
+    let nodes_per_core =
+        if ip_address.is_loopback() { CROWDED_NODES_PER_CORE } else { CROWDED_NODES_PER_DEDICATED_CORE };
+    if local_node_count <= nodes_per_core * cores.len() {
         return Ok(PriorityThread::default());
     }
     if cores.len() >= MIN_CORE_COUNT_FOR_RESERVATION {

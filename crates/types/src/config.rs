@@ -102,9 +102,13 @@ impl Config {
         validators.sort_by_cached_key(|node| {
             (self.placements[node.as_usize()].region, crate::derive_random(self.seed, "group", &[node.0.into()]))
         });
-        let group_count = validators.len().isqrt();
+        let group_count = self.get_group_count();
         let get_boundary = |index| index * validators.len() / group_count;
         (0..group_count).map(|index| validators[get_boundary(index)..get_boundary(index + 1)].to_vec()).collect()
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        (self.validator_count as usize).isqrt()
     }
 
     /// Returns Q = ceil(2N/3).

@@ -1,6 +1,7 @@
 //! BLS signatures of statements, and verification of their aggregates.
 
-use super::curve::{KeyPoint, KeySum, MessagePoint, SecretScalar};
+use super::KeyTable;
+use super::curve::{KeySum, MessagePoint, SecretScalar};
 use blst::min_sig;
 use slotsim_types::{Aggregate, Bitmap, BlsSignature, Digest, NodeId, Statement};
 use std::{collections::VecDeque, sync::Mutex};
@@ -38,7 +39,7 @@ struct SignerKey {
 /// The validators' public keys, with caches that change only the cost of a call and never its result.
 pub struct BlsScheme {
     chain_id: Digest,
-    keys: Vec<KeyPoint>,
+    keys: KeyTable,
     /// The sums of no key and of every key.
     fixed_sums: [SignerKey; 2],
     /// A certificate mostly consists of whole aggregation groups.
@@ -51,12 +52,11 @@ pub struct BlsScheme {
 }
 
 impl BlsScheme {
-    /// `groups` is a partition of the validators.
-    pub fn new(chain_id: Digest, keys: Vec<KeyPoint>, groups: Vec<Vec<NodeId>>) -> BlsScheme {
-        let sum_group = |members: &[NodeId]| KeySum::compute(members.iter().map(|member| &keys[member.as_usize()]));
-        let group_sums: Vec<_> = groups.into_iter().map(|members| (members.clone(), sum_group(&members))).collect();
+    /// `groups` is the partition of the validators whose sums `keys` holds.
+    pub fn new(chain_id: Digest, keys: KeyTable, groups: Vec<Vec<NodeId>>) -> BlsScheme {
+        let group_sums: Vec<_> = groups.into_iter().zip(keys.get_group_sums().iter().copied()).collect();
         let sum = group_sums.iter().fold(KeySum::default(), |total, (_, sum)| total.add(*sum));
-        let total = SignerKey { signers: (0..keys.len() as u32).map(NodeId).collect(), sum };
+        let total = SignerKey { signers: (0..keys.get_bls_keys().len() as u32).map(NodeId).collect(), sum };
         BlsScheme {
             chain_id,
             keys,
@@ -73,7 +73,7 @@ impl BlsScheme {
     }
 
     pub fn verify_aggregate(&self, aggregate: &Aggregate) -> bool {
-        if aggregate.signers.is_empty() || !aggregate.signers.is_within(self.keys.len() as u32) {
+        if aggregate.signers.is_empty() || !aggregate.signers.is_within(self.keys.get_bls_keys().len() as u32) {
             return false;
         }
         if self.valid_aggregates.with_entries(|entries| entries.contains(aggregate)) {
@@ -109,13 +109,13 @@ impl BlsScheme {
         });
         let sum_difference = |included: &Bitmap, excluded: &Bitmap| {
             let validators = included.iter().filter(|&validator| !excluded.contains(validator));
-            KeySum::compute(validators.map(|validator| &self.keys[validator.as_usize()]))
+            KeySum::compute(validators.map(|validator| &self.keys.get_bls_keys()[validator.as_usize()]))
         };
         let sum = self.sum_keys_by_group(signers, count_differences(&&base)).unwrap_or_else(|| {
             base.sum.add(sum_difference(signers, &base.signers)).add(sum_difference(&base.signers, signers).negate())
         });
         // The signers of a relay's batch are no useful base, and would evict those of the certificates.
-        if 3 * signer_count >= self.keys.len() {
+        if 3 * signer_count >= self.keys.get_bls_keys().len() {
             self.recent_sums.insert(SignerKey { signers: signers.clone(), sum });
         }
         sum
@@ -132,7 +132,7 @@ impl BlsScheme {
             let is_majority = 2 * members.iter().filter(|&&member| signers.contains(member)).count() > members.len();
             let exceptions = members.iter().filter(|&&member| signers.contains(member) != is_majority);
             let keys = if is_majority { &mut subtracted } else { &mut added };
-            keys.extend(exceptions.map(|member| &self.keys[member.as_usize()]));
+            keys.extend(exceptions.map(|member| &self.keys.get_bls_keys()[member.as_usize()]));
             whole_groups.extend(is_majority.then_some(*sum));
         }
         (whole_groups.len() + added.len() + subtracted.len() < addition_limit).then(|| {

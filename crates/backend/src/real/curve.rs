@@ -1,6 +1,7 @@
 //! Safe wrappers of the BLS12-381 operations that blst's `min_sig` API does not expose separately.
 
 use blst::{BLST_ERROR, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, min_sig};
+use bytemuck::{Pod, Zeroable};
 use std::ptr;
 
 pub const PUBLIC_KEY_BYTES: usize = 192;
@@ -45,17 +46,33 @@ impl MessagePoint {
 }
 
 /// A public key.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
 pub struct KeyPoint(blst_p2_affine);
+
+// SAFETY: blst's points are arrays of 64-bit limbs without padding, and its arithmetic is memory-safe for any limbs.
+unsafe impl Zeroable for KeyPoint {}
+// SAFETY: as above.
+unsafe impl Pod for KeyPoint {}
+// SAFETY: as above.
+unsafe impl Zeroable for KeySum {}
+// SAFETY: as above.
+unsafe impl Pod for KeySum {}
 
 impl KeyPoint {
     /// Checks that `bytes` is on the curve, but not that it is in the subgroup.
     pub fn decode(bytes: &[u8; PUBLIC_KEY_BYTES]) -> Option<KeyPoint> {
         min_sig::PublicKey::deserialize(bytes).ok().map(|key| KeyPoint(key.into()))
     }
+
+    pub fn encode(&self) -> [u8; PUBLIC_KEY_BYTES] {
+        min_sig::PublicKey::from(self.0).serialize()
+    }
 }
 
 /// A sum of public keys. The default is the empty sum.
 #[derive(Clone, Copy, Default)]
+#[repr(transparent)]
 pub struct KeySum(blst_p2);
 
 impl KeySum {

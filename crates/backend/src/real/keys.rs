@@ -44,10 +44,10 @@ impl SigningKeys {
 pub struct PublicKeys {
     /// 32 bytes for each node.
     #[serde(with = "hex")]
-    ed25519: Vec<u8>,
+    pub(super) ed25519: Vec<u8>,
     /// 192 bytes for each validator. They are uncompressed, so that loading computes no square root.
     #[serde(with = "hex")]
-    bls: Vec<u8>,
+    pub(super) bls: Vec<u8>,
 }
 
 impl PublicKeys {

@@ -3,12 +3,14 @@
 mod bls;
 mod curve;
 mod erasure;
+mod key_table;
 mod keys;
 mod merkle;
 mod payload;
 mod state;
 mod transfers;
 
+pub use key_table::KeyTable;
 pub use keys::{KeySet, PublicKeys, SecretKey};
 pub use state::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, MAX_RECEIPT_COUNT};
 pub use transfers::{TRANSFER_BYTES, decode_transfers};
@@ -32,6 +34,8 @@ pub enum BackendError {
     RandomSource(getrandom::Error),
     #[error("expected {expected} {scheme} public keys, found {byte_count} bytes of them")]
     KeyCount { scheme: &'static str, expected: usize, byte_count: usize },
+    #[error("expected an aligned key table of {expected} bytes, found {byte_count} bytes")]
+    KeyTableLayout { expected: usize, byte_count: usize },
     #[error("the BLS public key of validator {0} is not a curve point")]
     MalformedPublicKey(NodeId),
     #[error("the secret key of node {0} does not match a public key of this run")]
@@ -45,31 +49,38 @@ pub enum BackendError {
 /// It builds no Reed-Solomon table and no account state until a method needs one.
 pub struct RealBackend {
     config: Arc<Config>,
-    ed25519_keys: Vec<[u8; 32]>,
+    keys: KeyTable,
     signing_keys: HashMap<NodeId, SigningKeys>,
     bls: BlsScheme,
     code: Arc<ErasureCode>,
 }
 
 impl RealBackend {
-    /// Loads `public_keys`, which must come from a trusted genesis file: they get no subgroup check and no proof of
-    /// possession. `secret_keys` holds one key in a node, and none in a checker.
+    /// Loads `public_keys` as [`KeyTable::compute`] does. `secret_keys` holds one key in a node, and none in a checker.
     pub fn new(
         config: Arc<Config>,
         public_keys: &PublicKeys,
         secret_keys: impl IntoIterator<Item = (NodeId, SecretKey)>,
     ) -> Result<RealBackend, BackendError> {
-        let ed25519_keys = public_keys.get_ed25519_keys(&config)?.to_vec();
+        let keys = KeyTable::compute(&config, public_keys)?;
+        RealBackend::from_key_table(config, keys, secret_keys)
+    }
+
+    pub fn from_key_table(
+        config: Arc<Config>,
+        keys: KeyTable,
+        secret_keys: impl IntoIterator<Item = (NodeId, SecretKey)>,
+    ) -> Result<RealBackend, BackendError> {
         let load_secret_key = |(node, secret_key): (NodeId, SecretKey)| {
-            let keys = secret_key.derive_signing_keys();
-            let is_matching = ed25519_keys.get(node.as_usize()) == Some(&keys.get_ed25519_public_key());
-            is_matching.then_some((node, keys)).ok_or(BackendError::SecretKeyMismatch(node))
+            let signing_keys = secret_key.derive_signing_keys();
+            let is_matching = keys.get_ed25519_key(node) == Some(&signing_keys.get_ed25519_public_key());
+            is_matching.then_some((node, signing_keys)).ok_or(BackendError::SecretKeyMismatch(node))
         };
         Ok(RealBackend {
             signing_keys: secret_keys.into_iter().map(load_secret_key).collect::<Result<_, _>>()?,
             code: Arc::new(ErasureCode::new(config.clone())?),
-            bls: BlsScheme::new(config.chain_id, public_keys.decode_bls_keys(&config)?, config.list_validator_groups()),
-            ed25519_keys,
+            bls: BlsScheme::new(config.chain_id, keys.clone(), config.list_validator_groups()),
+            keys,
             config,
         })
     }
@@ -102,7 +113,7 @@ impl Backend for RealBackend {
     }
 
     fn verify(&self, signer: NodeId, domain: SigningDomain, digest: &Digest, signature: &Signature) -> bool {
-        self.ed25519_keys.get(signer.as_usize()).is_some_and(|&key| {
+        self.keys.get_ed25519_key(signer).is_some_and(|&key| {
             let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
             ed25519_zebra::VerificationKey::try_from(key)
                 .and_then(|key| key.verify(&signature, &self.encode_signed_message(domain, digest)))

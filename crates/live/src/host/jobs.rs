@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::io::PipeWriter;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::process::Child;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub struct NodeProcess {
 pub struct JobContext {
     pub layout: Layout,
     pub config: Arc<Config>,
+    pub genesis_cache_path: PathBuf,
     /// The standard output that all nodes share.
     pub ready_pipe: PipeWriter,
 }
@@ -44,8 +46,10 @@ impl JobContext {
         let stderr_offset = stderr.metadata()?.len() as usize;
         let (commands, stdin) = UnixStream::pair()?;
         commands.set_write_timeout(Some(COMMAND_TIMEOUT))?;
+        let mut arguments = self.layout.get_node_arguments(&self.config, node);
+        arguments.genesis_cache = Some(self.genesis_cache_path.clone());
         let child = create_child_command("node")
-            .args(self.layout.get_node_arguments(&self.config, node).to_command_line())
+            .args(arguments.to_command_line())
             .stdin(OwnedFd::from(stdin))
             .stdout(self.ready_pipe.try_clone()?)
             .stderr(stderr)

@@ -36,7 +36,7 @@ pub fn run_cluster_host(
     fs::create_dir_all(&root).with_context(|| format!("cannot create {}", root.display()))?;
     let (layout, config) = (Layout::new(&root)?, bundle.genesis.config.clone());
     bundle.unpack_host(&layout, host_index)?;
-    let host = Host::open(layout.clone(), host_index)?;
+    let host = Host::open(layout.clone(), host_index, bundle.genesis)?;
 
     let shared_plan = Arc::new(Mutex::new(Plan::read(&layout)?));
     let slot_duration = config.timing.slot_duration;

@@ -22,7 +22,7 @@ use nix::unistd::{Pid, getppid};
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use slotsim_node::{Genesis, READY_PREFIX};
+use slotsim_node::{DecodedGenesis, Genesis, READY_PREFIX};
 use slotsim_scenario::Scenario;
 use slotsim_types::NodeId;
 
@@ -39,7 +39,9 @@ use crate::setup::parse_scenario;
 
 /// Runs the nodes of the one-machine run in `directory` until the run ends. The parent process is its coordinator.
 pub fn run_local_host(directory: &Path) -> Result<()> {
-    let host = Host::open(Layout::new(directory)?, 0)?;
+    let layout = Layout::new(directory)?;
+    let genesis = Genesis::read_file(&layout.get_genesis_path())?;
+    let host = Host::open(layout, 0, genesis)?;
     let plan = Plan::read(&host.context.layout)?;
     ensure!(plan.hosts.is_empty(), "{} is a run on several hosts, which start from bundle.json", directory.display());
     host.run_agent(plan, None).map(drop)
@@ -57,14 +59,17 @@ struct Host {
 }
 
 impl Host {
-    fn open(layout: Layout, index: usize) -> Result<Host> {
+    fn open(layout: Layout, index: usize, genesis: Genesis) -> Result<Host> {
         fs::create_dir_all(layout.get_host_directory(index))?;
         let lock = lock_directory(&layout.get_host_directory(index))?;
         raise_soft_limits()?;
-        let genesis = Arc::new(Genesis::read_file(&layout.get_genesis_path())?);
+        // Every start writes it again, so neither a power loss nor another version can leave an invalid one.
+        let genesis_cache_path = layout.get_genesis_cache_path(index);
+        DecodedGenesis::decode(genesis.clone())?.write_cache(&genesis_cache_path)?;
+        let genesis = Arc::new(genesis);
         let (event_sender, events) = mpsc::channel();
         let ready_pipe = forward_ready_lines(event_sender.clone())?;
-        let context = JobContext { layout, config: genesis.config.clone(), ready_pipe };
+        let context = JobContext { layout, config: genesis.config.clone(), genesis_cache_path, ready_pipe };
         Ok(Host { lock, index, scenario: parse_scenario(&genesis.scenario)?, genesis, context, event_sender, events })
     }
 

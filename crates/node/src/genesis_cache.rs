@@ -1,0 +1,111 @@
+//! The decoded form of the genesis file, which a host computes once for all of its nodes.
+//!
+//! Decoding the keys of 10,000 validators is most of a node's start. Nodes map this file instead, and so also share
+//! the keys' memory (`journal/multi-host.md`). Only the build that wrote the file may read it.
+
+use crate::genesis::replace_file;
+use crate::{Genesis, NodeAddress};
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use slotsim_backend::KeyTable;
+use slotsim_types::{Config, Placement};
+use std::{fs::File, path::Path, sync::Arc};
+
+/// The key table follows the header at the next multiple of this offset.
+const KEY_TABLE_ALIGNMENT: usize = 64;
+
+/// The contents of a [`Genesis`], with its keys decoded.
+pub struct DecodedGenesis {
+    pub config: Arc<Config>,
+    pub scenario: String,
+    pub keys: KeyTable,
+    pub addresses: Vec<NodeAddress>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    /// JSON, without the placements.
+    config: String,
+    /// The region and the uplink rate of each node.
+    placements: Vec<(u16, u64)>,
+    scenario: String,
+    addresses: Vec<NodeAddress>,
+}
+
+impl DecodedGenesis {
+    pub fn decode(genesis: Genesis) -> Result<DecodedGenesis> {
+        let Genesis { config, scenario, public_keys, addresses } = genesis;
+        Ok(DecodedGenesis { keys: KeyTable::compute(&config, &public_keys)?, config, scenario, addresses })
+    }
+
+    /// Creates or replaces the cache file at `path`.
+    pub fn write_cache(&self, path: &Path) -> Result<()> {
+        let mut config = Config::clone(&self.config);
+        let placements = config.placements.drain(..).map(|node| (node.region, node.uplink_bits_per_second)).collect();
+        let (scenario, addresses) = (self.scenario.clone(), self.addresses.clone());
+        let mut bytes =
+            borsh::to_vec(&Header { config: serde_json::to_string(&config)?, placements, scenario, addresses })?;
+        bytes.resize(bytes.len().next_multiple_of(KEY_TABLE_ALIGNMENT), 0);
+        bytes.extend(self.keys.to_bytes());
+        replace_file(path, &bytes, 0o644)
+    }
+
+    pub fn map_cache(path: &Path) -> Result<DecodedGenesis> {
+        let map_file = || {
+            // SAFETY: the file is only ever replaced by a rename, so the mapped bytes do not change.
+            let bytes = Bytes::from_owner(unsafe { memmap2::Mmap::map(&File::open(path)?) }?);
+            DecodedGenesis::parse_cache(bytes)
+        };
+        map_file().with_context(|| format!("cannot read the genesis cache {}", path.display()))
+    }
+
+    fn parse_cache(bytes: Bytes) -> Result<DecodedGenesis> {
+        let mut remainder = &bytes[..];
+        let Header { config, placements, scenario, addresses } = Header::deserialize(&mut remainder)?;
+        let offset = (bytes.len() - remainder.len()).next_multiple_of(KEY_TABLE_ALIGNMENT).min(bytes.len());
+        let create_placement = |(region, uplink_bits_per_second)| Placement { region, uplink_bits_per_second };
+        let placements = placements.into_iter().map(create_placement).collect();
+        let config = Arc::new(Config { placements, ..serde_json::from_str(&config)? });
+        Ok(DecodedGenesis { keys: KeyTable::from_bytes(&config, bytes.slice(offset..))?, config, scenario, addresses })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_backend::{KeySet, RealBackend};
+    use slotsim_types::NodeId;
+
+    #[test]
+    fn cache_holds_the_genesis_and_a_truncated_one_is_refused() {
+        let mut config = Config::new_uniform(10, 2);
+        config.placements[3] = Placement { region: 2, uplink_bits_per_second: 7 };
+        let KeySet { public_keys, secret_keys } = KeySet::derive(&config, 1);
+        let get_address = |port| ([127, 0, 0, 1], port).into();
+        let addresses = (0..12).map(|port| NodeAddress { peer: get_address(port), api: get_address(100 + port) });
+        let genesis = Genesis {
+            config: config.into(),
+            scenario: "slots = 3".into(),
+            public_keys,
+            addresses: addresses.collect(),
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cache");
+        let decoded = DecodedGenesis::decode(genesis.clone()).unwrap();
+        decoded.write_cache(&path).unwrap();
+
+        let cached = DecodedGenesis::map_cache(&path).unwrap();
+        assert_eq!(cached.keys.to_bytes(), decoded.keys.to_bytes());
+        assert_eq!(cached.keys.to_public_keys(), genesis.public_keys);
+        assert_eq!((&cached.config, &cached.scenario), (&genesis.config, &genesis.scenario));
+        assert_eq!(cached.addresses, genesis.addresses);
+        RealBackend::from_key_table(cached.config, cached.keys, [(NodeId(11), secret_keys[11].clone())]).unwrap();
+
+        let bytes = std::fs::read(&path).unwrap();
+        for length in [0, 100, bytes.len() - 1] {
+            replace_file(&path, &bytes[..length], 0o644).unwrap();
+            assert!(DecodedGenesis::map_cache(&path).is_err(), "{length}");
+        }
+    }
+}
