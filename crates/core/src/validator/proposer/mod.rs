@@ -44,9 +44,11 @@ impl Proposer {
     /// Called at the observation deadline before `slot`.
     pub fn prepare_slot(&mut self, context: &mut Context, follower: &mut Follower, slot: Slot) {
         if self.find_or_create_duty(context, slot).is_some() {
+            // The relays that have just delivered a vote certificate are more likely to be slow than down.
+            let timeout_count = if follower.chain.get_tip_slot() + 1 >= slot { 2 } else { 1 };
             let timing = &context.config.timing;
             context.set_timer(
-                context.now + timing.relay_timeout + timing.aggregator_timeout,
+                context.now + timeout_count * timing.relay_timeout + timing.aggregator_timeout,
                 Timer::ObservationCollection(slot - 1),
             );
             takeover::send_heartbeats(context, follower, slot);
