@@ -70,15 +70,7 @@ Alternating on one machine, `max-payload` cost 14.9, 14.8 and 13.8 core-seconds 
 and 13.6, 13.3 and 13.4 on d357c89 (200 slots). No slot of those 600 was lost or saved late. On a second machine, with 285
 core-seconds stolen, d357c89 also saved 200 of 200 on time, at 14.2 core-seconds, and 3 slots were delayed.
 
-## Open: faults under client load
-
-With 1,000 clients on the same machine, d357c89 keeps the promises but loses slots that the virtual engine does not
-(`docs/performance.md`). The `shard-missing` slots have exactly Q validators up, where one late shard costs the slot; the cause of
-the late shard is not established. With 333 invalid signatures, verifying batches one by one probably saturates the host. The
-`killed-run` case failed to start again: `resume` ran while the killed nodes still held their store locks. A node now waits for
-the lock; that case has not been repeated at 1,000 validators.
-
-## Where the CPU time goes
+## Where the CPU time went in 0.1.0
 
 `perf` over five slots of `max-payload`, in core-seconds a slot: event loops 11.8, flusher threads 1.1, the prover 0.16 and
 the supervisor 0.07. Within these, BLS field arithmetic is about 5, BLAKE3 1.1, and the kernel's socket copies and page
@@ -89,12 +81,60 @@ multiplier-bound code gains little from the second thread. One verification take
 1.03 ms on which the floor of 6.2 core-seconds rests. With these unit costs the floor is near 9 to 10, and the time to save
 is that work divided by the cores.
 
-## Not yet tried
+## From 13.3 core-seconds to under 10
 
-- Certificates with nearly all signers, by waiting briefly after Q. Summing 333 absent keys is a quarter of a verification.
-- Relays verify about 400 batches a slot instead of 93, because a saturated host spreads a group's answers over several timeouts.
-- The retry at the third relay timeout fires in slots whose prevotes take more than 180 ms, and adds about 6,000 messages.
-- `vmsplice` for chunks, and one flush fewer by joining a commit with the next decision.
+A profile by 40 ms of the slot showed that prevotes were signed at 160 ms although the block arrives at 10. The flushers were
+waiting in the block layer's writeback throttle, which wakes one waiter at a time, and each waiter then queued for a core under
+`SCHED_IDLE`. Likewise four proposers in five had a thirtieth of a core. An unprivileged thread cannot raise its priority, so a
+validator keeps one thread at the normal priority and moves its event loop there while others wait for it.
+
+Single runs of `max-payload`, 12 to 30 slots, most of them beside builds on 8 other cores. Times are medians over the slots.
+
+| Change | Core-seconds | Prevote certificate | Time to save, p99 |
+|---|---|---|---|
+| 0.1.0 | 13.0 | 223 ms | 488 ms |
+| Only flushers at the normal priority | 13.2 | 179 ms | 444 ms |
+| Only proposers and first relays at the normal priority | 14.1 | 249 ms | 522 ms |
+| Both | 13.4 | 137 ms | 371 ms |
+| Then the IFMA pairing (`pairing.md`) | 10.2 | 124 ms | 293 ms |
+| Then IFMA key sums, flushers at nice 12 and fewer reads of the CPU clock, with 12 s of steal | 10.4 | 138 ms | 330 ms |
+| Then a second timeout before observations are requested, with 2 s of steal | 9.1 | 129 ms | 296 ms |
+
+- The last two rows differ by 9,000 messages a slot: the flushes at the deadline outlasted the 84 ms after which the next proposer
+  asked six relays a group for observations. Steal explains an unknown part of that step.
+- Flushers at nice 0 delayed the payload (p99 164 to 186 ms in three runs) more than at nice 12 (139 to 154 ms), at nearly the
+  same time to save. Either way the payload now competes with voting; its p99 was 108 ms in 0.1.0.
+- The CPU clock was 0.14 core-seconds in the profile. Its reduction and that of the key sums were not timed apart in a cluster.
+
+Tried and dropped:
+
+| Option | Result |
+|---|---|
+| `O_DIRECT`, with and without `O_DSYNC` | 1,000 processes flushing at once took 46 to 54 ms at the median instead of 58 to 60 (102 in one run), with the same CPU time and 2.1 requests a flush. Too little for aligned buffers and a second path on tmpfs. |
+| `aggregator_timeout` of 4%, so that certificates hold whole groups | 9.9 instead of 10.2 to 10.4 core-seconds, and 15 ms more to save. At 6%, 11.6 core-seconds. |
+
+The profile before the last two rows, in core-seconds a slot: kernel work of event loops 3.2, BLS 2.4, other user code 1.8, flushers
+1.7, BLAKE3 0.65 and interrupts 0.3. The machine is saturated for the first 280 ms, so the time to save is still work divided by cores.
+Of the flushers' time, 0.65 is contention on the disk's flush queue. Not tried: `vmsplice` for chunks, and `io_uring` instead of the
+flusher thread.
+
+## Proofs near the deadline
+
+A prover on a reserved core finishes 880 ms of CPU time 1 to 10 ms late. That matches the steal of those runs, 0.5 to 1% of each core,
+which no scheduling inside the guest removes. The last core also takes every interrupt of the disk, so provers no longer use it;
+that gain was below the noise. A proof that is released after the deadline then meets 1,000 deadline timers and flushes, and up to
+8 of its 62 relays handled it 3 to 17 ms late.
+
+## Faults under client load
+
+In 0.1.0 six of the seven live robustness cases lost slots at 1,000 validators or failed. Besides aggregation (`aggregation.md`):
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `thirds` lost slots 21 and 32 as `shard-missing` in every run | I guessed a lost datagram, then a slow proposer. Logging the requests showed almost none: the 222 returning validators held the head's payload, and each encoded it in the prevote round, building 8 MB of tables first. | They fetch the shard when observations show that the head is `timely`. Asking the usual rebuilder took 550 ms, because it had restarted too, so they ask one of those observers. |
+| After a third returned, the host stayed saturated for 20 s with 1,000 threads waiting for the disk | The same encodings for shard repair, then the flusher convoy above, then retries | Repair asks a rebuilder even if the payload is held |
+| `outbidding` lost 5 slots while 600 validators got no shard from the builder | Each derived its shard at the deadline | Coding without tables (`erasure-coding.md`) |
+| `partitions` lost a slot with 666 prevotes | Probably one validator that asked signers on the other side for the parent | It asks the block's builder and proposer |
 
 ## The quickstart on two cores
 
