@@ -106,13 +106,88 @@ six were during the clients' final audit.
 | CPU time of validator processes | 8.9 ms | 15.2 ms | 1.7 |
 | Modelled bytes sent and received | 141 kB | 82 kB | 0.6 |
 
+### The start of a node
+
+One validator of 10,000 took 88 ms of CPU time until it listened, so 63 of them needed 2.8 s of two cores before any caught up.
+About a third was hexadecimal decoding of the keys, a quarter their curve checks and group sums, and most of the rest JSON and page
+faults. The store and the overlay, which I had suspected, were not among the large costs.
+
+| CPU time to listen and exit, three alternating means of five starts | ms | Page faults |
+|---|---|---|
+| Before | 82, 79, 93 | 2,575 |
+| No prefaulted payload buffers for a validator that samples, and key sums in IFMA lanes (ea1589e) | 70, 72, 77 | 2,330 |
+| Also the host's `genesis.cache` (4526078) | 12, 12, 13 | 770 |
+
+A faster hexadecimal decoder would have saved at most that third, and a binary genesis file would have kept the curve checks and
+needed a second format version. The cache needs no version, because every start of a host writes it again. Half of what remains is
+kernel time, and much of the rest is sorting for groups and placements. A validator's private memory fell from 9 to 3 MB. After a power cut, the 63 nodes of
+a host listened 0.7 to 1.7 s after its agent had started them, while the first ones were already catching up.
+
+### A proof waited for the shards
+
+With that start, a 130-slot run showed proofs arriving about 200 ms after their release, and 120,000 more messages than usual in
+most of those slots. The pacing had put the proof in one queue behind 10,000 shards. Its relays acknowledged too late, so the builder
+tried twelve more in each group. Since 810d4b0 shards have their own queue.
+
+| 160 hosts, 6 clients, the same first 50 slots | One queue | Two queues |
+|---|---|---|
+| Host delay of a leading builder's proof, p99 of a slot | 110 to 1,320 ms, mostly 150 to 230 | 38 to 128 ms |
+| Messages a slot | 417,000 to 595,000 | 413,000 to 456,000 |
+| Slots with all 10,000 validators timely | 9 | 48 |
+
+The second run also had the faster erasure code and key sums, and other machines, so the last row is not the queue's gain alone.
+Both gave validators lower priorities on every host with more nodes than cores; that change was not measured by itself.
+
+### The second full run
+
+`scenarios/ten-thousand.toml` on 149e347, with the same sizes of hosts and 6 clients. A recovery counts from the command that starts
+the hosts or ends the partition.
+
+| Fault | Slots | Finality |
+|---|---|---|
+| Power cut, 53 hosts (3,286 validators) | 99.9 to 124.9 | Continued, with a gap from 99.4 to 102.1. The proposers of 126 to 128 were among the restarting validators, so it stalled from 125.4 to 130.0: **5.1 slots after the restart, against a target of 5**. |
+| Power cut, 53 hosts (3,339 validators) | 183.2 to 208.2 | Resumed at 211.6, after 3.4 slots (3.8 in the 130-slot run) |
+| Partition of those 53 hosts | 258.2 to between 283.2 and 285.3 | Resumed at 285.5, after at most 2.3 slots |
+| One host replaced, with an empty disk | 316.6 to 349 | Continued; its shards were back by slot 422 |
+
+All five promises held in both checkers, with no slots excused as impaired: 31,755 client operations, 6,701 restarts, and 438 proven,
+3 no-op and 59 empty slots. Of the 62 lost slots, 53 had no quorum of running validators or were the first after one returned, 7 had an absent
+proposer, and 2 were split views right after the first cut. No stall lacked an injected cause. 307 requests timed out; the bursts of
+300 payload requests had a median of 5.7 s and reached their limit of 15 s.
+
+| Slots | 10 to 95 | 225 to 255 | 400 to 495 | 600 to 700 |
+|---|---|---|---|---|
+| CPU time of nodes, core-seconds a slot | 87.6 | 89.1 | 90.9 | 87.2 |
+| Private memory of a validator, mean / largest, MB | 3.1 / 24 | 3.2 / 61 | 3.3 / 24 | 3.6 / 20 |
+| Descriptors of all nodes | 200,752 | 201,138 | 201,059 | 200,448 |
+
+A host without faults held 324.6 MB against an estimate of 349.6 MB. The replaced one held 271.6 MB against 192.5 MB, because **the
+preflight of a late start counts only the remaining slots**, and not the history that an empty disk fetches.
+
+| Per validator and slot, slots 13 to 52 or so, with 6 clients | 1,000 | 10,000 | Ratio |
+|---|---|---|---|
+| CPU time of validator processes, on the same 13 hosts of 2 cores | 5.4 ms | 8.6 ms | 1.6 |
+| Modelled bytes that all nodes sent, builders' gossip and retrievals included | 109 kB | 30 kB | 0.3 |
+
+One of those hosts showed half the others' CPU time at 1,000; the medians also give 1.6.
+
+**Timing was invalid in all 500 slots**, with a median p99 host delay of 60 ms. There are three causes:
+
+- The 63 validators of a host handle their deadline at once on two cores. That alone made the timer 30 to 35 ms late, even in slots with
+  7,000 messages, against a limit of 24 ms.
+- A leading builder's proof still took 40 to 130 ms longer than modelled. It shares the tunnel with the shards, which left at about 20,000
+  packets a second.
+- The other 37 builders had two-core hosts, where a proof was released after 2.4 to 3.8 times its CPU time.
+
 ### What limits the next factor of ten
 
-1. The erasure code: scenarios are limited to 30,000 validators.
-2. The builder sends one datagram to each validator. At the paced rate 10,000 take 0.3 s, and 100,000 would take 3 s. Shards
-   would have to go through relays, and repair would need more than one rebuilder for each payload.
-3. Every process holds all keys and addresses: 9 MB and about 0.15 s to start now, and ten times the keys then.
-4. One coordinator reads every event, and a rebuild asks a third of all validators.
+1. The builder sends one datagram to each validator. The median validator had its shard and samples 530 ms into the slot, and the
+   p99 was close to the deadline of 900 ms; at 1,000 validators the median was 220 ms. 100,000 shards would take 3 s at the paced rate. They would have to go through
+   relays, and repair would need more than one rebuilder for each payload.
+2. The erasure code: scenarios are limited to 30,000 validators.
+3. Cores: a validator needs 8.6 ms a slot and its host twice that, and valid timing needs fewer than about 20 validators a core (computed from the
+   deadline's delay). That is 5,000 cores for 100,000.
+4. One coordinator reads every event, a rebuild asks a third of all validators, and every node still holds all addresses and groups.
 
 ## 50,000 short slots
 
