@@ -2,8 +2,8 @@
 
 All figures are from AMD EPYC virtual machines whose traffic passes through a user-space tunnel on their own cores. It
 makes packets expensive: the hosts were busy for 1.4 to 2.8 times the CPU time of the run's own processes. Processor speed
-differed between machines. Each figure is one run. **Timing was invalid in every run on these machines**: the
-host's p99 added delay was about 90 ms with 1,000 validators on two-core hosts, against a limit of 24 ms. Nearly all of it
+differed between machines. Each figure is one run. **Timing was invalid in every run on these machines**. In the first
+runs, the host's p99 added delay was about 90 ms with 1,000 validators on two-core hosts, against a limit of 24 ms. Nearly all of it
 was on proofs, and provers took 1.2 to 2.5 times their CPU time beside the tunnel and the host's validators. These runs show
 that the promises hold, and are no source of protocol timings.
 
@@ -58,7 +58,36 @@ reaches that level with its first rebuilds, and the allocator was told to keep f
 Validators now release freed memory every 64 slots. With 100 validators and clients for 100 slots, the mean at slot 182 was
 13.2 and 13.3 MB with it (on af8b73e) and 17.3 MB without (on 6cebf0c with 0c6d50b); the largest was 27 against 34 MB. CPU time was
 1.12 and 1.21 against 1.18 core-seconds a slot, on three machines. That is a partial fix: the erasure code's 8.4 MiB of tables
-stay after a validator's first rebuild. The 2,000-slot run was not repeated with it.
+stay after a validator's first rebuild.
+
+### The second run
+
+The same scenario on 4526078, whose erasure code keeps no tables, with 16 clients. The 40 hosts with a builder had 4 cores, and the
+others 2. Validators now had lower priorities on these hosts too.
+
+| Fault | Slots | Finality |
+|---|---|---|
+| Power cut, 26 hosts (312 validators, the three leading builders) | 220.5 to 245.5 | Continued; only slots of absent proposers were empty |
+| Power cut, 27 hosts (351 validators) | 341.4 to 366.3 | Resumed at 369.1, after 2.8 slots |
+| Partition of those 27 hosts | 424.7 to between 449.7 and 450.3 | Resumed at 450.2 |
+| The leading builder's host replaced, with an empty disk | 483 to 513 | Continued; its shards were back by slot 527 |
+| The scenario's four partitions | 6 slots each | Resumed within 0.3 slots |
+
+All five promises held in both checkers, with no slots excused as impaired: 70,812 client operations (313 timed out, 1,277 were
+disconnected), 1,126 restarts, and 1,825 proven, 83 no-op and 92 empty slots. No slot was lost without a fault. Hosts without
+machine faults held 154.5 MB against an estimate of 164.3 MB.
+
+| Slots | 10 to 95 | 560 to 700 | 950 to 1,095 | 1,900 to 2,000 | 2,200 to 2,300 |
+|---|---|---|---|---|---|
+| CPU time of nodes, core-seconds a slot | 8.02 | 8.30 | 8.40 | 8.25 | 8.03 |
+| Private memory of a validator, mean / largest, MB | 7.7 / 26 | 8.8 / 26 | 8.9 / 28 | 10.2 / 27 | 10.4 / 21 |
+| Descriptors of all nodes | 34,454 | 36,195 | 37,168 | 37,557 | 34,200 |
+
+**The mean memory still grew by a third**, and I did not find which allocations remain. Most of the growth fell in the stretches with
+faults, and 0.1 MB in slots 700 to 1,095. The largest validator of the whole run had 36 MB.
+
+**Timing was invalid in 513 slots**, where 20 are allowed. The median p99 host delay was 13 ms. It exceeded the limit in 29 of 938 slots with
+a payload below 1 MB and in 481 of 970 above, which suggests that proofs wait behind chunks in the tunnel.
 
 ## 10,000 validators
 
@@ -133,7 +162,7 @@ tried twelve more in each group. Since 810d4b0 shards have their own queue.
 |---|---|---|
 | Host delay of a leading builder's proof, p99 of a slot | 110 to 1,320 ms, mostly 150 to 230 | 38 to 128 ms |
 | Messages a slot | 417,000 to 595,000 | 413,000 to 456,000 |
-| Slots with all 10,000 validators timely | 9 | 48 |
+| Slots with all 10,000 validators timely | 8 | 48 |
 
 The second run also had the faster erasure code and key sums, and other machines, so the last row is not the queue's gain alone.
 Both gave validators lower priorities on every host with more nodes than cores; that change was not measured by itself.
