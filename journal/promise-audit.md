@@ -86,3 +86,40 @@ The same review of the core, the store and the live node found two bugs:
 | Live, 1,000 validators, 1.2 s slots | The nodes got about 6 of 38 core-seconds a slot and saved few blocks or none. No check was violated, but most were incomplete. These runs cannot tell starvation from an overload that the nodes' own retries sustain. |
 | Live, 1,000 validators, 3.6 s slots, the fastest and then the slowest third down | All checks held over 24,532 requests, with 426 payloads fetched and none refused. |
 | Live, 7 validators, 24 ms slots, a disk emptied after 50,000 slots | The node had all records after 12 s and signed after 17 s. Only 22,667 of those slots had blocks. |
+
+## Final check of 0.2.0
+
+Commit 149e347 was checked with a separate recorder and checker: Python's standard library, no code of the project, and not
+in the repository. Two live clusters ran at once on a busy machine, so both had invalid timing. Each had 100 validators,
+6 builders, 2 MB payloads, 130 + 20 slots of 1.2 s, and 54 clients that chose a random node for each request or stream.
+Each schedule ran once.
+
+| Source | Faults, in order |
+|---|---|
+| Scenario | Withheld, vanished, invalid and replayed proofs or payloads; `split-view`; 33 validators that equivocate and sign invalidly; 33 validators and the three leading builders down; 8 validators each with an `empty`, `stale`, `corrupt` or `drop-unsynced` disk among `false-sync` peers; every node killed with `drop-unsynced`; a 50/50 partition |
+| Commands | Withheld proofs and a payload; equivocation, invalid signatures and a pause; SIGKILL of `run`, then `resume`; 33 validators and every builder down, then restarted with empty disks; a 67/33 partition; every node killed |
+
+| Promise | Required | `scheduled`, seed 90731 | `skip-absent`, seed 55217 |
+|---|---|---|---|
+| | Requests answered, of those attempted | 69,978 of 75,516 | 70,792 of 76,319 |
+| | Proven, no-op and empty slots | 78, 18, 34 | 88, 19, 23 |
+| Agreement | Copies of a record are equal; states and block ids chain | 37,164 copies | 37,317 |
+| Validity | A slot whose proof or payload nobody received in valid form is not proven | 15 of 15 no-ops | 15 of 15 |
+| Validity | Headers hash to the record, carry its proof's claim, and have 67 signers | 1,490 responses | 1,524 |
+| Availability | Payloads have one SHA-256, from at least three nodes for each proven slot | 5,634 downloads | 5,641 |
+| Availability | Of those, with 33 validators and the slot's builder down | 315, of 47 slots | 280, of 55 slots |
+| Order | Event ids are consecutive across `Last-Event-ID` | 3,288 events, 1,032 switches | 3,312 and 1,068 |
+| Order | A ready node denies no slot that it reported, or that any node reported before its restart | 428 restarts | 428 |
+| Recovery | In the end a node is ready, lacks no shard and serves all 130 records | 106 of 106 | 106 of 106 |
+| Transfers | Balances and receipts match an execution of the downloaded payloads | 3,180 and 45 | 3,247 and 44 |
+
+No wrong answer or lost data was found, and no node survived the SIGKILL of `run`. The checker detected each of ten
+corruptions of a copy of each history, such as a changed post-state, a deleted event, a lower `saved_slot` and another payload hash.
+It does not verify signatures, payload commitments, state roots or the arrival time of a proof.
+
+- All 11 `payload_unavailable` answers came from the minority side of the 67/33 partition, which has fewer than W shards.
+- Restarted nodes answered 30 payload requests with `not_ready`, and 17 requests got `not_saved` from a node that was behind.
+  `api.md` allows both; "any running node" in `promises.md` does not mention them.
+- Both summaries say that the fault model was exceeded in slot 0, although the first validator fault is in slot 18 and no slot has
+  more than 33 Byzantine validators. A validator that is Byzantine in any slot counts as faulty for the whole run (`results.md`), here 67 of them.
+  The run's own recovery check therefore covered 39 nodes; the figures above cover all 106.
