@@ -118,6 +118,13 @@ The profile before the last two rows, in core-seconds a slot: kernel work of eve
 Of the flushers' time, 0.65 is contention on the disk's flush queue. Not tried: `vmsplice` for chunks, and `io_uring` instead of the
 flusher thread.
 
+Without IFMA the same commit costs 12.7 to 13.1 core-seconds against the baseline's 13.1 to 14.3: the priorities shorten the tail, and
+nearly all of the CPU gain is the pairing. With 1,000 clients, messages rise from 42,000 to between 50,000 and 58,000 a slot and the cost to
+12.3 core-seconds. That run was not profiled, and it had 0.3 core-seconds of steal a slot.
+
+A validator's mean memory rises slowly at 1,000 validators (`multi-host.md`). At 64 validators it stayed at 2.7 to 2.9 MB from slot 765 to
+slot 5,308 of `soak-short-slots.toml`, so nothing leaks in every slot. First use of rare roles is the likely cause, which is not confirmed.
+
 ## Proofs near the deadline
 
 A prover on a reserved core finishes 880 ms of CPU time 1 to 10 ms late. That matches the steal of those runs, 0.5 to 1% of each core,
