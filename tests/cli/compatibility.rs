@@ -1,22 +1,25 @@
-//! The scenario and the run directories that version 0.1.0 wrote still open. `tests/fixtures/create.sh` made them.
+//! The scenarios and the directories that earlier versions wrote still open. `tests/fixtures/create.sh` made them.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use slotsim_history::{CheckOptions, check_history, read_history};
 use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, compute_percentiles, read_save_times};
 
 use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
 
-fn get_fixture_path(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0").join(name)
+const VERSIONS: [&str; 2] = ["0.1.0", "0.2.0"];
+
+fn get_fixture_path(version: &str, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version).join(name)
 }
 
-/// Returns a workspace whose `out` is the run directory `name`.
-fn extract_run(name: &str) -> Workspace {
+/// Returns a workspace whose `out` is the directory `name` of `version`.
+fn extract_run(version: &str, name: &str) -> Workspace {
     let workspace = Workspace::new(1, "");
     let mut command = Command::new("tar");
-    command.args(["--extract", "--no-same-owner", "--file"]).arg(get_fixture_path(&format!("{name}.tar.xz")));
+    command.args(["--extract", "--no-same-owner", "--file"]).arg(get_fixture_path(version, &format!("{name}.tar.xz")));
     assert!(command.current_dir(workspace.get_path("")).status().unwrap().success());
     workspace
 }
@@ -41,71 +44,94 @@ fn check_interrupted_run(workspace: &Workspace, directory: &str) -> Vec<SlotRow>
 
 #[test]
 fn scenario_still_runs() {
-    let workspace = Workspace::new(1, "");
-    fs::copy(get_fixture_path("scenario.toml"), workspace.get_path("old.toml")).unwrap();
-    let rows = workspace.assert_promises_hold(&workspace.execute("run old.toml --engine virtual --output out"));
-    assert_eq!((rows[1].outcome, rows[2].down_validator_count), (RowOutcome::Noop, 1));
+    for version in VERSIONS {
+        let workspace = Workspace::new(1, "");
+        fs::copy(get_fixture_path(version, "scenario.toml"), workspace.get_path("old.toml")).unwrap();
+        let rows = workspace.assert_promises_hold(&workspace.execute("run old.toml --engine virtual --output out"));
+        assert_eq!((rows[1].outcome, rows[2].down_validator_count), (RowOutcome::Noop, 1));
+    }
 }
 
 #[test]
 fn finished_runs_keep_their_verdicts_and_results() {
-    // In `virtual-overloaded` a retrieval failed on full link queues, whose drops that version did not record.
-    for name in ["virtual-finished", "virtual-overloaded", "live-finished"] {
-        let workspace = extract_run(name);
-        let read_results = || {
-            ["slots.csv", "summary.json", "evidence.bin"]
-                .map(|name| fs::read(workspace.get_path(&format!("out/{name}"))).unwrap())
-        };
-        let expected_results = read_results();
-        let output = workspace.execute("check out");
-        workspace.assert_promises_hold(&output);
-        // Only a live run has stores, from which `check` rebuilds the payloads.
-        assert_eq!(get_text(&output).contains("payloads read again"), name == "live-finished", "{name}");
-        assert_eq!(get_text(&output).contains("excused retrievals"), name == "virtual-overloaded", "{name}");
-        assert_report_is_written(&workspace, "out");
-        workspace.assert_promises_hold(&workspace.execute("resume out"));
-        assert!(read_results() == expected_results, "{name}");
+    for version in VERSIONS {
+        // In `virtual-overloaded` a retrieval failed on full link queues, whose drops version 0.1.0 did not record.
+        for name in ["virtual-finished", "virtual-overloaded", "live-finished"] {
+            let workspace = extract_run(version, name);
+            let read_results = || {
+                ["slots.csv", "summary.json", "evidence.bin"]
+                    .map(|name| fs::read(workspace.get_path(&format!("out/{name}"))).unwrap())
+            };
+            let expected_results = read_results();
+            let output = workspace.execute("check out");
+            workspace.assert_promises_hold(&output);
+            // Only a live run has stores, from which `check` rebuilds the payloads.
+            assert_eq!(get_text(&output).contains("payloads read again"), name == "live-finished", "{name}");
+            assert_eq!(get_text(&output).contains("excused retrievals"), name == "virtual-overloaded", "{name}");
+            assert_report_is_written(&workspace, "out");
+            workspace.assert_promises_hold(&workspace.execute("resume out"));
+            assert!(read_results() == expected_results, "{name}");
+        }
     }
 }
 
 #[test]
 fn save_times_of_the_slots_add_up_to_the_summary() {
-    let workspace = extract_run("live-finished");
-    let histograms = read_save_times(&workspace.open_run()).unwrap();
-    let mut bins: Vec<_> = histograms.into_values().flatten().map(|(time, count)| (time, u64::from(count))).collect();
-    bins.sort_by(|first, second| first.0.total_cmp(&second.0));
-    let expected = workspace.open_run().read_summary().unwrap().time_to_save_ms.unwrap();
-    assert_eq!(compute_percentiles(bins.into_iter()), Some(expected));
+    for version in VERSIONS {
+        let workspace = extract_run(version, "live-finished");
+        let histograms = read_save_times(&workspace.open_run()).unwrap();
+        let mut bins: Vec<_> =
+            histograms.into_values().flatten().map(|(time, count)| (time, u64::from(count))).collect();
+        bins.sort_by(|first, second| first.0.total_cmp(&second.0));
+        let expected = workspace.open_run().read_summary().unwrap().time_to_save_ms.unwrap();
+        assert_eq!(compute_percentiles(bins.into_iter()), Some(expected));
+    }
 }
 
 #[test]
 fn interrupted_live_run_continues_from_its_node_data() {
-    let (_lock, workspace) = (lock_machine(), extract_run("live-interrupted"));
-    let earlier_rows = check_interrupted_run(&workspace, "out");
-    let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
-    assert_eq!(rows[..earlier_rows.len()], earlier_rows);
-    assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
-    workspace.assert_promises_hold(&workspace.execute("check out"));
+    for version in VERSIONS {
+        let (_lock, workspace) = (lock_machine(), extract_run(version, "live-interrupted"));
+        let earlier_rows = check_interrupted_run(&workspace, "out");
+        let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+        assert_eq!(rows[..earlier_rows.len()], earlier_rows);
+        assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
+        workspace.assert_promises_hold(&workspace.execute("check out"));
+    }
 }
 
 #[test]
 fn interrupted_virtual_run_finishes_and_loses_no_row() {
-    // Another proving cost stands for nodes that behave differently, whether or not today's nodes do.
-    for is_changed in [false, true] {
-        let workspace = extract_run("virtual-interrupted");
-        let earlier_rows = check_interrupted_run(&workspace, "out");
-        if is_changed {
-            let path = workspace.get_path("out/scenario.toml");
-            fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"10ms\"", "\"20ms\"")).unwrap();
-        }
-        let output = workspace.execute("resume out");
-        let rows = workspace.assert_promises_hold(&output);
-        workspace.assert_promises_hold(&workspace.execute("check out"));
-        if rows.starts_with(&earlier_rows) {
-            assert!(!is_changed && !workspace.get_path("out/earlier-results-1").exists());
-        } else {
-            assert_output(&output, 0, "The earlier results are unchanged in out/earlier-results-1");
-            assert_eq!(check_interrupted_run(&workspace, "out/earlier-results-1"), earlier_rows);
+    for version in VERSIONS {
+        // Another proving cost stands for nodes that behave differently, whether or not today's nodes do.
+        for is_changed in [false, true] {
+            let workspace = extract_run(version, "virtual-interrupted");
+            let earlier_rows = check_interrupted_run(&workspace, "out");
+            if is_changed {
+                let path = workspace.get_path("out/scenario.toml");
+                fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"10ms\"", "\"20ms\"")).unwrap();
+            }
+            let output = workspace.execute("resume out");
+            let rows = workspace.assert_promises_hold(&output);
+            workspace.assert_promises_hold(&workspace.execute("check out"));
+            if rows.starts_with(&earlier_rows) {
+                assert!(!is_changed && !workspace.get_path("out/earlier-results-1").exists());
+            } else {
+                assert_output(&output, 0, "The earlier results are unchanged in out/earlier-results-1");
+                assert_eq!(check_interrupted_run(&workspace, "out/earlier-results-1"), earlier_rows);
+            }
         }
     }
+}
+
+#[test]
+fn sweep_still_has_a_report() {
+    let workspace = extract_run("0.2.0", "sweep");
+    assert_report_is_written(&workspace, "out");
+}
+
+#[test]
+fn client_history_keeps_its_verdict() {
+    let history = read_history(&extract_run("0.2.0", "history").get_path("out/history.jsonl")).unwrap();
+    assert_eq!(check_history(&history, &CheckOptions::default()).unwrap().get_exit_status(), 0);
 }
