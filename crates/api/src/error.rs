@@ -19,6 +19,7 @@ use utoipa::ToSchema;
 pub(crate) enum ErrorCode {
     InvalidRequest,
     ReservedSender,
+    ForeignOrigin,
     NotFound,
     NotSaved,
     NotABuilder,
@@ -30,6 +31,7 @@ pub(crate) enum ErrorCode {
     NoopSlot,
     PayloadExpired,
     BodyTooLarge,
+    UnsupportedMediaType,
     RateLimited,
     NotReady,
     DiskError,
@@ -42,13 +44,14 @@ impl ErrorCode {
         use ErrorCode::*;
         match self {
             InvalidRequest => StatusCode::BAD_REQUEST,
-            ReservedSender => StatusCode::FORBIDDEN,
+            ReservedSender | ForeignOrigin => StatusCode::FORBIDDEN,
             NotFound | NotSaved | NotABuilder => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             RequestTimeout => StatusCode::REQUEST_TIMEOUT,
             NonceUsed | InsufficientBalance => StatusCode::CONFLICT,
             EmptySlot | NoopSlot | PayloadExpired => StatusCode::GONE,
             BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             RateLimited => StatusCode::TOO_MANY_REQUESTS,
             NotReady | DiskError | PayloadUnavailable | Overloaded => StatusCode::SERVICE_UNAVAILABLE,
         }

@@ -5,8 +5,10 @@
 
 mod buffers;
 mod error;
+mod events;
 mod handle;
 mod metrics;
+mod origin;
 mod payloads;
 mod proofs;
 mod records;

@@ -9,6 +9,8 @@ use prometheus_client::{
 };
 use std::sync::{Arc, atomic::Ordering};
 
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
 /// Totals since the start of the process. The node increments the public ones.
 #[derive(Clone, Debug, Default)]
 pub struct Counters {
@@ -23,7 +25,9 @@ pub struct Counters {
 }
 
 /// Returns the node's metrics in the OpenMetrics text format.
-#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Metrics", body = String)))]
+#[utoipa::path(get, path = "/metrics", responses(
+    (status = 200, description = "Metrics", content_type = "application/openmetrics-text", body = String),
+))]
 pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     let (progress, counters) = (shared.get_progress(), &shared.counters);
     let mut registry = Registry::with_prefix("slotsim");
@@ -51,5 +55,5 @@ pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoR
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
 }

@@ -1,29 +1,17 @@
-//! The status, saved records and the event stream.
+//! The status and saved records.
 
 use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path, Query},
     handle::Shared,
 };
-use axum::{
-    Json,
-    extract::State,
-    http::HeaderMap,
-    response::{
-        IntoResponse,
-        sse::{Event, KeepAlive, Sse},
-    },
-};
-use futures_util::{StreamExt, stream};
+use axum::{Json, extract::State};
 use serde::{Deserialize, Serialize};
 use slotsim_types::{Block, Digest, Outcome, Record, Slot, Status};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 1000;
-/// Records that an event stream reads at once, and so holds while its client stalls.
-const STREAM_BATCH_RECORDS: u32 = 32;
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct StatusBody {
@@ -40,7 +28,7 @@ pub(crate) struct StatusBody {
 #[derive(Serialize, ToSchema)]
 #[schema(as = Record)]
 pub(crate) struct RecordBody {
-    slot: u64,
+    pub slot: u64,
     #[schema(value_type = String, pattern = "^(proven|noop|empty)$")]
     outcome: Outcome,
     #[schema(value_type = Option<String>)]
@@ -67,17 +55,12 @@ impl From<Record> for RecordBody {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct RangeQuery {
-    /// The first slot; 1 by default.
+    /// The first slot.
+    #[param(default = 1)]
     from: Option<u64>,
-    /// At most this many records: 1 to 1,000, and 100 by default.
+    /// The maximum number of records.
+    #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<u32>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(crate) struct StreamQuery {
-    /// The first slot; 1 by default. The `Last-Event-ID` header overrides it.
-    from: Option<u64>,
 }
 
 /// The blocks that determine a record (V5).
@@ -106,7 +89,7 @@ impl Shared {
     }
 
     /// Returns between one and `limit` consecutive saved records.
-    fn read_records(&self, from: Slot, limit: u32) -> ApiResult<Vec<RecordBody>> {
+    pub fn read_records(&self, from: Slot, limit: u32) -> ApiResult<Vec<RecordBody>> {
         let saved_count = self.check_saved(from)?.saved_slot.0 - from.0 + 1;
         let records = self.options.reader.read_records(from, saved_count.min(limit.into()) as u32)?;
         if records.is_empty() {
@@ -179,7 +162,6 @@ pub(crate) async fn get_latest_record(State(shared): State<Arc<Shared>>) -> ApiR
 /// Returns consecutive saved records.
 #[utoipa::path(get, path = "/v1/slots", params(RangeQuery), responses(
     (status = 200, description = "At least one record", body = Vec<RecordBody>),
-    (status = 400, description = "A parameter is invalid", body = ApiError),
     (status = 404, description = "Slot `from` is not saved yet", body = ApiError),
     (status = 503, description = "The node is recovering and lacks slot `from`", body = ApiError),
 ))]
@@ -192,43 +174,4 @@ pub(crate) async fn list_records(
         return Err(ApiError::new(ErrorCode::InvalidRequest, format!("limit is {limit}; expected 1 to {MAX_LIMIT}")));
     }
     shared.read_records(Slot(query.from.unwrap_or(1).max(1)), limit).map(Json)
-}
-
-/// Streams every saved record in order, as server-sent events whose id is the slot.
-#[utoipa::path(get, path = "/v1/events",
-    params(StreamQuery, ("Last-Event-ID" = Option<u64>, Header, description = "The last slot received from any node")),
-    responses(
-        (status = 200, description = "One event for each record", content_type = "text/event-stream", body = RecordBody),
-        (status = 400, description = "A parameter is invalid", body = ApiError),
-        (status = 503, description = "The node is recovering and lacks the first record", body = ApiError),
-    ),
-)]
-pub(crate) async fn stream_records(
-    State(shared): State<Arc<Shared>>,
-    Query(query): Query<StreamQuery>,
-    headers: HeaderMap,
-) -> ApiResult<impl IntoResponse> {
-    let from = parse_last_event_id(&headers)?.map_or(Slot(query.from.unwrap_or(1).max(1)), |slot| slot + 1);
-    let status = shared.get_progress().status;
-    if !status.is_ready || from <= status.saved_slot {
-        shared.read_records(from, 1)?;
-    }
-    // A stream that cannot read its next record ends, and the client resumes on another node.
-    let batches = stream::unfold((shared, from), async |(shared, from)| {
-        tokio::task::yield_now().await;
-        shared.progress.subscribe().wait_for(|progress| progress.status.saved_slot >= from).await.ok()?;
-        let records = shared.read_records(from, STREAM_BATCH_RECORDS).ok()?;
-        let next_slot = from + records.len() as u64;
-        Some((stream::iter(records), (shared, next_slot)))
-    });
-    let events = batches.flatten().map(|record| Event::default().id(record.slot.to_string()).json_data(record));
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL)))
-}
-
-fn parse_last_event_id(headers: &HeaderMap) -> ApiResult<Option<Slot>> {
-    let Some(value) = headers.get("last-event-id").filter(|value| !value.is_empty()) else { return Ok(None) };
-    match value.to_str().ok().and_then(|text| text.parse().ok()) {
-        Some(slot) => Ok(Some(Slot(slot))),
-        None => Err(ApiError::new(ErrorCode::InvalidRequest, format!("Last-Event-ID is {value:?}; expected a slot"))),
-    }
 }

@@ -2,6 +2,7 @@
 
 use crate::{
     error::{ApiError, ErrorCode},
+    events,
     handle::Shared,
     metrics, payloads, proofs, records, transactions,
 };
@@ -12,7 +13,10 @@ use axum::{
 };
 use bytes::Bytes;
 use std::sync::Arc;
-use utoipa::OpenApi;
+use utoipa::{
+    OpenApi,
+    openapi::{self, Content, Ref, ResponseBuilder},
+};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 #[derive(OpenApi)]
@@ -20,12 +24,12 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 struct Description;
 
 pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
-    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
+    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(records::get_status))
         .routes(routes!(records::list_records))
         .routes(routes!(records::get_latest_record))
         .routes(routes!(records::get_record))
-        .routes(routes!(records::stream_records))
+        .routes(routes!(events::stream_records))
         .routes(routes!(payloads::get_payload))
         .routes(routes!(proofs::get_genesis))
         .routes(routes!(proofs::get_proof))
@@ -35,6 +39,7 @@ pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(transactions::get_account))
         .routes(routes!(metrics::get_metrics))
         .split_for_parts();
+    add_common_responses(&mut description);
     let description = Bytes::from(description.to_json().expect("the description is valid JSON"));
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
@@ -45,4 +50,21 @@ pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
             ApiError::new(ErrorCode::MethodNotAllowed, format!("{} does not accept {method}", uri.path()))
         })
         .with_state(shared)
+}
+
+/// Describes the errors that arise before a handler runs, where the operation does not describe that status itself.
+fn add_common_responses(description: &mut openapi::OpenApi) {
+    for (path, item) in &mut description.paths.paths {
+        for operation in item.get.iter_mut().chain(&mut item.post) {
+            let responses = [
+                ("400", "A parameter is invalid", operation.parameters.is_some()),
+                ("503", "The node has reached its connection limit", path != events::PATH),
+            ];
+            for (status, text, _) in responses.into_iter().filter(|(.., is_possible)| *is_possible) {
+                let content = Content::new(Some(Ref::from_schema_name("ApiError")));
+                let response = ResponseBuilder::new().description(text).content("application/json", content);
+                operation.responses.responses.entry(status.into()).or_insert(response.build().into());
+            }
+        }
+    }
 }

@@ -2,10 +2,11 @@
 
 use crate::{
     error::{ApiError, ErrorCode},
+    events,
     handle::{ApiHandle, ApiOptions, Shared},
     routes::create_router,
 };
-use axum::Router;
+use axum::{Router, routing::get};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -91,7 +92,8 @@ async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
         } else {
             shared.counters.rejected_connections.inc();
             let message = format!("the node has reached its limit of {connection_limit} connections");
-            let router = Router::new().fallback(ApiError::new(ErrorCode::Overloaded, message));
+            let error = ApiError::new(ErrorCode::Overloaded, message);
+            let router = Router::new().route(events::PATH, get(events::create_failed_stream(&error))).fallback(error);
             tokio::spawn(async move {
                 serve_connection(stream, router, REJECTED_HEADER_TIMEOUT, false).await;
                 drop(permit);

@@ -3,9 +3,15 @@
 use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path},
     handle::Shared,
+    origin::check_post_headers,
     records::create_not_ready_error,
 };
-use axum::{Json, body::Body, extract::State, http::StatusCode};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, StatusCode},
+};
 use serde::{Deserialize, Serialize};
 use slotsim_backend::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, MAX_RECEIPT_COUNT};
 use slotsim_types::{Account, Digest, Input, Slot, Snapshot, Status, Transfer};
@@ -70,9 +76,10 @@ impl Ledger {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct TransferBody {
-    /// An account below 1,000.
+    /// A client account.
+    #[schema(maximum = 999)]
     from: u32,
-    /// An account below 100,000.
+    #[schema(maximum = 99_999)]
     to: u32,
     amount: u64,
     nonce: u64,
@@ -154,17 +161,22 @@ async fn read_transfer(body: Body) -> ApiResult<Transfer> {
     (status = 200, description = "The transfer has already executed", body = ReceiptBody),
     (status = 202, description = "The transfer is pending, in memory only", body = ReceiptBody),
     (status = 400, description = "The body is invalid", body = ApiError),
-    (status = 403, description = "The sender is not a client account", body = ApiError),
+    (status = 403, description = "The sender is not a client account, or `Origin` is foreign", body = ApiError),
     (status = 404, description = "The node is not a builder", body = ApiError),
+    (status = 408, description = "The body took more than 5 s", body = ApiError),
     (status = 409, description = "The nonce is used or the saved balance is too low", body = ApiError),
+    (status = 413, description = "The body exceeds 1,024 bytes", body = ApiError),
+    (status = 415, description = "`Content-Type` is not `application/json`", body = ApiError),
     (status = 429, description = "More than 500 transfers a second", body = ApiError),
     (status = 503, description = "The builder is recovering", body = ApiError),
 ))]
 pub(crate) async fn submit_transfer(
     State(shared): State<Arc<Shared>>,
+    headers: HeaderMap,
     body: Body,
 ) -> ApiResult<(StatusCode, Json<ReceiptBody>)> {
     let transfer = read_transfer(body).await;
+    check_post_headers(&headers)?;
     let (snapshot, transfer) = (get_saved_state(&shared)?, transfer?);
     let (id, Transfer { from, to, amount, .. }) = (transfer.get_id(), transfer);
     if from >= CLIENT_ACCOUNT_COUNT {
@@ -190,7 +202,7 @@ pub(crate) async fn submit_transfer(
 }
 
 /// Returns the saved slot that executed a transfer.
-#[utoipa::path(get, path = "/v1/transactions/{id}", params(("id" = String, Path)), responses(
+#[utoipa::path(get, path = "/v1/transactions/{id}", params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")), responses(
     (status = 200, description = "The transfer has executed, or is pending on this builder", body = ReceiptBody),
     (status = 404, description = "The transfer is unknown, or the node is not a builder", body = ApiError),
     (status = 409, description = "Another transfer has used its nonce", body = ApiError),
@@ -218,7 +230,7 @@ pub(crate) async fn get_transfer(
 }
 
 /// Returns an account's saved balance and nonce.
-#[utoipa::path(get, path = "/v1/accounts/{id}", params(("id" = u32, Path)), responses(
+#[utoipa::path(get, path = "/v1/accounts/{id}", params(("id" = u32, Path, maximum = 99_999)), responses(
     (status = 200, description = "The account", body = AccountBody),
     (status = 404, description = "The account does not exist, or the node is not a builder", body = ApiError),
     (status = 503, description = "The builder is recovering", body = ApiError),

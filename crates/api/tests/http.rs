@@ -96,6 +96,15 @@ impl TestNode {
         assert_eq!((response.0, response.1["error"].as_str()), (status, Some(code)), "{path}: {}", response.1);
     }
 
+    /// Asserts that a stream has status 200 and ends with one comment, after which an `EventSource` reconnects.
+    fn assert_stream_error(&self, path: &str, code: &str) {
+        let mut stream = self.send_request("GET", path, "", "");
+        assert_stream_head(&mut stream);
+        let lines: Vec<_> = stream.lines().map(Result::unwrap).collect();
+        let [comment] = lines.as_slice() else { panic!("expected one line: {lines:?}") };
+        assert_eq!(serde_json::from_str::<Value>(comment.strip_prefix(':').unwrap()).unwrap()["error"], code);
+    }
+
     fn answer_retrieval(&self, payload: Option<Payload>) {
         let Input::PayloadRequested(id) = self.inputs.recv_timeout(TIMEOUT).unwrap() else {
             panic!("expected a request")
@@ -104,8 +113,17 @@ impl TestNode {
     }
 }
 
+fn read_head(reader: &mut BufReader<TcpStream>) -> Vec<String> {
+    reader.lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect()
+}
+
+fn assert_stream_head(reader: &mut BufReader<TcpStream>) {
+    let head = read_head(reader);
+    assert!(head[0].contains(" 200 ") && head.contains(&"content-type: text/event-stream".into()), "{head:?}");
+}
+
 fn read_response(mut reader: BufReader<TcpStream>) -> (u16, Vec<u8>) {
-    let head: Vec<String> = (&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    let head = read_head(&mut reader);
     let mut body = Vec::new();
     reader.read_to_end(&mut body).unwrap();
     (head[0].split(' ').nth(1).unwrap().parse().unwrap(), body)
@@ -136,7 +154,6 @@ fn serves_only_saved_records_and_answers_not_ready_while_recovering() {
     let unsaved_paths = ["/5", "?from=5", "/5/payload", "/5/proof", "/5/certificate", "/18446744073709551615"];
     unsaved_paths.iter().for_each(|path| node.assert_error(&format!("/v1/slots{path}"), 503, "not_ready"));
     node.assert_error("/v1/slots/latest", 503, "not_ready");
-    node.assert_error("/v1/events?from=5", 503, "not_ready");
     node.publish_status(true, 4);
     unsaved_paths.iter().for_each(|path| node.assert_error(&format!("/v1/slots{path}"), 404, "not_saved"));
     assert_eq!(node.get_json("/v1/slots/latest").1, records[3]);
@@ -171,6 +188,70 @@ fn event_stream_has_no_gap_and_resumes_after_last_event_id() {
     node.publish_status(true, 150);
     assert_eq!(read_event_slots(&mut stream, 148), (3..=150).collect::<Vec<_>>());
     assert_eq!(read_event_slots(&mut resumed, 73), (78..=150).collect::<Vec<_>>());
+}
+
+#[test]
+fn event_stream_waits_while_recovering_and_reports_errors_in_a_comment() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(false, 4);
+    let mut stream = node.send_request("GET", "/v1/events", "Last-Event-ID: 9\r\n", "");
+    assert_stream_head(&mut stream);
+    let mut read_line = || (&mut stream).lines().next().unwrap().unwrap();
+    assert_eq!(read_line(), ":");
+    node.publish_status(false, 12);
+    // An empty line before the first id would reset the client's last event id.
+    assert_eq!(std::iter::repeat_with(read_line).find(|line| line != ":").unwrap(), "id: 10");
+    assert_eq!(read_event_slots(&mut stream, 3), [10, 11, 12]);
+    // The store ends at slot 199.
+    node.publish_status(true, 300);
+    node.assert_stream_error("/v1/events?from=250", "disk_error");
+}
+
+#[test]
+fn refuses_a_post_from_a_foreign_origin_or_of_another_media_type() {
+    let node = TestNode::start(BUILDER);
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    let body = json!(Transfer { from: 1, to: 2, amount: 5, nonce: 0 }).to_string();
+    for (headers, expected_status) in [
+        ("Host: 127.0.0.1:80\r\nOrigin: http://example.com\r\nContent-Type: text/plain", 403),
+        ("Host: 127.0.0.1:80\r\nOrigin: http://example.com\r\nContent-Type: application/json", 403),
+        ("Host: 127.0.0.1:80\r\nOrigin: http://127.0.0.1:81", 403),
+        ("Host: 127.0.0.1:80\r\nOrigin: null", 403),
+        ("Host: example.com:80\r\nOrigin: http://example.com:80", 403),
+        ("Content-Type: text/plain; type=application/json", 415),
+        ("Content-Type: application/x-www-form-urlencoded", 415),
+        ("Content-Type: multipart/form-data; boundary=x", 415),
+        ("Content-Type: Application/JSON ; charset=utf-8", 202),
+        ("Host: 127.0.0.1:80\r\nOrigin: http://127.0.0.1:80\r\nContent-Type: application/json", 202),
+        ("Host: node-7.cluster:80", 202),
+    ] {
+        let status = read_json(node.send_request("POST", "/v1/transactions", &format!("{headers}\r\n"), &body)).0;
+        assert_eq!((status, node.inputs.try_recv().is_ok()), (expected_status, expected_status == 202), "{headers}");
+    }
+}
+
+#[test]
+fn openapi_document_has_the_statuses_media_types_and_bounds_of_the_server() {
+    let node = TestNode::start(BUILDER);
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 10);
+    let paths = &node.get_json("/openapi.json").1["paths"];
+    for (template, item) in paths.as_object().unwrap() {
+        let (method, operation) = item.as_object().unwrap().iter().next().unwrap();
+        for value in ["2", "0", "11", "-1", "x"] {
+            let path = format!("{}?from={value}", template.replace("{slot}", value).replace("{id}", value));
+            let head = read_head(&mut node.send_request(&method.to_uppercase(), &path, "", ""));
+            let status = head[0].split(' ').nth(1).unwrap();
+            let content_type = head.iter().find_map(|line| line.strip_prefix("content-type: ")).unwrap();
+            let media_type = content_type.split(';').next().unwrap();
+            assert!(operation["responses"][status]["content"][media_type].is_object(), "{path}: {head:?}");
+        }
+    }
+    let limit_schema = &paths["/v1/slots"]["get"]["parameters"][1]["schema"];
+    let [minimum, maximum] = ["minimum", "maximum"].map(|key| limit_schema[key].as_u64().unwrap());
+    let get_status = |limit| node.get_json(&format!("/v1/slots?limit={limit}")).0;
+    assert_eq!([minimum - 1, minimum, maximum, maximum + 1].map(get_status), [400, 200, 200, 400]);
 }
 
 #[test]
@@ -298,6 +379,7 @@ fn serves_streams_up_to_the_connection_limit_and_rejects_the_next() {
     let mut streams: Vec<_> = (0..1280).map(|_| node.send_request("GET", "/v1/events", "", "")).collect();
     assert!(streams.iter_mut().all(|stream| read_event_slots(stream, 1) == [1]));
     node.assert_error("/v1/status", 503, "overloaded");
+    node.assert_stream_error("/v1/events?from=1", "overloaded");
     // The other clients stall, which must not delay this one.
     node.publish_status(true, 199);
     assert_eq!(read_event_slots(&mut streams[1279], 198), (2..=199).collect::<Vec<_>>());
