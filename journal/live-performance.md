@@ -41,7 +41,7 @@ another program's writes, flushes took over two seconds and a run saved no block
 
 ## The baseline
 
-Commit 91a193b26b11f57e1c1f587af2b40878ed7489cb, tagged `baseline`, is the first on which `slotsim run standard --slots 500`
+Commit 91a193b26b11f57e1c1f587af2b40878ed7489cb, the baseline, is the first on which `slotsim run standard --slots 500`
 was seen to exit with 0. It ran on 26 of the 32 cores, because builds used the others.
 
 | Figure | Value |

@@ -21,6 +21,9 @@ from live_benchmark.host import BenchmarkError, describe_hardware
 from live_benchmark.runner import RunReport, Version, check_arguments, run_case
 from live_benchmark.table import format_report
 
+# The first commit that ran the standard scenario on the live engine.
+BASELINE_COMMIT = "91a193b"
+
 
 def parse_positive_integer(text: str) -> int:
     if not text.isdigit() or int(text) == 0:
@@ -37,7 +40,7 @@ def parse_options() -> argparse.Namespace:
     add, integer = parser.add_argument, parse_positive_integer
     add("cases", nargs="*", metavar="CASE", help=f"{', '.join(CASE_NAMES)}; default: plain")
     add("--candidate", default=WORKING_TREE, help="a binary or a commit; default: the working tree")
-    add("--reference", default="baseline", help="a binary, a commit, `candidate` or `none`; default: %(default)s")
+    add("--reference", default=BASELINE_COMMIT, help="a binary, a commit, `candidate` or `none`; default: %(default)s")
     for name, subject in [("set", "both versions"), ("candidate-set", "one version"), ("reference-set", "one version")]:
         add(f"--{name}", action="append", default=[], metavar="KEY=VALUE", help=f"a scenario override of {subject}")
     add("--repeats", type=integer, default=3, help="runs of each case on each version; default: %(default)s")
