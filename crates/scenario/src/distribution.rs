@@ -1,11 +1,11 @@
 //! Distributions of sizes and durations, with draws that are the same on every platform.
 
 use crate::error::{SettingError, SettingResult, check_range};
-use crate::units::{Duration, Size};
+use crate::units::{Duration, Size, SlotTime};
 use schemars::JsonSchema;
 use serde::de::{self, IntoDeserializer, value::MapAccessDeserializer};
 use serde::{Deserialize, Deserializer, Serialize};
-use slotsim_types::{derive_random, mix_bits};
+use slotsim_types::{Nanos, derive_random, mix_bits};
 use std::{f64::consts::TAU, fmt, marker::PhantomData, ops::RangeInclusive};
 
 /// The number of draws from which the median of a mixture is estimated.
@@ -66,6 +66,30 @@ pub(crate) fn convert_to_uniform(random_bits: u64) -> f64 {
 pub(crate) fn convert_to_lognormal(random_bits: u64, sigma: f64) -> f64 {
     let radius = libm::sqrt(-2.0 * libm::log(convert_to_uniform(random_bits)));
     libm::exp(sigma * radius * libm::cos(TAU * convert_to_uniform(mix_bits(random_bits))))
+}
+
+impl Distribution<SlotTime> {
+    pub(crate) fn to_durations(&self, slot_duration: Nanos) -> Distribution<Duration> {
+        let random = match self {
+            Distribution::Fixed(time) => return Distribution::Fixed(time.to_duration(slot_duration)),
+            Distribution::Random(random) => random,
+        };
+        Distribution::Random(match random {
+            RandomDistribution::Uniform(bounds) => {
+                RandomDistribution::Uniform(bounds.iter().map(|time| time.to_duration(slot_duration)).collect())
+            }
+            &RandomDistribution::Lognormal { median, sigma } => {
+                RandomDistribution::Lognormal { median: median.to_duration(slot_duration), sigma }
+            }
+            RandomDistribution::Mixture(components) => {
+                let convert_component = |component: &MixtureComponent<SlotTime>| MixtureComponent {
+                    weight: component.weight,
+                    value: component.value.to_durations(slot_duration),
+                };
+                RandomDistribution::Mixture(components.iter().map(convert_component).collect())
+            }
+        })
+    }
 }
 
 impl<T: Quantity> Distribution<T> {

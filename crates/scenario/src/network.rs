@@ -1,7 +1,7 @@
 //! Validates the `[network]` table and resolves it to a [`Topology`].
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
-use crate::settings::{ClassSettings, GossipName, NetworkSettings, NodeOverride, ProfileName};
+use crate::settings::{ClassSettings, GossipName, NetworkSettings, NodeOverride, ProfileName, Settings};
 use crate::units::{Bandwidth, Duration, Share};
 use crate::{NodeGroup, NodeSet};
 use slotsim_link::{LinkClass, NodeAssignment, Profile, Region, Topology, TopologyOptions};
@@ -17,7 +17,8 @@ const BANDWIDTH_RANGE: RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth
 /// Shares may miss 100% by this much, so that three of `33.3%` are accepted.
 const SHARE_SUM_TOLERANCE: Share = Share::from_percent(1);
 
-pub(crate) fn resolve_topology(network: &NetworkSettings, config: &Config) -> SettingResult<Topology> {
+pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingResult<Topology> {
+    let network = &settings.network;
     let profile = resolve_profile(network)?;
     let mut assignments = profile.assign_nodes(config.seed, config.validator_count, config.builder_count);
     for (index, node_override) in network.overrides.iter().enumerate() {
@@ -29,7 +30,7 @@ pub(crate) fn resolve_topology(network: &NetworkSettings, config: &Config) -> Se
     let max_queue_delay = network.max_queue_delay.to_duration(slot_duration);
     let options = TopologyOptions {
         seed: config.seed,
-        time_scale: check_range("time_scale", network.time_scale, 0.01..=10_000.0)?,
+        time_scale: check_range("time_scale", settings.get_network_time_scale(), 0.01..=10_000.0)?,
         pair_spread: check_range("pair_spread", network.pair_spread, Share::ZERO..=Share::from_percent(90))?.as_f64(),
         jitter: check_range("jitter", network.jitter, Share::ZERO..=Share::ONE)?.as_f64(),
         max_queue_delay: check_range("max_queue_delay", max_queue_delay, Duration(0)..=Duration(100 * slot_duration))?

@@ -61,8 +61,8 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
 fn apply_timing(timing: &mut Timing, settings: &TimingSettings) -> SettingResult {
     let slot = check_range("slot", settings.slot, Duration(10 * MILLISECOND)..=Duration(120 * SECOND))?;
     let describe_time = |time: SlotTime| match time {
-        SlotTime::Share(share) => format!("{share} ({})", time.to_duration(slot.0)),
         SlotTime::Duration(duration) => duration.to_string(),
+        share => format!("{share} ({})", time.to_duration(slot.0)),
     };
     let resolve_time = |key: &str, time: SlotTime| match time.to_duration(slot.0).0 {
         nanos if 0 < nanos && nanos < slot.0 => Ok(nanos),

@@ -3,7 +3,7 @@
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
 use crate::units::Duration;
-use crate::workload::{get_size_distribution, get_win_shares, validate_workload};
+use crate::workload::{SlotDistributions, get_size_distribution, get_win_shares, resolve_workload};
 use crate::{
     FaultSchedule, IndexRanges, NodeGroup, NodeSet, ScenarioError, ScenarioWorkload, SharedFaultSchedule, network,
     protocol,
@@ -20,6 +20,7 @@ pub struct Scenario {
     settings: Arc<Settings>,
     config: Arc<Config>,
     topology: Arc<Topology>,
+    distributions: Arc<SlotDistributions>,
     faults: Arc<FaultSchedule>,
     trace_filter: Option<TraceFilter>,
     max_clock_skew: Nanos,
@@ -39,22 +40,22 @@ impl Scenario {
     }
 
     pub(crate) fn resolve_settings(mut settings: Settings, voting_rules: &[&str]) -> SettingResult<Scenario> {
-        if settings.format_version != FORMAT_VERSION {
-            let message = format!("version {} is not supported; expected {FORMAT_VERSION}", settings.format_version);
+        if !(1..=FORMAT_VERSION).contains(&settings.format_version) {
+            let message =
+                format!("version {} is not supported; expected 1 to {FORMAT_VERSION}", settings.format_version);
             return Err(SettingError::new("format_version", message));
         }
         check_range("slots", settings.slots, 1..=MAX_SLOT_COUNT)?;
         check_range("extra_slots", settings.extra_slots, 2..=MAX_SLOT_COUNT)?;
-        check_range("virtual.work_time_factor", settings.virtual_engine.work_time_factor, 0.0..=1000.0)?;
         let mut config = protocol::resolve_config(&settings, voting_rules)?;
+        check_range("virtual.work_time_factor", settings.get_work_time_factor(), 0.0..=1000.0)?;
         let slot_duration = config.timing.slot_duration;
         let clock_skew = settings.timing.clock_skew.to_duration(slot_duration);
         let max_clock_skew = check_range("timing.clock_skew", clock_skew, Duration(0)..=Duration(slot_duration / 2))?.0;
-        validate_workload(&settings)?;
+        let distributions = Arc::new(resolve_workload(&settings)?);
         settings.builders.win_shares = Some(get_win_shares(&settings));
         settings.payload.size = Some(get_size_distribution(&settings));
-        let topology =
-            network::resolve_topology(&settings.network, &config).map_err(|error| error.prefix_key("network"))?;
+        let topology = network::resolve_topology(&settings, &config).map_err(|error| error.prefix_key("network"))?;
         config.placements = topology.get_placements().to_vec();
         let config = Arc::new(config);
         let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, &config, settings.slots));
@@ -64,6 +65,7 @@ impl Scenario {
             settings: Arc::new(settings),
             config,
             topology: Arc::new(topology),
+            distributions,
             max_clock_skew,
         })
     }
@@ -108,7 +110,7 @@ impl Scenario {
 
     /// Returns the builders' draws. `faults` supplies the cost of `prover-killer` slots.
     pub fn create_workload(&self, faults: &SharedFaultSchedule) -> ScenarioWorkload {
-        ScenarioWorkload::new(self.settings.clone(), faults.clone())
+        ScenarioWorkload::new(self.settings.clone(), self.distributions.clone(), faults.clone())
     }
 
     /// Returns the constant by which the clock of `node` is ahead of true time. `clock-offset` faults add to it.

@@ -73,6 +73,10 @@ impl IndexRanges {
         *self.0[self.0.len() - 1].end()
     }
 
+    pub(crate) fn get_ranges(&self) -> &[RangeInclusive<u64>] {
+        &self.0
+    }
+
     pub fn contains(&self, index: u64) -> bool {
         self.0.get(self.0.partition_point(|range| *range.end() < index)).is_some_and(|range| range.contains(&index))
     }

@@ -1,13 +1,13 @@
 //! The keys of a scenario file and their defaults. The doc comments become the descriptions in the JSON Schema.
 
-use crate::units::{Bandwidth, Duration, Share, Size, SlotTime};
+use crate::units::{Bandwidth, Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
 use crate::{Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND};
 
-/// The version of the scenario format that this program reads and writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the scenario format that this program writes. It also reads the earlier ones.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Declares a table in which every key is optional, with each default beside its field.
 macro_rules! define_table {
@@ -74,7 +74,7 @@ define_table! {
 
 define_table! {
     TimingSettings {
-        /// The slot length.
+        /// The slot length. Every default time follows it: a 1.2s run is a 12s run divided by ten.
         slot: Duration = Duration(1200 * MILLISECOND),
         /// Validators prevote until this long into the slot.
         prevote_deadline: SlotTime = SlotTime::from_percent(25),
@@ -87,7 +87,7 @@ define_table! {
         /// The time for which an aggregator waits for the rest of its group after the first attestation.
         aggregator_timeout: SlotTime = SlotTime::from_percent(2),
         /// Each node's clock is off by up to this much, in either direction.
-        clock_skew: SlotTime = SlotTime::Duration(Duration(2 * MILLISECOND)),
+        clock_skew: SlotTime = SlotTime::from_real_world(20 * MILLISECOND),
     }
 }
 
@@ -126,8 +126,10 @@ define_table! {
 define_table! {
     ProverSettings {
         /// CPU time of a proof at builder speed 1, drawn once per slot.
-        cost: Distribution<Duration> =
-            Distribution::Random(RandomDistribution::Lognormal { median: Duration(172 * MILLISECOND), sigma: 0.2 }),
+        cost: Distribution<SlotTime> = Distribution::Random(RandomDistribution::Lognormal {
+            median: SlotTime::from_real_world(1720 * MILLISECOND),
+            sigma: 0.2,
+        }),
         /// The size of a proof on a link. Real proofs are about 300kB.
         proof_wire_size: Size = Size(256),
         /// Other costs for given slots. The last matching entry applies.
@@ -140,8 +142,8 @@ define_table! {
     NetworkSettings {
         /// Supplies `regions`, `round_trip_times` and `classes` where they are not given.
         profile: ProfileName = ProfileName::Global,
-        /// Real-world latency is divided, and bandwidth multiplied, by this.
-        time_scale: f64 = 10.0,
+        /// Real-world latency is divided, and bandwidth multiplied, by this. Default: 12s divided by the slot.
+        time_scale: Option<f64> = None,
         gossip: GossipName = GossipName::Segmented,
         /// Each pair's latency differs from the matrix by up to this share, in either direction.
         pair_spread: Share = Share::from_percent(10),
@@ -192,7 +194,8 @@ define_table! {
         /// meant for small runs.
         real_backend: bool = false,
         /// Multiplies the modelled time of signatures, hashing, coding and fsync, but not of proving. 0 makes them free.
-        work_time_factor: f64 = 1.0,
+        /// Default: the slot divided by 12s.
+        work_time_factor: Option<f64> = None,
     }
 }
 
@@ -228,7 +231,7 @@ pub struct SizeOverride {
 #[serde(deny_unknown_fields, expecting = "a table")]
 pub struct CostOverride {
     pub slots: IndexRanges,
-    pub cost: Distribution<Duration>,
+    pub cost: Distribution<SlotTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -283,6 +286,18 @@ pub enum GossipName {
     Segmented,
     Whole,
     Announced,
+}
+
+impl Settings {
+    /// Returns `network.time_scale`, or its default for the slot length.
+    pub fn get_network_time_scale(&self) -> f64 {
+        self.network.time_scale.unwrap_or(REAL_WORLD_SLOT.0 as f64 / self.timing.slot.0 as f64)
+    }
+
+    /// Returns `virtual.work_time_factor`, or its default for the slot length.
+    pub fn get_work_time_factor(&self) -> f64 {
+        self.virtual_engine.work_time_factor.unwrap_or(self.timing.slot.0 as f64 / REAL_WORLD_SLOT.0 as f64)
+    }
 }
 
 /// Returns the JSON Schema of a scenario file, for editors. It uses draft 7, which TOML editors support best.

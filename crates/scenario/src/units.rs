@@ -3,6 +3,9 @@
 use slotsim_types::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use std::{fmt, str::FromStr};
 
+/// The slot length in which real-world values, such as latencies and CPU times, apply unscaled.
+pub const REAL_WORLD_SLOT: Duration = Duration(12 * SECOND);
+
 /// The longest duration that a scenario may contain: one week.
 const MAX_DURATION: Nanos = 7 * 24 * 3600 * SECOND;
 
@@ -62,10 +65,15 @@ pub struct Bandwidth(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Share(pub u64);
 
-/// A share of the slot, such as `25%`, or a duration.
+/// A time that follows the slot length, such as `25%` or `3s/12s`, or a fixed duration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotTime {
     Share(Share),
+    /// `time` in a slot of length `slot`, which is positive, and in proportion in any other slot.
+    Ratio {
+        time: Duration,
+        slot: Duration,
+    },
     Duration(Duration),
 }
 
@@ -80,7 +88,11 @@ impl_text_value!(Duration, "string", "a duration such as \"900ms\" or \"1.2s\"")
 impl_text_value!(Size, "string", "a size such as \"50kB\", \"2MB\" or \"64KiB\"");
 impl_text_value!(Bandwidth, "string", "a bandwidth such as \"50Mbit/s\" or \"1Gbit/s\"");
 impl_text_value!(Share, ["string", "number"], "a share such as \"25%\" or 0.25");
-impl_text_value!(SlotTime, "string", "a share of the slot such as \"25%\", or a duration such as \"300ms\"");
+impl_text_value!(
+    SlotTime,
+    "string",
+    "a share of the slot such as \"25%\" or \"3s/12s\", or a duration such as \"300ms\""
+);
 impl_text_value!(Amount, ["string", "number"], "a duration such as \"300ms\", or a share such as \"10%\"");
 
 impl Share {
@@ -106,9 +118,17 @@ impl SlotTime {
         SlotTime::Share(Share::from_percent(percent))
     }
 
+    /// Returns the time that is `time` in a real-world slot.
+    pub const fn from_real_world(time: Nanos) -> SlotTime {
+        SlotTime::Ratio { time: Duration(time), slot: REAL_WORLD_SLOT }
+    }
+
     pub fn to_duration(self, slot_duration: Nanos) -> Duration {
         match self {
             SlotTime::Share(share) => Duration(share.multiply(slot_duration)),
+            SlotTime::Ratio { time, slot } => {
+                Duration((i128::from(time.0) * i128::from(slot_duration) / i128::from(slot.0)) as Nanos)
+            }
             SlotTime::Duration(duration) => duration,
         }
     }
@@ -218,7 +238,16 @@ impl FromStr for SlotTime {
 
     fn from_str(text: &str) -> Result<SlotTime, String> {
         if text.parse::<f64>().is_ok() {
-            return Err(format!("`{text}` has no unit; write a duration (\"300ms\") or a share of the slot (\"25%\")"));
+            return Err(format!(
+                "`{text}` has no unit; write a duration (\"{text}ms\") or a share of the slot (\"25%\")"
+            ));
+        }
+        if let Some((time, slot)) = text.split_once('/') {
+            let (time, slot): (Duration, Duration) = (time.trim().parse()?, slot.trim().parse()?);
+            if slot.0 <= 0 || time.0.abs() as f64 > MAX_SHARE * slot.0 as f64 {
+                return Err(format!("`{text}` is out of range; expected at most {MAX_SHARE} times a positive slot"));
+            }
+            return Ok(SlotTime::Ratio { time, slot });
         }
         if text.ends_with('%') { text.parse().map(SlotTime::Share) } else { text.parse().map(SlotTime::Duration) }
     }
@@ -228,6 +257,7 @@ impl fmt::Display for SlotTime {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             SlotTime::Share(share) => share.fmt(formatter),
+            SlotTime::Ratio { time, slot } => write!(formatter, "{time}/{slot}"),
             SlotTime::Duration(duration) => duration.fmt(formatter),
         }
     }

@@ -3,8 +3,9 @@
 use crate::distribution::{convert_to_lognormal, convert_to_uniform};
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::settings::Settings;
-use crate::units::{Duration, Share, Size};
-use crate::{Distribution, RandomDistribution, SharedFaultSchedule};
+use crate::units::{Duration, Share, Size, SlotTime};
+use crate::{Distribution, IndexRanges, RandomDistribution, SharedFaultSchedule};
+use rangemap::RangeInclusiveMap;
 use slotsim_types::{BidPlan, Nanos, NodeId, SECOND, Slot, Workload, derive_random};
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -27,26 +28,61 @@ pub fn draw_block_value(seed: u64, slot: Slot) -> u64 {
     (MEDIAN_BLOCK_VALUE * convert_to_lognormal(random_bits, BLOCK_VALUE_SIGMA)) as u64
 }
 
+/// The distributions from which each slot draws.
+#[derive(Debug)]
+pub(crate) struct SlotDistributions {
+    sizes: SlotMap<Distribution<Size>>,
+    costs: SlotMap<Distribution<Duration>>,
+}
+
+/// A value for every slot. A lookup takes logarithmic time in the number of overrides.
+#[derive(Debug)]
+struct SlotMap<T> {
+    /// The default, and then the overrides.
+    values: Vec<T>,
+    override_indices: RangeInclusiveMap<u64, usize>,
+}
+
+impl<T> SlotMap<T> {
+    fn new(default: T) -> SlotMap<T> {
+        SlotMap { values: vec![default], override_indices: RangeInclusiveMap::new() }
+    }
+
+    /// Replaces the value of `slots`.
+    fn insert(&mut self, slots: &IndexRanges, value: T) {
+        self.override_indices.extend(slots.get_ranges().iter().map(|range| (range.clone(), self.values.len())));
+        self.values.push(value);
+    }
+
+    fn get(&self, slot: u64) -> &T {
+        &self.values[self.override_indices.get(&slot).copied().unwrap_or(0)]
+    }
+}
+
 /// The draws of a scenario. All builders of a slot offer the same size and cost, unless a fault selects some.
 #[derive(Clone, Debug)]
 pub struct ScenarioWorkload {
     settings: Arc<Settings>,
-    size: Distribution<Size>,
+    distributions: Arc<SlotDistributions>,
     /// Indexed by builder. They sum to 1.
     win_shares: Vec<f64>,
     faults: SharedFaultSchedule,
 }
 
 impl ScenarioWorkload {
-    /// `settings` must have passed [`validate_workload`].
-    pub(crate) fn new(settings: Arc<Settings>, faults: SharedFaultSchedule) -> ScenarioWorkload {
+    /// `distributions` is the result of [`resolve_workload`] for `settings`.
+    pub(crate) fn new(
+        settings: Arc<Settings>,
+        distributions: Arc<SlotDistributions>,
+        faults: SharedFaultSchedule,
+    ) -> ScenarioWorkload {
         let mut win_shares: Vec<f64> = get_win_shares(&settings).into_iter().map(Share::as_f64).collect();
         let unlisted_count = settings.builders.count as usize - win_shares.len();
         let remainder = (1.0 - win_shares.iter().sum::<f64>()).max(0.0);
         win_shares.extend(std::iter::repeat_n(remainder / unlisted_count as f64, unlisted_count));
         let total: f64 = win_shares.iter().sum();
         win_shares.iter_mut().for_each(|share| *share /= total);
-        ScenarioWorkload { size: get_size_distribution(&settings), settings, win_shares, faults }
+        ScenarioWorkload { settings, distributions, win_shares, faults }
     }
 
     /// Returns [`draw_block_value`] for the scenario's seed.
@@ -55,24 +91,14 @@ impl ScenarioWorkload {
     }
 
     pub fn get_payload_bytes(&self, slot: Slot) -> u32 {
-        let payload = &self.settings.payload;
-        let size = payload
-            .overrides
-            .iter()
-            .rfind(|entry| entry.slots.contains(slot.0))
-            .map_or(&self.size, |entry| &entry.size);
+        let size = self.distributions.sizes.get(slot.0);
         let byte_count = size.draw_value(derive_random(self.settings.seed, "payload-size", &[slot.0]));
-        (byte_count as u64).min(payload.max_size.0) as u32
+        (byte_count as u64).min(self.settings.payload.max_size.0) as u32
     }
 
     /// Returns the declared cost of `slot` without any `prover-killer` fault.
     fn get_proving_cost(&self, slot: Slot) -> Nanos {
-        let prover = &self.settings.prover;
-        let cost = prover
-            .overrides
-            .iter()
-            .rfind(|entry| entry.slots.contains(slot.0))
-            .map_or(&prover.cost, |entry| &entry.cost);
+        let cost = self.distributions.costs.get(slot.0);
         (cost.draw_value(derive_random(self.settings.seed, "proving-cost", &[slot.0])) as Nanos).min(COST_RANGE.end().0)
     }
 
@@ -123,7 +149,8 @@ pub(crate) fn get_size_distribution(settings: &Settings) -> Distribution<Size> {
     settings.payload.size.clone().unwrap_or(default_size)
 }
 
-pub(crate) fn validate_workload(settings: &Settings) -> SettingResult {
+/// Validates the builders, sizes and costs, and indexes the overrides.
+pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistributions> {
     let builder_count = settings.builders.count as usize;
     let win_shares = get_win_shares(settings);
     for (key, length) in
@@ -143,21 +170,25 @@ pub(crate) fn validate_workload(settings: &Settings) -> SettingResult {
     }
 
     let size_range = Size(0)..=settings.payload.max_size;
-    let validate_size = |key: &str, size: &Distribution<Size>| {
-        size.validate(key, &size_range).map_err(|mut error| {
+    let resolve_size = |key: &str, size: &Distribution<Size>| {
+        size.validate(key, &size_range).map(|()| size.clone()).map_err(|mut error| {
             error.message += &format!(" (payload.max_size is {})", size_range.end());
             error
         })
     };
-    validate_size("payload.size", &get_size_distribution(settings))?;
+    let mut sizes = SlotMap::new(resolve_size("payload.size", &get_size_distribution(settings))?);
     for (index, entry) in settings.payload.overrides.iter().enumerate() {
-        let result = entry.slots.check_slots(settings.slots).and(validate_size("size", &entry.size));
-        result.map_err(|error| error.prefix_key(format!("payload.overrides.{index}")))?;
+        let size = entry.slots.check_slots(settings.slots).and(resolve_size("size", &entry.size));
+        sizes.insert(&entry.slots, size.map_err(|error| error.prefix_key(format!("payload.overrides.{index}")))?);
     }
-    settings.prover.cost.validate("prover.cost", &COST_RANGE)?;
+    let resolve_cost = |key: &str, cost: &Distribution<SlotTime>| {
+        let cost = cost.to_durations(settings.timing.slot.0);
+        cost.validate(key, &COST_RANGE).map(|()| cost)
+    };
+    let mut costs = SlotMap::new(resolve_cost("prover.cost", &settings.prover.cost)?);
     for (index, entry) in settings.prover.overrides.iter().enumerate() {
-        let result = entry.slots.check_slots(settings.slots).and(entry.cost.validate("cost", &COST_RANGE));
-        result.map_err(|error| error.prefix_key(format!("prover.overrides.{index}")))?;
+        let cost = entry.slots.check_slots(settings.slots).and(resolve_cost("cost", &entry.cost));
+        costs.insert(&entry.slots, cost.map_err(|error| error.prefix_key(format!("prover.overrides.{index}")))?);
     }
-    Ok(())
+    Ok(SlotDistributions { sizes, costs })
 }

@@ -155,6 +155,12 @@ impl Config {
         slot.0.saturating_mul(self.timing.slot_duration as u64).min(Nanos::MAX as u64 / 2) as Nanos
     }
 
+    /// Returns `time` in thousandths of a slot, to the nearest. A random draw that depends on the time takes this as its
+    /// counter, so that it is the same at every slot length.
+    pub fn get_time_counter(&self, time: Nanos) -> u64 {
+        (time as f64 * 1000.0 / self.timing.slot_duration as f64).round() as u64
+    }
+
     pub fn get_prevote_deadline(&self, slot: Slot) -> Nanos {
         self.get_slot_start(slot) + self.timing.prevote_deadline
     }

@@ -13,9 +13,6 @@ use std::sync::Arc;
 const FSYNC_DURATION: Nanos = 2000 * MICROSECOND;
 const READ_DURATION: Nanos = 50 * MICROSECOND;
 
-/// Fractional bits of `Setup::work_time_factor`.
-const FACTOR_FRACTION_BITS: u32 = 12;
-
 /// Replaces or wraps a node each time that it starts. Tests use it to inject bugs.
 pub type NodeWrapper = Arc<dyn Fn(NodeId, Box<dyn Node>) -> Box<dyn Node> + Send + Sync>;
 
@@ -31,7 +28,7 @@ pub struct Setup {
     pub end_time: Nanos,
     pub fsync_duration: Nanos,
     pub read_duration: Nanos,
-    work_time_factor: i64,
+    work_time_factor: f64,
     protocol: Arc<Protocol>,
     shared_faults: SharedFaultSchedule,
     node_wrapper: Option<NodeWrapper>,
@@ -46,7 +43,7 @@ impl Setup {
         let shared_faults = scenario.create_shared_fault_schedule();
         let protocol = Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_faults)))
             .map_err(|error| Error::Setup(error.to_string()))?;
-        let work_time_factor = (settings.virtual_engine.work_time_factor * f64::from(1 << FACTOR_FRACTION_BITS)) as i64;
+        let work_time_factor = settings.get_work_time_factor();
         let end_slot = scenario.get_final_slot() + 1;
         Ok(Setup {
             scenario: scenario.clone(),
@@ -55,8 +52,8 @@ impl Setup {
             slot_count: scenario.get_slot_count(),
             end_slot,
             end_time: config.get_slot_start(end_slot),
-            fsync_duration: (FSYNC_DURATION * work_time_factor) >> FACTOR_FRACTION_BITS,
-            read_duration: (READ_DURATION * work_time_factor) >> FACTOR_FRACTION_BITS,
+            fsync_duration: scale_duration(FSYNC_DURATION, work_time_factor),
+            read_duration: scale_duration(READ_DURATION, work_time_factor),
             work_time_factor,
             config,
             backend,
@@ -82,7 +79,7 @@ impl Setup {
 
     #[inline]
     pub fn get_work_duration(&self, work: Work) -> Nanos {
-        (slotsim_backend::get_work_duration(work) * self.work_time_factor) >> FACTOR_FRACTION_BITS
+        scale_duration(slotsim_backend::get_work_duration(work), self.work_time_factor)
     }
 
     pub fn create_recorder_options(&self) -> RecorderOptions {
@@ -101,6 +98,12 @@ impl Setup {
         let backend_parts = ["payload bytes", "signatures", "execution"].into_iter().filter(|_| !is_real);
         ["time", "network", "disks", "proving"].into_iter().chain(backend_parts).map(String::from).collect()
     }
+}
+
+/// Multiplies a non-negative `duration` by `factor`, to the nearest nanosecond.
+#[inline]
+fn scale_duration(duration: Nanos, factor: f64) -> Nanos {
+    (duration as f64 * factor + 0.5) as Nanos
 }
 
 pub fn create_backend(scenario: &Scenario, config: Arc<Config>) -> Result<Arc<dyn Backend>> {

@@ -20,7 +20,8 @@ pub struct Rebuild {
 
 impl Rebuild {
     pub fn new(context: &Context) -> Rebuild {
-        let (counters, validator_count) = ([context.node.0.into(), context.now as u64], context.config.validator_count);
+        let counters = [context.node.0.into(), context.config.get_time_counter(context.now)];
+        let validator_count = context.config.validator_count;
         let first_validator = derive_index(context.config.seed, "rebuild", &counters, validator_count as usize) as u32;
         Rebuild {
             first_validator,

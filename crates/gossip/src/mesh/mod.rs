@@ -137,7 +137,8 @@ impl Mesh {
         let mut indices: Vec<usize> = (0..self.peers.len())
             .filter(|&index| !self.peers[index].is_in_mesh && predicate(&self.peers[index]))
             .collect();
-        let key = derive_random(context.config.seed, stream, &[context.node.0.into(), context.now as u64]);
+        let counters = [context.node.0.into(), context.config.get_time_counter(context.now)];
+        let key = derive_random(context.config.seed, stream, &counters);
         indices.sort_by_cached_key(|&index| derive_random(key, "", &[index as u64]));
         indices.truncate(count);
         indices

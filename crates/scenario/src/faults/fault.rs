@@ -167,7 +167,10 @@ impl Resolver<'_> {
             (Some(_), Some(_)) => {
                 return Err(SettingError::new("cost", "set either `cost` or `cost_factor`, not both"));
             }
-            (Some(cost), None) => (check_range("cost", cost, COST_RANGE)?.0 as f64, Share::ZERO),
+            (Some(cost), None) => {
+                let cost = cost.to_duration(self.config.timing.slot_duration);
+                (check_range("cost", cost, COST_RANGE)?.0 as f64, Share::ZERO)
+            }
             (None, factor) => {
                 let factor = check_range("cost_factor", factor.unwrap_or(DEFAULT_COST_FACTOR), FACTOR_RANGE)?;
                 (factor * median_cost, DEFAULT_COST_SPREAD)

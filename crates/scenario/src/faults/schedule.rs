@@ -26,8 +26,8 @@ pub struct FaultSchedule {
 impl FaultSchedule {
     pub(crate) fn new(settings: &Settings, config: Arc<Config>) -> SettingResult<FaultSchedule> {
         check_fault_count(settings.faults.len())?;
-        let context =
-            FaultContext { config, slot_count: settings.slots, median_cost: settings.prover.cost.compute_median() };
+        let median_cost = settings.prover.cost.to_durations(config.timing.slot_duration).compute_median();
+        let context = FaultContext { config, slot_count: settings.slots, median_cost };
         // A fault's draws depend on its kind and first slot, not on its index, so that adding or removing another
         // fault leaves them unchanged.
         let get_identity = |fault: &FaultSettings| (fault.kind, fault.slots.as_ref().map_or(1, IndexRanges::get_first));

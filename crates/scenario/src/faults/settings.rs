@@ -1,7 +1,7 @@
 //! The keys of a `[[faults]]` entry.
 
 use crate::error::{SettingError, SettingResult};
-use crate::units::{Amount, Duration, Share, SlotTime};
+use crate::units::{Amount, Share, SlotTime};
 use crate::{IndexRanges, NodeGroup, NodeSelection, Recipients};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -87,7 +87,7 @@ pub struct FaultSettings {
     /// `prover-killer`: the declared cost as a multiple of the median cost. Default: 5.
     pub cost_factor: Option<f64>,
     /// `prover-killer`: the declared cost, instead of `cost_factor`.
-    pub cost: Option<Duration>,
+    pub cost: Option<SlotTime>,
     /// `prover-killer`: the cost rises by a uniform share up to this one. Default: 4%, or 0% with `cost`.
     pub spread: Option<Share>,
     /// `vanish`: default `bid`.

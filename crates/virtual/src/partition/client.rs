@@ -37,7 +37,8 @@ impl Partition<'_> {
     pub(super) fn request_payload(&mut self, node_index: u32) {
         let machine = &self.machines[node_index as usize];
         let Some(status) = machine.process.as_ref().map(|process| process.get_status()) else { return };
-        let draw = |stream, bound| derive_index(self.setup.config.seed, stream, &[self.now as u64], bound);
+        let config = &self.setup.config;
+        let draw = |stream, bound| derive_index(config.seed, stream, &[config.get_time_counter(self.now)], bound);
         let (archive, chain) = (machine.disk.get_archive(), self.chain.lock());
         let block_count = archive.count_blocks_below(&chain, status.saved_slot + 1);
         let age_bound = if draw("client-recency", 2) == 0 { block_count.min(RECENT_BLOCK_COUNT) } else { block_count };

@@ -121,7 +121,11 @@ impl Partition<'_> {
 
     fn derive_fault_seed(&self, node_index: u32) -> u64 {
         let node = self.machines[node_index as usize].id;
-        derive_random(self.setup.config.seed, "disk-fault", &[node.0.into(), self.now as u64])
+        derive_random(
+            self.setup.config.seed,
+            "disk-fault",
+            &[node.0.into(), self.setup.config.get_time_counter(self.now)],
+        )
     }
 }
 
