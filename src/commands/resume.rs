@@ -40,8 +40,8 @@ fn resume_virtual(directory: &RunDirectory, thread_count: Option<usize>) -> Resu
     let outcome = drive_virtual(thread_count, |options| slotsim_virtual::resume(directory, options))?;
     if let Some(EarlierResults { path, slot }) = outcome.earlier_results {
         eprintln!(
-            "warning: another version of slotsim started this run, and slot {slot} replays differently. Every result \
-             below is from this version. The earlier results are unchanged in {}",
+            "warning: another build of slotsim started this run, and slot {slot} replays differently. Every result \
+             below is from this build. The earlier results are unchanged in {}",
             path.display()
         );
     }

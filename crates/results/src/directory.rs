@@ -1,12 +1,8 @@
 //! The run directory and its manifest.
 
-use crate::{
-    Error, Result, SlotRow, Summary,
-    error::WithPath,
-    evidence_file::{EVIDENCE_VERSION, EvidenceReader},
-};
+use crate::{Error, Result, SlotRow, Summary, error::WithPath, evidence_file::EvidenceReader, get_build_id};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use slotsim_types::Config;
+use slotsim_types::{Config, Digest};
 use std::{
     fs,
     io::{ErrorKind, Write},
@@ -14,7 +10,7 @@ use std::{
 };
 
 /// The version of every file in a run directory but the evidence, which has its own.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const SCENARIO_FILE: &str = "scenario.toml";
@@ -42,10 +38,22 @@ pub enum RunState {
 pub struct Manifest {
     pub format_version: u32,
     pub program_version: String,
+    /// The build that started the run; `None` before version 0.3.0.
+    pub build_id: Option<Digest>,
+    /// Every other build that continued the run.
+    #[serde(default)]
+    pub resume_build_ids: Vec<Digest>,
     pub scenario: String,
     pub engine: String,
     pub host: Host,
     pub state: RunState,
+}
+
+impl Manifest {
+    /// Returns whether `build_id` recorded every part of the run.
+    pub fn is_from_build(&self, build_id: Digest) -> bool {
+        self.build_id == Some(build_id) && self.resume_build_ids.is_empty()
+    }
 }
 
 /// The machine that started the run.
@@ -83,6 +91,8 @@ impl RunDirectory {
         let manifest = Manifest {
             format_version: FORMAT_VERSION,
             program_version: PROGRAM_VERSION.into(),
+            build_id: Some(get_build_id()?),
+            resume_build_ids: Vec::new(),
             scenario: scenario_name.into(),
             engine: engine.into(),
             host: Host {
@@ -108,7 +118,7 @@ impl RunDirectory {
         }
         let directory = RunDirectory { path: path.to_owned() };
         let found = directory.read_json::<Versioned>(MANIFEST_FILE)?.format_version;
-        if found != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&found) {
             return Err(Error::UnsupportedVersion { path: path.join(MANIFEST_FILE), found, expected: FORMAT_VERSION });
         }
         Ok(directory)
@@ -136,10 +146,9 @@ impl RunDirectory {
         Ok(EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.1.config)
     }
 
-    /// Returns whether another version of the program, whose nodes may behave differently, recorded the run.
-    pub fn is_from_other_version(&self) -> Result<bool> {
-        Ok(self.read_manifest()?.program_version != PROGRAM_VERSION
-            || EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.0.version != EVIDENCE_VERSION)
+    /// Returns the format version of `evidence.bin`.
+    pub fn read_evidence_version(&self) -> Result<u32> {
+        Ok(EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.0.version)
     }
 
     /// Reads `slots.csv`, ignoring an unterminated last line, which a running or killed run may leave.
@@ -150,8 +159,14 @@ impl RunDirectory {
         csv::Reader::from_reader(&bytes[..length]).deserialize().collect::<Result<_, _>>().with_path(&path)
     }
 
+    /// Sets the state of a run whose results this build is writing.
     pub(crate) fn set_state(&self, state: RunState) -> Result<()> {
-        self.write_json(MANIFEST_FILE, &Manifest { state, ..self.read_manifest()? })
+        let mut manifest = Manifest { format_version: FORMAT_VERSION, state, ..self.read_manifest()? };
+        let build_id = get_build_id()?;
+        if manifest.build_id != Some(build_id) && !manifest.resume_build_ids.contains(&build_id) {
+            manifest.resume_build_ids.push(build_id);
+        }
+        self.write_json(MANIFEST_FILE, &manifest)
     }
 
     pub(crate) fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {

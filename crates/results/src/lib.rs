@@ -9,6 +9,7 @@
 //! events interleave. [`Recorder`] documents what an engine calls.
 
 mod auditor;
+mod build_id;
 mod checker;
 mod collector;
 mod directory;
@@ -30,6 +31,7 @@ mod summary_text;
 mod table;
 mod trace;
 
+pub use build_id::get_build_id;
 pub use checker::Progress;
 pub use collector::Collector;
 pub use directory::*;

@@ -17,9 +17,8 @@ pub enum Error {
     #[error("cannot resume {}: the run is already complete", .0.display())]
     AlreadyComplete(PathBuf),
     #[error(
-        "cannot resume {}: slot {slot} replays differently from slots.csv, so the program or the run's files have changed; \
-         resume has modified none of them. Resume with the build that started the run, or start again with: \
-         slotsim run {} --engine virtual",
+        "cannot resume {}: slot {slot} replays differently from slots.csv, which this build recorded, so the run's files \
+         have changed; resume has modified none of them. Start again with: slotsim run {} --engine virtual",
         .path.display(),
         .path.join(slotsim_results::SCENARIO_FILE).display()
     )]

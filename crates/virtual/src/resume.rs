@@ -3,7 +3,7 @@
 use crate::{ENGINE_NAME, Error, Result, RunOptions, read_scenario, run};
 use slotsim_results::{
     CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE,
-    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
+    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE, get_build_id,
 };
 use std::{
     fs, io,
@@ -25,7 +25,7 @@ pub struct ResumeOutcome {
     pub earlier_results: Option<EarlierResults>,
 }
 
-/// The results of another version of the program, which this version did not reproduce.
+/// The results of another build of the program, which this build did not reproduce.
 #[derive(Debug)]
 pub struct EarlierResults {
     /// The run directory that now holds them.
@@ -36,8 +36,8 @@ pub struct EarlierResults {
 
 /// Replays the run in `directory` from its seed.
 ///
-/// If a row of `slots.csv` replays differently and another version recorded it, the complete replay becomes the run's
-/// result, and the earlier files move to a subdirectory. Within one version a difference is an error. After that error,
+/// If a row of `slots.csv` replays differently and another build recorded it, the complete replay becomes the run's
+/// result, and the earlier files move to a subdirectory. Within one build a difference is an error. After that error,
 /// or an interrupt before every row is reproduced, the directory is unchanged.
 pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<ResumeOutcome> {
     let manifest = directory.read_manifest()?;
@@ -65,7 +65,7 @@ fn replay_and_compare(directory: &RunDirectory, replay: &RunDirectory, options: 
         replace_results(path, replay.get_path())?;
     } else if equal_count < rows.len() || is_complete {
         let slot = equal_count as u64 + 1;
-        if !directory.is_from_other_version()? {
+        if directory.read_manifest()?.is_from_build(get_build_id()?) {
             return Err(Error::ReplayMismatch { path: path.to_owned(), slot });
         }
         if is_complete {

@@ -110,7 +110,7 @@ fn resume_reports_a_prefix_that_replays_differently() {
 }
 
 #[test]
-fn run_of_another_version_is_replaced_only_by_a_complete_replay_and_is_kept() {
+fn run_of_another_build_is_replaced_only_by_a_complete_replay_and_is_kept() {
     let (parent, scenario) = (tempfile::tempdir().unwrap(), create_scenario(5, 7, ""));
     let directory = create_directory(parent.path(), &scenario);
     run_and_interrupt(&scenario, &directory, 1);
@@ -118,7 +118,8 @@ fn run_of_another_version_is_replaced_only_by_a_complete_replay_and_is_kept() {
     let changed_scenario = create_scenario(6, 7, "");
     fs::write(parent.path().join("scenario.toml"), changed_scenario.to_toml()).unwrap();
     let manifest_path = parent.path().join("manifest.json");
-    let manifest = fs::read_to_string(&manifest_path).unwrap().replace(env!("CARGO_PKG_VERSION"), "0.0.1");
+    let build_id = slotsim_results::get_build_id().unwrap();
+    let manifest = fs::read_to_string(&manifest_path).unwrap().replace(&build_id.to_string(), &"0".repeat(64));
     fs::write(manifest_path, manifest).unwrap();
     let expected_files = read_files(parent.path());
 
@@ -136,7 +137,7 @@ fn run_of_another_version_is_replaced_only_by_a_complete_replay_and_is_kept() {
     let expected_digest = run_in_memory(&changed_scenario, Default::default()).unwrap().summary.digest;
     let summary = check(&directory).unwrap();
     assert_eq!((summary.get_exit_status(), summary.digest), (0, expected_digest));
-    assert!(!directory.is_from_other_version().unwrap());
+    assert!(directory.read_manifest().unwrap().is_from_build(build_id));
 }
 
 #[test]

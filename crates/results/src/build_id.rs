@@ -1,0 +1,19 @@
+//! Identifies the running program by its content, since a version number does not change with an edited rule.
+
+use crate::{Result, error::WithPath};
+use slotsim_types::Digest;
+use std::{fs::File, path::Path, sync::OnceLock};
+
+/// Opens the executable of this process, even after a rebuild has replaced the file at its path.
+const EXECUTABLE_PATH: &str = "/proc/self/exe";
+
+/// Returns the BLAKE3 hash of the executable.
+pub fn get_build_id() -> Result<Digest> {
+    static BUILD_ID: OnceLock<Digest> = OnceLock::new();
+    if let Some(&build_id) = BUILD_ID.get() {
+        return Ok(build_id);
+    }
+    let hash = File::open(EXECUTABLE_PATH).and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()));
+    let build_id = Digest(hash.with_path(Path::new(EXECUTABLE_PATH))?.into());
+    Ok(*BUILD_ID.get_or_init(|| build_id))
+}
