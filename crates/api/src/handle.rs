@@ -78,7 +78,7 @@ pub struct ApiHandle {
 }
 
 impl ApiHandle {
-    /// Makes the records up to `status.saved_slot` visible. Until the first call the node is not ready.
+    /// Makes the records up to `status.saved_slot` visible. Until the first call the node is not caught up.
     pub fn publish_status(&self, status: Status, current_slot: Slot) {
         self.shared.ledger.lock().update_status(status);
         self.shared.progress.send_if_modified(|progress| {

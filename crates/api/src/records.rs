@@ -15,12 +15,16 @@ const MAX_LIMIT: u32 = 1000;
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct StatusBody {
-    /// False while the node recovers from a restart.
+    /// False from a restart until the node has the chain. It serves the latest records only while this is true.
+    is_caught_up: bool,
+    /// The node is caught up and has stored every unexpired shard, except those of lost payloads. Wait for it before
+    /// replacing the next disk.
     ready: bool,
     /// The slot of the node's clock.
     slot: u64,
-    /// The node serves every record up to this slot. It is the latest saved slot only if `ready` is true.
+    /// The node serves every record up to this slot. It is the latest saved slot only if `is_caught_up` is true.
     saved_slot: u64,
+    /// Unexpired shards that the node lacks, those of lost payloads included.
     missing_shard_count: usize,
 }
 
@@ -80,7 +84,7 @@ impl Shared {
             Err(ApiError::new(ErrorCode::NotFound, "slot 0 has no record; slots start at 1"))
         } else if slot <= status.saved_slot {
             Ok(status)
-        } else if status.is_ready {
+        } else if status.is_caught_up {
             let message = format!("slot {slot} is not saved yet; the latest saved slot is {}", status.saved_slot);
             Err(ApiError::new(ErrorCode::NotSaved, message))
         } else {
@@ -125,6 +129,7 @@ pub(crate) fn create_corruption_error(slot: Slot) -> ApiError {
 pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<StatusBody> {
     let progress = shared.get_progress();
     Json(StatusBody {
+        is_caught_up: progress.status.is_caught_up,
         ready: progress.status.is_ready,
         slot: progress.current_slot.0,
         saved_slot: progress.status.saved_slot.0,
@@ -153,7 +158,7 @@ pub(crate) async fn get_record(
 ))]
 pub(crate) async fn get_latest_record(State(shared): State<Arc<Shared>>) -> ApiResult<Json<RecordBody>> {
     let status = shared.get_progress().status;
-    if !status.is_ready {
+    if !status.is_caught_up {
         return Err(create_not_ready_error("the latest slot"));
     }
     Ok(Json(shared.read_saved_slot(status.saved_slot.max(Slot(1)))?.record.into()))

@@ -32,7 +32,7 @@ const MAX_REMEMBERED_TRANSFERS: usize = 4096;
 #[derive(Default)]
 pub(crate) struct Ledger {
     status: Status,
-    /// The tip when the node became ready. An older state may precede one that clients saw before a restart (R3).
+    /// The tip when the node caught up. An older state may precede one that clients saw before a restart (R3).
     min_state_slot: Slot,
     saved_state: Option<Snapshot>,
     /// A state that includes a slot which is not saved yet.
@@ -43,7 +43,7 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn update_status(&mut self, status: Status) {
-        if !self.status.is_ready {
+        if !self.status.is_caught_up {
             self.min_state_slot =
                 if status.saved_slot == Slot::GENESIS { Slot::GENESIS } else { status.saved_slot + 1 };
         }
@@ -124,7 +124,7 @@ fn get_saved_state(shared: &Shared) -> ApiResult<Snapshot> {
         return Err(ApiError::new(ErrorCode::NotABuilder, message));
     }
     let ledger = shared.ledger.lock();
-    let is_current = |snapshot: &Snapshot| ledger.status.is_ready && snapshot.slot >= ledger.min_state_slot;
+    let is_current = |snapshot: &Snapshot| ledger.status.is_caught_up && snapshot.slot >= ledger.min_state_slot;
     ledger.saved_state.clone().filter(is_current).ok_or_else(|| create_not_ready_error("the latest state"))
 }
 

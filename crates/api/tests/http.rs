@@ -67,9 +67,10 @@ impl TestNode {
         TestNode { api, address, inputs, backend, chain, payload, large_payloads, _store: (store, directory) }
     }
 
-    fn publish_status(&self, is_ready: bool, saved_slot: u64) {
+    /// `is_ready` stays false, because no route may wait for repair.
+    fn publish_status(&self, is_caught_up: bool, saved_slot: u64) {
         self.api.publish_status(
-            Status { is_ready, saved_slot: Slot(saved_slot), ..Status::default() },
+            Status { is_caught_up, saved_slot: Slot(saved_slot), ..Status::default() },
             Slot(saved_slot + 1),
         );
     }
@@ -145,7 +146,7 @@ fn serves_only_saved_records_and_answers_not_ready_while_recovering() {
     node.publish_status(false, 4);
     assert_eq!(
         node.get_json("/v1/status").1,
-        json!({"ready": false, "slot": 5, "saved_slot": 4, "missing_shard_count": 0})
+        json!({"is_caught_up": false, "ready": false, "slot": 5, "saved_slot": 4, "missing_shard_count": 0})
     );
     let records = node.get_json("/v1/slots?from=1&limit=50").1;
     let outcomes: Vec<_> = records.as_array().unwrap().iter().map(|record| &record["outcome"]).collect();

@@ -52,6 +52,7 @@ impl Follower {
 
     pub fn get_status(&self) -> Status {
         Status {
+            is_caught_up: self.restart_slot.is_none(),
             is_ready: self.restart_slot.is_none(),
             saved_slot: self.chain.get_durable_tip().slot - 1,
             missing_shard_count: 0,
@@ -59,7 +60,7 @@ impl Follower {
         }
     }
 
-    /// R3: ends the "not ready" period once a vote certificate above r is durable.
+    /// R3: the node is caught up once a vote certificate above r is durable.
     pub fn update_readiness(&mut self) {
         self.restart_slot.take_if(|restart_slot| self.chain.get_durable_tip().slot > *restart_slot);
     }

@@ -100,10 +100,23 @@ pub enum Request {
     },
 }
 
+impl Response {
+    /// Returns the saved slot of a status in which the node is caught up.
+    pub fn get_caught_up_slot(&self) -> Option<u64> {
+        match *self {
+            Response::Status { is_caught_up, ready, saved_slot, .. } if is_caught_up || ready => Some(saved_slot),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Response {
     Status {
+        /// Absent from histories of version 0.2.0, in which `ready` had this meaning. `ready` implies it.
+        #[serde(default)]
+        is_caught_up: bool,
         ready: bool,
         slot: u64,
         saved_slot: u64,

@@ -28,6 +28,9 @@ pub trait Node: Send {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// False from a restart until the node has a vote certificate above its restart slot (R3).
+    pub is_caught_up: bool,
+    /// The node is caught up, and its disk has every unexpired shard of a payload that is not lost (P5). Another
+    /// node's disk may then be replaced. Nothing else waits for it.
     pub is_ready: bool,
     /// Every record up to this slot is durable and may be shown to clients.
     pub saved_slot: Slot,

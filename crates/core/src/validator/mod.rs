@@ -203,6 +203,8 @@ impl Node for Validator {
     fn get_status(&self) -> Status {
         let status = self.follower.get_status();
         let buffered_item_count = status.buffered_item_count + self.custody.get_buffered_item_count();
-        Status { missing_shard_count: self.custody.get_missing_shard_count(), buffered_item_count, ..status }
+        let missing_shard_count = self.custody.get_missing_shard_count();
+        let is_ready = status.is_ready && missing_shard_count == 0;
+        Status { is_ready, missing_shard_count, buffered_item_count, ..status }
     }
 }

@@ -13,9 +13,9 @@ fn restarted_validator_is_silent_and_not_ready_until_a_later_certificate() {
     cluster.crash_node(node);
     cluster.restart_node(node);
     cluster.run_until_slot(7);
-    assert!(!cluster.get_status(node).is_ready);
+    assert!(!cluster.get_status(node).is_caught_up);
     cluster.run_until_slot(12);
-    assert!(cluster.get_status(node).is_ready);
+    assert!(cluster.get_status(node).is_caught_up);
     let later: Vec<_> =
         list_statements(&cluster, node).into_iter().filter(|statement| statement.slot >= Slot(5)).collect();
     assert!(matches!((later[0].kind, later[0].slot), (StatementKind::Observation(_), Slot(7))));

@@ -44,7 +44,7 @@ fn get_requested_slots(request: &Request) -> Option<(u64, u64)> {
 /// Returns the slot above which the response claims that nothing is saved. A recovering node claims nothing (R3).
 fn get_claimed_latest_slot(operation: &Operation) -> Option<u64> {
     match (&operation.request, &operation.response) {
-        (_, Response::Status { ready, saved_slot, .. }) => ready.then_some(*saved_slot),
+        (_, status @ Response::Status { .. }) => status.get_caught_up_slot(),
         (Request::Latest, Response::Records(records)) => records.last().map(|record| record.slot),
         (request, _) if operation.get_error_code() == Some("not_saved") => {
             Some(get_requested_slots(request).map_or(0, |(slot, _)| slot.saturating_sub(1)))
@@ -87,26 +87,28 @@ pub fn check_order(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Promise 5: in the final audit every node is ready and serves every record. Agreement compares those records.
+/// Promise 5: in the final audit every node is caught up and serves every record. Agreement compares those records.
 pub fn check_recovery(history: &History, verdict: &mut Verdict) {
     let Some((final_slot, entries)) = history.final_audit else {
         return verdict.report_missing_data("the history has no final audit".into());
     };
-    let (mut served_slots, mut ready_nodes) = (HashMap::<u32, HashSet<u64>>::new(), HashSet::new());
+    let (mut served_slots, mut caught_up_nodes) = (HashMap::<u32, HashSet<u64>>::new(), HashSet::new());
     for operation in iter_operations(entries) {
         let slots = operation.get_records().iter().map(|record| record.slot);
         served_slots.entry(operation.node).or_default().extend(slots.filter(|slot| (1..=final_slot).contains(slot)));
-        if matches!(operation.response, Response::Status { ready: true, .. }) {
-            ready_nodes.insert(operation.node);
+        if operation.response.get_caught_up_slot().is_some() {
+            caught_up_nodes.insert(operation.node);
         }
     }
     // A node that is merely behind is a violation only once it has had this many saved slots in which to catch up.
     const CATCH_UP_SLOTS: u64 = 5;
     let has_time_passed = history.chain.contains_key(&final_slot.saturating_add(CATCH_UP_SLOTS));
     for node in 0..history.genesis.validator_count + history.genesis.builder_count {
-        let (served_count, is_ready) = (served_slots.get(&node).map_or(0, HashSet::len), ready_nodes.contains(&node));
-        let has_recovered = is_ready && served_count as u64 == final_slot;
-        let describe = || format!("node {node} served {served_count} of {final_slot} records; ready is {is_ready}");
+        let (served_count, is_caught_up) =
+            (served_slots.get(&node).map_or(0, HashSet::len), caught_up_nodes.contains(&node));
+        let has_recovered = is_caught_up && served_count as u64 == final_slot;
+        let describe =
+            || format!("node {node} served {served_count} of {final_slot} records; is_caught_up is {is_caught_up}");
         if has_recovered || (has_time_passed && served_slots.contains_key(&node)) {
             verdict.require(has_recovered, describe);
         } else {

@@ -57,15 +57,14 @@ pub async fn execute_chain(session: Rc<Session>, seed: u64, executed_slot: &Cell
     }
 }
 
-/// Asks every node until it is ready and has returned the records up to `final_slot`, and fetches every proven payload.
+/// Asks every node until it is caught up and has returned the records up to `final_slot`, and fetches every proven
+/// payload.
 pub async fn run_final_audit(session: Rc<Session>, seed: u64, final_slot: u64) {
     session.append_entry(&Entry::FinalAudit { slot: final_slot });
     let create_client = |index: u64| Client::new(FIRST_AUDITOR_ID + 1, session.clone(), seed.wrapping_add(index));
     let audit_node = async |node: u32| {
         let (mut client, mut from) = (create_client(node.into()), 1);
-        while !matches!(client.send_request(node, Request::Status).await,
-            Response::Status { ready: true, saved_slot, .. } if saved_slot >= final_slot)
-        {
+        while client.send_request(node, Request::Status).await.get_caught_up_slot() < Some(final_slot) {
             client.sleep_slots(0.3).await;
         }
         while from <= final_slot {
