@@ -18,6 +18,8 @@ pub struct Follower {
     restart_slot: Option<Slot>,
     /// The highest slot prevoted on disk at the restart, which is the lower bound of r.
     stored_prevoted_slot: Slot,
+    /// The slot of the pending deadline timer.
+    deadline_slot: Slot,
 }
 
 impl Follower {
@@ -28,6 +30,7 @@ impl Follower {
             payloads: Payloads::new(PayloadGossip::new(protocol.overlay.clone(), &protocol.config, node)),
             restart_slot: None,
             stored_prevoted_slot: Slot::GENESIS,
+            deadline_slot: Slot::GENESIS,
         }
     }
 
@@ -39,7 +42,7 @@ impl Follower {
         }
         context.report(Event::Started { saved_slot: self.get_status().saved_slot, is_restart: stored.is_some() });
         self.payloads.gossip.start(context);
-        set_deadline_timer(context);
+        self.schedule_next_deadline(context);
     }
 
     fn compute_restart_slot(&self, context: &Context) -> Slot {
@@ -72,7 +75,24 @@ impl Follower {
         let slot = context.get_slot();
         self.chain.prune(slot);
         self.payloads.prune(context, slot, &self.chain.tree.get_head().block.get_payload_id());
-        set_deadline_timer(context);
+        self.schedule_next_deadline(context);
+    }
+
+    /// The next observation deadline derives from the clock, so the sequence follows a clock that steps.
+    fn schedule_next_deadline(&mut self, context: &mut Context) {
+        let slot = context.get_slot();
+        self.deadline_slot = if context.now < context.config.get_observation_deadline(slot) { slot } else { slot + 1 };
+        self.set_deadline_timer(context);
+    }
+
+    pub fn set_deadline_timer(&self, context: &mut Context) {
+        let slot = self.deadline_slot;
+        set_periodic_timer(context, context.config.get_observation_deadline(slot), Timer::Deadline(slot));
+    }
+
+    /// Returns false for a timer that was set again after a clock step, and whose other copy has been handled.
+    pub fn is_deadline_pending(&self, slot: Slot) -> bool {
+        slot == self.deadline_slot
     }
 
     /// Returns the next change of the chain, after starting or ending the transfers that it concerns.
@@ -154,13 +174,6 @@ impl Follower {
             _ => {}
         }
     }
-}
-
-/// Sets the timer of the next observation deadline. It derives from the clock, so the timers follow a clock that steps.
-fn set_deadline_timer(context: &mut Context) {
-    let slot = context.get_slot();
-    let slot = if context.now < context.config.get_observation_deadline(slot) { slot } else { slot + 1 };
-    set_periodic_timer(context, context.config.get_observation_deadline(slot), Timer::Deadline(slot));
 }
 
 /// Sets a timer whose handler sets the next one. It fires within a slot, because a clock that reads hours before

@@ -159,6 +159,11 @@ impl Cluster {
         self.start_node(node, Some(Box::new(stored)));
     }
 
+    pub fn set_clock_offset(&mut self, node: NodeId, clock_offset: Nanos) {
+        self.hosts[node.as_usize()].clock_offset = clock_offset;
+        self.deliver_input(node, Input::ClockStepped);
+    }
+
     /// Returns the running node with id `node`.
     pub fn get_node(&self, node: NodeId) -> &dyn Node {
         self.hosts[node.as_usize()].node.as_deref().expect("the node is running")

@@ -23,6 +23,11 @@ impl Context<'_> {
         self.config.get_slot_at(self.now)
     }
 
+    /// Returns whether `timeout` has passed since `started_at`, or the clock has stepped back to before `started_at`.
+    pub fn has_timed_out(&self, started_at: Nanos, timeout: Nanos) -> bool {
+        !(0..timeout).contains(&self.now.saturating_sub(started_at))
+    }
+
     #[inline]
     pub fn send(&mut self, to: NodeId, message: Message) {
         self.outputs.push(Output::Send { to, message });

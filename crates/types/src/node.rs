@@ -51,6 +51,9 @@ pub enum Input {
         message: Message,
     },
     Timer(Timer),
+    /// The node's clock has stepped, in either direction. Timers count elapsed time, so the node sets those again that
+    /// stand for a reading of its clock.
+    ClockStepped,
     /// The oldest outstanding [`Output::Flush`] has completed. There is one for each, even if they shared an fsync.
     Flushed,
     ReadCompleted {

@@ -46,7 +46,17 @@ impl Bidder {
             self.decisions.clear();
             self.payloads.clear();
         }
-        set_periodic_timer(context, config.get_slot_start(slot + 1) - cutoff, Timer::Bid(slot + 1));
+        self.set_timer(context);
+    }
+
+    pub fn set_timer(&self, context: &mut Context) {
+        let (config, slot) = (context.config, self.bid_slot + 1);
+        set_periodic_timer(context, config.get_slot_start(slot) - config.timing.bid_cutoff, Timer::Bid(slot));
+    }
+
+    /// Returns false for a timer that was set again after a clock step, and whose other copy has been handled.
+    pub fn is_timer_pending(&self, slot: Slot) -> bool {
+        slot == self.bid_slot + 1
     }
 
     pub fn take_payload(&mut self, id: &PayloadId) -> Option<Arc<dyn EncodedPayload>> {

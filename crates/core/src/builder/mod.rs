@@ -97,6 +97,12 @@ impl Node for Builder {
                 self.executor.start(context, follower, stored.and_then(|stored| stored.snapshot));
                 self.bidder.handle_timer(context);
             }
+            Input::ClockStepped => {
+                follower.set_deadline_timer(context);
+                self.bidder.set_timer(context);
+            }
+            Input::Timer(Timer::Bid(slot)) if !self.bidder.is_timer_pending(slot) => return,
+            Input::Timer(Timer::Deadline(slot)) if !follower.is_deadline_pending(slot) => return,
             Input::Timer(Timer::Bid(_)) => self.bidder.handle_timer(context),
             Input::Timer(Timer::Deadline(_)) => {
                 follower.handle_deadline(context);

@@ -101,6 +101,7 @@ impl Validator {
 
     fn handle_timer(&mut self, context: &mut Context, timer: Timer) {
         match timer {
+            Timer::Deadline(slot) if !self.follower.is_deadline_pending(slot) => return,
             Timer::Deadline(slot) => self.handle_deadline(context, slot),
             Timer::Batch(timer_id) => return self.relay.handle_batch_timer(context, &self.follower.chain, timer_id),
             Timer::Broadcast(id) => return self.proposer.handle_broadcast_timer(context, &self.follower, id),
@@ -124,6 +125,16 @@ impl Validator {
         self.sampler.prune(context.get_slot());
         self.custody.handle_deadline(context);
         self.proposer.prune(context.get_slot());
+    }
+
+    /// Sets every timer again that stands for a reading of the clock. A redundant `SlotStart` has no effect.
+    fn handle_clock_step(&mut self, context: &mut Context) {
+        self.follower.set_deadline_timer(context);
+        let next_slot = context.get_slot() + 1;
+        for slot in self.proposer.iter_duty_slots().filter(|&slot| slot > next_slot).chain([next_slot]) {
+            context.set_timer(context.config.get_slot_start(slot), Timer::SlotStart(slot));
+        }
+        self.advance(context);
     }
 
     fn advance(&mut self, context: &mut Context) {
@@ -160,6 +171,7 @@ impl Node for Validator {
         match input {
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
             Input::Timer(timer) => self.handle_timer(context, timer),
+            Input::ClockStepped => self.handle_clock_step(context),
             Input::Flushed => {
                 if let Some(statement) = self.follower.chain.handle_flushed(context) {
                     self.relay.send_attestation(context, &self.follower, statement);

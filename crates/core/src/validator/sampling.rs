@@ -75,7 +75,8 @@ impl Sampler {
             let get_due_time = |sampling: &Sampling| {
                 sampling.requested_at.max(sampling.latest_arrival.min(context.now)) + sampling.timeout
             };
-            let is_due = get_due_time(sampling) <= context.now;
+            // A request in the future shows that the clock has stepped back by more than the timeout.
+            let is_due = get_due_time(sampling) <= context.now || sampling.requested_at > context.now;
             if is_due {
                 (sampling.requested_at, sampling.timeout) = (context.now, 2 * sampling.timeout);
             }

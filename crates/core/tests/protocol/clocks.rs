@@ -2,7 +2,9 @@
 
 use crate::support::*;
 use slotsim_core::testing::Disk;
-use slotsim_types::{Announcement, Event, Hashed, Header, Input, Message, NodeId, SECOND, Slot, StatementKind};
+use slotsim_types::{
+    Announcement, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos, NodeId, SECOND, Slot, StatementKind,
+};
 use std::sync::Arc;
 
 fn assert_no_repeated_vote(cluster: &slotsim_core::testing::Cluster, node: NodeId) {
@@ -65,6 +67,40 @@ fn clock_that_steps_back_after_a_vote_repeats_nothing() {
         assert_no_repeated_vote(&cluster, NodeId(2));
         assert_agreement(&cluster, &list_nodes(&cluster), 14);
         assert!(has_prevoted(&cluster, NodeId(2), 13));
+    }
+}
+
+/// Steps the clock of `node` from `old_offset` to `new_offset` at each tenth of slot 5, and asserts that the slots
+/// from 6 on are proven and that every timer sequence continues once.
+fn assert_step_loses_no_slot(node: NodeId, old_offset: Nanos, new_offset: Nanos) {
+    for tenth in 0..10 {
+        let mut cluster = create_cluster(7, 1);
+        let config = cluster.protocol.config.clone();
+        cluster.set_clock_offset(node, old_offset);
+        cluster.run_until(config.get_slot_start(Slot(5)) + tenth * config.timing.slot_duration / 10 + MILLISECOND);
+        cluster.set_clock_offset(node, new_offset);
+        cluster.run_until_slot(12);
+        let outcomes = assert_agreement(&cluster, &list_nodes(&cluster), 10);
+        assert_eq!(&outcomes[5..], "PPPPP", "node {node}, {old_offset} to {new_offset} ns at tenth {tenth}");
+        let observations = list_statements(&cluster, node).into_iter().filter(|statement| {
+            matches!(statement.kind, StatementKind::Observation(_)) && (Slot(7)..Slot(11)).contains(&statement.slot)
+        });
+        assert_eq!(observations.count(), if config.is_validator(node) { 4 } else { 0 });
+    }
+}
+
+#[test]
+fn small_step_back_of_any_clock_loses_no_slot() {
+    for node in (0..8).map(NodeId) {
+        assert_step_loses_no_slot(node, 0, -3 * MILLISECOND);
+        assert_step_loses_no_slot(node, 0, -40 * MILLISECOND);
+    }
+}
+
+#[test]
+fn correction_of_a_lagging_clock_loses_no_further_slot() {
+    for node in (0..8).map(NodeId) {
+        assert_step_loses_no_slot(node, -SECOND / 3, 0);
     }
 }
 

@@ -124,7 +124,7 @@ impl Strategy for Whole {
             // Gossipsub cannot see a message that is partly received, so it requests that one too.
             (GossipMessage::IHave(id), Some(Entry { assembly, state, .. })) if !assembly.is_complete() => {
                 let timeout = IWANT_HEARTBEAT_COUNT * context.config.gossip.heartbeat;
-                if state.request.is_none_or(|(_, sent_at)| context.now - sent_at >= timeout) {
+                if state.request.is_none_or(|(_, sent_at)| context.has_timed_out(sent_at, timeout)) {
                     state.request = Some((from, context.now));
                     context.send(from, Message::Gossip(GossipMessage::IWant(id)));
                 }

@@ -26,6 +26,10 @@ impl Proposer {
         !self.duties.is_empty()
     }
 
+    pub fn iter_duty_slots(&self) -> impl Iterator<Item = Slot> {
+        self.duties.iter().map(|duty| duty.slot)
+    }
+
     /// Returns the duty of `slot`, provided that this validator is a candidate and it is the current or the next slot.
     fn find_or_create_duty(&mut self, context: &mut Context, slot: Slot) -> Option<&mut Duty> {
         if let Some(index) = self.duties.iter().position(|duty| duty.slot == slot) {
