@@ -3,6 +3,7 @@
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
@@ -160,7 +161,7 @@ fn describe_exit_status(status: u8) -> &'static str {
 struct EngineRunner<'a> {
     engine: Engine,
     grid: &'a Grid,
-    interrupt: &'a AtomicBool,
+    interrupt: &'a Arc<AtomicBool>,
     progress: SweepProgress,
 }
 

@@ -109,7 +109,9 @@ pub fn lock_directory(directory: &Path) -> Result<File> {
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => bail!("{} is in use by another slotsim process", directory.display()),
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+        Err(TryLockError::Error(error)) => {
+            bail!("cannot lock {}: {error}; choose a directory on a file system that supports flock", path.display())
+        }
     }
 }
 

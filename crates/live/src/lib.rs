@@ -9,6 +9,7 @@
 //! Neither part is on the slot path, and neither gives a node protocol data. `docs/live-engine.md` is the manual.
 
 mod audit;
+mod cgroup;
 mod checking;
 mod coordinator;
 mod fault_socket;
@@ -72,7 +73,7 @@ pub enum Notification {
 pub struct RunOptions<'a> {
     pub on_notification: &'a mut dyn FnMut(Notification),
     /// Once it is true, the nodes are stopped and the run is marked incomplete.
-    pub interrupt: &'a AtomicBool,
+    pub interrupt: &'a Arc<AtomicBool>,
 }
 
 /// The machines of a run. The default is this machine's loopback interface.

@@ -1,12 +1,14 @@
 //! Estimates what a run needs from a host, and refuses one that cannot fit.
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use nix::sched::{CpuSet, sched_getaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::statvfs::statvfs;
+use nix::unistd::Pid;
 use procfs::sys::{fs as kernel_files, kernel};
 use procfs::{Current, LoadAverage};
 use serde::Serialize;
@@ -15,6 +17,7 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
 use sysinfo::System;
 
+use crate::cgroup::{Allowance, CgroupAllowances};
 use crate::setup::create_unkeyed_config;
 
 pub const FILE_NAME: &str = "preflight.json";
@@ -30,6 +33,8 @@ const BUILDER_MEMORY_BYTES: f64 = 60e6;
 const SUPERVISOR_MEMORY_BYTES: f64 = 200e6;
 const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
 const THREADS_PER_NODE: f64 = 7.0;
+/// The threads of the coordinator and the host agent, besides a pool of one thread a core in each.
+const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
 const DESCRIPTORS_PER_NODE: f64 = 100.0;
 /// Descriptors that a process needs besides one for each node, which the host agent and a builder may hold.
 const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;
@@ -46,11 +51,14 @@ pub enum Limit {
     Threads,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Requirement {
     pub limit: Limit,
     pub needed: f64,
     pub available: f64,
+    /// The file of the cgroup limit that determines `available`, if one does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cgroup_path: Option<PathBuf>,
 }
 
 impl fmt::Display for Requirement {
@@ -69,7 +77,12 @@ impl fmt::Display for Requirement {
             Limit::Threads => ("threads", "raise `ulimit -Hu`, kernel.pid_max or kernel.threads-max"),
         };
         let (needed, available) = (format_value(self.needed), format_value(self.available));
-        write!(formatter, "{name}: needs {needed}, has {available}; {remedy}")
+        write!(formatter, "{name}: needs {needed}, has {available}")?;
+        match (&self.cgroup_path, self.limit) {
+            (None, _) => write!(formatter, "; {remedy}"),
+            (Some(path), Limit::Threads) => write!(formatter, " under the cgroup limit {}; raise it", path.display()),
+            (Some(path), _) => write!(formatter, " under the cgroup limit {}; raise it, or {remedy}", path.display()),
+        }
     }
 }
 
@@ -106,8 +119,11 @@ impl Preflight {
         let disk_bytes = nodes.iter().map(estimate_store).sum::<u64>() as f64
             + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT;
 
+        let pool_thread_count = std::thread::available_parallelism()?.get() as f64;
+        let thread_count = node_count * THREADS_PER_NODE + SUPERVISOR_THREAD_COUNT + 2.0 * pool_thread_count;
+
         let requirements = [
-            (Limit::Cores, cores, std::thread::available_parallelism()?.get() as u64),
+            (Limit::Cores, cores, get_allowed_core_count()?),
             (Limit::MemoryBytes, memory_bytes, get_available_memory_bytes()),
             (Limit::DiskBytes, disk_bytes, get_available_disk_bytes(directory)?),
             (
@@ -116,10 +132,23 @@ impl Preflight {
                 getrlimit(Resource::RLIMIT_NOFILE)?.0,
             ),
             (Limit::Descriptors, node_count * DESCRIPTORS_PER_NODE, kernel_files::file_max()? as u64),
-            (Limit::Threads, node_count * THREADS_PER_NODE, get_available_thread_count()?),
+            (Limit::Threads, thread_count, get_available_thread_count()?),
         ];
-        let create_requirement =
-            |(limit, needed, available)| Requirement { limit, needed, available: available as f64 };
+        let cgroups = CgroupAllowances::read_own();
+        let create_requirement = |(limit, needed, available)| {
+            let allowance = match limit {
+                Limit::Cores => cgroups.cores.clone(),
+                Limit::MemoryBytes => cgroups.memory_bytes.clone(),
+                Limit::Threads => cgroups.threads.clone(),
+                _ => None,
+            };
+            match allowance.filter(|allowance| allowance.available < available as f64) {
+                Some(Allowance { available, path }) => {
+                    Requirement { limit, needed, available, cgroup_path: Some(path) }
+                }
+                None => Requirement { limit, needed, available: available as f64, cgroup_path: None },
+            }
+        };
         Ok(Preflight { requirements: requirements.map(create_requirement).into() })
     }
 
@@ -157,10 +186,15 @@ fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
     (payload_bytes / plans.len() as f64, proving_time / SECOND as f64 / plans.len() as f64)
 }
 
+fn get_allowed_core_count() -> Result<u64> {
+    let cores = sched_getaffinity(Pid::this())?;
+    Ok((0..CpuSet::count()).filter(|&core| cores.is_set(core) == Ok(true)).count() as u64)
+}
+
 fn get_available_memory_bytes() -> u64 {
     let mut system = System::new();
     system.refresh_memory();
-    system.available_memory().min(system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory))
+    system.available_memory()
 }
 
 fn get_available_disk_bytes(directory: &Path) -> Result<u64> {

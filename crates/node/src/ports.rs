@@ -6,11 +6,15 @@
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 const PORT_RANGE: Range<u16> = 10_240..32_768;
 const BLOCK_PORT_COUNT: u16 = 128;
+/// Time for the kernel to end the nodes of a killed run, which hold their ports until then.
+const RECLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where a node listens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -33,11 +37,15 @@ impl PortReservation {
     pub fn reserve(ip: IpAddr, node_count: usize) -> Result<PortReservation> {
         UdpSocket::bind((ip, 0)).with_context(|| format!("cannot listen on {ip}"))?;
         let (mut guards, mut free) = (Vec::new(), Vec::new());
-        for first_port in PORT_RANGE.step_by(BLOCK_PORT_COUNT.into()) {
+        // Runs start at different blocks, so that the ports of an interrupted run are likely to stay free.
+        let mut first_ports: Vec<u16> = PORT_RANGE.step_by(BLOCK_PORT_COUNT.into()).collect();
+        let first_index = std::process::id() as usize % first_ports.len();
+        first_ports.rotate_left(first_index);
+        for first_port in first_ports {
             if free.len() >= 2 * node_count {
                 break;
             }
-            let Ok(guard) = UdpSocket::bind((Ipv4Addr::LOCALHOST, first_port)) else { continue };
+            let Ok(guard) = bind_guard(first_port) else { continue };
             guards.push(guard);
             let candidates = (first_port + 1..first_port + BLOCK_PORT_COUNT).map(|port| SocketAddr::new(ip, port));
             free.extend(candidates.filter(is_free).take(2 * node_count - free.len()));
@@ -52,9 +60,29 @@ impl PortReservation {
         Ok(PortReservation { _guards: guards, addresses })
     }
 
+    /// Reserves the `addresses` of an earlier reservation again. Returns `None` if another process has one of them.
+    pub fn reclaim(addresses: &[NodeAddress]) -> Option<PortReservation> {
+        let iter_sockets = || addresses.iter().flat_map(|address| [address.peer, address.api]);
+        let first_ports: BTreeSet<u16> =
+            iter_sockets().map(|address| address.port() - address.port() % BLOCK_PORT_COUNT).collect();
+        let guards = first_ports.into_iter().map(|port| bind_guard(port).ok()).collect::<Option<_>>()?;
+        let deadline = Instant::now() + RECLAIM_TIMEOUT;
+        while !iter_sockets().all(|address| is_free(&address)) {
+            if Instant::now() > deadline {
+                return None;
+            }
+            std::thread::sleep(RECLAIM_TIMEOUT / 100);
+        }
+        Some(PortReservation { _guards: guards, addresses: addresses.to_vec() })
+    }
+
     pub fn get_addresses(&self) -> &[NodeAddress] {
         &self.addresses
     }
+}
+
+fn bind_guard(first_port: u16) -> std::io::Result<UdpSocket> {
+    UdpSocket::bind((Ipv4Addr::LOCALHOST, first_port))
 }
 
 fn is_free(address: &SocketAddr) -> bool {
@@ -67,11 +95,16 @@ mod tests {
     use std::collections::HashSet;
 
     #[test]
-    fn simultaneous_reservations_share_no_port() {
+    fn simultaneous_reservations_share_no_port_until_they_are_released() {
         let reservations =
             [70, 3, 130].map(|count| PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), count).unwrap());
         let addresses = reservations.iter().flat_map(PortReservation::get_addresses);
         let ports: HashSet<u16> = addresses.flat_map(|address| [address.peer.port(), address.api.port()]).collect();
         assert_eq!(ports.len(), 2 * 203);
+
+        let addresses = reservations[0].get_addresses().to_vec();
+        assert!(PortReservation::reclaim(&addresses).is_none());
+        drop(reservations);
+        assert_eq!(PortReservation::reclaim(&addresses).unwrap().get_addresses(), addresses);
     }
 }
