@@ -66,6 +66,9 @@ impl ModelledBackend {
             StatementKind::Vote => 1,
             StatementKind::Observation(View::Timely) => 2,
             StatementKind::Observation(View::Late) => 3,
+            // The lower bits but two hold the block's slot.
+            StatementKind::UncertifiedView(View::Timely) => 1 << 63 | 2,
+            StatementKind::UncertifiedView(View::Late) => 1 << 63 | 3,
         };
         let key = mix_bits(self.chain_key ^ statement.slot.0) ^ statement.block.slot.0.rotate_left(2) ^ kind;
         compute_checksum(mix_bits(key), &statement.block.id) | 1

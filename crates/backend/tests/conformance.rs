@@ -110,6 +110,8 @@ fn aggregate_verifies_only_with_its_statement() {
             Statement { kind: StatementKind::Vote, ..signed },
             Statement { kind: StatementKind::Observation(View::Timely), ..signed },
             Statement { kind: StatementKind::Observation(View::Late), ..signed },
+            Statement { kind: StatementKind::UncertifiedView(View::Timely), ..signed },
+            Statement { kind: StatementKind::UncertifiedView(View::Late), ..signed },
             Statement { slot: Slot(6), ..signed },
             Statement { block: BlockRef { slot: Slot(4), ..signed.block }, ..signed },
             Statement { block: BlockRef { id: Digest([8; 32]), ..signed.block }, ..signed },

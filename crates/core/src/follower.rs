@@ -126,7 +126,9 @@ impl Follower {
         announcement: Announcement,
     ) {
         match announcement {
-            Announcement::Block(block) => self.chain.import_block(context, from, block, received_at),
+            Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
+                self.chain.import_block(context, from, block, received_at)
+            }
             Announcement::PrevoteCertificate(certificate) => {
                 self.chain.import_certificate(context, from, certificate, StatementKind::Prevote)
             }

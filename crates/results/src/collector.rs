@@ -101,6 +101,7 @@ impl Collector {
                 frame.add_action(node, Action::Saved((**record).clone()), get_bin(record.slot + 1, time))
             }
             Event::ShardRepaired(_) => frame.add_count(frame.slot, CounterKind::RepairedShards, 1),
+            Event::EvidenceFormed { .. } | Event::BidReceived { .. } => {}
         }
     }
 

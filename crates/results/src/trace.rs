@@ -57,6 +57,7 @@ fn describe_statement(statement: &Statement) -> Value {
         StatementKind::Prevote => ("prevote", None),
         StatementKind::Vote => ("vote", None),
         StatementKind::Observation(view) => ("observation", Some(view)),
+        StatementKind::UncertifiedView(view) => ("uncertified_view", Some(view)),
     };
     json!({"kind": kind, "view": view, "slot": statement.slot, "block": describe_block(statement.block)})
 }
@@ -110,6 +111,12 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
         }
         Event::Saved(record) => ("saved", json!({"record": record})),
         Event::ShardRepaired(payload) => ("shard_repaired", json!({"slot": payload.slot})),
+        Event::EvidenceFormed { slot, block, view } => {
+            ("evidence_formed", json!({"slot": slot, "block": describe_block(*block), "view": view}))
+        }
+        Event::BidReceived { slot, parent, view } => {
+            ("bid_received", json!({"slot": slot, "parent": describe_block(*parent), "view": view}))
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::{Bitmap, BlockRef, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A validator's frozen view of a block (O1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -17,6 +18,19 @@ pub enum StatementKind {
     Prevote,
     Vote,
     Observation(View),
+    /// O4: the view of a block of the statement's slot that the signer does not know to be certified. Unlike an
+    /// observation it says nothing about the signer's lock, and no header contains it.
+    UncertifiedView(View),
+}
+
+impl StatementKind {
+    /// Returns the frozen view that a statement of this kind reports, if any.
+    pub fn get_view(self) -> Option<View> {
+        match self {
+            StatementKind::Observation(view) | StatementKind::UncertifiedView(view) => Some(view),
+            StatementKind::Prevote | StatementKind::Vote => None,
+        }
+    }
 }
 
 /// The message of a prevote, vote or observation. Only in an observation may `slot` exceed `block.slot`.
@@ -57,6 +71,10 @@ pub struct Aggregate {
     pub signers: Bitmap,
     pub signature: BlsSignature,
 }
+
+/// The evidence (O3) that a proposer attaches to a block: the observations of one view of the parent, its uncertified
+/// views (O4), or one aggregate of each, because signatures of different statements do not combine.
+pub type Evidence = Arc<Vec<Arc<Aggregate>>>;
 
 impl Aggregate {
     /// Returns the unsigned certificate that stands for the genesis block being certified by definition (B3).

@@ -1,6 +1,6 @@
 //! Blocks, bids and proofs.
 
-use crate::{Aggregate, Config, Digest, Hashable, Hashed, Nanos, NodeId, PayloadId, Slot};
+use crate::{Aggregate, Config, Digest, Hashable, Hashed, Nanos, NodeId, PayloadId, Slot, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -74,6 +74,11 @@ impl Hashable for Header {
 impl Header {
     pub fn get_parent(&self) -> BlockRef {
         self.parent_certificate.statement.block
+    }
+
+    /// Returns the view of the parent for which its outcome stands: `Timely` for `proven` and `Late` for `noop`.
+    pub fn get_claimed_view(&self) -> View {
+        if self.parent_proof.is_some() { View::Timely } else { View::Late }
     }
 
     pub fn get_payload_id(&self) -> PayloadId {

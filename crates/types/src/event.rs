@@ -50,6 +50,19 @@ pub enum Event {
     Saved(Box<Record>),
     /// A validator restored its shard of a proven block (P4).
     ShardRepaired(PayloadId),
+    /// A candidate for proposer of `slot` first held evidence (O3) of `view` for `block`.
+    EvidenceFormed {
+        slot: Slot,
+        block: BlockRef,
+        view: View,
+    },
+    /// A candidate for proposer of `slot` received the first bid that gives `parent` the outcome for which `view`
+    /// stands: `Timely` for `proven` and `Late` for `noop`. The bid is not yet validated.
+    BidReceived {
+        slot: Slot,
+        parent: BlockRef,
+        view: View,
+    },
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.
@@ -80,4 +93,6 @@ pub enum PrevoteRefusal {
     OutcomeRejected,
     /// V3.
     ShardMissing,
+    /// V6.
+    ProofMissing,
 }

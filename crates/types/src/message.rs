@@ -1,8 +1,8 @@
 //! Messages between nodes.
 
 use crate::{
-    Aggregate, Attestation, Bid, Bitmap, Blob, Block, BlockRef, ChainSegment, Config, Digest, Fragment, GossipMessage,
-    NodeId, PayloadId, Proof, Slot, Statement, Transfer,
+    Aggregate, Attestation, Bid, Bitmap, Blob, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
+    GossipMessage, Header, NodeId, PayloadId, Proof, Slot, Statement, Transfer,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -12,6 +12,9 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 
 /// The bytes of a state snapshot on a link: 100,000 accounts of 16 bytes.
 const SNAPSHOT_WIRE_BYTES: usize = 1_600_000;
+
+/// A proof up to this size is a control message, and travels inside the bids and the block that carry it.
+const MAX_SMALL_PROOF_BYTES: u32 = 8192;
 
 /// A small item that its origin sends to every validator through relays.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +29,8 @@ pub enum Announcement {
     ObservationRequest(Slot),
     /// The aggregated observations of one slot, one aggregate per statement.
     Observations(Arc<Vec<Arc<Aggregate>>>),
+    /// A `Block` with evidence for its parent's outcome, which the block's id and signatures do not cover (A2).
+    BlockWithEvidence(Arc<Block>, Evidence),
 }
 
 /// Names an announcement among those of one origin.
@@ -92,6 +97,15 @@ pub enum Message {
     Transfer(Transfer),
     /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
     Heartbeat(Slot),
+    /// F3: asks for the proof of this block, now or when the recipient obtains it.
+    ProofQuery(BlockRef),
+    /// F4: the sender holds the large proof of this block. The response, if any, is a `ProofRequest`.
+    ProofOffer(BlockRef),
+    /// A5: from a proposer to a builder, which sends each of `validators` its shard of `payload`.
+    ShardPushRequest {
+        payload: PayloadId,
+        validators: Arc<Bitmap>,
+    },
 }
 
 /// The queue of a link that a message uses.
@@ -105,18 +119,44 @@ pub enum Priority {
     Background,
 }
 
+impl Config {
+    /// Returns whether proofs travel inside bids and blocks. A larger proof is only named there, by its claim.
+    pub fn has_small_proofs(&self) -> bool {
+        self.proof_wire_bytes <= MAX_SMALL_PROOF_BYTES
+    }
+
+    /// Returns the bytes by which the proof that travels inside `header`, if any, exceeds its encoding.
+    fn get_proof_padding(&self, header: &Header) -> usize {
+        let is_inside = header.parent_proof.is_some() && self.has_small_proofs();
+        if is_inside { (self.proof_wire_bytes as usize).saturating_sub(Proof::WIRE_SIZE) } else { 0 }
+    }
+}
+
+fn sum_wire_sizes(aggregates: &[Arc<Aggregate>]) -> usize {
+    aggregates.iter().map(|aggregate| aggregate.get_wire_size()).sum()
+}
+
 impl Announcement {
+    /// Returns the block that this announces, with or without evidence.
+    pub fn get_block(&self) -> Option<&Arc<Block>> {
+        match self {
+            Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => Some(block),
+            _ => None,
+        }
+    }
+
     pub fn get_wire_size(&self, config: &Config) -> usize {
         match self {
-            Announcement::Block(block) => block.get_wire_size(),
+            Announcement::Block(block) => block.get_wire_size() + config.get_proof_padding(block),
+            Announcement::BlockWithEvidence(block, evidence) => {
+                block.get_wire_size() + config.get_proof_padding(block) + sum_wire_sizes(evidence)
+            }
             Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
                 certificate.get_wire_size()
             }
             Announcement::Proof(_) => Proof::WIRE_SIZE.max(config.proof_wire_bytes as usize),
             Announcement::ObservationRequest(_) => size_of::<Slot>(),
-            Announcement::Observations(aggregates) => {
-                aggregates.iter().map(|aggregate| aggregate.get_wire_size()).sum()
-            }
+            Announcement::Observations(aggregates) => sum_wire_sizes(aggregates),
         }
     }
 }
@@ -126,7 +166,7 @@ impl Message {
     pub fn get_wire_size(&self, config: &Config) -> usize {
         FRAME_OVERHEAD_BYTES
             + match self {
-                Message::Bid(bid) => bid.get_wire_size(),
+                Message::Bid(bid) => bid.get_wire_size() + config.get_proof_padding(&bid.header),
                 Message::Relay { announcement, skipped, .. } => {
                     size_of::<BroadcastId>()
                         + announcement.get_wire_size(config)
@@ -143,13 +183,17 @@ impl Message {
                 }
                 Message::SampleRequest { .. } => PayloadId::WIRE_SIZE + size_of::<NodeId>(),
                 Message::PayloadChunk(chunk) => chunk.get_chunk_wire_size(config),
-                Message::ProofRequest(_) => size_of::<BlockRef>(),
+                Message::ProofRequest(_) | Message::ProofQuery(_) | Message::ProofOffer(_) => size_of::<BlockRef>(),
                 Message::SyncRequest { .. } => size_of::<Slot>() + size_of::<BlockRef>(),
-                Message::SyncResponse(segment) => segment.get_wire_size(),
+                Message::SyncResponse(segment) => {
+                    let paddings = segment.blocks.iter().map(|block| config.get_proof_padding(block));
+                    segment.get_wire_size() + paddings.sum::<usize>()
+                }
                 Message::SnapshotRequest(_) => size_of::<Digest>(),
                 Message::Snapshot(_) => SNAPSHOT_WIRE_BYTES,
                 Message::Transfer(_) => size_of::<Transfer>(),
                 Message::Heartbeat(_) => size_of::<Slot>(),
+                Message::ShardPushRequest { validators, .. } => PayloadId::WIRE_SIZE + validators.get_wire_size(),
             }
     }
 
@@ -159,7 +203,7 @@ impl Message {
             Message::Shard(_) => Priority::Bulk,
             Message::PayloadChunk(_) | Message::Snapshot(_) => Priority::Background,
             Message::SyncResponse(segment) if segment.blocks.len() > 8 => Priority::Background,
-            _ if self.get_proof().is_some() && config.proof_wire_bytes > 8192 => Priority::Bulk,
+            _ if self.get_proof().is_some() && !config.has_small_proofs() => Priority::Bulk,
             _ => Priority::Control,
         }
     }

@@ -138,6 +138,17 @@ pub enum Timer {
     Gossip(GossipTimer),
     /// Reserved for the wrappers that inject faults.
     Fault(u64),
+    /// A step in spreading the proofs of this slot's blocks.
+    Proof(ProofTimer, Slot),
+    /// A builder asks validators for what it lacks of this slot's blocks (A6).
+    Prefetch(Slot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProofTimer {
+    Forward,
+    Query,
+    Request,
 }
 
 /// CPU work whose duration the virtual engine models.

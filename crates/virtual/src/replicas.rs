@@ -35,7 +35,9 @@ impl Replicas {
             return;
         };
         match announcement {
-            Announcement::Block(block) => localize_value(&mut self.blocks, block),
+            Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
+                localize_value(&mut self.blocks, block)
+            }
             Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
                 localize_value(&mut self.certificates, certificate)
             }

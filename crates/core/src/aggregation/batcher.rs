@@ -1,6 +1,6 @@
 //! A relay's aggregation of its group's attestations.
 
-use super::{Phase, Round};
+use super::Round;
 use crate::chain::BlockTree;
 use slotsim_types::{Aggregate, Attestation, Bitmap, Context, Message, NodeId, Slot, Statement, Timer};
 use smallvec::SmallVec;
@@ -23,7 +23,7 @@ impl Batch {
     /// S4: returns the recipients of the aggregates. Observations are also sent without a solicitation.
     fn list_collectors(&self, context: &Context, tree: &BlockTree) -> SmallVec<[NodeId; 4]> {
         let mut collectors = self.origins.clone();
-        if collectors.is_empty() || self.round.phase == Phase::Observation {
+        if collectors.is_empty() || self.round.phase.is_at_deadline() {
             let slot = self.round.get_collector_slot();
             for proposer in context.config.iter_proposers(slot, tree.get_expected_parent(slot)) {
                 if !collectors.contains(&proposer) {

@@ -22,6 +22,16 @@ pub enum Phase {
     Prevote,
     Vote,
     Observation,
+    UncertifiedView,
+}
+
+impl Phase {
+    pub const COUNT: usize = 4;
+
+    /// Returns whether the attestations are signed at the observation deadline, unsolicited, for the next proposer.
+    pub fn is_at_deadline(self) -> bool {
+        matches!(self, Phase::Observation | Phase::UncertifiedView)
+    }
 }
 
 /// One collection of attestations.
@@ -37,6 +47,7 @@ impl Round {
             StatementKind::Prevote => Phase::Prevote,
             StatementKind::Vote => Phase::Vote,
             StatementKind::Observation(_) => Phase::Observation,
+            StatementKind::UncertifiedView(_) => Phase::UncertifiedView,
         };
         Round { slot: statement.slot, phase }
     }
@@ -44,7 +55,9 @@ impl Round {
     /// Returns the round whose attestations `announcement` solicits.
     pub fn from_announcement(announcement: &Announcement) -> Option<Round> {
         match announcement {
-            Announcement::Block(block) => Some(Round { slot: block.slot, phase: Phase::Prevote }),
+            Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
+                Some(Round { slot: block.slot, phase: Phase::Prevote })
+            }
             Announcement::PrevoteCertificate(certificate) => {
                 Some(Round { slot: certificate.statement.slot, phase: Phase::Vote })
             }
@@ -55,7 +68,7 @@ impl Round {
 
     /// Returns the slot whose proposer collects this round, because it depends on the result.
     pub fn get_collector_slot(&self) -> Slot {
-        if self.phase == Phase::Observation { self.slot + 1 } else { self.slot }
+        if self.phase.is_at_deadline() { self.slot + 1 } else { self.slot }
     }
 
     /// Returns whether the round is within one slot of `slot`. Attestations of other rounds are dropped.

@@ -11,7 +11,7 @@ pub struct Relay {
     /// The relays that wait for an attestation of a round.
     solicitations: Vec<(Round, NodeId)>,
     /// This validator's latest attestation of each phase.
-    attestations: [Option<Attestation>; 3],
+    attestations: [Option<Attestation>; Phase::COUNT],
     /// The relay for unsolicited attestations, and the slot in which it solicited. It is the first that has signed the
     /// head's certificate, so that retries do not scatter a group's observations over many relays.
     default_relay: Option<(Slot, NodeId)>,
@@ -38,7 +38,7 @@ impl Relay {
         let config = context.config;
         let is_candidate = |slot| config.is_proposer_candidate(slot, origin);
         let is_entitled = match announcement {
-            Announcement::Block(block) => is_candidate(block.slot),
+            Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => is_candidate(block.slot),
             Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
                 is_candidate(certificate.statement.slot)
             }
@@ -90,7 +90,7 @@ impl Relay {
         self.batcher.handle_timer(context, &chain.tree, timer_id, |round| match round.phase {
             Phase::Prevote => chain.tree.get_head().reference.slot >= round.slot,
             Phase::Vote => chain.get_tip_slot() >= round.slot,
-            Phase::Observation => false,
+            Phase::Observation | Phase::UncertifiedView => false,
         });
     }
 

@@ -100,7 +100,7 @@ impl Checker {
                 match statement.kind {
                     StatementKind::Prevote => block.prevoters.union_with(nodes),
                     StatementKind::Observation(View::Timely) => block.timely_observers.union_with(nodes),
-                    StatementKind::Observation(View::Late) => {}
+                    StatementKind::Observation(View::Late) | StatementKind::UncertifiedView(_) => {}
                     StatementKind::Vote => {
                         block.voters.union_with(nodes);
                         let mut voters = block.voters.clone();

@@ -1,4 +1,4 @@
-//! Checks that an honest validator never contradicts itself (V1, V4, O1, O2).
+//! Checks that an honest validator never contradicts itself (V1, V4, O1, O2, O4).
 
 use slotsim_types::{BlockRef, Slot, Statement, StatementKind, View};
 
@@ -48,6 +48,10 @@ impl SigningHistory {
                 self.observed_view = Some(KnownView { block, view, may_become_late: false });
                 conflict
             }
+            StatementKind::UncertifiedView(_) if statement.slot != block.slot => {
+                Some(format!("signed in slot {} an uncertified view (O4) of slot {}", statement.slot, block.slot))
+            }
+            StatementKind::UncertifiedView(view) => self.add_view(block, view),
         }
     }
 
