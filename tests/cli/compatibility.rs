@@ -55,7 +55,6 @@ fn scenario_still_runs() {
 #[test]
 fn finished_runs_keep_their_verdicts_and_results() {
     for version in VERSIONS {
-        // In `virtual-overloaded` a retrieval failed on full link queues, whose drops version 0.1.0 did not record.
         for name in ["virtual-finished", "virtual-overloaded", "live-finished"] {
             let workspace = extract_run(version, name);
             let read_results = || {
@@ -64,6 +63,12 @@ fn finished_runs_keep_their_verdicts_and_results() {
             };
             let expected_results = read_results();
             let output = workspace.execute("check out");
+            // A retrieval failed on full link queues. Version 0.1.0 recorded no drops, so nothing excuses it.
+            if (version, name) == ("0.1.0", "virtual-overloaded") {
+                assert_output(&output, 1, "failed to return the payload");
+                assert_report_is_written(&workspace, "out");
+                continue;
+            }
             workspace.assert_promises_hold(&output);
             // Only a live run has stores, from which `check` rebuilds the payloads.
             assert_eq!(get_text(&output).contains("payloads read again"), name == "live-finished", "{name}");

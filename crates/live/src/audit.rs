@@ -119,6 +119,10 @@ impl Audit for StoreAudit {
         holders
     }
 
+    fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        self.stores.filter_holders(validators, payload, ShardSearch::Archive)
+    }
+
     /// A rebuild reads W consecutive holders, so they are read together. One at a time, each costs a round trip.
     fn read_shard(&mut self, validator: NodeId, payload: PayloadId) -> Option<Fragment> {
         if self.payload.replace(payload) != Some(payload) {

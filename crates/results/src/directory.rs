@@ -133,7 +133,11 @@ impl RunDirectory {
     }
 
     pub fn read_summary(&self) -> Result<Summary> {
-        self.read_json(SUMMARY_FILE)
+        let mut summary: Summary = self.read_json(SUMMARY_FILE)?;
+        if summary.format_version == 1 {
+            summary.promises.update_exercised();
+        }
+        Ok(summary)
     }
 
     pub fn read_scenario_text(&self) -> Result<String> {

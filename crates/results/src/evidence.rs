@@ -7,6 +7,7 @@ use slotsim_types::{
 };
 use std::{collections::BTreeMap, sync::Arc};
 
+/// Earlier files stay readable because no struct of this file changes: new data is a new last variant of an enum.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Entry {
     Frame(Box<Frame>),
@@ -21,6 +22,9 @@ pub(crate) enum Entry {
     Holdings(Vec<(Slot, Bitmap)>),
     /// The run ended, with this [`crate::EngineReport`] as JSON.
     End(String),
+    Custody(CustodyAudit),
+    /// It precedes the frame that it describes, unless it is the default.
+    Conditions(Box<SlotConditions>),
 }
 
 /// Everything that happened during one slot of true time. Events in it may concern other slots.
@@ -65,6 +69,22 @@ pub(crate) struct SlotFaults {
     pub clock_offset: Bitmap,
     /// Whether running nodes may be unable to respond to each other in time.
     pub is_communication_impaired: bool,
+}
+
+impl SlotFaults {
+    pub fn iter_kinds(&self) -> impl Iterator<Item = &str> {
+        self.label.split_terminator('+')
+    }
+}
+
+/// What the fault schedule says about single nodes during a slot.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SlotConditions {
+    /// Byzantine validators whose first fault is yet to come.
+    pub dormant_byzantine: Bitmap,
+    pub paused: Bitmap,
+    /// Validators whose clock was behind by more than `clock_skew`.
+    pub slow_clocks: Bitmap,
 }
 
 /// An event without its node and time.
@@ -178,6 +198,15 @@ pub(crate) struct HostDelay {
     pub p99: Nanos,
     pub max: Nanos,
     pub proof_p99: Option<Nanos>,
+}
+
+/// What the audit found on the disks after a frame, once a validator has lost disk contents.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CustodyAudit {
+    /// The validators that have not yet repaired their shards.
+    pub unrepaired: Bitmap,
+    /// The payloads that the frame's losses left with fewer than W holders, and those holders.
+    pub lost_payloads: Vec<(Slot, Bitmap)>,
 }
 
 /// What the audit found on the disks for a proven payload.

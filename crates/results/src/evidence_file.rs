@@ -11,8 +11,8 @@ use std::{
 
 const MAGIC: [u8; 8] = *b"slotsimE";
 
-/// Version 2 adds the action and the counters of queue drops. Every entry of an earlier version is valid in this one.
-pub(crate) const EVIDENCE_VERSION: u32 = 2;
+/// Every entry of an earlier version is valid in this one. `docs/results.md` lists what each version adds.
+pub(crate) const EVIDENCE_VERSION: u32 = 3;
 const PREFIX_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -85,6 +85,13 @@ impl EvidenceReader {
         let bytes = reader.read_item()?.ok_or("the header is truncated or fails its checksum").with_path(path)?;
         let header = serde_json::from_slice(&bytes).with_path(path)?;
         Ok((reader, header))
+    }
+
+    /// Continues at `offset`, which is an earlier value of [`EvidenceReader::offset`].
+    #[expect(dead_code)]
+    pub fn seek(&mut self, offset: u64) -> Result<()> {
+        self.offset = self.file.seek(SeekFrom::Start(offset)).with_path(&self.path)?;
+        Ok(())
     }
 
     /// Returns `None` at the end of the file, and at an entry that is truncated or fails its checksum.

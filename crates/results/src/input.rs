@@ -47,8 +47,13 @@ pub trait Audit {
 
     /// Returns the validators whose disk holds their intact shard of `payload`, in custody or in the working set.
     ///
-    /// It is called once when the payload is saved, and once more for every retained payload at the end of the run.
+    /// It is called when the payload is saved, when disk losses may have destroyed it, and at the end of the run.
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap;
+
+    /// Returns those of `validators` whose disk has their intact shard of the saved `payload` in custody.
+    fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        validators.iter().filter(|&validator| self.read_shard(validator, payload).is_some()).collect()
+    }
 
     /// Returns the shard of `payload` on the disk of `validator`, in custody or in the working set.
     fn read_shard(&mut self, validator: NodeId, payload: PayloadId) -> Option<Fragment>;
@@ -66,6 +71,9 @@ pub struct EngineReport {
     pub modelled: Vec<String>,
     /// Failures that no injected fault explains, such as a node that panicked. They make the run incomplete.
     pub failures: Vec<String>,
+    /// The faults that `--slots` dropped or shortened.
+    #[serde(default)]
+    pub dropped_faults: Vec<String>,
     /// Engine-specific figures, which become `engine_figures` in `summary.json`.
     pub figures: BTreeMap<String, serde_json::Value>,
 }

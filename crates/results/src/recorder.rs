@@ -5,6 +5,7 @@ use crate::{
     TraceFilter,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
+    custody_auditor::CustodyAuditor,
     error::WithPath,
     evidence::Entry,
     evidence_file::{EvidenceReader, EvidenceWriter, Header},
@@ -45,6 +46,7 @@ pub struct Recorder {
     pending: Collector,
     checker: Checker,
     auditor: Auditor,
+    custody_auditor: CustodyAuditor,
     schedule: ScheduleReader,
     files: Option<RunFiles>,
     checkpoint_time: Instant,
@@ -57,6 +59,7 @@ impl Recorder {
             pending: Collector::new(options.config.clone(), None, Slot::GENESIS),
             checker: Checker::new(options.config.clone(), options.backend.clone(), options.slot_count),
             auditor: Auditor::new(options.backend.clone()),
+            custody_auditor: CustodyAuditor::default(),
             schedule: ScheduleReader::new(options.faults.clone()),
             files: None,
             checkpoint_time: Instant::now(),
@@ -95,6 +98,7 @@ impl Recorder {
         if let Some(checkpoint) = files.read_checkpoint()? {
             recorder.auditor.restore_checkpoint(checkpoint);
         }
+        recorder.custody_auditor = CustodyAuditor::resume(&recorder.checker);
         recorder.pending = Collector::new(recorder.options.config.clone(), None, recorder.checker.next_frame_slot);
         Ok(Recorder { files: Some(files), ..recorder })
     }
@@ -186,10 +190,15 @@ impl Recorder {
         }
         let mut frame = open_frame.seal(self.checker.list_start_slots());
         frame.faults = self.schedule.describe_faults(&self.options.config, &frame);
+        let saved_slot = self.checker.saved_slot;
         self.add_entry(Entry::Frame(Box::new(frame)))?;
         self.audit_chain(audit)?;
         while let Some(payload) = self.auditor.audit_next_payload(&self.checker, audit) {
+            self.custody_auditor.add_payload(&payload);
             self.add_entry(Entry::Payload(payload))?;
+        }
+        if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
+            self.add_entry(Entry::Custody(custody))?;
         }
         Ok(())
     }

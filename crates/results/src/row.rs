@@ -75,6 +75,8 @@ macro_rules! define_row {
         ///
         /// Times are in milliseconds from the start of the slot, unless stated otherwise.
         #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, Serialize, Deserialize)]
+        // A table of an earlier version lacks the columns that were appended since.
+        #[serde(default)]
         pub struct SlotRow {
             $($(#[$attribute])* pub $name: $type,)*
         }

@@ -5,7 +5,7 @@ use crate::{
     evidence::{Frame, SampleKind},
     histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds},
 };
-use slotsim_types::{Config, Digest, Nanos, Slot};
+use slotsim_types::{Config, Digest, Nanos};
 use std::collections::BTreeMap;
 
 /// A slot is overloaded if the host's p99 added delay exceeds this percentage of the slot.
@@ -21,13 +21,9 @@ pub(crate) struct Statistics {
     bin_counts: [Vec<u64>; SampleKind::COUNT],
     noop_run_length: u64,
     noop_run_counts: BTreeMap<u64, u64>,
-    /// The last frame during which a slot was saved. The first save is due in slot 2.
-    progress_slot: Slot,
-    saved_slot: Slot,
     pub slots: SlotStatistics,
     pub digest: Digest,
     pub overloaded_slots: SlotSet,
-    pub stalls: SlotSet,
     /// `None` once a frame has no such count.
     pub queue_drop_count: Option<u64>,
 }
@@ -44,18 +40,14 @@ impl Statistics {
             bin_counts: Default::default(),
             noop_run_length: 0,
             noop_run_counts: BTreeMap::new(),
-            progress_slot: Slot(1),
-            saved_slot: Slot::GENESIS,
             slots,
             digest: Digest::default(),
             overloaded_slots: SlotSet::default(),
-            stalls: SlotSet::default(),
             queue_drop_count: Some(0),
         }
     }
 
-    /// Adds `frame`, at the end of which every slot up to `saved_slot` was saved.
-    pub fn add_frame(&mut self, frame: &Frame, saved_slot: Slot) {
+    pub fn add_frame(&mut self, frame: &Frame) {
         let run_slots = 1..=self.slot_count;
         for (&(_, kind), histogram) in frame.samples.iter().filter(|((slot, _), _)| run_slots.contains(&slot.0)) {
             let counts = &mut self.bin_counts[kind as usize];
@@ -72,12 +64,6 @@ impl Statistics {
         }
         self.queue_drop_count =
             self.queue_drop_count.zip(frame.get_queue_drop_count()).map(|(total, count)| total.saturating_add(count));
-        if saved_slot > self.saved_slot {
-            (self.saved_slot, self.progress_slot) = (saved_slot, frame.slot);
-        } else if saved_slot.0 < self.slot_count && frame.slot >= self.progress_slot + 2 {
-            self.stalls.push(frame.slot.0 - 1);
-            self.stalls.push(frame.slot.0);
-        }
     }
 
     pub fn add_row(&mut self, row: &SlotRow) {

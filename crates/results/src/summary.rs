@@ -1,11 +1,13 @@
 //! The contents of `summary.json`; `docs/results.md` describes every field.
 
-use crate::Reason;
+use crate::{ModelExcess, PromiseStatus, Promises, Reason, Stall};
 use serde::{Deserialize, Serialize};
 use slotsim_types::Digest;
 use std::collections::BTreeMap;
 
 /// The checked result of a run. Its `Display` form is the text that `run` and `check` print.
+///
+/// A field that format version 1 lacks has `#[serde(default)]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub format_version: u32,
@@ -21,8 +23,19 @@ pub struct Summary {
     pub prevote_deadline_ms: f64,
     pub observation_deadline_ms: f64,
     pub promises: Promises,
-    /// The first slot in which W or more validators were faulty, after which the promises need not hold.
+    /// The first slot in which W or more validators were faulty.
     pub fault_model_exceeded_in_slot: Option<u64>,
+    #[serde(default)]
+    pub fault_model_excesses: Vec<ModelExcess>,
+    /// Proven payloads that the remaining shards could not rebuild at some time before their expiry.
+    #[serde(default)]
+    pub lost_payload_count: u64,
+    /// The faults that `--slots` dropped or shortened.
+    #[serde(default)]
+    pub dropped_faults: Vec<String>,
+    /// What `check` could not verify. It is not part of the file.
+    #[serde(skip)]
+    pub notes: Vec<String>,
     /// Covers every column of every row.
     pub digest: Digest,
     pub wall_seconds: f64,
@@ -30,8 +43,11 @@ pub struct Summary {
     pub timing_valid: bool,
     /// Slots in which the host's p99 added delay exceeded 2% of the slot.
     pub host_overloaded_slots: SlotSet,
-    /// Runs of two or more slots during which no slot was saved.
+    /// Runs of two or more slots during which no block was saved.
     pub finality_stalls: SlotSet,
+    /// The listed ranges of `finality_stalls`, with their causes.
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
     /// Messages that the full queues of modelled links dropped; `None` if some evidence has version 1.
     pub queue_drop_count: Option<u64>,
     pub time_to_save_ms: Option<Percentiles>,
@@ -55,72 +71,6 @@ impl Summary {
         } else {
             0
         }
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Promises {
-    pub agreement: PromiseResult,
-    pub validity: PromiseResult,
-    pub availability: PromiseResult,
-    pub order: PromiseResult,
-    pub recovery: PromiseResult,
-}
-
-impl Promises {
-    /// Iterates over the promises with their names.
-    pub fn iter(&self) -> impl Iterator<Item = (&'static str, &PromiseResult)> {
-        let results = [&self.agreement, &self.validity, &self.availability, &self.order, &self.recovery];
-        ["agreement", "validity", "availability", "order", "recovery"].into_iter().zip(results)
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum PromiseStatus {
-    #[default]
-    Holds,
-    /// No violation was found, but data that the check needs is missing.
-    Incomplete,
-    Violated,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PromiseResult {
-    pub status: PromiseStatus,
-    /// How many items of each kind the check examined.
-    pub examined: BTreeMap<String, u64>,
-    pub violation_count: u64,
-    /// The violation with the lowest slot.
-    pub first_violation: Option<Finding>,
-    pub first_missing_data: Option<Finding>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Finding {
-    pub slot: u64,
-    pub message: String,
-}
-
-impl PromiseResult {
-    pub(crate) fn add_examined(&mut self, kind: &str, count: u64) {
-        match self.examined.get_mut(kind) {
-            Some(total) => *total += count,
-            None => drop(self.examined.insert(kind.to_owned(), count)),
-        }
-    }
-
-    pub(crate) fn add_violation(&mut self, slot: slotsim_types::Slot, message: String) {
-        self.status = PromiseStatus::Violated;
-        self.violation_count += 1;
-        if self.first_violation.as_ref().is_none_or(|first| slot.0 < first.slot) {
-            self.first_violation = Some(Finding { slot: slot.0, message });
-        }
-    }
-
-    pub(crate) fn add_missing_data(&mut self, slot: slotsim_types::Slot, message: String) {
-        self.status = self.status.max(PromiseStatus::Incomplete);
-        self.first_missing_data.get_or_insert(Finding { slot: slot.0, message });
     }
 }
 
@@ -212,6 +162,15 @@ impl SlotSet {
             self.ranges.truncate(self.range_count as usize - 1);
             self.ranges.push(range);
         }
+    }
+}
+
+impl FromIterator<u64> for SlotSet {
+    /// The slots must increase.
+    fn from_iter<I: IntoIterator<Item = u64>>(slots: I) -> SlotSet {
+        let mut set = SlotSet::default();
+        slots.into_iter().for_each(|slot| set.push(slot));
+        set
     }
 }
 

@@ -1,6 +1,6 @@
 //! The human-readable form of a summary.
 
-use crate::{PromiseResult, PromiseStatus, Reason, SlotSet, Summary};
+use crate::{PromiseResult, PromiseStatus, Reason, SlotSet, Stall, Summary};
 use std::{collections::BTreeMap, fmt};
 
 const MAX_PRINTED_RANGE_COUNT: usize = 4;
@@ -20,7 +20,7 @@ impl Summary {
         let (slots, outcomes) = (&self.slots, &self.slots.outcomes);
         let mut counts = format!("{} proven, {} no-op, {} empty", outcomes.proven, outcomes.noop, outcomes.empty);
         if outcomes.unsaved > 0 {
-            counts += &format!(", {} unsaved", outcomes.unsaved);
+            counts += &format!(", {} not run or not saved", outcomes.unsaved);
         }
         let mut lines = vec![("slots", format!("{counts} of {}", self.slot_count))];
         for (label, reasons) in [("no-ops", &slots.noop_reasons), ("empty slots", &slots.empty_reasons)] {
@@ -47,14 +47,30 @@ impl Summary {
         if self.finality_stalls.slot_count > 0 {
             lines.push(("finality", format!("stalled during {}", describe_slots(&self.finality_stalls))));
         }
+        let mut stalls: Vec<_> = self.stalls.iter().collect();
+        stalls.sort_by_key(|stall| std::cmp::Reverse(stall.last_slot - stall.first_slot));
+        for Stall { first_slot, last_slot, message, faults, .. } in stalls.into_iter().take(MAX_PRINTED_RANGE_COUNT) {
+            let faults = if faults.is_empty() { String::new() } else { format!(" (faults: {faults})") };
+            lines.push(("stall", format!("slots {first_slot}-{last_slot}: {message}{faults}")));
+        }
         for (step, times) in [("catch up", self.recovery_slots.caught_up), ("sign", self.recovery_slots.signing)] {
             lines.extend(times.map(|times| {
                 ("restarts", format!("{}; slots to {step}: p50 {}, max {}", times.count, times.p50, times.max))
             }));
         }
-        if let Some(slot) = self.fault_model_exceeded_in_slot {
-            lines.push(("fault model", format!("exceeded in slot {slot}: a third or more of validators were faulty")));
+        if self.lost_payload_count > 0 {
+            lines.push(("payloads", format!("{} lost", self.lost_payload_count)));
         }
+        if let Some(slot) = self.fault_model_exceeded_in_slot.filter(|_| self.fault_model_excesses.is_empty()) {
+            lines.push(("fault model", format!("exceeded in slot {slot}")));
+        }
+        for excess in &self.fault_model_excesses {
+            lines.push(("fault model", format!("exceeded in slot {}: {}", excess.first_slot, excess.message)));
+        }
+        if !self.dropped_faults.is_empty() {
+            lines.push(("not injected", format!("--slots dropped {}", self.dropped_faults.join("; "))));
+        }
+        lines.extend(self.notes.iter().map(|note| ("note", note.clone())));
         if self.host_overloaded_slots.slot_count > 0 {
             let slots = describe_slots(&self.host_overloaded_slots);
             lines.push(("host", format!("p99 added delay exceeded 2% of the slot in {slots}")));
@@ -69,12 +85,17 @@ impl Summary {
         lines
     }
 
-    fn describe_result(&self) -> &'static str {
+    fn describe_result(&self) -> String {
+        let unexercised = self.promises.iter().filter(|(_, promise)| !promise.is_exercised);
+        let unexercised: Vec<_> = unexercised.map(|(name, _)| name).collect();
         match self.get_exit_status() {
-            0 => "all five promises hold",
-            1 => "A PROMISE IS VIOLATED",
-            _ if !self.timing_valid => "TIMING INVALID: the host was overloaded; use fewer nodes or longer slots",
-            _ => "INCOMPLETE: no violation in the recorded data",
+            0 if unexercised.is_empty() => "all five promises hold".into(),
+            0 => format!("all five promises hold as far as tested; not exercised: {}", unexercised.join(", ")),
+            1 => "A PROMISE IS VIOLATED".into(),
+            _ if self.complete && self.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds) => {
+                "TIMING INVALID: the host was overloaded; use fewer nodes or longer slots".into()
+            }
+            _ => "INCOMPLETE: no violation in the recorded data".into(),
         }
     }
 }
@@ -85,6 +106,7 @@ fn describe_promise(promise: &PromiseResult) -> String {
             format!("VIOLATED in slot {}: {} ({} in total)", first.slot, first.message, promise.violation_count)
         }
         (PromiseStatus::Incomplete, _, Some(first)) => format!("incomplete at slot {}: {}", first.slot, first.message),
+        _ if !promise.is_exercised => "not exercised".into(),
         _ => {
             let counts = promise.examined.iter().map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
             format!("holds ({})", counts.collect::<Vec<_>>().join(", "))
@@ -97,10 +119,17 @@ fn describe_reasons(reasons: &BTreeMap<Reason, u64>) -> String {
 }
 
 fn describe_slots(slots: &SlotSet) -> String {
-    let format_range =
-        |&(first, last): &(u64, u64)| if first == last { first.to_string() } else { format!("{first}-{last}") };
-    let ranges: Vec<_> = slots.ranges.iter().take(MAX_PRINTED_RANGE_COUNT).map(format_range).collect();
-    let ellipsis = if slots.ranges.len() > ranges.len() { ", ..." } else { "" };
     let noun = if slots.slot_count == 1 { "slot" } else { "slots" };
-    format!("{} {noun} ({}{ellipsis})", slots.slot_count, ranges.join(", "))
+    format!("{} {noun} ({})", slots.slot_count, slots.format_ranges())
+}
+
+impl SlotSet {
+    /// Returns the first ranges, such as `3, 7-9, ...`.
+    pub(crate) fn format_ranges(&self) -> String {
+        let format_range =
+            |&(first, last): &(u64, u64)| if first == last { first.to_string() } else { format!("{first}-{last}") };
+        let ranges: Vec<_> = self.ranges.iter().take(MAX_PRINTED_RANGE_COUNT).map(format_range).collect();
+        let ellipsis = if self.ranges.len() > ranges.len() { ", ..." } else { "" };
+        format!("{}{ellipsis}", ranges.join(", "))
+    }
 }

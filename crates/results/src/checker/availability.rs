@@ -2,9 +2,8 @@
 
 use super::{Checker, describe_node};
 use crate::{
-    RetrievalResult, SlotRow,
+    RetrievalResult,
     evidence::{CounterKind, Frame, PayloadAudit},
-    histogram::to_milliseconds,
 };
 use slotsim_types::{Bitmap, Slot};
 
@@ -40,10 +39,18 @@ impl Checker {
     }
 
     fn check_rebuild(&mut self, audit: &PayloadAudit, occasion: &str) {
-        let is_promised = self.is_retained(audit.slot) && self.check_holders(audit.slot, &audit.holders, occasion);
-        if is_promised && !audit.is_rebuilt {
-            let message = format!("the payload could not be rebuilt {occasion}, with {} holders", audit.holders.len());
+        if !self.is_retained(audit.slot) {
+            return;
+        }
+        self.check_holders(audit.slot, &audit.holders, occasion);
+        if audit.is_rebuilt {
+            return;
+        }
+        let message = format!("the payload could not be rebuilt {occasion}, with {} holders", audit.holders.len());
+        if audit.holders.len() >= self.witness_threshold && self.custody.lost_slots.insert(audit.slot) {
             self.promises.availability.add_violation(audit.slot, message.clone());
+        }
+        if self.custody.lost_slots.contains(&audit.slot) {
             self.promises.validity.add_violation(audit.slot, message);
         }
     }
@@ -67,29 +74,28 @@ impl Checker {
         slots.filter_map(|slot| self.chain.get_proven_payload(slot))
     }
 
-    /// Requires W honest holders to remain when the rest of a third is down besides the faulty validators (P3, P4).
-    /// Returns false if so many are faulty that the promise does not apply.
-    fn check_holders(&mut self, slot: Slot, holders: &Bitmap, occasion: &str) -> bool {
+    /// Requires W holders. While fewer than W validators are faulty, it also requires W honest holders to remain when
+    /// the rest of a third is down (P3, P4).
+    fn check_holders(&mut self, slot: Slot, holders: &Bitmap, occasion: &str) {
         let holder_count = self.count_honest(holders);
         let third = self.config.validator_count as usize / 3;
-        if holder_count >= self.witness_threshold + third {
-            return true;
+        if holder_count >= self.witness_threshold + third || self.custody.lost_slots.contains(&slot) {
+            return;
         }
-        let faulty_count = self.count_validators(|node, state| {
-            self.byzantine.contains(node) || (state.has_lost_disk_since(slot) && !holders.contains(node))
-        });
-        if faulty_count >= self.witness_threshold {
-            self.fault_model_exceeded_in_slot.get_or_insert(self.current_slot);
-            return false;
-        }
+        let lost_disks = self.list_validators(|node, state| state.has_lost_disk_since(slot) && !holders.contains(node));
+        let faulty_count = self.count_honest(&lost_disks) + self.byzantine.len();
         let required_count = self.witness_threshold + third.saturating_sub(faulty_count);
-        if holder_count < required_count {
+        if self.excesses.is_empty() {
+            self.check_faulty_validators(&lost_disks, &Bitmap::default());
+        }
+        if holders.len() < self.witness_threshold {
+            self.add_lost_payload(slot, holders, occasion);
+        } else if holder_count < required_count && faulty_count < self.witness_threshold {
             let message = format!(
                 "{holder_count} honest validators held a shard {occasion}; with {faulty_count} faulty, {required_count} are required"
             );
             self.promises.availability.add_violation(slot, message);
         }
-        true
     }
 
     /// Records the faults and queue drops of `frame` that can excuse a failed retrieval or a slow recovery.
@@ -97,26 +103,14 @@ impl Checker {
         if frame.faults.is_communication_impaired {
             self.impaired_slot = Some(frame.slot);
         }
-        match frame.get_queue_drop_count() {
-            None => self.uncounted_drop_slot = Some(frame.slot),
-            Some(0) => {}
-            Some(_) => self.queue_drop_slot = Some(frame.slot),
+        if frame.get_queue_drop_count() > Some(0) {
+            self.queue_drop_slot = Some(frame.slot);
         }
         self.retrieval_drop_slots.retain(|_, drop_slot| *drop_slot + RETRIEVAL_WINDOW_SLOTS >= frame.slot);
         for (&(slot, kind), &count) in &frame.counters {
             if kind == CounterKind::RetrievalQueueDrops && count > 0 {
                 self.retrieval_drop_slots.insert(slot, frame.slot);
             }
-        }
-    }
-
-    /// Evidence version 1 has no queue drops. So that its runs keep their verdicts, a payload that is a whole slot
-    /// beyond the delay bound counts there as impaired communication.
-    pub(super) fn infer_uncounted_drops(&mut self, row: &SlotRow) {
-        let limit_ms = self.statistics.slots.delay_bound.bound_ms + to_milliseconds(self.config.timing.slot_duration);
-        let slot = Some(Slot(row.slot));
-        if slot <= self.uncounted_drop_slot && row.payload_delay_ms.is_some_and(|delay| delay > limit_ms) {
-            self.impaired_slot = self.impaired_slot.max(slot);
         }
     }
 

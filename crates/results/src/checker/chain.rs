@@ -147,6 +147,7 @@ impl Checker {
     pub(super) fn check_report(&mut self, node: NodeId, record: &Record, reporter_count: usize) {
         self.promises.agreement.add_examined("node_records", reporter_count as u64);
         self.raise_saved_slot(node, record.slot);
+        self.record_saved_block(record);
         self.compare_record(node, record);
     }
 

@@ -6,23 +6,29 @@
 mod activity;
 mod availability;
 mod chain;
+mod custody;
+mod fault_model;
 mod nodes;
 mod recovery;
 mod rows;
 mod signing;
+mod stalls;
 mod validity;
 
 use crate::{
-    EngineReport, FORMAT_VERSION, Outcomes, PromiseStatus, Promises, SlotRow, Summary,
-    evidence::{Action, Entry, Frame},
+    EngineReport, FORMAT_VERSION, ModelExcess, Outcomes, PromiseStatus, Promises, SlotRow, Summary,
+    evidence::{Action, Entry, Frame, SlotConditions},
     histogram::to_milliseconds,
     statistics::{Statistics, compute_percentiles},
 };
 use activity::SlotActivity;
 pub(crate) use chain::{Chain, describe_difference};
+use custody::Custody;
+pub(crate) use custody::DiskLoss;
 use nodes::NodeState;
 use recovery::RecoveryCounts;
 use slotsim_types::{Backend, Bitmap, Config, NodeId, Slot};
+use stalls::Stalls;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A row is final this many slots after the one in which it was saved, so that it includes late arrivals.
@@ -41,7 +47,7 @@ pub struct Progress {
 }
 
 pub(crate) struct Checker {
-    config: Arc<Config>,
+    pub config: Arc<Config>,
     backend: Arc<dyn Backend>,
     slot_count: u64,
     /// Q = ceil(2N/3).
@@ -70,9 +76,13 @@ pub(crate) struct Checker {
     queue_drop_slot: Option<Slot>,
     /// By a payload's slot, the last slot in which one dropped a message of its retrieval, if that is recent.
     retrieval_drop_slots: BTreeMap<Slot, Slot>,
-    /// The last slot whose frame has evidence version 1, and so no count of those drops.
-    uncounted_drop_slot: Option<Slot>,
-    fault_model_exceeded_in_slot: Option<Slot>,
+    /// Those of the latest frame, and those of the next one.
+    conditions: SlotConditions,
+    next_conditions: SlotConditions,
+    /// In the order of their first slots.
+    excesses: Vec<ModelExcess>,
+    pub custody: Custody,
+    stalls: Stalls,
     pub chain: Chain,
     activities: BTreeMap<Slot, SlotActivity>,
     recovery_counts: RecoveryCounts,
@@ -107,8 +117,11 @@ impl Checker {
             impaired_slot: None,
             queue_drop_slot: None,
             retrieval_drop_slots: BTreeMap::new(),
-            uncounted_drop_slot: None,
-            fault_model_exceeded_in_slot: None,
+            conditions: SlotConditions::default(),
+            next_conditions: SlotConditions::default(),
+            excesses: Vec::new(),
+            custody: Custody::default(),
+            stalls: Stalls::default(),
             chain: Chain::new(&config, backend.get_genesis_root()),
             activities: BTreeMap::new(),
             recovery_counts: RecoveryCounts::default(),
@@ -132,6 +145,8 @@ impl Checker {
             Entry::Holdings(holdings) => {
                 holdings.iter().for_each(|(slot, holders)| self.check_final_holders(*slot, holders))
             }
+            Entry::Custody(audit) => self.apply_custody_audit(audit),
+            Entry::Conditions(conditions) => self.next_conditions = (**conditions).clone(),
             Entry::End(_) => {}
         }
     }
@@ -166,6 +181,7 @@ impl Checker {
             }
         }
         self.statistics.finish();
+        self.promises.update_exercised();
         let (config, statistics) = (&self.config, &self.statistics);
         let histograms = statistics.get_histograms();
         Summary {
@@ -180,13 +196,18 @@ impl Checker {
             prevote_deadline_ms: to_milliseconds(config.timing.prevote_deadline),
             observation_deadline_ms: to_milliseconds(config.timing.observation_deadline),
             promises: self.promises.clone(),
-            fault_model_exceeded_in_slot: self.fault_model_exceeded_in_slot.map(|slot| slot.0),
+            fault_model_exceeded_in_slot: self.excesses.first().map(|excess| excess.first_slot),
+            fault_model_excesses: self.excesses.clone(),
+            lost_payload_count: self.custody.lost_slots.len() as u64,
+            dropped_faults: report.dropped_faults,
+            notes: Vec::new(),
             digest: statistics.digest,
             wall_seconds: report.wall_seconds,
             cpu_seconds_per_slot: report.cpu_seconds_per_slot,
             timing_valid: statistics.is_timing_valid(),
             host_overloaded_slots: statistics.overloaded_slots.clone(),
-            finality_stalls: statistics.stalls.clone(),
+            finality_stalls: self.stalls.slots.clone(),
+            stalls: self.stalls.listed.clone(),
             queue_drop_count: statistics.queue_drop_count,
             time_to_save_ms: compute_percentiles(histograms.time_to_save_ms.iter().copied()),
             slots: statistics.slots.clone(),
@@ -203,6 +224,7 @@ impl Checker {
             self.promises.agreement.add_missing_data(self.next_frame_slot, message);
         }
         (self.current_slot, self.next_frame_slot) = (frame.slot, frame.slot + 1);
+        self.conditions = std::mem::take(&mut self.next_conditions);
         self.byzantine.union_with(&frame.faults.byzantine);
         self.clock_offset.union_with(&frame.faults.clock_offset);
         let mut absent_candidates = self.list_candidates(frame.slot, |state| state.is_absent(frame.slot));
@@ -227,6 +249,7 @@ impl Checker {
             }
         }
         self.update_recovery();
+        self.check_fault_model();
 
         let down_validator_count = self.count_validators(|_, state| state.is_down) as u32;
         absent_candidates.extend(self.list_candidates(frame.slot, |state| state.is_down));
@@ -236,7 +259,8 @@ impl Checker {
         }
         self.record_impairments(frame);
         self.check_retrievals(frame);
-        self.statistics.add_frame(frame, self.saved_slot);
+        self.update_stalls(frame);
+        self.statistics.add_frame(frame);
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);
     }
 
@@ -260,6 +284,11 @@ impl Checker {
 
     fn count_validators(&self, is_counted: impl Fn(NodeId, &NodeState) -> bool) -> usize {
         self.config.iter_validators().zip(&self.nodes).filter(|&(node, state)| is_counted(node, state)).count()
+    }
+
+    fn list_validators(&self, is_listed: impl Fn(NodeId, &NodeState) -> bool) -> Bitmap {
+        let validators = self.config.iter_validators().zip(&self.nodes);
+        validators.filter(|&(node, state)| is_listed(node, state)).map(|(node, _)| node).collect()
     }
 
     fn iter_honest_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeState)> {

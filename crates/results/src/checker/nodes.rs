@@ -18,10 +18,14 @@ pub(super) struct NodeState {
     has_pending_disk_loss: bool,
     pub restart_slot: Option<Slot>,
     pub disk_loss_slot: Option<Slot>,
+    /// When the node restarted after that loss, its disk had nothing of this slot or a later one.
+    pub first_absent_slot: Option<Slot>,
     /// The last slot in which a queue of the node's modelled link dropped a message.
     pub queue_drop_slot: Option<Slot>,
     /// The first slot in which the validator signs after its latest restart.
     first_signing_slot: Slot,
+    /// The highest slot of a block that the validator has signed for.
+    pub signed_slot: Slot,
     pub signing: SigningHistory,
 }
 
@@ -35,7 +39,7 @@ impl NodeState {
         self.disk_loss_slot.is_some_and(|loss_slot| loss_slot >= slot)
     }
 
-    /// Returns whether the latest disk loss certainly still counts as a fault.
+    /// Returns whether the node has yet to regain the chain after a disk loss. Its shards may take longer.
     pub fn has_unrecovered_disk_loss(&self) -> bool {
         self.has_pending_disk_loss
             || ((self.is_recovering || self.is_catching_up)
@@ -78,6 +82,7 @@ impl Checker {
                         }
                         Action::Attested(statement) if is_honest => {
                             statement_count += 1;
+                            state.signed_slot = state.signed_slot.max(statement.block.slot);
                             state.signing.add_statement(statement)
                         }
                         Action::ViewFrozen(report) if is_honest => state.signing.add_view(report.block, report.view),
@@ -121,7 +126,7 @@ impl Checker {
             Action::Unobserved => (state.is_down, state.is_unobserved) = (true, true),
             Action::DiskLost => {
                 state.has_pending_disk_loss = true;
-                state.disk_loss_slot = Some(self.current_slot);
+                (state.disk_loss_slot, state.first_absent_slot) = (Some(self.current_slot), None);
                 state.signing.apply_disk_loss(self.clock_offset.contains(node));
             }
             Action::Started { saved_slot, is_restart } => {
@@ -129,6 +134,8 @@ impl Checker {
                 let reported_slot = std::mem::replace(&mut state.saved_slot, saved_slot);
                 if std::mem::take(&mut state.has_pending_disk_loss) {
                     state.disk_loss_slot = Some(self.current_slot);
+                    // A chain that is not empty ends with the block that follows `saved_slot`.
+                    state.first_absent_slot = Some(saved_slot + 1 + u64::from(saved_slot > Slot::GENESIS));
                 } else if saved_slot < reported_slot && is_honest {
                     let name = describe_node(&self.config, node);
                     let message = format!(

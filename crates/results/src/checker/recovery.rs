@@ -25,13 +25,8 @@ impl RecoveryCounts {
 }
 
 impl Checker {
-    /// Notes, at the end of a frame, which nodes have caught up and whether too many validators are faulty.
+    /// Notes, at the end of a frame, which nodes have caught up.
     pub(super) fn update_recovery(&mut self) {
-        let faulty_count =
-            self.count_validators(|node, state| state.has_unrecovered_disk_loss() || self.byzantine.contains(node));
-        if faulty_count >= self.witness_threshold {
-            self.fault_model_exceeded_in_slot.get_or_insert(self.current_slot);
-        }
         for state in self.nodes.iter_mut().filter(|state| state.is_catching_up && !state.is_down) {
             if state.saved_slot >= self.saved_slot {
                 state.is_catching_up = false;

@@ -74,7 +74,6 @@ impl Checker {
             saved_in_slot: record.and(activity.saved_in_slot).map(|slot| slot.0),
             ..self.measure_slot(slot, activity, block)
         };
-        self.infer_uncounted_drops(&row);
         self.statistics.add_row(&row);
         self.rows.push(row);
     }

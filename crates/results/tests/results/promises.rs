@@ -295,21 +295,17 @@ fn availability_is_checked_again_at_the_end_within_retention() {
 fn availability_fails_on_corrupt_shards() {
     let mut run = Run::new(OUTCOMES);
     run.disks.corrupt_slot = Some(Slot(4));
-    assert_violation(run, "availability", 4, "0 honest validators");
+    assert_violation(run, "availability", 4, "payload lost: 0 shards remained");
 }
 
 #[test]
-fn payload_lost_outside_the_fault_model_leaves_the_run_incomplete() {
+fn payload_lost_outside_the_fault_model_is_a_violation() {
     let mut run = Run::new(OUTCOMES);
     run.disks.holders.insert(Slot(4), create_bitmap(0..3));
     (3..7).for_each(|node| run.restart_node(node, 5, 5, 0, true));
     let summary = run.check().0;
-    assert_eq!(
-        (summary.get_exit_status(), summary.promises.validity.status),
-        (3, PromiseStatus::Incomplete),
-        "{summary}"
-    );
-    assert!(summary.fault_model_exceeded_in_slot.is_some());
+    assert_eq!((summary.get_exit_status(), summary.lost_payload_count), (1, 1), "{summary}");
+    assert_eq!(summary.fault_model_exceeded_in_slot, Some(5));
 }
 
 #[test]

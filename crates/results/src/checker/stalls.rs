@@ -1,0 +1,84 @@
+//! Finds the stalls of finality, and the cause of each.
+
+use super::Checker;
+use crate::{SlotSet, Stall, StallCause, evidence::Frame};
+use slotsim_types::{Outcome, Record, Slot};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The first save is due in this slot.
+const FIRST_SAVE_SLOT: Slot = Slot(2);
+
+#[derive(Default)]
+pub(super) struct Stalls {
+    pub slots: SlotSet,
+    /// Parallel to `slots.ranges`.
+    pub listed: Vec<Stall>,
+    /// The highest saved slot at the end of the previous frame.
+    saved_slot: Slot,
+    /// The highest slot of the run that was saved with a block.
+    last_block_slot: Slot,
+    /// How many of the frames since the last save had each cause.
+    cause_counts: BTreeMap<StallCause, u64>,
+    fault_kinds: BTreeSet<String>,
+}
+
+impl Checker {
+    pub(super) fn record_saved_block(&mut self, record: &Record) {
+        if record.outcome != Outcome::Empty && record.slot.0 <= self.slot_count {
+            self.stalls.last_block_slot = self.stalls.last_block_slot.max(record.slot);
+        }
+    }
+
+    /// Adds `frame` to a stall if neither it nor the previous frame made progress.
+    ///
+    /// Clocks that are ahead can certify a block beyond the run, which saves all its remaining slots as empty. That is
+    /// no progress: no block is saved for any of them.
+    pub(super) fn update_stalls(&mut self, frame: &Frame) {
+        let (slot, last_slot) = (frame.slot, Slot(self.slot_count));
+        let previous_saved_slot = std::mem::replace(&mut self.stalls.saved_slot, self.saved_slot);
+        let has_progress = self.saved_slot > previous_saved_slot && self.saved_slot <= last_slot.max(slot);
+        let is_save_due = self.saved_slot < last_slot || (slot <= last_slot && self.stalls.last_block_slot < slot);
+        if has_progress || !is_save_due || slot < FIRST_SAVE_SLOT {
+            self.stalls.cause_counts.clear();
+            return self.stalls.fault_kinds.clear();
+        }
+        let cause = self.find_stall_cause(frame);
+        let Stalls { slots, listed, cause_counts, fault_kinds, .. } = &mut self.stalls;
+        *cause_counts.entry(cause).or_default() += 1;
+        fault_kinds.extend(frame.faults.iter_kinds().map(String::from));
+        if cause_counts.values().sum::<u64>() < 2 {
+            return;
+        }
+        slots.push(slot.0 - 1);
+        slots.push(slot.0);
+        if let Some(&(first_slot, last_slot)) = slots.ranges.last().filter(|range| range.1 == slot.0) {
+            let cause = cause_counts.iter().rev().max_by_key(|&(_, count)| count).map_or(cause, |(&cause, _)| cause);
+            let faults = fault_kinds.iter().map(String::as_str).collect::<Vec<_>>().join("+");
+            listed.truncate(slots.ranges.len() - 1);
+            listed.push(Stall { first_slot, last_slot, cause, message: cause.to_string(), faults });
+        }
+    }
+
+    fn find_stall_cause(&self, frame: &Frame) -> StallCause {
+        let slot = frame.slot;
+        let blocks_quorum = |count: usize| count + self.quorum > self.config.validator_count as usize;
+        let is_absent = |node: slotsim_types::NodeId| {
+            self.nodes[node.as_usize()].is_absent(slot) || self.conditions.paused.contains(node)
+        };
+        if blocks_quorum(self.count_validators(|_, state| state.signed_slot > slot)) {
+            StallCause::ClocksAhead
+        } else if blocks_quorum(self.count_validators(|node, _| is_absent(node))) {
+            StallCause::ValidatorsDown
+        } else if self.config.iter_builders().all(is_absent) {
+            StallCause::BuildersDown
+        } else if frame.faults.iter_kinds().any(|kind| kind == "partition") {
+            StallCause::Partition
+        } else if self.config.iter_proposer_candidates(slot).next().is_some_and(is_absent) {
+            StallCause::ProposersDown
+        } else if self.activities.get(&slot).is_none_or(|activity| activity.blocks.is_empty()) {
+            StallCause::NoBlock
+        } else {
+            StallCause::NoQuorum
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Follows lost disks until their shards are repaired, and finds the payloads that a loss destroys.
+//!
+//! Its cost follows the losses: a run without one reads nothing, each lost disk is read once, and all disks are read
+//! only for a payload whose holders may have fallen below W.
+
+use crate::{
+    Audit,
+    checker::{Checker, DiskLoss},
+    evidence::{CustodyAudit, PayloadAudit},
+};
+use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct CustodyAuditor {
+    /// Indexed by slot: the holders of its payload when it was saved, or 0 if that was before a `resume`.
+    holder_counts: Vec<u32>,
+    /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
+    cursors: BTreeMap<Slot, Bitmap>,
+}
+
+impl CustodyAuditor {
+    /// Continues with the unrepaired validators that `checker` knows.
+    pub fn resume(checker: &Checker) -> CustodyAuditor {
+        CustodyAuditor { holder_counts: Vec::new(), cursors: [(Slot(1), checker.custody.unrepaired.clone())].into() }
+    }
+
+    pub fn add_payload(&mut self, audit: &PayloadAudit) {
+        self.holder_counts.resize(audit.slot.0 as usize, 0);
+        self.holder_counts.push(audit.holders.len() as u32);
+    }
+
+    /// Audits the disks after a frame, before which every slot up to `saved_slot` was saved. Returns `None` if it finds
+    /// nothing that `checker` does not know.
+    pub fn audit_frame(&mut self, checker: &Checker, saved_slot: Slot, audit: &mut dyn Audit) -> Option<CustodyAudit> {
+        let losses = checker.list_disk_losses();
+        let mut lost_payloads = Vec::new();
+        if !losses.is_empty() {
+            let damaged: Bitmap = losses.iter().map(|loss| loss.validator).collect();
+            self.cursors.values_mut().for_each(|validators| *validators = subtract_nodes(validators, &damaged));
+            self.cursors.entry(Slot(1)).or_default().union_with(&damaged);
+            lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
+        }
+        self.advance_cursors(checker, audit);
+        let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
+        (unrepaired != checker.custody.unrepaired || !lost_payloads.is_empty())
+            .then_some(CustodyAudit { unrepaired, lost_payloads })
+    }
+
+    /// A restarted validator may have repaired shards by the time of the audit, from a payload that a node still had
+    /// in memory. Those that it certainly lacked at its restart therefore do not count.
+    fn find_lost_payloads(
+        &self,
+        checker: &Checker,
+        losses: &[DiskLoss],
+        saved_slot: Slot,
+        audit: &mut dyn Audit,
+    ) -> Vec<(Slot, Bitmap)> {
+        let unrepaired_count: usize = self.cursors.values().map(Bitmap::len).sum();
+        let is_endangered = |payload: &PayloadId| {
+            let holder_count = self.holder_counts.get(payload.slot.0 as usize).copied().unwrap_or(0) as usize;
+            holder_count < checker.witness_threshold + unrepaired_count
+                && !checker.custody.lost_slots.contains(&payload.slot)
+        };
+        let payloads = checker.iter_retained_payloads().take_while(|payload| payload.slot <= saved_slot);
+        let mut lost_payloads = Vec::new();
+        for payload in payloads.filter(is_endangered) {
+            let has_lost_shard = |loss: &&DiskLoss| loss.first_absent_slot.is_some_and(|slot| slot <= payload.slot);
+            let former_holders = losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect();
+            let holders = subtract_nodes(&audit.get_shard_holders(payload), &former_holders);
+            if holders.len() < checker.witness_threshold {
+                lost_payloads.push((payload.slot, holders));
+            }
+        }
+        let expired_count = lost_payloads.partition_point(|(slot, _)| has_expired_on_disk(checker, *slot, audit));
+        lost_payloads.split_off(expired_count)
+    }
+
+    /// Moves each cursor to the first shard that its validators lack. A validator is repaired once its cursor has passed
+    /// the slot of its loss, which also requires a later block with a vote certificate.
+    fn advance_cursors(&mut self, checker: &Checker, audit: &mut dyn Audit) {
+        let last_slot = checker.saved_slot.min(checker.chain.get_last_slot());
+        let mut pending = std::mem::take(&mut self.cursors);
+        while let Some((slot, validators)) = pending.pop_first() {
+            let validators: Bitmap =
+                validators.iter().filter(|&node| slot <= checker.get_disk_loss_slot(node)).collect();
+            if validators.is_empty() {
+                continue;
+            }
+            let is_required = checker.is_retained(slot) && !checker.custody.lost_slots.contains(&slot);
+            let holders = match checker.chain.get_proven_payload(slot) {
+                _ if slot > last_slot => Bitmap::default(),
+                Some(payload) if is_required => audit.filter_shard_holders(&validators, payload),
+                _ => validators.clone(),
+            };
+            if holders.len() < validators.len() {
+                self.cursors.insert(slot, subtract_nodes(&validators, &holders));
+            }
+            pending.entry(slot + 1).or_default().union_with(&holders);
+        }
+    }
+}
+
+/// Returns whether the disks, which may be ahead of the checker, have saved the slot that ends the custody of `slot`.
+fn has_expired_on_disk(checker: &Checker, slot: Slot, audit: &mut dyn Audit) -> bool {
+    checker.config.custody_retention_slots.is_some_and(|slot_count| {
+        checker.config.iter_validators().any(|node| audit.read_chain(node, slot + slot_count, 1).is_some())
+    })
+}
+
+fn subtract_nodes(nodes: &Bitmap, removed: &Bitmap) -> Bitmap {
+    nodes.iter().filter(|&node: &NodeId| !removed.contains(node)).collect()
+}
