@@ -94,6 +94,10 @@ impl Flusher {
         drop(self.0.files.lock());
     }
 
+    pub(crate) fn ensure_writable(&self) -> Result<()> {
+        self.check_writable(&mut self.0.tail.lock())
+    }
+
     pub(crate) fn append(&self, write: &Write) -> Result<()> {
         let body = encode(write);
         let mut tail = self.0.tail.lock();

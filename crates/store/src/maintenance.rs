@@ -135,6 +135,7 @@ impl Worker {
                 self.monitor.add_suspect(slot);
             }
         }
+        self.monitor.raise_scrubbed_slot(end_slot);
         if end_slot >= self.restart_scrub_end {
             self.restart_scrub_end = Slot::GENESIS;
         }

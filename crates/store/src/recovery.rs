@@ -13,7 +13,7 @@ use std::{fs, sync::Arc};
 
 /// Opening verifies the chain entries and the shards of this many slots below the tip. The scrub verifies the rest.
 const VERIFIED_CHAIN_SLOTS: u64 = 4096;
-const VERIFIED_SHARD_SLOTS: u64 = 256;
+pub(crate) const VERIFIED_SHARD_SLOTS: u64 = 256;
 
 /// Bounds the shards that return to the working set when the tip falls back.
 const MAX_RESTORED_SHARD_BYTES: usize = 8 << 20;
@@ -46,7 +46,7 @@ impl Recovery {
             for write in generation.writes {
                 match recovery.state.apply(write, &mut recovery.archive) {
                     Err(StoreError::InvalidCommit { .. }) => has_lost_data = true,
-                    result => result?,
+                    result => _ = result?,
                 }
             }
         }
@@ -109,6 +109,13 @@ impl Recovery {
     }
 
     fn find_missing_shards(&mut self) -> Result<()> {
+        // Repaired shards are not in the log. Inserting one again has the next checkpoint sync its file.
+        for payload in std::mem::take(&mut self.state.missing_shards) {
+            match self.archive.get_shard(payload)? {
+                Some(shard) => self.archive.insert_shard(&shard)?,
+                None => _ = self.state.missing_shards.insert(payload),
+            }
+        }
         let tip_slot = self.state.get_tip_slot();
         for slot in ((tip_slot - VERIFIED_SHARD_SLOTS).0 + 1..tip_slot.0).map(Slot) {
             if let Finding::MissingShard(payload) = self.archive.verify_slot(slot, tip_slot)? {

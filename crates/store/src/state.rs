@@ -20,7 +20,9 @@ impl State {
     }
 
     /// Applies `write` and moves what it makes final to `archive`. An invalid commit changes nothing.
-    pub fn apply(&mut self, write: Write, archive: &mut Archive) -> Result<()> {
+    ///
+    /// Returns the payloads whose shard is in the archive although the working set of a commit lacked it.
+    pub fn apply(&mut self, write: Write, archive: &mut Archive) -> Result<Vec<PayloadId>> {
         match &write {
             Write::Commit(segment) if !self.is_extension(segment) => {
                 return Err(StoreError::InvalidCommit { tip_slot: self.get_tip_slot() });
@@ -30,7 +32,7 @@ impl State {
             Write::Shard(shard) if shard.payload.slot < self.get_tip_slot() => {
                 let committed = archive.get_block(shard.payload.slot)?;
                 if committed.is_some_and(|committed| committed.block.get_payload_id() != shard.payload) {
-                    return Ok(());
+                    return Ok(Vec::new());
                 }
             }
             _ => {}
@@ -38,6 +40,7 @@ impl State {
         let mut changes = Vec::new();
         self.working_set.apply(write, |change| changes.push(change));
         let (layout, tip_slot) = (archive.layout.clone(), self.get_tip_slot());
+        let mut found_shards = Vec::new();
         for change in changes {
             match change {
                 CustodyChange::Keep(shard) if layout.has_custody(shard.payload.slot, tip_slot) => {
@@ -45,10 +48,11 @@ impl State {
                     self.missing_shards.remove(&shard.payload);
                 }
                 // The archive already has the shard if the tip fell back before a hole and the node syncs again.
-                CustodyChange::Missing(payload)
-                    if layout.has_custody(payload.slot, tip_slot) && archive.get_shard(payload)?.is_none() =>
-                {
-                    self.missing_shards.insert(payload);
+                CustodyChange::Missing(payload) if layout.has_custody(payload.slot, tip_slot) => {
+                    match archive.get_shard(payload)? {
+                        Some(_) => found_shards.push(payload),
+                        None => _ = self.missing_shards.insert(payload),
+                    }
                 }
                 _ => {}
             }
@@ -56,7 +60,7 @@ impl State {
         while self.missing_shards.first().is_some_and(|payload| !layout.has_custody(payload.slot, tip_slot)) {
             self.missing_shards.pop_first();
         }
-        Ok(())
+        Ok(found_shards)
     }
 
     /// Returns whether `segment` is a non-empty chain whose first block is a child of the tip.

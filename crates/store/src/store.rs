@@ -7,12 +7,14 @@ use crate::{
     layout::{Layout, sync_path},
     maintenance::Maintenance,
     reader::{Monitor, Reader},
-    recovery::{Recovery, write_damage_hint},
+    recovery::{Recovery, VERIFIED_SHARD_SLOTS, write_damage_hint},
+    repair::ShardSync,
     snapshot::read_snapshot,
     state::State,
 };
 use slotsim_types::{
-    Backend, Blob, Config, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot, StoredState, WorkingSet, Write,
+    Backend, Blob, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot, StoredState, WorkingSet,
+    Write,
 };
 use std::{fs::File, path::Path, sync::Arc};
 
@@ -49,6 +51,9 @@ pub struct Store {
     flusher: Flusher,
     monitor: Arc<Monitor>,
     maintenance: Maintenance,
+    /// The highest slot whose shard opening did not verify, until the scrub has and its findings are reported.
+    unverified_slot: Option<Slot>,
+    found_shards: Vec<PayloadId>,
     /// Last, so that it is released after the maintenance thread has stopped.
     _lock: File,
 }
@@ -70,7 +75,21 @@ impl Store {
         let monitor = Arc::new(Monitor::default());
         monitor.set_tip_slot(state.get_tip_slot());
         let maintenance = Maintenance::start(&layout, &monitor, &flusher)?;
-        Ok((Store { state, archive, flusher, monitor, maintenance, _lock: lock }, recovered))
+        let unverified_slot = Some(state.get_tip_slot() - VERIFIED_SHARD_SLOTS)
+            .filter(|&slot| slot > Slot::GENESIS && layout.has_custody(slot, state.get_tip_slot()));
+        Ok((
+            Store {
+                state,
+                archive,
+                flusher,
+                monitor,
+                maintenance,
+                unverified_slot,
+                found_shards: Vec::new(),
+                _lock: lock,
+            },
+            recovered,
+        ))
     }
 
     /// Applies `write` without waiting for the disk. It is durable after the next [`Flusher::flush`].
@@ -80,9 +99,35 @@ impl Store {
             self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), self.state.get_tip_slot());
         }
         self.flusher.append(&write)?;
-        self.state.apply(write, &mut self.archive).inspect_err(|error| self.flusher.record_failure(error))?;
+        let found_shards =
+            self.state.apply(write, &mut self.archive).inspect_err(|error| self.flusher.record_failure(error))?;
         self.monitor.set_tip_slot(self.state.get_tip_slot());
+        self.found_shards.extend(found_shards);
         Ok(())
+    }
+
+    /// Returns the payloads, committed since the previous call, whose shards the archive kept when the tip fell back.
+    pub fn take_found_shards(&mut self) -> Vec<PayloadId> {
+        std::mem::take(&mut self.found_shards)
+    }
+
+    /// Writes repaired shards of proven blocks below the durable tip, without waiting for the disk.
+    pub fn write_repaired_shards(&self, shards: &[Fragment]) -> Result<ShardSync> {
+        self.flusher.ensure_writable()?;
+        ShardSync::write_shards(&self.archive.layout, shards, self.state.get_tip_slot())
+    }
+
+    /// Notes that [`ShardSync::sync_files`] has made `shards` durable.
+    pub fn confirm_repaired_shards(&mut self, shards: &[Fragment]) {
+        for shard in shards {
+            self.state.missing_shards.remove(&shard.payload);
+        }
+    }
+
+    /// Returns whether every shard has been verified since the store was opened, and [`Store::take_damage`] has
+    /// reported the lost ones in an earlier call than the latest.
+    pub fn is_custody_verified(&self) -> bool {
+        self.unverified_slot.is_none()
     }
 
     pub fn get_flusher(&self) -> Flusher {
@@ -109,7 +154,7 @@ impl Store {
 
     /// Returns the damage found since the previous call. A lost shard is reported once.
     pub fn take_damage(&mut self) -> Result<Vec<Damage>> {
-        let mut damage = Vec::new();
+        let (mut damage, scrubbed_slot) = (Vec::new(), self.monitor.get_scrubbed_slot());
         for slot in self.monitor.take_suspects() {
             match self.archive.verify_slot(slot, self.state.get_tip_slot())? {
                 Finding::ChainHole => {
@@ -123,6 +168,7 @@ impl Store {
                 _ => {}
             }
         }
+        self.unverified_slot.take_if(|slot| *slot <= scrubbed_slot && damage.is_empty());
         Ok(damage)
     }
 }

@@ -167,6 +167,9 @@ fn read_value(file: &File, index_offset: u64) -> io::Result<Vec<u8>> {
 
 /// Syncs a table file unless it has been deleted, and notes the synced length for [`drop_unsynced_values`].
 pub(crate) fn sync_table_file(path: &Path) -> Result<()> {
+    // Two threads that sync one file must not note their lengths in the opposite order.
+    static SYNC_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = SYNC_LOCK.lock();
     let sync = || {
         let file = File::options().write(true).open(path)?;
         let length = file.metadata()?.len();

@@ -259,6 +259,7 @@ fn scrub_finds_old_damage_and_reopening_keeps_intact_shards() {
     let (mut store, recovered) = disk.open_store();
     assert_eq!(recovered.missing_shards, []);
     assert_eq!(wait_for_damage(&mut store), [Damage::Shard(lost_payload)]);
+    assert!(!store.is_custody_verified());
     drop(store);
 
     disk.corrupt_first_occurrence("chain-0000000000", &chain[19].commitment.0);
@@ -270,9 +271,41 @@ fn scrub_finds_old_damage_and_reopening_keeps_intact_shards() {
     assert_eq!(get_tip_slot(&recovered), Slot(19));
     assert!(matches!(store.read(Read::Chain { after_slot: Slot(30), limit: 1 }), Ok(ReadResult::Chain(None))));
     write_durably(&mut store, [create_commit(&disk.config, &chain[19..])]);
+    assert_eq!(store.take_found_shards().last(), Some(&chain[4198].get_payload_id()));
     let reader = store.get_reader();
     assert_eq!(reader.iter_blocks(Slot(0)).collect::<Result<Vec<_>, _>>().unwrap(), chain);
     assert!(chain[5..4199].iter().all(|block| reader.read_shard(block.get_payload_id()).unwrap().is_some()));
+}
+
+#[test]
+fn custody_is_verified_only_after_the_scrub_has_reported_old_damage() {
+    let disk = Disk::new(None);
+    let lost_payload = disk.write_proven_history(300, 0)[4].get_payload_id();
+    disk.corrupt_first_occurrence("shards-0000000000", &lost_payload.commitment.0);
+    let (mut store, mut damage, start) = (disk.open_store().0, Vec::new(), Instant::now());
+    while !store.is_custody_verified() {
+        assert!(start.elapsed() < Duration::from_secs(30), "the scrub did not finish");
+        damage.extend(store.take_damage().unwrap());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(damage, [Damage::Shard(lost_payload)]);
+}
+
+#[test]
+fn repaired_shards_survive_a_power_loss_exactly_if_they_were_synced() {
+    let disk = Disk::new(None);
+    let chain = create_proven_chain(&disk.config, 4, 2_000_000);
+    let shards: Vec<_> = chain[..3].iter().map(|block| create_shard(&disk.config, block.get_payload_id())).collect();
+    let mut store = disk.open_store().0;
+    write_durably(&mut store, [create_commit(&disk.config, &chain)]);
+    store.write_repaired_shards(&shards[..2]).unwrap().sync_files().unwrap();
+    store.confirm_repaired_shards(&shards[..1]);
+    drop(store.write_repaired_shards(&shards[2..]).unwrap());
+    drop(store);
+    disk.apply_fault(DiskFault::DropUnsynced);
+    let (store, recovered) = disk.open_store();
+    assert_eq!(recovered.missing_shards, [shards[2].payload]);
+    assert_eq!(store.get_reader().read_shard(shards[1].payload).unwrap().as_ref(), Some(&shards[1]));
 }
 
 #[test]
