@@ -1,0 +1,160 @@
+//! A node's side of the clock.
+//!
+//! A message holds the clock from its sender's handler until its recipient's: the sender announces its arrival time in
+//! the recipient's entry before it sends it, and the recipient keeps that time until it has received as many messages
+//! as were announced.
+
+use crate::table::{ClockTable, Entry, membership};
+use slotsim_types::{Nanos, NodeId};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// What a node that has nothing to do now waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// The horizon must reach this time.
+    Horizon(Nanos),
+    /// The gate must reach this time.
+    Gate(Nanos),
+    /// One of its own threads, which wakes it.
+    Worker,
+}
+
+pub struct Participant {
+    table: Arc<ClockTable>,
+    node: NodeId,
+    received_count: u64,
+    /// The earliest arrival among announced messages, until all of them have been received.
+    inbox_time: Nanos,
+}
+
+impl Participant {
+    pub fn new(table: Arc<ClockTable>, node: NodeId) -> Participant {
+        Participant { table, node, received_count: 0, inbox_time: Nanos::MAX }
+    }
+
+    pub fn get_table(&self) -> &Arc<ClockTable> {
+        &self.table
+    }
+
+    fn get_entry(&self) -> &Entry {
+        self.table.get_entry(self.node)
+    }
+
+    /// Attaches the node after its start, a pause or a forced release, and returns the time at which it continues.
+    /// Messages that were announced earlier no longer hold the clock. Returns `None` if nothing of that has happened.
+    pub fn poll_attachment(&mut self) -> Option<Nanos> {
+        let entry = self.get_entry();
+        let previous = entry.membership.load(SeqCst);
+        let time = match previous {
+            membership::JOINING => entry.join_time.load(SeqCst),
+            membership::RELEASED => self.table.get_time(),
+            _ => return None,
+        };
+        entry.next_time.store(time, SeqCst);
+        entry.active_time.store(time, SeqCst);
+        entry.inbox_time.store(Nanos::MAX, SeqCst);
+        let announced_count = entry.announced_count.load(SeqCst);
+        entry.membership.compare_exchange(previous, membership::ATTACHED, SeqCst, SeqCst).ok()?;
+        (self.received_count, self.inbox_time) = (announced_count, Nanos::MAX);
+        Some(if previous == membership::RELEASED { self.hold_current_time() } else { time })
+    }
+
+    /// Holds the clock for an input from outside the run, and returns that input's timestamp.
+    pub fn hold_current_time(&self) -> Nanos {
+        let time = self.table.get_time();
+        self.lower_own_times(time);
+        self.table.get_header().earliest_change.0.fetch_min(time, SeqCst);
+        self.table.get_time()
+    }
+
+    fn lower_own_times(&self, time: Nanos) {
+        self.get_entry().next_time.fetch_min(time, SeqCst);
+        self.get_entry().active_time.fetch_min(time, SeqCst);
+    }
+
+    /// Returns the horizon and the gate. The node must call [`Participant::take_announcements`] afterwards, and read
+    /// its sockets, before it handles an input up to them.
+    pub fn get_limits(&self) -> (Nanos, Nanos) {
+        let header = self.table.get_header();
+        let gate = header.gate.load(SeqCst);
+        (header.horizon.load(SeqCst), gate)
+    }
+
+    /// Reserves `byte_count` bytes of the datagram buffer of `recipient`. Returns false if more than `capacity` would
+    /// be unread, so that the kernel might drop the datagram.
+    pub fn reserve_datagram_space(&self, recipient: NodeId, byte_count: u64, capacity: u64) -> bool {
+        self.table.get_entry(recipient).unread_datagram_bytes.fetch_add(byte_count, SeqCst) + byte_count <= capacity
+    }
+
+    /// Must precede the sending of each message.
+    pub fn announce_message(&self, recipient: NodeId, arrival: Nanos) {
+        self.table.get_entry(recipient).announced_count.fetch_add(1, SeqCst);
+        self.request_read(recipient, arrival);
+    }
+
+    /// Makes `recipient` read its sockets by `time`, and hold the clock until it has every announced message.
+    pub fn request_read(&self, recipient: NodeId, time: Nanos) {
+        self.table.get_entry(recipient).inbox_time.fetch_min(time, SeqCst);
+        let earliest_change = &self.table.get_header().earliest_change.0;
+        if time < earliest_change.load(SeqCst) {
+            earliest_change.fetch_min(time, SeqCst);
+        }
+    }
+
+    /// Takes over the hold of the announced messages. The node reads its sockets afterwards.
+    pub fn take_announcements(&mut self) {
+        let entry = self.get_entry();
+        entry.is_waiting.store(false, SeqCst);
+        // The own times come first, so that the keeper sees the arrival in one of the two at every moment.
+        let taken = entry.inbox_time.fetch_update(SeqCst, SeqCst, |time| {
+            (time < Nanos::MAX).then(|| self.lower_own_times(time)).map(|()| Nanos::MAX)
+        });
+        entry.unread_datagram_bytes.store(0, SeqCst);
+        self.inbox_time = self.inbox_time.min(taken.unwrap_or(Nanos::MAX));
+    }
+
+    /// Counts messages that the node has taken from its sockets.
+    pub fn record_receipts(&mut self, message_count: usize) {
+        let announced_count = self.get_entry().announced_count.load(SeqCst);
+        // There is a surplus if messages arrive that an attachment has written off.
+        self.received_count = announced_count.min(self.received_count + message_count as u64);
+        if self.received_count == announced_count {
+            self.inbox_time = Nanos::MAX;
+        }
+    }
+
+    /// Returns whether an announced message holds the clock until the sockets deliver it.
+    pub fn is_missing_message(&self) -> bool {
+        self.inbox_time < Nanos::MAX
+    }
+
+    /// Publishes the node's earliest unfinished timestamp, and the earliest one that can affect another node's view.
+    pub fn publish_times(&self, next_time: Nanos, active_time: Nanos) {
+        self.get_entry().next_time.store(next_time.min(self.inbox_time), SeqCst);
+        self.get_entry().active_time.store(active_time.min(self.inbox_time), SeqCst);
+    }
+
+    /// Asks the keeper for a wake-up, after which the node may sleep.
+    pub fn begin_wait(&self, wait: Wait) {
+        let entry = self.get_entry();
+        let (wake_horizon, wake_gate) = match wait {
+            Wait::Horizon(time) => (time, Nanos::MAX),
+            Wait::Gate(time) => (Nanos::MAX, time),
+            Wait::Worker => return,
+        };
+        entry.wake_horizon.store(wake_horizon, SeqCst);
+        entry.wake_gate.store(wake_gate, SeqCst);
+        entry.is_waiting.store(true, SeqCst);
+        if !self.is_missing_message() {
+            self.table.record_heartbeat(self.node);
+        }
+    }
+}
+
+impl ClockTable {
+    /// Shows that `node` is not stuck, so that the clock keeps waiting for it.
+    pub fn record_heartbeat(&self, node: NodeId) {
+        self.get_entry(node).heartbeat.fetch_add(1, SeqCst);
+    }
+}
