@@ -1,6 +1,41 @@
-//! The CPU time that the virtual engine charges for [`Work`].
+//! The real-world time that the model charges for [`Work`] and for the disk.
 
 use slotsim_types::{MICROSECOND, Nanos, Work};
+
+/// A typical fsync of a small append on an SSD.
+pub const FSYNC_DURATION: Nanos = 2000 * MICROSECOND;
+pub const READ_DURATION: Nanos = 50 * MICROSECOND;
+
+/// Multiplies a non-negative `duration` by `factor`, to the nearest nanosecond.
+#[inline]
+pub fn scale_duration(duration: Nanos, factor: f64) -> Nanos {
+    (duration as f64 * factor + 0.5) as Nanos
+}
+
+/// The modelled fsyncs of one disk: one runs at a time, and one call serves all flushes that wait when it starts.
+#[derive(Clone, Copy, Debug)]
+pub struct FlushTimer {
+    start: Nanos,
+    finish: Nanos,
+}
+
+impl Default for FlushTimer {
+    fn default() -> FlushTimer {
+        FlushTimer { start: Nanos::MIN, finish: Nanos::MIN }
+    }
+}
+
+impl FlushTimer {
+    /// Returns when a flush that is requested at `now` completes.
+    #[inline]
+    pub fn start_flush(&mut self, now: Nanos, fsync_duration: Nanos) -> Nanos {
+        if now > self.start {
+            self.start = now.max(self.finish);
+            self.finish = self.start + fsync_duration;
+        }
+        self.finish
+    }
+}
 
 /// Returns the CPU time that the real backend needs for `work` on one AMD EPYC core, with 1,000 validators.
 ///

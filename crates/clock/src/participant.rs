@@ -73,12 +73,12 @@ impl Participant {
         self.get_entry().active_time.fetch_min(time, SeqCst);
     }
 
-    /// Returns the horizon and the gate. The node must call [`Participant::take_announcements`] afterwards, and read
+    /// Returns the horizon and the gate, if the node is attached. It must call [`Participant::take_announcements`] afterwards, and read
     /// its sockets, before it handles an input up to them.
-    pub fn get_limits(&self) -> (Nanos, Nanos) {
+    pub fn get_limits(&self) -> Option<(Nanos, Nanos)> {
         let header = self.table.get_header();
         let gate = header.gate.load(SeqCst);
-        (header.horizon.load(SeqCst), gate)
+        (self.get_entry().membership.load(SeqCst) == membership::ATTACHED).then(|| (header.horizon.load(SeqCst), gate))
     }
 
     /// Reserves `byte_count` bytes of the datagram buffer of `recipient`. Returns false if more than `capacity` would

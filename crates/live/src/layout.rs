@@ -81,6 +81,7 @@ impl Layout {
             id: node.0,
             genesis: self.get_genesis_path(),
             genesis_cache: None,
+            clock_table: None,
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),
             event_log: directory.join("events.log"),

@@ -1,37 +1,49 @@
-//! True time: the host's clock, measured from genesis. A node's own clock adds its modelled error to it.
+//! True time, measured from genesis. A node's own clock adds its modelled error to it.
 
 use crate::sys;
+use slotsim_clock::ClockTable;
 use slotsim_types::Nanos;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 /// The start of slot 0 on the host's clock. It is shared, so that a correction reaches every thread.
 static GENESIS_UNIX_TIME: AtomicI64 = AtomicI64::new(0);
 
-/// The process's slot clock.
-#[derive(Clone, Copy, Debug)]
-pub struct Clock(());
+/// The source of true time.
+#[derive(Clone, Debug)]
+pub enum Clock {
+    /// The system clock. An input's timestamp is at least the time at which it really became available.
+    Wall,
+    /// The protocol clock. Every timestamp is the model's, and the clock waits until the input has been handled.
+    Protocol(Arc<ClockTable>),
+}
 
 impl Clock {
-    /// Starts the clock, or corrects it and all of its copies.
-    pub fn set_genesis(genesis_unix_time: Nanos) -> Clock {
-        GENESIS_UNIX_TIME.store(genesis_unix_time, Ordering::Relaxed);
-        Clock(())
+    pub fn get_time(&self) -> Nanos {
+        match self {
+            Clock::Wall => convert_from_unix(sys::get_unix_time()),
+            Clock::Protocol(table) => table.get_time(),
+        }
     }
 
-    pub fn get_time(self) -> Nanos {
-        self.convert_from_unix(sys::get_unix_time())
+    /// Returns when something happened that the model puts at `modelled_time`, and `get_actual_time` on the wall clock.
+    pub fn select_time(&self, modelled_time: Nanos, get_actual_time: impl FnOnce() -> Nanos) -> Nanos {
+        match self {
+            Clock::Wall => get_actual_time(),
+            Clock::Protocol(_) => modelled_time,
+        }
     }
+}
 
-    /// Returns when the process last continued after a pause, or a time long before genesis.
-    pub fn get_resume_time(self) -> Nanos {
-        self.convert_from_unix(sys::get_resume_time())
-    }
+/// Starts or corrects the wall clock.
+pub fn set_genesis(genesis_unix_time: Nanos) {
+    GENESIS_UNIX_TIME.store(genesis_unix_time, Ordering::Relaxed);
+}
 
-    pub fn convert_from_unix(self, unix_time: Nanos) -> Nanos {
-        unix_time - GENESIS_UNIX_TIME.load(Ordering::Relaxed)
-    }
+pub fn convert_from_unix(unix_time: Nanos) -> Nanos {
+    unix_time - GENESIS_UNIX_TIME.load(Ordering::Relaxed)
+}
 
-    pub fn convert_to_unix(self, time: Nanos) -> Nanos {
-        time.saturating_add(GENESIS_UNIX_TIME.load(Ordering::Relaxed))
-    }
+pub fn convert_to_unix(time: Nanos) -> Nanos {
+    time.saturating_add(GENESIS_UNIX_TIME.load(Ordering::Relaxed))
 }

@@ -1,23 +1,26 @@
 //! Calls the node's handler and carries out its outputs.
 //!
 //! A node has a modelled core of its own: a handler starts when its input is due and the previous handler has
-//! finished, and takes the CPU time that it really used. Its messages enter the modelled uplink when it finishes
-//! there, so modelled latency absorbs short waits for a real core. No message is delivered before its actual receipt.
+//! finished, and takes the CPU time that it really used. Its messages enter the modelled uplink when it finishes there.
+//! On the protocol clock that is the node's time, and the time scale applies to the CPU time. On the wall clock the
+//! modelled core only lets modelled latency absorb short waits for a real core.
 
 use crate::handler_time::HandlerStopwatch;
+use crate::jobs::{Job, PendingJobs};
 use crate::network::InFlight;
 use crate::process::Process;
 use crate::proof_delay::ProofDelays;
 use crate::queue::{TimeQueue, Urgency};
 use crate::scheduling::PriorityThread;
-use crate::workers::Workers;
+use crate::workers::{Completion, Workers};
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
 use anyhow::Context as _;
-use slotsim_backend::get_thread_cpu_time;
+use slotsim_backend::{FSYNC_DURATION, READ_DURATION, get_thread_cpu_time, scale_duration};
+use slotsim_clock::{Wait, get_monotonic_time};
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority, Timer};
-use std::mem;
+use slotsim_types::{Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority, StoredState, Timer};
+use std::{mem, sync::atomic::Ordering};
 
 /// A message enters the modelled uplink at most the slot length divided by this before it is really sent.
 const DEPARTURE_CREDIT_DIVISOR: Nanos = 50;
@@ -29,10 +32,28 @@ pub enum Item {
     Input(TimedInput),
 }
 
+impl Item {
+    /// Returns whether the item must follow every message that arrives before it: a deadline, the choice of a bid, or
+    /// a timeout that starts retries on the slot path.
+    fn is_gated(&self) -> bool {
+        use Timer::*;
+        let Item::Input(TimedInput { input: Input::Timer(timer), .. }) = self else { return false };
+        matches!(timer, Deadline(_) | SlotStart(_) | Broadcast(_) | ObservationCollection(_))
+    }
+}
+
 pub struct TimedInput {
-    pub input: Input,
-    /// The delay that hosts added before the input was due, if it concerns a proof.
-    pub host_delay: Nanos,
+    input: Input,
+    /// The delay that hosts added before the input was due.
+    host_delay: Nanos,
+}
+
+/// The times up to which items may be handled.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub horizon: Nanos,
+    /// For gated items.
+    pub gate: Nanos,
 }
 
 /// One start of a node, with its disk and workers.
@@ -40,9 +61,17 @@ pub struct Driver<'process> {
     pub process: &'process mut Process,
     pub clock: Clock,
     pub store: Store,
-    pub workers: Workers,
+    pub jobs: PendingJobs,
     pub queue: TimeQueue<Item>,
     pub proof_delays: ProofDelays,
+    /// When the latest handler finished.
+    pub now: Nanos,
+    /// When the node last started or continued. Whatever fell due before happens then.
+    pub resume_time: Nanos,
+    pub has_handled_deadline: bool,
+    workers: Workers,
+    /// The latest timestamp of a handled input.
+    latest_due: Nanos,
     node: Box<dyn Node>,
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
@@ -60,9 +89,14 @@ impl<'process> Driver<'process> {
         store: Store,
         priority_thread: &PriorityThread,
     ) -> Result<Self, NodeError> {
-        let workers =
-            Workers::start(clock, process.notifier.clone(), store.get_flusher(), store.get_reader(), priority_thread)
-                .context("cannot start the flusher thread")?;
+        let workers = Workers::start(
+            clock.clone(),
+            process.notifier.clone(),
+            store.get_flusher(),
+            store.get_reader(),
+            priority_thread,
+        )
+        .context("cannot start the flusher thread")?;
         Ok(Driver {
             queue: TimeQueue::new(process.get_bulk_slack()),
             node: process.environment.create_node(),
@@ -70,6 +104,11 @@ impl<'process> Driver<'process> {
             clock,
             store,
             workers,
+            jobs: PendingJobs::default(),
+            now: Nanos::MIN,
+            resume_time: Nanos::MIN,
+            has_handled_deadline: false,
+            latest_due: Nanos::MIN,
             proof_delays: ProofDelays::default(),
             outputs: Vec::new(),
             modelled_finish: Nanos::MIN,
@@ -80,13 +119,106 @@ impl<'process> Driver<'process> {
         })
     }
 
+    pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError> {
+        self.poll_attachment();
+        let time = self.resume_time.max(self.clock.get_time());
+        self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })?;
+        self.release_effects()
+    }
+
     /// Stops the workers and closes the store.
     pub fn stop(self) {
         self.workers.stop();
     }
 
     pub fn queue_input(&mut self, due: Nanos, input: Input) {
-        self.queue.push(due, Urgency::Prompt, Item::Input(TimedInput { input, host_delay: 0 }));
+        self.queue_timed_input(due, TimedInput { input, host_delay: 0 });
+    }
+
+    fn queue_timed_input(&mut self, due: Nanos, input: TimedInput) {
+        let urgency = match &input.input {
+            Input::Message { message, .. } => self.get_urgency(message),
+            Input::Timer(Timer::Deadline(_)) | Input::Flushed => Urgency::Passive,
+            _ => Urgency::Prompt,
+        };
+        self.queue.push(due, urgency, Item::Input(input));
+    }
+
+    /// Queues what the workers have finished and what clients have submitted.
+    pub fn queue_completions(&mut self) -> Result<(), NodeError> {
+        self.process.notifier.clear_readable();
+        while let Some(completion) = self.workers.take_completion() {
+            match completion {
+                Completion::Flushed { flush_count, finished_at } => {
+                    for _ in 0..flush_count {
+                        let job = self.jobs.flushes.pop_front().expect("a flush is pending");
+                        self.queue_completion(job, finished_at, Input::Flushed);
+                    }
+                }
+                Completion::Read { purpose, result, finished_at } => {
+                    let job = self.jobs.reads.pop_front().expect("a read is pending");
+                    self.queue_completion(job, finished_at, Input::ReadCompleted { purpose, result });
+                }
+                Completion::Proved { job, .. } if job.is_cancelled.load(Ordering::Relaxed) => {}
+                Completion::Proved { job, used_cpu_time } => {
+                    self.log_measurement(Measurement::ProverCpu { slot: job.block.slot, cpu_time: used_cpu_time });
+                    // A wait for a core shows as host delay when the proof departs.
+                    let due = self.jobs.proof.take().expect("a proof is pending").modelled_finish;
+                    self.queue_input(due, Input::ProofComputed(job.block));
+                }
+                Completion::Failed(error) => return Err(NodeError::Disk(error.into())),
+            }
+        }
+        while let Ok(input) = self.process.client_inputs.try_recv() {
+            let time = match self.clock {
+                Clock::Wall => self.clock.get_time(),
+                Clock::Protocol(_) => self.process.network.get_participant().hold_current_time(),
+            };
+            self.queue_input(time, input);
+        }
+        Ok(())
+    }
+
+    fn queue_completion(&mut self, job: Job, finished_at: Nanos, input: Input) {
+        let due = self.clock.select_time(job.modelled_finish, || finished_at);
+        let host_delay = job.host_delay.saturating_add((due - job.modelled_finish).max(0));
+        self.queue_timed_input(due, TimedInput { input, host_delay });
+    }
+
+    /// Rejoins the protocol clock after a pause or a forced release. A node whose disk hangs stays out until it answers.
+    pub fn poll_attachment(&mut self) {
+        if matches!(self.clock, Clock::Protocol(_))
+            && self.jobs.get_next_time() > self.clock.get_time()
+            && let Some(time) = self.process.network.get_participant_mut().poll_attachment()
+        {
+            self.resume_time = time;
+        }
+    }
+
+    /// A node that is not attached may handle nothing.
+    pub fn get_protocol_limits(&self) -> Limits {
+        let (horizon, gate) = self.process.network.get_participant().get_limits().unwrap_or((Nanos::MIN, Nanos::MIN));
+        Limits { horizon, gate }
+    }
+
+    /// Returns what the earliest item or job waits for on the protocol clock; `None` if there is work now.
+    pub fn find_wait(&self) -> Option<Wait> {
+        let (limits, job_time) = (self.get_protocol_limits(), self.jobs.get_next_time());
+        match self.queue.peek().filter(|&(due, _)| due < job_time) {
+            _ if job_time <= self.clock.get_time() && limits.horizon == Nanos::MIN => Some(Wait::Worker),
+            Some((due, item)) if item.is_gated() => (due > limits.gate).then_some(Wait::Gate(due)),
+            Some((due, _)) => (due > limits.horizon).then_some(Wait::Horizon(due)),
+            None if job_time <= limits.horizon => Some(Wait::Worker),
+            None => Some(Wait::Horizon(job_time)),
+        }
+    }
+
+    /// Removes the earliest item if `limits` allow it. On the protocol clock it also waits for every job that the model
+    /// finishes before it.
+    pub fn pop_ready_item(&mut self, limits: Limits) -> Option<(Nanos, Item)> {
+        let job_time = self.clock.select_time(self.jobs.get_next_time(), || Nanos::MAX);
+        self.queue
+            .pop_if(|due, item| due < job_time && due <= if item.is_gated() { limits.gate } else { limits.horizon })
     }
 
     pub fn get_urgency(&self, message: &Message) -> Urgency {
@@ -96,21 +228,21 @@ impl<'process> Driver<'process> {
     }
 
     pub fn log_measurement(&mut self, measurement: Measurement) {
-        self.process
-            .log
-            .append_entry(&LogEntry { time: self.clock.get_time(), item: LogItem::Measurement(measurement) });
+        let time = self.clock.select_time(self.now, || self.clock.get_time());
+        self.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
     }
 
     pub fn handle_item(&mut self, due: Nanos, item: Item) -> Result<(), NodeError> {
         match item {
+            Item::Input(TimedInput { input: Input::ProofComputed(block), .. }) if block != self.jobs.proof_block => {
+                Ok(())
+            }
             Item::Input(input) => self.handle_input(due, input),
             Item::Arrival(in_flight) => {
                 if let Some(delivery) = self.process.network.pass_downlink(&in_flight) {
                     let (from, message) = (in_flight.envelope.from, in_flight.envelope.message);
-                    let urgency = self.get_urgency(&message);
                     let input = Input::Message { from, received_at: delivery.time, message };
-                    let input = TimedInput { input, host_delay: delivery.host_delay };
-                    self.queue.push(delivery.time, urgency, Item::Input(input));
+                    self.queue_timed_input(delivery.time, TimedInput { input, host_delay: delivery.host_delay });
                 }
                 Ok(())
             }
@@ -118,24 +250,30 @@ impl<'process> Driver<'process> {
     }
 
     /// Calls the handler. The `received_at` of a queued message is a true time, which becomes the node's time here.
-    pub fn handle_input(&mut self, due: Nanos, timed_input: TimedInput) -> Result<(), NodeError> {
+    fn handle_input(&mut self, due: Nanos, timed_input: TimedInput) -> Result<(), NodeError> {
         let TimedInput { mut input, mut host_delay } = timed_input;
-        let now = self.clock.get_time();
-        let clock_offset = self.process.environment.get_clock_offset(now);
         // Whatever fell due during a pause happens when the pause ends, and that delay is not the host's.
-        let resume_time = self.clock.get_resume_time();
-        if due < resume_time {
-            host_delay = 0;
-        } else {
-            match &input {
-                Input::Timer(Timer::Deadline(_)) => self.log_measurement(Measurement::TimerHostDelay(now - due)),
-                Input::Message { message, .. } if let Some(proof) = message.get_proof() => {
-                    self.proof_delays.record_arrival(proof.claim.block, due, host_delay);
-                }
-                _ => {}
+        let is_overdue = due < self.resume_time;
+        let due = due.max(self.resume_time);
+        let modelled_start = self.modelled_finish.max(due);
+        self.now = self.clock.select_time(modelled_start, || self.clock.get_time());
+        let (now, clock_offset) = (self.now, self.process.environment.get_clock_offset(self.now));
+        // Within its window the protocol clock lets an input follow one with a later timestamp.
+        self.latest_due = self.latest_due.max(due);
+        let order_delay = self.clock.select_time(self.latest_due - due, || 0);
+        host_delay = if is_overdue { 0 } else { host_delay.saturating_add(order_delay) };
+        self.has_handled_deadline |= matches!(input, Input::Timer(Timer::Deadline(_)));
+        match &input {
+            _ if is_overdue => {}
+            Input::Timer(Timer::Deadline(_)) => {
+                let delay = self.clock.select_time(order_delay, || now - due);
+                self.log_measurement(Measurement::TimerHostDelay(delay));
             }
+            Input::Message { message, .. } if let Some(proof) = message.get_proof() => {
+                self.proof_delays.record_arrival(proof.claim.block, due + order_delay, host_delay);
+            }
+            _ => {}
         }
-        let due = due.max(resume_time);
         if let Input::Message { received_at, .. } = &mut input {
             *received_at = due + clock_offset;
         }
@@ -145,20 +283,22 @@ impl<'process> Driver<'process> {
         let mut context =
             Context { now: now + clock_offset, node: *id, config, backend: &**backend, outputs: &mut outputs };
         self.stopwatch.start_handler(get_thread_cpu_time);
+        let started_at = get_monotonic_time();
         self.node.handle_input(&mut context, input);
-        let finished_at = self.clock.get_time();
-        let cpu_time = self.stopwatch.finish_handler(finished_at - now, get_thread_cpu_time);
-        self.modelled_finish = self.modelled_finish.max(due) + cpu_time;
+        let cpu_time = self.stopwatch.finish_handler(get_monotonic_time() - started_at, get_thread_cpu_time);
+        let scaled_cpu_time = scale_duration(cpu_time, self.process.work_time_factor);
+        self.modelled_finish = modelled_start + self.clock.select_time(scaled_cpu_time, || cpu_time);
+        self.now = self.clock.select_time(self.modelled_finish, || self.clock.get_time());
         self.has_handled_input = true;
 
-        let timing = HandlerTiming { started_at: now, finished_at, clock_offset, host_delay };
+        let timing = HandlerTiming { started_at: now, clock_offset, host_delay };
         outputs.drain(..).try_for_each(|output| self.handle_output(output, &timing))?;
         self.outputs = outputs;
         Ok(())
     }
 
     fn handle_output(&mut self, output: Output, timing: &HandlerTiming) -> Result<(), NodeError> {
-        let now = timing.finished_at;
+        let now = self.now;
         let process = &mut *self.process;
         match output {
             Output::Send { to, message } if to == process.id => {
@@ -171,8 +311,7 @@ impl<'process> Driver<'process> {
                 let departure = self.modelled_finish.max(now - credit);
                 let host_delay = timing.host_delay.saturating_add(departure - self.modelled_finish);
                 let conditions = process.environment.get_network_conditions(now);
-                let unix_time = self.clock.convert_to_unix(now);
-                process.network.queue_message(conditions, (to, message), departure, host_delay, unix_time);
+                process.network.queue_message(conditions, (to, message), departure, host_delay, now);
             }
             Output::SetTimer { at, timer } => {
                 // A timer for a time that had passed before the handler's input was due is not late.
@@ -183,13 +322,27 @@ impl<'process> Driver<'process> {
                 self.store.set_disk_full(process.environment.is_disk_full(now));
                 self.store.append(write).map_err(|error| NodeError::Disk(error.into()))?;
             }
-            Output::Flush => self.unrequested_flush_count += 1,
+            Output::Flush => {
+                let environment = &process.environment;
+                let duration =
+                    scale_duration(FSYNC_DURATION, process.work_time_factor) + environment.get_flush_delay(now);
+                let modelled_finish = self.jobs.flush_timer.start_flush(now, duration);
+                self.jobs
+                    .flushes
+                    .push_back(Job { modelled_finish, host_delay: timing.host_delay + now - self.modelled_finish });
+                self.unrequested_flush_count += 1;
+            }
             Output::WriteSnapshot(snapshot) => self.store.write_snapshot(snapshot),
             Output::Read { purpose, read } => {
+                let modelled_finish = now + scale_duration(READ_DURATION, process.work_time_factor);
+                self.jobs.reads.push_back(Job { modelled_finish, host_delay: timing.host_delay });
                 self.workers.request_read(purpose, read).context("cannot start a read")?
             }
             Output::Prove { block, cpu_time } => {
-                self.workers.start_proof(block, cpu_time, self.modelled_finish).context("cannot start the prover")?;
+                self.jobs.proof =
+                    Some(Job { modelled_finish: self.modelled_finish.saturating_add(cpu_time), host_delay: 0 });
+                self.jobs.proof_block = block;
+                self.workers.start_proof(process.id, block, cpu_time).context("cannot start the prover")?;
             }
             Output::PayloadRetrieved { id, payload } => self.retrievals.push((id, payload)),
             Output::Work(_) => {}
@@ -201,13 +354,15 @@ impl<'process> Driver<'process> {
     /// Makes the outputs of a batch of inputs visible to peers and clients, after their events are in the log.
     pub fn release_effects(&mut self) -> Result<(), NodeError> {
         self.stopwatch.finish_batch();
-        let now = self.clock.get_time();
+        let now = self.clock.select_time(self.now, || self.clock.get_time());
         let process = &mut *self.process;
         process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
-        process.network.transport.send_queued_messages(self.clock.convert_to_unix(now));
+        process.network.transport.send_queued_messages(now);
         if self.unrequested_flush_count > 0 {
             let flush_count = mem::take(&mut self.unrequested_flush_count);
-            self.workers.request_flush(flush_count, process.environment.get_flush_delay(now));
+            // On the protocol clock a slow disk is part of the flush's timestamp, and costs no wall time.
+            self.workers
+                .request_flush(flush_count, self.clock.select_time(0, || process.environment.get_flush_delay(now)));
             process.api.get_counters().flushes.inc_by(flush_count as u64);
         }
         if mem::take(&mut self.has_handled_input) {
@@ -225,7 +380,6 @@ impl<'process> Driver<'process> {
 /// The times of one call of the handler.
 struct HandlerTiming {
     started_at: Nanos,
-    finished_at: Nanos,
     clock_offset: Nanos,
     host_delay: Nanos,
 }

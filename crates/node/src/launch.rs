@@ -12,6 +12,9 @@ use std::{ffi::OsString, io, path::PathBuf};
 
 pub const READY_PREFIX: &str = "ready ";
 
+/// A node that has `--clock-table` inherits an `eventfd` with this number, through which the keeper wakes it.
+pub const WAKE_DESCRIPTOR: std::os::fd::RawFd = 3;
+
 /// The exit status after a failed write or flush (R4).
 pub const DISK_FAILURE_EXIT_STATUS: u8 = 4;
 
@@ -27,6 +30,9 @@ pub struct NodeArguments {
     /// The decoded genesis file that `slotsim host` has written, to use instead of --genesis
     #[arg(long, hide = true)]
     pub genesis_cache: Option<PathBuf>,
+    /// The host's protocol clock, to use instead of the system clock
+    #[arg(long, hide = true)]
+    pub clock_table: Option<PathBuf>,
     /// The node's secret file
     #[arg(long)]
     pub secrets: PathBuf,
@@ -48,15 +54,17 @@ impl NodeArguments {
             ("--data-directory", self.data_directory.clone().into()),
             ("--event-log", self.event_log.clone().into()),
         ];
-        let cache_option = self.genesis_cache.clone().map(|path| ("--genesis-cache", path.into()));
-        options.into_iter().chain(cache_option).flat_map(|(name, value)| [name.into(), value]).collect()
+        let optional_paths = [("--genesis-cache", &self.genesis_cache), ("--clock-table", &self.clock_table)];
+        let paths = optional_paths.into_iter().filter_map(|(name, path)| Some((name, path.clone()?.into())));
+        options.into_iter().chain(paths).flat_map(|(name, value)| [name.into(), value]).collect()
     }
 }
 
 /// One JSON line on a node's standard input.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// Starts the protocol. `is_restart` is false only for the first start of a run, which precedes slot 1.
+    /// Starts the protocol. `is_restart` is false only for the first start of a run, which precedes slot 1. A node
+    /// on the protocol clock does not use `genesis_unix_nanos`.
     Start { genesis_unix_nanos: i64, is_restart: bool },
     /// Moves the start of slot 0, after the host's clock has drifted from the other hosts' clocks.
     CorrectClock { genesis_unix_nanos: i64 },

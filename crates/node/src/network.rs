@@ -1,11 +1,13 @@
 //! The link model applied to real sockets.
 //!
 //! A sender runs its uplink, stamps the modelled arrival in the frame and sends it at once. The recipient holds the
-//! message until that arrival, runs its downlink, and delivers at the later of the result and the actual receipt.
+//! message until that arrival, runs its downlink, and delivers at the result. On the wall clock a
+//! later actual receipt delays that; the protocol clock waits for the receipt instead.
 
-use crate::clock::Clock;
+use crate::clock::{self, Clock};
 use crate::transport::{Envelope, Received, Stamp, Transport};
 use slotsim_api::ApiHandle;
+use slotsim_clock::Participant;
 use slotsim_link::{Downlink, DropCause, NetworkConditions, Topology, Uplink};
 use slotsim_results::Measurement;
 use slotsim_types::{Config, Message, Nanos, NodeId, SECOND, Slot};
@@ -35,6 +37,8 @@ pub struct Delivery {
 /// One node's sockets and modelled link.
 pub struct Network {
     pub transport: Transport,
+    /// `None` on the wall clock.
+    participant: Option<Participant>,
     config: Arc<Config>,
     topology: Arc<Topology>,
     api: Arc<ApiHandle>,
@@ -51,6 +55,7 @@ pub struct Network {
 impl Network {
     pub fn new(
         transport: Transport,
+        participant: Option<Participant>,
         config: Arc<Config>,
         topology: Arc<Topology>,
         node: NodeId,
@@ -59,6 +64,7 @@ impl Network {
         let (uplink, downlink) = (Uplink::new(node), Downlink::new(node));
         Network {
             transport,
+            participant,
             config,
             topology,
             api,
@@ -79,7 +85,7 @@ impl Network {
         (to, message): (NodeId, Message),
         departure: Nanos,
         host_delay: Nanos,
-        unix_time: Nanos,
+        now: Nanos,
     ) {
         let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
         self.sent_byte_count += wire_size as u64;
@@ -92,17 +98,39 @@ impl Network {
             *self.queue_drop_counts.entry(message.get_retrieval_slot()).or_default() += 1;
         }
         let stamp = arrival.ok().map(|arrival| Stamp { arrival, host_delay });
-        if !stamp.is_some_and(|stamp| self.transport.queue_message(to, stamp, message, unix_time)) {
-            counters.dropped_messages.inc_by(1);
+        // On the protocol clock the recipient sleeps until the arrival, so its datagram buffer could overflow.
+        let participant = self.participant.as_ref();
+        let reserve_space = |byte_count, capacity| {
+            participant.is_none_or(|participant| participant.reserve_datagram_space(to, byte_count, capacity))
+        };
+        match stamp.filter(|&stamp| self.transport.queue_message((to, message), stamp, now, reserve_space)) {
+            Some(stamp) => {
+                participant.into_iter().for_each(|participant| participant.announce_message(to, stamp.arrival))
+            }
+            None => _ = counters.dropped_messages.inc_by(1),
         }
     }
 
+    /// Panics on the wall clock, like the next method.
+    pub fn get_participant(&self) -> &Participant {
+        self.participant.as_ref().expect("the node is on the protocol clock")
+    }
+
+    pub fn get_participant_mut(&mut self) -> &mut Participant {
+        self.participant.as_mut().expect("the node is on the protocol clock")
+    }
+
+    /// Must follow each read of the sockets.
+    pub fn record_receipts(&mut self, message_count: usize) {
+        self.participant.iter_mut().for_each(|participant| participant.record_receipts(message_count));
+    }
+
     /// Counts a message toward [`MAX_HELD_BYTES`] until [`Network::pass_downlink`], or drops it.
-    pub fn hold_message(&mut self, received: Received, clock: Clock) -> Option<InFlight> {
+    pub fn hold_message(&mut self, received: Received, clock: &Clock) -> Option<InFlight> {
         let held_size = received.get_held_size(&self.config);
         let Received { envelope, unix_time, .. } = received;
         let wire_size = envelope.message.get_wire_size(&self.config);
-        let receipt_time = clock.convert_from_unix(unix_time);
+        let receipt_time = clock.select_time(envelope.stamp.arrival, || clock::convert_from_unix(unix_time));
         if self.held_bytes + held_size > MAX_HELD_BYTES || envelope.stamp.arrival.abs_diff(receipt_time) > MAX_HOLD_TIME
         {
             self.api.get_counters().dropped_messages.inc_by(1);

@@ -1,14 +1,21 @@
 //! The start and the lifetime of a node process.
 
-use crate::driver::{Driver, TimedInput};
+use crate::driver::Driver;
 use crate::event_loop::{EventLoop, LoopExit};
 use crate::scheduling;
 use crate::sys::{self, Notifier};
 use crate::{Command, DecodedGenesis, EventLogWriter, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets};
-use crate::{clock::Clock, control::ControlPipe, environment::Environment, network::Network, transport::Transport};
+use crate::{
+    clock::{self, Clock},
+    control::ControlPipe,
+    environment::Environment,
+    network::Network,
+    transport::Transport,
+};
 use anyhow::{Context, Result, anyhow};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
+use slotsim_clock::{ClockTable, Participant};
 use slotsim_results::Measurement;
 use slotsim_store::{Reader, Store};
 use slotsim_types::{Availability, Backend, Config, Input, Nanos, NodeId, Slot, Status};
@@ -32,6 +39,8 @@ pub struct Process {
     pub config: Arc<Config>,
     pub backend: Arc<dyn Backend>,
     pub environment: Environment,
+    /// Multiplies CPU and disk time on the protocol clock.
+    pub work_time_factor: f64,
     pub network: Network,
     pub api: Arc<ApiHandle>,
     pub client_inputs: mpsc::Receiver<Input>,
@@ -42,6 +51,15 @@ pub struct Process {
 
 /// Runs a node in this process until its standard input ends. [`crate::launch`] describes the sequence.
 pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
+    // This comes first, before another file can take the descriptor's number.
+    let notifier = if arguments.clock_table.is_some() { Notifier::inherit() } else { Notifier::new() };
+    let notifier = Arc::new(notifier.context("cannot open the wake descriptor")?);
+    let clock = match &arguments.clock_table {
+        Some(path) => Clock::Protocol(Arc::new(
+            ClockTable::open(path).with_context(|| format!("cannot open {}", path.display()))?,
+        )),
+        None => Clock::Wall,
+    };
     sys::retain_freed_memory();
     sys::watch_resumption();
     let genesis = match &arguments.genesis_cache {
@@ -53,7 +71,10 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         return Err(anyhow!("--id is {id}, but the run has {} nodes", config.get_node_count()).into());
     }
     let address = genesis.addresses[id.as_usize()];
-    let priority_thread = scheduling::configure_scheduling(&genesis, id)?;
+    let priority_thread = match clock {
+        Clock::Wall => scheduling::configure_scheduling(&genesis, id)?,
+        Clock::Protocol(_) => Default::default(),
+    };
     if config.availability == Availability::Full || !config.is_validator(id) {
         sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     }
@@ -62,15 +83,14 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(address.api).with_context(|| format!("cannot listen on {}", address.api))?;
     let (mut store, mut recovered) = open_store()?;
-    let mut process = Process::create(arguments, genesis, listener, store.get_reader())?;
+    let mut process = Process::create(arguments, genesis, listener, store.get_reader(), &clock, notifier)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
-    let Some((clock, mut is_restart)) = process.wait_for_start()? else { return Ok(()) };
+    let Some(mut is_restart) = process.wait_for_start()? else { return Ok(()) };
 
     loop {
         let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
-        let mut driver = Driver::new(&mut process, clock, store, &priority_thread)?;
-        driver.handle_input(clock.get_time(), TimedInput { input: Input::Start(stored_state), host_delay: 0 })?;
-        driver.release_effects()?;
+        let mut driver = Driver::new(&mut process, clock.clone(), store, &priority_thread)?;
+        driver.start_node(stored_state)?;
         let exit = EventLoop::new(&mut driver)?.run(&priority_thread);
         if !matches!(exit, Ok(LoopExit::ChainDamaged)) {
             // Events of the last batch remain after an error, and that error matters more than one from here.
@@ -94,6 +114,8 @@ impl Process {
         genesis: DecodedGenesis,
         listener: TcpListener,
         reader: Reader,
+        clock: &Clock,
+        notifier: Arc<Notifier>,
     ) -> Result<Process> {
         let (id, config) = (NodeId(arguments.id), genesis.config);
         let secrets = Secrets::read_file(&arguments.secrets)?;
@@ -106,7 +128,11 @@ impl Process {
         let transport = Transport::bind(&config, id, addresses, secrets.transport_key)
             .with_context(|| format!("cannot listen on {peer_address}"))?;
 
-        let notifier = Arc::new(Notifier::new()?);
+        let participant = match clock {
+            Clock::Wall => None,
+            Clock::Protocol(table) => Some(Participant::new(table.clone(), id)),
+        };
+
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
         let api_notifier = notifier.clone();
         let keys = genesis.keys;
@@ -122,8 +148,9 @@ impl Process {
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
-            network: Network::new(transport, config.clone(), environment.get_topology(), id, api.clone()),
+            network: Network::new(transport, participant, config.clone(), environment.get_topology(), id, api.clone()),
             control: ControlPipe::open()?,
+            work_time_factor: config.timing.slot_duration as f64 / 12e9,
             log: EventLogWriter::open(&arguments.event_log)?,
             id,
             config,
@@ -135,12 +162,13 @@ impl Process {
         })
     }
 
-    /// Returns the clock and whether this is a restart, or `None` if the control pipe ends first.
-    fn wait_for_start(&mut self) -> Result<Option<(Clock, bool)>> {
+    /// Returns whether this is a restart, or `None` if the control pipe ends first.
+    fn wait_for_start(&mut self) -> Result<Option<bool>> {
         while let Some(command) = self.control.read_command()? {
             match command {
                 Command::Start { genesis_unix_nanos, is_restart } => {
-                    return Ok(Some((Clock::set_genesis(genesis_unix_nanos), is_restart)));
+                    clock::set_genesis(genesis_unix_nanos);
+                    return Ok(Some(is_restart));
                 }
                 Command::CorrectClock { .. } => {}
                 Command::SetFaults { commands } => self.environment.apply_fault_commands(&commands)?,

@@ -3,18 +3,20 @@
 use slotsim_types::Nanos;
 use std::collections::BTreeMap;
 
-/// Whether the event loop must wake for an item as soon as it is due.
+/// When the event loop must wake for an item, and who waits for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Prompt,
-    /// The item may wait for the queue's slack, so that one wake-up handles several.
+    /// On the wall clock the item may wait for the queue's slack, so that one wake-up handles several.
     Deferrable,
+    /// Prompt, but no other node's view depends on it, so no deadline waits for it.
+    Passive,
 }
 
 /// Returns items by due time, then in the order of insertion, whatever their urgency.
 pub struct TimeQueue<T> {
     /// Indexed by [`Urgency`], and keyed by due time and sequence number.
-    lanes: [BTreeMap<(Nanos, u64), T>; 2],
+    lanes: [BTreeMap<(Nanos, u64), T>; 3],
     sequence: u64,
     slack: Nanos,
 }
@@ -36,10 +38,28 @@ impl<T> TimeQueue<T> {
         is_ready(due, entry.get()).then(|| (due, entry.remove()))
     }
 
+    /// Returns the earliest item with its due time.
+    pub fn peek(&self) -> Option<(Nanos, &T)> {
+        let entries = self.lanes.iter().filter_map(BTreeMap::first_key_value);
+        entries.min_by_key(|&(key, _)| key).map(|(key, item)| (key.0, item))
+    }
+
+    fn get_first_time(&self, urgency: Urgency) -> Nanos {
+        self.lanes[urgency as usize].keys().next().map_or(Nanos::MAX, |key| key.0)
+    }
+
+    pub fn get_next_time(&self) -> Nanos {
+        self.get_active_time().min(self.get_first_time(Urgency::Passive))
+    }
+
+    pub fn get_active_time(&self) -> Nanos {
+        self.get_first_time(Urgency::Prompt).min(self.get_first_time(Urgency::Deferrable))
+    }
+
     /// Returns the latest time at which the event loop may wake.
     pub fn get_wake_time(&self) -> Nanos {
-        let [prompt, deferrable] = self.lanes.each_ref().map(|lane| lane.keys().next().map_or(Nanos::MAX, |key| key.0));
-        prompt.min(deferrable.saturating_add(self.slack))
+        let prompt_time = self.get_first_time(Urgency::Prompt).min(self.get_first_time(Urgency::Passive));
+        prompt_time.min(self.get_first_time(Urgency::Deferrable).saturating_add(self.slack))
     }
 }
 
@@ -52,7 +72,7 @@ mod tests {
         let mut queue = TimeQueue::new(10);
         queue.push(5, Urgency::Deferrable, "chunk");
         assert_eq!(queue.get_wake_time(), 15);
-        queue.push(8, Urgency::Prompt, "deadline");
+        queue.push(8, Urgency::Passive, "deadline");
         queue.push(5, Urgency::Prompt, "proof");
         queue.push(9, Urgency::Deferrable, "late chunk");
         assert_eq!(queue.get_wake_time(), 5);

@@ -4,7 +4,7 @@ use crate::sys::{self, Notifier};
 use crate::{clock::Clock, scheduling::PriorityThread};
 use slotsim_backend::burn_cpu_time;
 use slotsim_store::{Flusher, Reader, StoreError};
-use slotsim_types::{BlockRef, Nanos, Read, ReadPurpose, ReadResult};
+use slotsim_types::{BlockRef, MILLISECOND, Nanos, NodeId, Read, ReadPurpose, ReadResult};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
@@ -12,6 +12,9 @@ use std::{io, sync::Arc, time::Duration};
 
 /// Reads that may wait for the disk. A further one blocks the event loop, because each read must be answered.
 const MAX_QUEUED_READS: usize = 4096;
+
+/// A prover shows the protocol clock that it is not stuck each time that it has used this much CPU time.
+const HEARTBEAT_CPU_TIME: Nanos = 20 * MILLISECOND;
 
 /// The result of a worker's job.
 pub enum Completion {
@@ -26,8 +29,6 @@ pub enum Completion {
 pub struct ProverJob {
     pub block: BlockRef,
     pub cpu_time: Nanos,
-    /// When the job would start on a host without other load.
-    pub modelled_start: Nanos,
     pub is_cancelled: Arc<AtomicBool>,
 }
 
@@ -76,9 +77,10 @@ impl Workers {
         let (flush_requests, requests) = mpsc::channel();
         let sender = completion_sender.clone();
         let nice_increment = priority_thread.get_flusher_nice_increment();
+        let flusher_clock = clock.clone();
         let run = move || {
             sys::lower_priority(nice_increment);
-            run_flusher(clock, &flusher, &requests, &sender)
+            run_flusher(&flusher_clock, &flusher, &requests, &sender)
         };
         let flush_thread = priority_thread.run_job(|| spawn_thread("flusher", run))?;
         Ok(Workers {
@@ -107,7 +109,7 @@ impl Workers {
     pub fn request_read(&mut self, purpose: ReadPurpose, read: Read) -> io::Result<()> {
         if self.read_requests.is_none() {
             let (read_requests, requests) = mpsc::sync_channel(MAX_QUEUED_READS);
-            let (clock, reader, sender) = (self.clock, self.reader.clone(), self.completion_sender.clone());
+            let (clock, reader, sender) = (self.clock.clone(), self.reader.clone(), self.completion_sender.clone());
             spawn_thread("reader", move || {
                 for (purpose, read) in requests {
                     sender.send(match reader.read(read) {
@@ -122,21 +124,21 @@ impl Workers {
     }
 
     /// Cancels the unfinished job, if there is one, and starts another.
-    pub fn start_proof(&mut self, block: BlockRef, cpu_time: Nanos, modelled_start: Nanos) -> io::Result<()> {
+    pub fn start_proof(&mut self, node: NodeId, block: BlockRef, cpu_time: Nanos) -> io::Result<()> {
         if self.prover_jobs.is_none() {
             let (prover_jobs, jobs) = mpsc::channel::<ProverJob>();
-            let sender = self.completion_sender.clone();
+            let (clock, sender) = (self.clock.clone(), self.completion_sender.clone());
             spawn_thread("prover", move || {
                 crate::scheduling::enter_prover_cores();
                 for job in jobs {
-                    let used_cpu_time = burn_cpu_time(job.cpu_time, &job.is_cancelled);
+                    let used_cpu_time = run_prover(&clock, node, &job);
                     sender.send(Completion::Proved { job, used_cpu_time });
                 }
             })?;
             self.prover_jobs = Some(prover_jobs);
         }
         std::mem::take(&mut self.is_proof_cancelled).store(true, Ordering::Relaxed);
-        let job = ProverJob { block, cpu_time, modelled_start, is_cancelled: self.is_proof_cancelled.clone() };
+        let job = ProverJob { block, cpu_time, is_cancelled: self.is_proof_cancelled.clone() };
         self.prover_jobs.iter().try_for_each(|jobs| jobs.send(job.clone())).map_err(io::Error::other)
     }
 
@@ -152,8 +154,20 @@ fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<
     thread::Builder::new().name(name.into()).spawn(body)
 }
 
+/// Returns the CPU time used.
+fn run_prover(clock: &Clock, node: NodeId, job: &ProverJob) -> Nanos {
+    let mut used_cpu_time = 0;
+    while used_cpu_time < job.cpu_time && !job.is_cancelled.load(Ordering::Relaxed) {
+        used_cpu_time += burn_cpu_time(HEARTBEAT_CPU_TIME.min(job.cpu_time - used_cpu_time), &job.is_cancelled);
+        if let Clock::Protocol(table) = clock {
+            table.record_heartbeat(node);
+        }
+    }
+    used_cpu_time
+}
+
 /// Serves all waiting requests with one fsync, until the first failure (R4).
-fn run_flusher(clock: Clock, flusher: &Flusher, requests: &Receiver<FlushRequest>, sender: &CompletionSender) {
+fn run_flusher(clock: &Clock, flusher: &Flusher, requests: &Receiver<FlushRequest>, sender: &CompletionSender) {
     while let Ok(first) = requests.recv() {
         let flush_count = first.flush_count + requests.try_iter().map(|request| request.flush_count).sum::<usize>();
         thread::sleep(Duration::from_nanos(first.injected_delay as u64));

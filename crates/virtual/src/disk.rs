@@ -2,6 +2,7 @@
 
 use crate::archive::{Archive, SharedChain};
 use parking_lot::Mutex;
+use slotsim_backend::FlushTimer;
 use slotsim_types::{
     Aggregate, ChainSegment, Config, CustodyChange, Fragment, INITIAL_BUFFER_CAPACITY, Nanos, NodeId, PayloadId,
     PrefetchStage, Read, ReadResult, SafetyState, Slot, Snapshot, StoredState, WorkingSet, Write, derive_index,
@@ -27,8 +28,7 @@ struct Journal {
     synced_count: u64,
     /// For each outstanding flush, the value that `synced_count` has once it completes.
     flush_targets: VecDeque<u64>,
-    fsync_start: Nanos,
-    fsync_finish: Nanos,
+    flush_timer: FlushTimer,
 }
 
 /// The durable contents of a disk at one instant, for the checker's audit.
@@ -54,8 +54,7 @@ impl Disk {
                 unsynced_writes: VecDeque::with_capacity(2 * INITIAL_BUFFER_CAPACITY),
                 synced_count: 0,
                 flush_targets: VecDeque::with_capacity(INITIAL_BUFFER_CAPACITY),
-                fsync_start: Nanos::MIN,
-                fsync_finish: Nanos::MIN,
+                flush_timer: FlushTimer::default(),
             },
         }
     }
@@ -101,12 +100,8 @@ impl Disk {
     /// that wait for the next one share it.
     #[inline]
     pub fn start_flush(&mut self, now: Nanos, fsync_duration: Nanos) -> Nanos {
-        if now > self.journal.fsync_start {
-            self.journal.fsync_start = now.max(self.journal.fsync_finish);
-            self.journal.fsync_finish = self.journal.fsync_start + fsync_duration;
-        }
         self.journal.flush_targets.push_back(self.journal.synced_count + self.journal.unsynced_writes.len() as u64);
-        self.journal.fsync_finish
+        self.journal.flush_timer.start_flush(now, fsync_duration)
     }
 
     /// Makes the writes of the oldest outstanding flush durable.
@@ -144,7 +139,7 @@ impl Disk {
         }
         self.journal.unsynced_writes.clear();
         self.journal.flush_targets.clear();
-        (self.journal.fsync_start, self.journal.fsync_finish) = (Nanos::MIN, Nanos::MIN);
+        self.journal.flush_timer = FlushTimer::default();
     }
 
     /// Moves the tip back by at least `slot_count` slots and discards all later data, votes included.

@@ -1,17 +1,13 @@
 //! What all partitions of a run share.
 
 use crate::error::{Error, Result};
-use slotsim_backend::{ModelledBackend, RealBackend};
+use slotsim_backend::{FSYNC_DURATION, ModelledBackend, READ_DURATION, RealBackend, scale_duration};
 use slotsim_core::Protocol;
 use slotsim_link::Topology;
 use slotsim_results::RecorderOptions;
 use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Digest, MICROSECOND, Nanos, Node, NodeId, Slot, Work};
+use slotsim_types::{Backend, Config, Digest, Nanos, Node, NodeId, Slot, Work};
 use std::sync::Arc;
-
-/// The time of an fdatasync, and of a read, before `virtual.work_time_factor` applies.
-const FSYNC_DURATION: Nanos = 2000 * MICROSECOND;
-const READ_DURATION: Nanos = 50 * MICROSECOND;
 
 /// Replaces or wraps a node each time that it starts. Tests use it to inject bugs.
 pub type NodeWrapper = Arc<dyn Fn(NodeId, Box<dyn Node>) -> Box<dyn Node> + Send + Sync>;
@@ -98,12 +94,6 @@ impl Setup {
         let backend_parts = ["payload bytes", "signatures", "execution"].into_iter().filter(|_| !is_real);
         ["time", "network", "disks", "proving"].into_iter().chain(backend_parts).map(String::from).collect()
     }
-}
-
-/// Multiplies a non-negative `duration` by `factor`, to the nearest nanosecond.
-#[inline]
-fn scale_duration(duration: Nanos, factor: f64) -> Nanos {
-    (duration as f64 * factor + 0.5) as Nanos
 }
 
 pub fn create_backend(scenario: &Scenario, config: Arc<Config>) -> Result<Arc<dyn Backend>> {

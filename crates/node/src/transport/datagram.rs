@@ -29,12 +29,20 @@ const MAX_RECEIVE_BATCHES: usize = 256;
 
 const MAX_SOCKET_COUNT: usize = 8;
 
+/// Returns an upper bound of what the kernel charges to a socket's buffer for `frame`: it rounds the allocation up to a
+/// power of two, and adds its own structures.
+pub fn estimate_buffer_bytes(frame: &Frame) -> u64 {
+    (frame.get_length() as u64 + 512).next_power_of_two() + 512
+}
+
 /// The UDP sockets of a node.
 ///
 /// A rebuild receives a burst of shards that exceeds the usual `net.core.rmem_max` of 208 KiB. Where one socket's buffer
 /// is too small, several share the port, and the kernel spreads the senders over them.
 pub struct DatagramSockets {
     sockets: Vec<Socket>,
+    /// The size of one socket's receive buffer, which is the same for every node of a host.
+    pub buffer_bytes: u64,
     /// Control frames, and shards. The second queue waits for the first, so that a builder's proof does not wait for
     /// its paced shards (`journal/multi-host.md`).
     send_queues: [VecDeque<(SocketAddr, Frame)>; 2],
@@ -64,6 +72,7 @@ impl DatagramSockets {
         let pacing_interval = if address.ip().is_loopback() { 0 } else { PACING_INTERVAL };
         let send_queues = Default::default();
         Ok(DatagramSockets {
+            buffer_bytes: (buffer_bytes / sockets.len()) as u64,
             sockets,
             send_queues,
             receive_buffer,

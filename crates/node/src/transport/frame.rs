@@ -26,7 +26,7 @@ const MAX_HANDSHAKE_AGE: Nanos = 60 * SECOND;
 pub struct Stamp {
     /// The modelled arrival at the recipient's downlink, as time since genesis.
     pub arrival: Nanos,
-    /// For a proof, the delay that hosts added before this hop.
+    /// The delay that hosts added to this message and to those that caused it.
     pub host_delay: Nanos,
 }
 
@@ -97,17 +97,16 @@ impl Codec {
         Frame([self.seal_prefix(to, header, bytes), data, padding])
     }
 
-    /// Returns the frame that opens a stream: it has no body, and `unix_time` in place of the arrival.
-    pub fn encode_handshake(&self, to: NodeId, unix_time: Nanos) -> Frame {
-        let header =
-            Header { from: self.node, stamp: Stamp { arrival: unix_time, host_delay: 0 }, ..Header::default() };
+    /// Returns the frame that opens a stream: it has no body, and the true time `now` in place of the arrival.
+    pub fn encode_handshake(&self, to: NodeId, now: Nanos) -> Frame {
+        let header = Header { from: self.node, stamp: Stamp { arrival: now, host_delay: 0 }, ..Header::default() };
         Frame([self.seal_prefix(to, header, vec![0; PREFIX_BYTES]), Bytes::new(), Bytes::new()])
     }
 
-    pub fn verify_handshake(&self, prefix: &[u8; PREFIX_BYTES], unix_time: Nanos) -> bool {
+    pub fn verify_handshake(&self, prefix: &[u8; PREFIX_BYTES], now: Nanos) -> bool {
         let header = decode_header(prefix);
         self.get_body_length(prefix) == Some(0)
-            && header.stamp.arrival.abs_diff(unix_time) <= MAX_HANDSHAKE_AGE as u64
+            && header.stamp.arrival.abs_diff(now) <= MAX_HANDSHAKE_AGE as u64
             && self.verify_mac(prefix, &[])
     }
 

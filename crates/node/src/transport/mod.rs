@@ -1,7 +1,7 @@
 //! Authenticated, unreliable delivery of messages between the nodes of a run.
 //!
 //! Small messages go between arbitrary pairs, so they are datagrams. Chunks and other large messages use streams.
-//! Nothing here blocks, and a full queue drops. All times are Unix times. `journal/transport.md` compares the options.
+//! Nothing here blocks, and a full queue drops. Each `now` is a true time. `journal/transport.md` compares the options.
 
 mod connection;
 mod datagram;
@@ -13,7 +13,7 @@ mod tests;
 pub use frame::{Envelope, Stamp};
 
 use crate::TransportKey;
-use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES};
+use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES, estimate_buffer_bytes};
 use frame::Codec;
 use libc::{POLLIN, POLLOUT, pollfd};
 use slotsim_types::{Config, Message, Nanos, NodeId};
@@ -57,14 +57,26 @@ impl Transport {
     }
 
     /// Queues `message` for [`Transport::send_queued_messages`]. Returns false if it was dropped.
-    pub fn queue_message(&mut self, to: NodeId, stamp: Stamp, message: Message, now: Nanos) -> bool {
+    ///
+    /// A datagram uses the stream instead unless `reserve_space` accepts the buffer space that it needs and the space
+    /// that a socket has for it.
+    pub fn queue_message(
+        &mut self,
+        (to, message): (NodeId, Message),
+        stamp: Stamp,
+        now: Nanos,
+        reserve_space: impl FnOnce(u64, u64) -> bool,
+    ) -> bool {
         // Short chunks also need flow control, because they come in bursts.
         let is_chunk = matches!(&message, Message::Gossip(gossip) if gossip.is_bulk())
             || matches!(message, Message::PayloadChunk(_));
         let is_control = !matches!(message, Message::Shard(_));
         let frame = self.codec.encode_frame(to, stamp, message);
         let address = self.addresses[to.as_usize()];
-        if is_chunk || frame.get_length() > MAX_DATAGRAM_BYTES {
+        if is_chunk
+            || frame.get_length() > MAX_DATAGRAM_BYTES
+            || !reserve_space(estimate_buffer_bytes(&frame), self.datagrams.buffer_bytes)
+        {
             self.streams.queue_frame(&self.codec, to, address, frame, now)
         } else {
             self.datagrams.queue_frame(address, frame, is_control)
@@ -79,6 +91,11 @@ impl Transport {
     /// Returns when [`Transport::send_queued_messages`] must be called again, if paced datagrams wait.
     pub fn get_resume_time(&self) -> Option<Nanos> {
         self.datagrams.get_resume_time()
+    }
+
+    /// Iterates over the peers whose frames wait until they read their streams.
+    pub fn iter_blocked_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.streams.iter_blocked_peers()
     }
 
     /// Appends the descriptors to wait for. Unless `should_watch_streams`, stream data does not end the wait.

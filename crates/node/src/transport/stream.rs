@@ -109,6 +109,10 @@ impl Streams {
         }
     }
 
+    pub fn iter_blocked_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.outbound.iter().filter(|(_, connection)| connection.queued_bytes > 0).map(|(&peer, _)| peer)
+    }
+
     fn write_connection(&mut self, peer: NodeId, now: Nanos) {
         if self.outbound.get_mut(&peer).is_some_and(|connection| connection.write_queue(now).is_err()) {
             self.outbound.remove(&peer);

@@ -76,7 +76,7 @@ impl Pair {
     }
 
     fn send_message(&mut self, message: Message) -> bool {
-        let is_queued = self.sender.queue_message(RECIPIENT, STAMP, message, sys::get_unix_time());
+        let is_queued = self.sender.queue_message((RECIPIENT, message), STAMP, sys::get_unix_time(), |_, _| true);
         self.sender.send_queued_messages(sys::get_unix_time());
         is_queued
     }
@@ -218,7 +218,7 @@ fn refuses_peer_without_the_key() {
     let mut pair = Pair::new();
     let mut foreign = bind_transport(&pair.ports, NodeId(2), FOREIGN_KEY);
     for message in [create_block(), create_chunk(7)] {
-        assert!(foreign.queue_message(RECIPIENT, STAMP, message, sys::get_unix_time()));
+        assert!(foreign.queue_message((RECIPIENT, message), STAMP, sys::get_unix_time(), |_, _| true));
     }
     foreign.send_queued_messages(sys::get_unix_time());
     pair.expect_only_valid_traffic();
@@ -295,7 +295,7 @@ fn drops_for_a_stalled_peer_and_reconnects_to_a_restarted_one() {
     drop(recipient);
     for _ in 0..3 {
         poll_transport(&mut sender, &mut Vec::new());
-        sender.queue_message(RECIPIENT, STAMP, chunk.clone(), sys::get_unix_time());
+        sender.queue_message((RECIPIENT, chunk.clone()), STAMP, sys::get_unix_time(), |_, _| true);
         sender.send_queued_messages(sys::get_unix_time());
     }
     let mut pair = Pair { recipient: bind_transport(&ports, RECIPIENT, KEY), ports, sender, received };

@@ -1,0 +1,34 @@
+//! The flushes, reads and proof that the workers have not finished, with the times at which the model finishes them.
+
+use slotsim_backend::FlushTimer;
+use slotsim_types::{BlockRef, Nanos};
+use std::collections::VecDeque;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Job {
+    pub modelled_finish: Nanos,
+    /// The delay that hosts added before the job started.
+    pub host_delay: Nanos,
+}
+
+#[derive(Default)]
+pub struct PendingJobs {
+    pub flush_timer: FlushTimer,
+    pub flushes: VecDeque<Job>,
+    pub reads: VecDeque<Job>,
+    pub proof: Option<Job>,
+    /// The block of the latest proof. A proof of another block is cancelled, even if its burn has ended.
+    pub proof_block: BlockRef,
+}
+
+impl PendingJobs {
+    /// Returns the earliest timestamp of a completion that is not in the queue yet.
+    pub fn get_next_time(&self) -> Nanos {
+        self.flushes.front().map_or(Nanos::MAX, |job| job.modelled_finish).min(self.get_active_time())
+    }
+
+    /// The same without flushes, which lead only to attestations and records.
+    pub fn get_active_time(&self) -> Nanos {
+        self.reads.front().into_iter().chain(&self.proof).map(|job| job.modelled_finish).min().unwrap_or(Nanos::MAX)
+    }
+}
