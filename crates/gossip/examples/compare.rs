@@ -10,7 +10,7 @@ use harness::{
 };
 use slotsim_gossip::Overlay;
 use slotsim_link::NetworkEffect;
-use slotsim_types::{Config, GossipMode, MILLISECOND, NodeId};
+use slotsim_types::{Config, GossipMode, MILLISECOND, NodeId, TransportModel};
 use std::time::Instant;
 
 const PAYLOAD_BYTES: u32 = 2_000_000;
@@ -20,7 +20,7 @@ fn main() {
     println!("|---|---|---|---|---|---|---|---|---|");
     let designs = [1, 2, 4, 8].map(|stripe_count| (GossipMode::Segmented, stripe_count));
     for (mode, stripe_count) in designs.into_iter().chain([(GossipMode::Announced, 1), (GossipMode::Whole, 1)]) {
-        let mut config = Config::new_uniform(1000, 40);
+        let mut config = create_config();
         (config.gossip.mode, config.gossip.stripe_count) = (mode, stripe_count);
         let name = if mode == GossipMode::Segmented { format!("{stripe_count} stripes") } else { format!("{mode:?}") };
         let mut simulation = create_global_network(config.clone());
@@ -29,7 +29,7 @@ fn main() {
         run_slots(&format!("{name}, fastest third down"), &mut simulation, &[1, 10]);
     }
 
-    let create_simulation = || create_global_network(Config::new_uniform(1000, 40));
+    let create_simulation = || create_global_network(create_config());
     for third in Third::ALL {
         let mut simulation = create_simulation();
         let failed = third.select_validators(&simulation.config);
@@ -53,7 +53,7 @@ fn main() {
         run_slots(name, &mut simulation, &[1, 5]);
     }
     for time_scale in [2.0, 1.0] {
-        let mut simulation = create_scaled_global_network(Config::new_uniform(1000, 40), time_scale);
+        let mut simulation = create_scaled_global_network(create_config(), time_scale);
         run_slots(&format!("time_scale {time_scale}"), &mut simulation, &[1]);
         Third::Random.select_validators(&simulation.config).into_iter().for_each(|node| simulation.stop_node(node));
         run_slots(&format!("time_scale {time_scale}, random third down"), &mut simulation, &[1, 5]);
@@ -77,6 +77,10 @@ fn main() {
         std::hint::black_box(Overlay::new(&config));
         println!("Overlay::new for {validator_count} validators: {:.1?} of wall time", started_at.elapsed());
     }
+}
+
+fn create_config() -> Config {
+    Config { transport: TransportModel::Tcp, ..Config::new_uniform(1000, 40) }
 }
 
 /// Runs slots up to the last of `printed_slots`, which count from 1.

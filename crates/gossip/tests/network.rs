@@ -10,7 +10,7 @@ use harness::{
     },
 };
 use slotsim_link::NetworkEffect;
-use slotsim_types::{Availability, Config, GossipMode, MILLISECOND, NodeId};
+use slotsim_types::{Availability, Config, GossipMode, MILLISECOND, NodeId, TransportModel};
 
 const PAYLOAD_BYTES: u32 = 2_000_000;
 const MODES: [GossipMode; 3] = [GossipMode::Segmented, GossipMode::Whole, GossipMode::Announced];
@@ -51,6 +51,40 @@ fn fault_free_slot_costs_one_copy_one_timer_and_no_control_message() {
         assert_eq!((report.get_copies_per_node(), report.control_message_count), (1.0, 0));
         assert!(report.timer_count <= simulation.get_running_count());
         assert!(report.bulk_pairs.len() <= 4 * simulation.get_running_count());
+    }
+}
+
+fn create_tcp_network() -> Simulation {
+    create_global_network(Config { transport: TransportModel::Tcp, ..Config::new_uniform(1000, 40) })
+}
+
+#[test]
+fn slow_start_causes_no_repair() {
+    let mut simulation = create_tcp_network();
+    for payload_bytes in [60_000, 300_000, PAYLOAD_BYTES].repeat(10) {
+        let report = assert_delivery(&mut simulation, payload_bytes, 300.0);
+        assert_eq!((report.get_copies_per_node(), report.control_message_count), (1.0, 0), "{payload_bytes} bytes");
+    }
+}
+
+#[test]
+fn push_in_slow_start_is_not_requested_again() {
+    let mut simulation = create_tcp_network();
+    add_network_effect(&mut simulation, NetworkEffect::Delay(100 * MILLISECOND));
+    assert!(assert_delivery(&mut simulation, PAYLOAD_BYTES, 700.0).get_copies_per_node() < 1.02);
+}
+
+#[test]
+fn survives_any_third_under_slow_start() {
+    for (third, is_byzantine) in Third::ALL.into_iter().flat_map(|third| [(third, false), (third, true)]) {
+        let mut simulation = create_tcp_network();
+        if is_byzantine {
+            simulation.chunk_withholders.extend(third.select_validators(&simulation.config));
+        } else {
+            stop_third(&mut simulation, third);
+        }
+        let copy_count = assert_delivery(&mut simulation, PAYLOAD_BYTES, 900.0).get_copies_per_node();
+        assert!(copy_count < if is_byzantine { 1.25 } else { 1.1 }, "{third:?}: {copy_count} copies");
     }
 }
 

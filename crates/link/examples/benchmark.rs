@@ -3,7 +3,7 @@
 //! `cargo run --release -p slotsim-link --example benchmark`
 
 use slotsim_link::{Downlink, NetworkConditions, Profile, Topology, TopologyOptions, Uplink};
-use slotsim_types::{NodeId, Priority, SECOND, derive_index};
+use slotsim_types::{NodeId, Priority, SECOND, TransportModel, derive_index};
 use std::{hint::black_box, time::Instant};
 
 const PAIR_COUNT: u64 = 100_000;
@@ -19,6 +19,8 @@ fn main() {
             jitter: 0.1,
             max_queue_delay: SECOND,
             has_priority_queues: true,
+            transport: TransportModel::Tcp,
+            packet_loss: 0.0,
         };
         let topology = Topology::new(&profile, &profile.assign_nodes(1, node_count, 0), options);
         let conditions = black_box(NetworkConditions::default());

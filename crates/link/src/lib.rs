@@ -1,4 +1,4 @@
-//! The link model that both engines use: latency, jitter, bandwidth, bounded queues, loss and partitions.
+//! The link model that both engines use: latency, jitter, bandwidth, bounded queues, TCP, loss and partitions.
 //!
 //! A message passes two states, each owned by one node:
 //!
@@ -9,12 +9,16 @@
 //! Either may drop the message. All times are true times, not a node's skewed clock. A message from a node to itself
 //! uses no link. `docs/network-model.md` gives the formulas and what they leave out.
 
+mod calendar;
 mod conditions;
+mod connection;
 mod profile;
 mod queue;
+mod tcp;
 mod topology;
 
 pub use conditions::{NetworkConditions, NetworkEffect, NetworkRule};
 pub use profile::{LinkClass, NodeAssignment, Profile, Region};
 pub use queue::{Downlink, DropCause, Uplink};
+pub use tcp::MAX_IDLE_CONNECTION_COUNT;
 pub use topology::{Topology, TopologyOptions};

@@ -1,9 +1,13 @@
 //! The mutable state of one node's link, in each direction.
 
-use crate::{NetworkConditions, Topology};
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId, Priority};
+use crate::{
+    NetworkConditions, Topology,
+    tcp::{TcpSender, Transmission},
+};
+use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
+
+/// The number of priority levels. Level 0 is the highest.
+pub(crate) const LEVEL_COUNT: usize = 3;
 
 /// Why a message does not leave an uplink, or does not arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,38 +19,37 @@ pub enum DropCause {
 }
 
 /// The sending side of a node's link.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Uplink {
     node: NodeId,
+    /// The messages that need no connection: all under `ideal`, and otherwise those that always fit in a window.
     backlog: Backlog,
     /// The counter from which jitter and loss are drawn.
     message_count: u64,
+    /// When the last byte in `tcp` leaves the uplink. After that, a control message does not touch `tcp`.
+    tcp_finish: Nanos,
+    tcp: Box<TcpSender>,
 }
 
 /// The receiving side of a node's link.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Downlink {
     node: NodeId,
     backlog: Backlog,
 }
 
 /// For each priority, the time at which the link has transmitted all accepted bytes of that or a higher priority.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-struct Backlog([Nanos; 3]);
+#[derive(Clone, Debug)]
+struct Backlog([Nanos; LEVEL_COUNT]);
 
 impl Backlog {
-    const EMPTY: Backlog = Backlog([Nanos::MIN / 2; 3]);
+    const EMPTY: Backlog = Backlog([Nanos::MIN / 2; LEVEL_COUNT]);
 
     /// Accepts a transmission that could start at `ready_at` on an idle link, and returns its start. Returns `None`
     /// if it would wait longer than the topology's `max_queue_delay`.
     #[inline]
     fn enqueue(&mut self, topology: &Topology, priority: Priority, ready_at: Nanos, duration: Nanos) -> Option<Nanos> {
-        let level = match priority {
-            _ if !topology.has_priority_queues => 0,
-            Priority::Control => 0,
-            Priority::Bulk => 1,
-            Priority::Background => 2,
-        };
+        let level = get_level(topology, priority);
         let start = self.0[level].max(ready_at);
         if start - ready_at > topology.max_queue_delay {
             return None;
@@ -58,9 +61,40 @@ impl Backlog {
     }
 }
 
+#[inline]
+fn get_level(topology: &Topology, priority: Priority) -> usize {
+    match priority {
+        _ if !topology.has_priority_queues => 0,
+        Priority::Control => 0,
+        Priority::Bulk => 1,
+        Priority::Background => 2,
+    }
+}
+
+/// Returns whether the arrival of a message depends on the state of a connection. A control message that fits in the
+/// initial window does not, unless it shares its connection with other priorities or can lose a packet.
+#[inline]
+fn needs_connection(topology: &Topology, wire_size: usize, priority: Priority) -> bool {
+    !topology.transport.is_ideal()
+        && (priority != Priority::Control
+            || wire_size > INITIAL_WINDOW_BYTES as usize
+            || !topology.has_priority_queues
+            || topology.packet_loss_threshold > 0)
+}
+
 impl Uplink {
     pub fn new(node: NodeId) -> Uplink {
-        Uplink { node, backlog: Backlog::EMPTY, message_count: 0 }
+        Uplink { node, backlog: Backlog::EMPTY, message_count: 0, tcp_finish: Nanos::MIN, tcp: Box::default() }
+    }
+
+    /// Call when the node's process ends. Its next messages start on new connections.
+    pub fn close_connections(&mut self) {
+        *self.tcp = TcpSender::default();
+    }
+
+    /// Returns the number of connections whose state is in memory.
+    pub fn get_connection_count(&self) -> usize {
+        self.tcp.get_connection_count()
     }
 
     /// Returns the time at which the last bit of a message sent at `now` reaches the downlink of `to`.
@@ -81,11 +115,25 @@ impl Uplink {
         if impairment.is_partitioned {
             return Err(DropCause::Fault);
         }
-        let upload_time = topology.get_upload_time(self.node, wire_size);
-        let start = self.backlog.enqueue(topology, priority, now, upload_time).ok_or(DropCause::QueueFull)?;
-        let transfer_time = upload_time.max(topology.get_download_time(to, wire_size));
         let latency = topology.apply_jitter(topology.get_latency(self.node, to), random_bits);
-        (!impairment.is_lost).then_some(start + transfer_time + latency + impairment.delay).ok_or(DropCause::Fault)
+        let arrival = if needs_connection(topology, wire_size, priority) {
+            let (from, level, byte_count) = (self.node, get_level(topology, priority), wire_size as u32);
+            // The `loss` fault draws from `random_bits`, and packet loss must be independent of it.
+            let message = Transmission { from, to, level, byte_count, latency, random_bits: !random_bits };
+            let (arrival, finish) =
+                self.tcp.send_message(topology, now, self.backlog.0[0], message).ok_or(DropCause::QueueFull)?;
+            self.tcp_finish = self.tcp_finish.max(finish);
+            arrival
+        } else {
+            let upload_time = topology.get_upload_time(self.node, wire_size);
+            let mut start = self.backlog.enqueue(topology, priority, now, upload_time).ok_or(DropCause::QueueFull)?;
+            if now < self.tcp_finish {
+                start = self.tcp.reserve_control_time(now, start, upload_time).map_or(start, |end| end - upload_time);
+                self.tcp_finish = self.tcp_finish.max(start) + upload_time;
+            }
+            start + upload_time.max(topology.get_download_time(to, wire_size)) + latency
+        };
+        (!impairment.is_lost).then_some(arrival + impairment.delay).ok_or(DropCause::Fault)
     }
 }
 

@@ -1,7 +1,9 @@
 //! The immutable description of every node's link, after scaling.
 
 use crate::{NodeAssignment, Profile};
-use slotsim_types::{MICROSECOND, Nanos, NodeId, Placement, SECOND, derive_random, mix_bits};
+use slotsim_types::{
+    MICROSECOND, MILLISECOND, Nanos, NodeId, Placement, SECOND, SEGMENT_BYTES, TransportModel, derive_random, mix_bits,
+};
 
 /// Fractional bits of a transmission time per byte.
 const RATE_FRACTION_BITS: u32 = 20;
@@ -11,6 +13,12 @@ const SHARE_FRACTION_BITS: u32 = 16;
 
 /// No pair has a lower latency, so that the virtual engine's lookahead is positive.
 const LATENCY_FLOOR: Nanos = MICROSECOND;
+
+/// The size of a full TCP packet, with its headers.
+const PACKET_BYTES: u64 = 1500;
+
+/// What Linux adds to the round-trip time, at least, for the retransmission timeout. `time_scale` applies to it.
+const MIN_RETRANSMISSION_TIMEOUT: Nanos = 200 * MILLISECOND;
 
 /// How a [`Profile`] becomes a [`Topology`].
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,6 +34,9 @@ pub struct TopologyOptions {
     pub max_queue_delay: Nanos,
     /// If false, a link has one FIFO queue for all priorities.
     pub has_priority_queues: bool,
+    pub transport: TransportModel,
+    /// The probability that a TCP segment is lost and retransmitted, in `0.0..1.0`. `TransportModel::Ideal` ignores it.
+    pub packet_loss: f64,
 }
 
 /// The links of all nodes. Its size is linear in the node count.
@@ -47,6 +58,10 @@ pub struct Topology {
     jitter: i64,
     pub(crate) max_queue_delay: Nanos,
     pub(crate) has_priority_queues: bool,
+    pub(crate) transport: TransportModel,
+    /// A segment is lost if 64 random bits are below this.
+    pub(crate) packet_loss_threshold: u64,
+    pub(crate) min_retransmission_timeout: Nanos,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,8 +80,10 @@ impl Topology {
     pub fn new(profile: &Profile, assignments: &[NodeAssignment], options: TopologyOptions) -> Topology {
         let scale_time = |time: Nanos| (time as f64 / options.time_scale).round() as Nanos;
         let scale_rate = |bits_per_second: u64| ((bits_per_second as f64 * options.time_scale) as u64).max(1);
-        let get_time_per_byte =
-            |bits_per_second| ((8 * SECOND as u64) << RATE_FRACTION_BITS) / scale_rate(bits_per_second);
+        let data_bytes = if options.transport.is_ideal() { PACKET_BYTES } else { SEGMENT_BYTES.into() };
+        let get_time_per_byte = |bits_per_second| {
+            ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES / data_bytes / scale_rate(bits_per_second)
+        };
         let convert_share = |share: f64| (share * f64::from(1 << SHARE_FRACTION_BITS)) as i64;
         let mut links: Vec<NodeLink> = Vec::new();
         let (link_indices, placements): (Vec<_>, Vec<_>) = assignments
@@ -103,6 +120,9 @@ impl Topology {
             jitter: convert_share(options.jitter),
             max_queue_delay: options.max_queue_delay,
             has_priority_queues: options.has_priority_queues,
+            transport: options.transport,
+            packet_loss_threshold: (options.packet_loss * u64::MAX as f64) as u64,
+            min_retransmission_timeout: scale_time(MIN_RETRANSMISSION_TIMEOUT),
         }
     }
 
@@ -166,6 +186,11 @@ impl Topology {
     #[inline]
     pub fn get_download_time(&self, node: NodeId, byte_count: usize) -> Nanos {
         get_transmission_time(self.get_link(node).downlink_time_per_byte, byte_count)
+    }
+
+    #[inline]
+    pub(crate) fn restarts_after_idle(&self) -> bool {
+        self.transport == TransportModel::Tcp
     }
 
     /// Returns the random bits of the message that `from` sends after `message_count` others.

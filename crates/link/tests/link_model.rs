@@ -1,5 +1,5 @@
 use slotsim_link::*;
-use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, SECOND};
+use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, SECOND, TransportModel};
 
 const LATENCY: Nanos = 50 * MILLISECOND;
 
@@ -13,6 +13,8 @@ const EXACT_OPTIONS: TopologyOptions = TopologyOptions {
     jitter: 0.0,
     max_queue_delay: SECOND,
     has_priority_queues: true,
+    transport: TransportModel::Ideal,
+    packet_loss: 0.0,
 };
 
 /// Returns validators 0 to 3 at 50 Mbit/s up and 100 down, and node 4 at 1 Gbit/s.
@@ -160,16 +162,16 @@ fn global_profile_has_exact_shares_and_a_symmetric_matrix() {
 }
 
 #[test]
-fn restored_uplink_repeats_the_jitter_of_its_seed() {
+fn cloned_uplink_repeats_the_jitter_of_its_seed() {
     let send_messages = |uplink: &mut Uplink, seed| {
         let (topology, conditions) = (create_global_topology(seed), NetworkConditions::default());
         [0; 8].map(|_| uplink.send_message(&topology, &conditions, 0, NodeId(1), 0, Priority::Control))
     };
     let mut uplink = Uplink::new(NodeId(0));
     let first_arrivals = send_messages(&mut uplink, 1);
-    let mut restored_uplink: Uplink = borsh::from_slice(&borsh::to_vec(&uplink).unwrap()).unwrap();
+    let mut cloned_uplink = uplink.clone();
     let later_arrivals = send_messages(&mut uplink, 1);
-    assert_eq!(send_messages(&mut restored_uplink, 1), later_arrivals);
+    assert_eq!(send_messages(&mut cloned_uplink, 1), later_arrivals);
     assert_ne!(first_arrivals, later_arrivals);
     assert_ne!(first_arrivals, send_messages(&mut Uplink::new(NodeId(0)), 2));
 }

@@ -26,6 +26,10 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
         apply_override(&mut assignments, node_override, &profile, config, seed)
             .map_err(|error| error.prefix_key(format!("overrides.{index}")))?;
     }
+    if config.transport.is_ideal() && network.packet_loss != Share::ZERO {
+        let message = "the transport `ideal` has no packets; set `network.transport` to `tcp` or `tcp-warm`";
+        return Err(SettingError::new("packet_loss", message));
+    }
     let slot_duration = config.timing.slot_duration;
     let max_queue_delay = network.max_queue_delay.to_duration(slot_duration);
     let options = TopologyOptions {
@@ -36,6 +40,8 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
         max_queue_delay: check_range("max_queue_delay", max_queue_delay, Duration(0)..=Duration(100 * slot_duration))?
             .0,
         has_priority_queues: network.gossip != GossipName::Whole,
+        transport: config.transport,
+        packet_loss: check_range("packet_loss", network.packet_loss, Share::ZERO..=Share::from_percent(20))?.as_f64(),
     };
     Ok(Topology::new(&profile, &assignments, options))
 }

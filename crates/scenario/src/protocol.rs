@@ -1,11 +1,13 @@
 //! Validates the protocol parameters of a scenario and resolves them to a [`Config`].
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
-use crate::settings::{AvailabilityMode, GossipName, NetworkSettings, ProposerSelectionName, Settings, TimingSettings};
+use crate::settings::{
+    AvailabilityMode, GossipName, NetworkSettings, ProposerSelectionName, Settings, TimingSettings, TransportName,
+};
 use crate::units::{Duration, Size, SlotTime};
 use slotsim_types::{
     Availability, Config, GossipConfig, GossipMode, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND, ProposerSelection,
-    SECOND, Timing,
+    SECOND, Timing, TransportModel,
 };
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
@@ -25,6 +27,11 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     apply_timing(&mut config.timing, &settings.timing).map_err(|error| error.prefix_key("timing"))?;
     apply_gossip(&mut config.gossip, &settings.network, &config.timing)
         .map_err(|error| error.prefix_key("network.mesh"))?;
+    config.transport = match settings.get_transport() {
+        TransportName::Tcp => TransportModel::Tcp,
+        TransportName::TcpWarm => TransportModel::TcpWarm,
+        TransportName::Ideal => TransportModel::Ideal,
+    };
 
     let protocol = &settings.protocol;
     find_name("protocol.voting_rule", "voting rule", &protocol.voting_rule, voting_rules)?;

@@ -145,6 +145,10 @@ define_table! {
         /// Real-world latency is divided, and bandwidth multiplied, by this. Default: 12s divided by the slot.
         time_scale: Option<f64> = None,
         gossip: GossipName = GossipName::Segmented,
+        /// Default: `tcp`, or `ideal` if `format_version` is 1.
+        transport: Option<TransportName> = None,
+        /// The share of packets that are lost, and that TCP retransmits. The `loss` fault drops whole messages instead.
+        packet_loss: Share = Share::ZERO,
         /// Each pair's latency differs from the matrix by up to this share, in either direction.
         pair_spread: Share = Share::from_percent(10),
         /// Each message's latency exceeds its pair's by up to this share.
@@ -288,7 +292,26 @@ pub enum GossipName {
     Announced,
 }
 
+/// `tcp` has slow start on a new connection and after idle time; `tcp-warm` has it on a new connection only; `ideal` has
+/// no congestion window, packet headers or packet loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum TransportName {
+    Tcp,
+    TcpWarm,
+    Ideal,
+}
+
 impl Settings {
+    /// Returns `network.transport`, or its default. Runs that recorded version 1 had no other transport than `ideal`.
+    pub fn get_transport(&self) -> TransportName {
+        self.network.transport.unwrap_or(if self.format_version == 1 {
+            TransportName::Ideal
+        } else {
+            TransportName::Tcp
+        })
+    }
+
     /// Returns `network.time_scale`, or its default for the slot length.
     pub fn get_network_time_scale(&self) -> f64 {
         self.network.time_scale.unwrap_or(REAL_WORLD_SLOT.0 as f64 / self.timing.slot.0 as f64)

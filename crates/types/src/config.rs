@@ -1,6 +1,6 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{Digest, Nanos, NodeId, ProposerSelection, Slot};
+use crate::{Digest, Nanos, NodeId, ProposerSelection, Slot, TransportModel};
 use serde::{Deserialize, Serialize};
 
 /// The protocol parameters of a run. A scenario resolves to one `Config`, which the genesis file holds.
@@ -25,6 +25,9 @@ pub struct Config {
     /// Saved slots for which validators keep their shards; `None` keeps every shard.
     pub custody_retention_slots: Option<u64>,
     pub gossip: GossipConfig,
+    /// The default is not serialized, so that files of earlier versions keep their hashes.
+    #[serde(default, skip_serializing_if = "TransportModel::is_ideal")]
+    pub transport: TransportModel,
     /// Indexed by [`NodeId`]. Overlays use it to prefer near and fast peers.
     pub placements: Vec<Placement>,
 }
@@ -169,6 +172,12 @@ impl Config {
         self.get_slot_start(slot) + self.timing.observation_deadline
     }
 
+    /// Returns what a timeout must allow for `byte_count` bytes on a connection that starts with the initial window. It
+    /// assumes a round trip of half of `relay_timeout`, which few pairs exceed.
+    pub fn get_slow_start_time(&self, byte_count: u64) -> Nanos {
+        Nanos::from(self.transport.count_slow_start_rounds(byte_count)) * self.timing.relay_timeout / 2
+    }
+
     /// Returns the number of gossip chunks of a payload of `length` bytes. An empty payload has one.
     pub fn get_chunk_count(&self, length: u32) -> u32 {
         length.div_ceil(self.gossip.chunk_bytes).max(1)
@@ -224,6 +233,7 @@ impl Config {
                 heartbeat: slot_duration * 7 / 120,
                 forward_timeout: slot_duration / 12,
             },
+            transport: TransportModel::Ideal,
             placements: vec![placement; (validator_count + builder_count) as usize],
         }
     }

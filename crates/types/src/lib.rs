@@ -21,6 +21,7 @@ mod proposer;
 mod random;
 mod record;
 mod store;
+mod transport;
 
 pub use attestation::*;
 pub use backend::*;
@@ -40,3 +41,4 @@ pub use proposer::*;
 pub use random::*;
 pub use record::*;
 pub use store::*;
+pub use transport::*;

@@ -188,7 +188,9 @@ impl Strategy for Segmented {
                 && get_repair_timer(&entry.assembly.id) == timer
             {
                 let Entry { assembly, state, last_received_at, .. } = entry;
-                let repair = state.repair.get_or_insert_with(|| Repair::new(self.stripes, builder));
+                let repair = state.repair.get_or_insert_with(|| {
+                    Repair::new(context.config, self.stripes, builder, assembly, *last_received_at)
+                });
                 repair.handle_timer(context, &self.forest, assembly, *last_received_at, state.parent_stripes);
                 if let Some(serving) = &mut state.serving {
                     serving.send_offers(context, self.stripes.get_complete(assembly));

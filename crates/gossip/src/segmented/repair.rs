@@ -60,33 +60,55 @@ struct Download {
     request_count: u32,
     /// When that request was sent, or last yielded a chunk.
     last_active_at: Nanos,
+    /// When the first chunk of the stripe that was not requested arrived, at the latest.
+    push_started_at: Option<Nanos>,
+    /// Until then the rest of the stripe is probably waiting for the pusher's window, and a request would duplicate it.
+    push_expires_at: Nanos,
     /// The peer whose response completed the stripe.
     server: Option<NodeId>,
 }
 
 /// Returns the time between rounds, which is what a fault-free push may take: three one-way delays, and the
-/// transmission of `payload` by a typical relay.
+/// transfer of `payload` by a typical relay.
 pub(super) fn get_interval(config: &Config, forest: &Forest, payload: &PayloadId) -> Nanos {
-    config.timing.relay_timeout * 3 / 2 + get_transmission_time(payload.length.into(), forest.median_uplink)
+    config.timing.relay_timeout * 3 / 2 + get_transfer_time(config, forest, payload, payload.length.into())
 }
 
-/// Returns the inactivity that ends a request: a round trip, and the transmission of one stripe by a typical relay.
+/// Returns the inactivity that ends a request: a round trip, and the transfer of one stripe by a typical relay.
 fn get_request_timeout(config: &Config, forest: &Forest, payload: &PayloadId) -> Nanos {
     let stripe_bytes = u64::from(payload.length) / forest.trees.len() as u64;
-    config.timing.relay_timeout + get_transmission_time(stripe_bytes, forest.median_uplink)
+    config.timing.relay_timeout + get_transfer_time(config, forest, payload, stripe_bytes)
+}
+
+/// Returns the time in which a typical relay transmits `byte_count` bytes, or the slow start of the first chunk if that
+/// is longer. A typical pair has half the round trip that `get_slow_start_time` allows for.
+fn get_transfer_time(config: &Config, forest: &Forest, payload: &PayloadId, byte_count: u64) -> Nanos {
+    let slow_start_time = config.get_slow_start_time(config.get_chunk_length(payload.length, 0).into()) / 2;
+    get_transmission_time(byte_count, forest.median_uplink).max(slow_start_time)
 }
 
 impl Repair {
-    pub fn new(stripes: Stripes, builder: NodeId) -> Box<Repair> {
-        Box::new(Repair {
+    /// `last_received_at` is the arrival time of the latest chunk in `assembly`.
+    pub fn new(
+        config: &Config,
+        stripes: Stripes,
+        builder: NodeId,
+        assembly: &Assembly,
+        last_received_at: Nanos,
+    ) -> Box<Repair> {
+        let mut repair = Box::new(Repair {
             stripes,
             builder,
             round_count: 0,
             is_timer_set: false,
             was_deferred: false,
             peers: Vec::new(),
-            downloads: vec![Download::default(); stripes.count as usize],
-        })
+            downloads: vec![Download { push_expires_at: Nanos::MIN, ..Download::default() }; stripes.count as usize],
+        });
+        for index in (0..assembly.chunk_count).filter(|&index| assembly.has_chunk(index)) {
+            repair.record_push(config, &assembly.id, stripes.get_stripe(index), last_received_at);
+        }
+        repair
     }
 
     pub fn get_server(&self, stripe: u32) -> Option<NodeId> {
@@ -116,8 +138,9 @@ impl Repair {
         }
 
         self.request_offered(context, forest, assembly);
-        let is_unassigned =
-            |stripe: u32| self.downloads[stripe as usize].peer.is_none() && !self.stripes.is_complete(assembly, stripe);
+        let is_unassigned = |stripe: u32| {
+            self.downloads[stripe as usize].peer.is_none() && self.needs_request(context.now, assembly, stripe)
+        };
         let unassigned_stripes = self.stripes.select(is_unassigned);
         // A parent that sent part of a stripe is running, and its other chunks were probably lost.
         for stripe in (0..self.stripes.count).filter(|stripe| (unassigned_stripes & parent_stripes) >> stripe & 1 == 1)
@@ -164,14 +187,30 @@ impl Repair {
         let download = &mut self.downloads[stripe as usize];
         if download.peer == Some(from) {
             (download.is_replaceable, download.last_active_at) = (false, context.now);
+        } else {
+            self.record_push(context.config, &assembly.id, stripe, context.now);
         }
         if self.stripes.is_complete(assembly, stripe) {
+            let download = &mut self.downloads[stripe as usize];
             let has_offered = |peer: &Peer| peer.node == from && peer.offered_stripes >> stripe & 1 == 1;
             download.server = self.peers.iter().any(has_offered).then_some(from);
             download.peer = None;
             self.request_offered(context, forest, assembly);
         }
         self.schedule_round(context, forest, assembly);
+    }
+
+    /// Waits a round trip for the next pushed chunk of `stripe`, but in all no longer than slow start can take, because
+    /// the pusher may be Byzantine.
+    fn record_push(&mut self, config: &Config, payload: &PayloadId, stripe: u32, received_at: Nanos) {
+        let slow_start_time = config.get_slow_start_time((payload.length / self.stripes.count).into());
+        let download = &mut self.downloads[stripe as usize];
+        let started_at = *download.push_started_at.get_or_insert(received_at);
+        download.push_expires_at = (received_at + config.timing.relay_timeout).min(started_at + slow_start_time);
+    }
+
+    fn needs_request(&self, now: Nanos, assembly: &Assembly, stripe: u32) -> bool {
+        now >= self.downloads[stripe as usize].push_expires_at && !self.stripes.is_complete(assembly, stripe)
     }
 
     fn has_offers(&self) -> bool {
@@ -209,7 +248,7 @@ impl Repair {
         for offset in 0..self.stripes.count {
             // Nodes start with different stripes, so that they have something to offer each other.
             let stripe = (offset + context.node.0) % self.stripes.count;
-            if self.stripes.is_complete(assembly, stripe) {
+            if !self.needs_request(context.now, assembly, stripe) {
                 continue;
             }
             let Some(&Peer { node, timeout_count, .. }) = self.select_peer(context.config, stripe) else { continue };
@@ -223,6 +262,7 @@ impl Repair {
                 request_count,
                 last_active_at: context.now,
                 server: None,
+                ..self.downloads[stripe as usize]
             };
             self.stripes.request_missing(context, assembly, node, stripe);
         }

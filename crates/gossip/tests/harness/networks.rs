@@ -145,5 +145,7 @@ fn get_plain_options(config: &Config) -> TopologyOptions {
         max_queue_delay: config.timing.slot_duration,
         // Gossipsub over TCP has no priorities: a control message waits behind the data that the host has written.
         has_priority_queues: config.gossip.mode != GossipMode::Whole,
+        transport: config.transport,
+        packet_loss: 0.0,
     }
 }

@@ -1,6 +1,6 @@
 use crate::*;
 use slotsim_scenario::{BUILTIN_SCENARIOS, Settings, generate_json_schema};
-use slotsim_types::{Availability, MILLISECOND, NodeId, Slot};
+use slotsim_types::{Availability, MILLISECOND, NodeId, Slot, TransportModel};
 
 const MANUAL: &str = include_str!("../../../../docs/scenarios.md");
 const NETWORK_MANUAL: &str = include_str!("../../../../docs/network-model.md");
@@ -10,8 +10,12 @@ fn defaults_are_the_standard_run_without_faults() {
     let (default, standard) = (parse_scenario(""), load_builtin("standard", &[]));
     assert_eq!(default.get_settings(), &Settings { faults: Vec::new(), ..standard.get_settings().clone() });
     let config = create_config(&default);
-    let expected =
-        Config { chain_id: config.chain_id, placements: config.placements.clone(), ..Config::new_uniform(1000, 40) };
+    let expected = Config {
+        chain_id: config.chain_id,
+        placements: config.placements.clone(),
+        transport: TransportModel::Tcp,
+        ..Config::new_uniform(1000, 40)
+    };
     assert_eq!(config, expected);
 }
 
@@ -163,4 +167,24 @@ fn trace_is_opt_in_by_node_and_slot() {
     let filter = scenario.get_trace_filter().unwrap();
     let is_traced = [(1001, 5), (1001, 7), (1, 5)].map(|(node, slot)| filter.contains(NodeId(node), Slot(slot)));
     assert_eq!(is_traced, [true, false, false]);
+}
+
+#[test]
+fn only_format_version_1_defaults_to_the_ideal_transport() {
+    for (text, expected) in [
+        ("", TransportModel::Tcp),
+        ("format_version = 1", TransportModel::Ideal),
+        ("format_version = 1\nnetwork.transport = 'tcp-warm'", TransportModel::TcpWarm),
+    ] {
+        let resolved_text = parse_scenario(text).to_toml();
+        assert_eq!(create_config(&parse_scenario(&resolved_text)).transport, expected, "{text}");
+    }
+}
+
+#[test]
+fn packet_loss_needs_tcp_and_has_a_limit() {
+    for (assignment, expected) in [("network.transport=ideal", "has no packets"), ("network.packet_loss=21%", "20%")] {
+        let error = try_parse_scenario("network.packet_loss = '1%'", &[assignment]).map(|_| ()).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
 }

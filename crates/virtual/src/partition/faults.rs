@@ -85,6 +85,7 @@ impl Partition<'_> {
             return;
         }
         machine.incarnation += 1;
+        machine.uplink.close_connections();
         machine.busy_until = machine.busy_until.min(machine.crash_time).max(self.now);
         machine.cold.prover_job = None;
         machine.cold.held_inputs = Vec::new();

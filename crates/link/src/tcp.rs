@@ -1,0 +1,140 @@
+//! The TCP connections of one node, and how they share its uplink.
+//!
+//! A message leaves in *flights*: the parts that its connection's window allows at once. Each flight takes the first
+//! free time of the uplink, so bytes that were written earlier have precedence, and a connection that waits for
+//! acknowledgements delays no other.
+
+use crate::{
+    Topology,
+    calendar::Calendar,
+    connection::{Connection, Recovery},
+    queue::LEVEL_COUNT,
+};
+use rustc_hash::FxHashMap;
+use slotsim_types::{Nanos, NodeId};
+
+/// The idle connections whose windows a node remembers. It closes those that it has used least recently.
+pub const MAX_IDLE_CONNECTION_COUNT: usize = 256;
+
+/// The table is not searched for connections to remove while it has fewer.
+const MIN_SWEEP_COUNT: usize = 14;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TcpSender {
+    /// For each priority level, the reservations of that and the higher levels. One that is not active is out of date.
+    calendars: [Calendar; LEVEL_COUNT],
+    /// Keyed by recipient and level. Each level has its own connection, so that it never waits for a lower one's window.
+    connections: FxHashMap<(NodeId, u32), Connection>,
+    /// The size of `connections` that causes the next sweep.
+    sweep_count: usize,
+}
+
+/// One message on its way from the application to a connection.
+pub(crate) struct Transmission {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub level: usize,
+    pub byte_count: u32,
+    /// The one-way latency, with this message's jitter.
+    pub latency: Nanos,
+    pub random_bits: u64,
+}
+
+impl TcpSender {
+    pub fn get_connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Returns when the last byte of `message` arrives and when it leaves the uplink, or `None` if its first byte would
+    /// wait longer than `max_queue_delay`. Until `control_finish`, messages that have no connection use the uplink.
+    #[inline]
+    pub fn send_message(
+        &mut self,
+        topology: &Topology,
+        now: Nanos,
+        control_finish: Nanos,
+        mut message: Transmission,
+    ) -> Option<(Nanos, Nanos)> {
+        let Transmission { from, to, level, latency, .. } = message;
+        self.update_calendar(level, now, control_finish);
+        if self.connections.len() >= self.sweep_count {
+            self.remove_idle_connections(topology, now);
+        }
+        let connection = (self.connections.entry((to, level as u32)))
+            .or_insert_with(|| Connection::new(topology.get_latency(from, to) + topology.get_latency(to, from), now));
+        connection.advance_to(topology, now);
+        let (calendar, lower_calendars) = self.calendars[level..].split_first_mut()?;
+        let mut start = calendar.find_start(connection.get_ready_time(now));
+        if start - now > topology.max_queue_delay {
+            return None;
+        }
+        loop {
+            let flight_bytes = connection.start_flight(start, message.byte_count);
+            message.byte_count -= flight_bytes;
+            let recovery = match topology.packet_loss_threshold {
+                0 => Recovery::default(),
+                _ => connection.draw_losses(topology, flight_bytes, message.byte_count == 0, &mut message.random_bits),
+            };
+            let upload_time = topology.get_upload_time(from, (flight_bytes + recovery.retransmitted_bytes) as usize);
+            let finish = calendar.reserve_time(start, upload_time);
+            reserve_if_active(lower_calendars, now, start, upload_time);
+            connection.finish_flight(finish, &recovery);
+            let download_time = topology.get_download_time(to, flight_bytes as usize);
+            let arrival = finish.max(start + download_time) + latency + recovery.delay;
+            connection.last_arrival = arrival.max(connection.last_arrival + download_time);
+            if message.byte_count == 0 {
+                return Some((connection.last_arrival, finish));
+            }
+            start = calendar.find_start(connection.get_ready_time(now));
+        }
+    }
+
+    /// Charges the uplink with a message that has no connection, and returns its finish if it had to wait for one that
+    /// has. It could start at `ready_at` otherwise.
+    pub fn reserve_control_time(&mut self, now: Nanos, ready_at: Nanos, duration: Nanos) -> Option<Nanos> {
+        let [calendar, lower_calendars @ ..] = &mut self.calendars;
+        reserve_if_active(lower_calendars, now, ready_at, duration);
+        calendar.is_active(now).then(|| calendar.reserve_time(ready_at, duration))
+    }
+
+    /// Makes the calendar of `level` valid from `now`.
+    #[inline]
+    fn update_calendar(&mut self, level: usize, now: Nanos, control_finish: Nanos) {
+        let (higher_calendars, calendars) = self.calendars.split_at_mut(level);
+        let calendar = &mut calendars[0];
+        calendar.remove_expired(now);
+        if calendar.is_active(now) {
+            return;
+        }
+        match higher_calendars.iter().rfind(|higher| higher.is_active(now)) {
+            Some(higher) => calendar.copy_from(higher),
+            None if control_finish > now => _ = calendar.reserve_time(now, control_finish - now),
+            None => {}
+        }
+    }
+
+    /// Removes the connections that a new one would equal, and the idle ones beyond [`MAX_IDLE_CONNECTION_COUNT`].
+    #[cold]
+    fn remove_idle_connections(&mut self, topology: &Topology, now: Nanos) {
+        self.connections.retain(|_, connection| {
+            connection.advance_to(topology, now);
+            !connection.is_like_new(now)
+        });
+        if self.connections.len() > MAX_IDLE_CONNECTION_COUNT {
+            let idle_connections = self.connections.iter().filter(|(_, connection)| connection.is_idle(now));
+            let mut keys: Vec<_> = idle_connections.map(|(&key, connection)| (connection.sent_until, key)).collect();
+            keys.sort_unstable();
+            for (_, key) in keys.iter().rev().skip(MAX_IDLE_CONNECTION_COUNT) {
+                self.connections.remove(key);
+            }
+        }
+        self.sweep_count = (2 * self.connections.len()).max(MIN_SWEEP_COUNT);
+    }
+}
+
+#[inline]
+fn reserve_if_active(calendars: &mut [Calendar], now: Nanos, ready_at: Nanos, duration: Nanos) {
+    for calendar in calendars.iter_mut().filter(|calendar| calendar.is_active(now)) {
+        calendar.reserve_time(ready_at, duration);
+    }
+}

@@ -1,0 +1,210 @@
+use slotsim_link::*;
+use slotsim_types::{
+    INITIAL_WINDOW_BYTES, MILLISECOND, Nanos, NodeId, Priority, SECOND, SEGMENT_BYTES, TransportModel,
+};
+
+const ROUND_TRIP_TIME: Nanos = 100 * MILLISECOND;
+const WINDOW: usize = INITIAL_WINDOW_BYTES as usize;
+
+const TCP_OPTIONS: TopologyOptions = TopologyOptions {
+    seed: 1,
+    time_scale: 1.0,
+    pair_spread: 0.0,
+    jitter: 0.0,
+    max_queue_delay: 10_000 * SECOND,
+    has_priority_queues: true,
+    transport: TransportModel::Tcp,
+    packet_loss: 0.0,
+};
+
+/// Node 0 of a network in which all links have the same rate and all pairs the same round-trip time.
+struct Sender {
+    topology: Topology,
+    conditions: NetworkConditions,
+    uplink: Uplink,
+}
+
+impl Sender {
+    fn new(megabits_per_second: u64, options: TopologyOptions) -> Sender {
+        let mut profile = Profile::new_lan();
+        profile.round_trip_times = vec![vec![ROUND_TRIP_TIME]];
+        let class = &mut profile.classes[0];
+        class.uplink_bits_per_second = megabits_per_second * 1_000_000;
+        (class.downlink_bits_per_second, class.access_latency) = (class.uplink_bits_per_second, 0);
+        let topology = Topology::new(&profile, &profile.assign_nodes(1, 10_001, 0), options);
+        Sender { topology, conditions: NetworkConditions::default(), uplink: Uplink::new(NodeId(0)) }
+    }
+
+    /// Returns a sender whose transmission times are negligible.
+    fn new_fast(options: TopologyOptions) -> Sender {
+        Sender::new(1_000_000, options)
+    }
+
+    /// Returns the time from `now` to the arrival, less the latency.
+    fn measure_delay(&mut self, now: Nanos, to: u32, byte_count: usize, priority: Priority) -> Nanos {
+        let arrival = self.uplink.send_message(&self.topology, &self.conditions, now, NodeId(to), byte_count, priority);
+        arrival.unwrap() - now - self.topology.get_latency(NodeId(0), NodeId(to))
+    }
+
+    /// Returns the round trips for which a bulk message to node 1 waits.
+    fn count_rounds(&mut self, now: Nanos, byte_count: usize) -> Nanos {
+        let round_trip_time = 2 * self.topology.get_latency(NodeId(0), NodeId(1));
+        (self.measure_delay(now, 1, byte_count, Priority::Bulk) + round_trip_time / 2) / round_trip_time
+    }
+}
+
+#[test]
+fn window_starts_at_ten_segments_and_doubles() {
+    for (byte_count, expected) in [(1, 0), (WINDOW, 0), (WINDOW + 1, 1), (3 * WINDOW, 1), (300_000, 4), (2_000_000, 7)]
+    {
+        for transport in [TransportModel::Tcp, TransportModel::TcpWarm, TransportModel::Ideal] {
+            let expected = if transport.is_ideal() { 0 } else { expected };
+            let mut sender = Sender::new_fast(TopologyOptions { transport, ..TCP_OPTIONS });
+            assert_eq!(sender.count_rounds(0, byte_count), expected, "{byte_count} bytes under {transport:?}");
+            assert_eq!(Nanos::from(transport.count_slow_start_rounds(byte_count as u64)), expected);
+        }
+    }
+}
+
+#[test]
+fn small_messages_share_the_window_of_their_connection() {
+    let mut sender = Sender::new_fast(TCP_OPTIONS);
+    assert_eq!((0..300).map(|_| sender.count_rounds(0, 1000)).last(), Some(4));
+}
+
+#[test]
+fn window_halves_for_each_timeout_of_idle_time_at_every_time_scale() {
+    // The first message takes 400 ms and leaves a window of 32 x `WINDOW`. The timeout is 300 ms.
+    for time_scale in [1, 10] {
+        for (start_ms, expected) in [(650, 0), (1050, 1), (1650, 3), (12_000, 4)] {
+            let mut sender = Sender::new_fast(TopologyOptions { time_scale: time_scale as f64, ..TCP_OPTIONS });
+            sender.count_rounds(0, 31 * WINDOW);
+            assert_eq!(
+                sender.count_rounds(start_ms * MILLISECOND / time_scale, 16 * WINDOW),
+                expected,
+                "{start_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn small_messages_do_not_keep_a_window_open() {
+    let mut sender = Sender::new_fast(TopologyOptions { has_priority_queues: false, ..TCP_OPTIONS });
+    sender.count_rounds(0, 300_000);
+    (5..120).for_each(|index| _ = sender.measure_delay(index * 100 * MILLISECOND, 1, 200, Priority::Control));
+    assert_eq!(sender.count_rounds(12 * SECOND, 300_000), 4);
+}
+
+#[test]
+fn warm_connection_keeps_its_window_until_it_is_closed() {
+    let mut sender = Sender::new_fast(TopologyOptions { transport: TransportModel::TcpWarm, ..TCP_OPTIONS });
+    assert_eq!([0, 12, 3600].map(|seconds| sender.count_rounds(seconds * SECOND, 300_000)), [4, 0, 0]);
+    sender.uplink.close_connections();
+    assert_eq!(sender.count_rounds(3612 * SECOND, 300_000), 4);
+}
+
+#[test]
+fn other_connections_use_the_uplink_while_one_waits() {
+    let mut sender = Sender::new(50, TCP_OPTIONS);
+    let first_delay = sender.measure_delay(0, 1, 7 * WINDOW, Priority::Bulk);
+    // One window takes 2.4 ms with its headers, and the last flight of each message has four.
+    assert_eq!(first_delay / 100_000, 2095);
+    assert_eq!(sender.measure_delay(0, 2, 7 * WINDOW, Priority::Bulk) / 100_000, 2191);
+}
+
+#[test]
+fn connections_together_reach_the_rate_of_the_uplink_and_no_more() {
+    let mut sender = Sender::new(50, TCP_OPTIONS);
+    let delays = (0..800).map(|index| sender.measure_delay(0, 1 + index % 8, 62_500, Priority::Bulk));
+    let (delay, transmission_time) = (delays.max().unwrap(), 8 * SECOND * 1500 / Nanos::from(SEGMENT_BYTES));
+    assert!((transmission_time..transmission_time + 3 * ROUND_TRIP_TIME).contains(&delay), "{delay} ns");
+}
+
+#[test]
+fn lower_priorities_delay_a_message_only_without_priority_queues() {
+    let cases = [(Priority::Bulk, Priority::Control), (Priority::Background, Priority::Bulk)];
+    for ((lower, higher), byte_count) in cases.into_iter().flat_map(|case| [(case, 200), (case, 3 * WINDOW)]) {
+        for packet_loss in [0.0, 1e-9] {
+            let measure_after = |earlier_bytes, has_priority_queues| {
+                let mut sender = Sender::new(50, TopologyOptions { has_priority_queues, packet_loss, ..TCP_OPTIONS });
+                sender.measure_delay(0, 1, earlier_bytes, lower);
+                sender.measure_delay(MILLISECOND, 1, byte_count, higher)
+            };
+            assert_eq!(measure_after(2_000_000, true), measure_after(1, true));
+            assert!(measure_after(2_000_000, false) > 5 * ROUND_TRIP_TIME);
+        }
+    }
+}
+
+#[test]
+fn higher_priorities_delay_later_messages_of_lower_ones() {
+    let mut sender = Sender::new(50, TCP_OPTIONS);
+    let priorities = [Priority::Control, Priority::Bulk, Priority::Control, Priority::Background, Priority::Bulk];
+    let delays = priorities.map(|priority| sender.measure_delay(0, 1, WINDOW / 2, priority));
+    assert_eq!(delays.map(|delay| (delay + 1000) / 1_200_000), [1, 2, 2, 4, 4]);
+}
+
+#[test]
+fn message_that_would_wait_too_long_for_its_window_is_dropped() {
+    let mut sender = Sender::new_fast(TopologyOptions { max_queue_delay: 3 * ROUND_TRIP_TIME, ..TCP_OPTIONS });
+    sender.count_rounds(0, 300_000);
+    let Sender { topology, conditions, uplink } = &mut sender;
+    let mut send_message = |to| uplink.send_message(topology, conditions, 0, NodeId(to), 1000, Priority::Bulk);
+    assert_eq!(send_message(1), Err(DropCause::QueueFull));
+    assert!(send_message(2).is_ok());
+}
+
+#[test]
+fn throughput_under_packet_loss_follows_the_formula_of_mathis() {
+    for packet_loss in [0.0001, 0.001, 0.01] {
+        let mut sender = Sender::new(10_000, TopologyOptions { packet_loss, ..TCP_OPTIONS });
+        let byte_count = (400.0 / packet_loss) as usize * SEGMENT_BYTES as usize / 4;
+        let (mut now, mut start) = (0, 0);
+        for index in 0..5 {
+            now += sender.measure_delay(now, 1, byte_count, Priority::Bulk);
+            // The first message ends slow start.
+            start = if index == 0 { now } else { start };
+        }
+        let mean_window = 4.0 * byte_count as f64 / f64::from(SEGMENT_BYTES) / ((now - start) / ROUND_TRIP_TIME) as f64;
+        let ratio = mean_window / (1.5 / packet_loss).sqrt();
+        assert!((0.8..1.2).contains(&ratio), "ratio {ratio} at a packet_loss of {packet_loss}");
+    }
+}
+
+#[test]
+fn lost_packet_of_a_small_message_costs_a_timeout_but_the_loss_fault_drops_the_message() {
+    let mut sender = Sender::new_fast(TopologyOptions { packet_loss: 0.1, ..TCP_OPTIONS });
+    let delays: Vec<Nanos> = (0..2000)
+        .map(|index| sender.measure_delay(index * 60 * SECOND, 1, 200, Priority::Control) / MILLISECOND)
+        .collect();
+    let count_delays = |expected| delays.iter().filter(|&&delay| delay == expected).count();
+    assert!((1750..1850).contains(&count_delays(0)) && (140..220).contains(&count_delays(300)), "{delays:?}");
+    assert!((5..35).contains(&count_delays(900)), "{delays:?}");
+
+    let effect = NetworkEffect::Loss { parts_per_billion: 1_000_000_000 };
+    let conditions = NetworkConditions { rules: vec![NetworkRule { effect, node_groups: None, one_way: false }] };
+    let result = sender.uplink.send_message(&sender.topology, &conditions, 0, NodeId(2), 300_000, Priority::Bulk);
+    assert_eq!(result, Err(DropCause::Fault));
+}
+
+#[test]
+fn delay_fault_applies_once_to_a_message() {
+    let mut sender = Sender::new_fast(TCP_OPTIONS);
+    let effect = NetworkEffect::Delay(3 * ROUND_TRIP_TIME);
+    sender.conditions.rules.push(NetworkRule { effect, node_groups: None, one_way: false });
+    assert_eq!(sender.count_rounds(0, 300_000), 4 + 3);
+}
+
+#[test]
+fn state_is_bounded_after_transfers_to_ten_thousand_peers() {
+    for (transport, packet_loss) in
+        [(TransportModel::Tcp, 0.0), (TransportModel::Tcp, 0.05), (TransportModel::TcpWarm, 0.0)]
+    {
+        let mut sender = Sender::new_fast(TopologyOptions { transport, packet_loss, ..TCP_OPTIONS });
+        for peer in 1..=10_000 {
+            sender.measure_delay(Nanos::from(peer) * SECOND, peer, 100_000, Priority::Bulk);
+            assert!(sender.uplink.get_connection_count() <= 2 * (MAX_IDLE_CONNECTION_COUNT + 10));
+        }
+    }
+}

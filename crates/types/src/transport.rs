@@ -1,0 +1,31 @@
+//! The transport of a run's connections, and what a node's timeouts must allow for it.
+
+use serde::{Deserialize, Serialize};
+
+/// The data bytes of a TCP segment in a packet of 1,500 bytes, with IPv4 and timestamps.
+pub const SEGMENT_BYTES: u32 = 1448;
+
+/// The congestion window of a new connection: ten segments (RFC 6928).
+pub const INITIAL_WINDOW_BYTES: u32 = 10 * SEGMENT_BYTES;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransportModel {
+    /// No congestion window, packet headers or packet loss. Files that name no transport have this one.
+    #[default]
+    Ideal,
+    /// Slow start on a new connection, and again after idle time, as Linux does by default.
+    Tcp,
+    /// Slow start on a new connection only, as Linux does with `tcp_slow_start_after_idle = 0`.
+    TcpWarm,
+}
+
+impl TransportModel {
+    pub fn is_ideal(&self) -> bool {
+        *self == TransportModel::Ideal
+    }
+
+    /// Returns the round trips for which the last of `byte_count` bytes waits on a connection with the initial window.
+    pub fn count_slow_start_rounds(self, byte_count: u64) -> u32 {
+        if self.is_ideal() { 0 } else { byte_count.div_ceil(INITIAL_WINDOW_BYTES.into()).max(1).ilog2() }
+    }
+}
