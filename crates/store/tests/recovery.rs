@@ -181,6 +181,14 @@ fn restart_recovers_exactly_the_flushed_writes() {
             disk.apply_fault(DiskFault::DropUnsynced);
             let recovered;
             (store, recovered) = disk.open_store();
+            // A background sync of the archive can make a repaired shard durable without a flush.
+            for payload in model.missing_shards.clone() {
+                if store.get_reader().read_shard(payload).unwrap().is_some() {
+                    let write = Write::Shard(create_shard(&disk.config, payload));
+                    assert!(writes.contains(&write), "seed {seed}, step {step}: {payload:?} was never repaired");
+                    model.apply(&write);
+                }
+            }
             assert_eq!(recovered, model.get_recovered(), "seed {seed}, step {step}");
             writes.iter().for_each(|write| model.apply(write));
             write_durably(&mut store, writes);
@@ -271,10 +279,22 @@ fn scrub_finds_old_damage_and_reopening_keeps_intact_shards() {
     assert_eq!(get_tip_slot(&recovered), Slot(19));
     assert!(matches!(store.read(Read::Chain { after_slot: Slot(30), limit: 1 }), Ok(ReadResult::Chain(None))));
     write_durably(&mut store, [create_commit(&disk.config, &chain[19..])]);
-    assert_eq!(store.take_found_shards().last(), Some(&chain[4198].get_payload_id()));
     let reader = store.get_reader();
     assert_eq!(reader.iter_blocks(Slot(0)).collect::<Result<Vec<_>, _>>().unwrap(), chain);
     assert!(chain[5..4199].iter().all(|block| reader.read_shard(block.get_payload_id()).unwrap().is_some()));
+}
+
+#[test]
+fn reports_the_shards_that_survived_a_fallback_of_the_tip() {
+    let disk = Disk::new(None);
+    let chain = disk.write_proven_history(1400, 2_000_000);
+    disk.corrupt_first_occurrence("chain-0000000000", &chain[19].commitment.0);
+    let (mut store, recovered) = disk.open_store();
+    let first_index = recovered.working_set.shards.last().unwrap().payload.slot.0 as usize;
+    write_durably(&mut store, [create_commit(&disk.config, &chain[19..])]);
+    let expected: Vec<_> = chain[first_index..1399].iter().map(|block| block.get_payload_id()).collect();
+    assert!(!expected.is_empty());
+    assert_eq!(store.take_found_shards(), expected);
 }
 
 #[test]
