@@ -11,14 +11,14 @@ from pathlib import Path
 
 import pandas as pd
 
-FORMAT_VERSION = 1
+FORMAT_VERSIONS = (1, 2)
 
 
 def read_varied_keys(directory: Path) -> list[str]:
     """Returns the keys of the `--vary` options, which are also column names."""
     manifest = json.loads((directory / "sweep.json").read_text(encoding="utf-8"))
-    if (version := manifest["format_version"]) != FORMAT_VERSION:
-        raise ValueError(f"format_version is {version}; expected {FORMAT_VERSION}")
+    if (version := manifest["format_version"]) not in FORMAT_VERSIONS:
+        raise ValueError(f"format_version is {version}; expected one of {FORMAT_VERSIONS}")
     return [axis["key"] for axis in manifest["axes"]]
 
 

@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use slotsim_live::{Deployment, Notification, PreparedRun, lock_directory};
 use slotsim_results::{RunDirectory, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_sweep::{Dimension, Grid, GridOptions, METRICS, Run, Runner, Share, SweepDirectory, SweepResults};
+use slotsim_sweep::{
+    ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, METRICS, Run, Runner, Share, SweepDirectory, SweepResults,
+};
 
 use crate::engine::{Engine, INCOMPLETE, register_interrupt};
 use crate::progress::SweepProgress;
@@ -54,7 +56,7 @@ pub struct Arguments {
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { scenario, dimensions, seeds, seed, output, engine, slots, assignments, threads, share } = arguments;
-    let share = share.map_or_else(|| Share::from_slurm_array(|name| std::env::var(name).ok()), Ok)?;
+    let array_task = if share.is_none() { ArrayTask::from_environment(|name| std::env::var(name).ok())? } else { None };
     let grid = Grid::new(GridOptions {
         scenario: &scenario,
         engine: engine.get_name(),
@@ -68,16 +70,23 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         Engine::Virtual => threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         Engine::Live => {
             ensure!(threads.is_none(), "--threads needs --engine virtual; live runs take the machine one at a time");
-            check_preflights(&grid, &path)?;
             1
         }
     };
-    let directory = SweepDirectory::open_or_create(&path, grid.get_manifest())?;
+    let directory = SweepDirectory::prepare(&path, grid.get_manifest())?;
+    let select_array_share = |task: ArrayTask| task.select_share(directory.read_array_layout()?);
+    let (array_layout, array_share) = array_task.map(select_array_share).transpose()?.unzip();
+    let share = share.or(array_share).unwrap_or(Share::ALL);
+    // Every share writes to one file system, so the unfinished runs of all must fit.
+    let unfinished_runs = directory.list_unfinished_runs(&grid.get_manifest().list_runs())?;
+    let point_bytes = estimate_point_bytes(&grid, engine, &path)?;
+    let disk_bytes = unfinished_runs.iter().map(|run| point_bytes[run.point_index]).fold(0, u64::saturating_add);
+    slotsim_sweep::check_disk_space(&path, unfinished_runs.len(), disk_bytes)?;
+    create_files(&directory, array_layout)?;
 
     let runs = share.select_items(grid.get_manifest().list_runs());
-    let statuses = directory.read_exit_statuses(&runs)?;
-    let pending: Vec<Run> =
-        runs.iter().zip(statuses).filter(|(_, status)| status.is_none()).map(|(&run, _)| run).collect();
+    let pending = directory.list_unfinished_runs(&runs)?;
+    let slot_count = pending.iter().map(|&run| grid.get_slot_count(run)).sum();
     let share_text = if share == Share::ALL { String::new() } else { format!(" in share {share}") };
     eprintln!(
         "{scenario}: {} runs{share_text}, {} already finished, {} at a time; results in {}",
@@ -86,8 +95,14 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         thread_count.min(pending.len()),
         path.display()
     );
+    if !pending.is_empty() {
+        eprintln!(
+            "{slot_count} slots to simulate; the sweep needs up to {} more of disk",
+            slotsim_sweep::format_bytes(disk_bytes)
+        );
+    }
     let interrupt = register_interrupt()?;
-    let progress = SweepProgress::new(pending.len(), pending.iter().map(|&run| grid.get_slot_count(run)).sum());
+    let progress = SweepProgress::new(pending.len(), slot_count);
     let runner = EngineRunner { engine, grid: &grid, interrupt: &interrupt, progress };
     slotsim_sweep::execute_runs(&grid, &directory, &pending, thread_count, &interrupt, &runner);
     runner.progress.clear();
@@ -100,31 +115,50 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         .into())
 }
 
-fn check_preflights(grid: &Grid, path: &Path) -> Result<()> {
+/// Returns the disk space of one run of each point. On the live engine each point must pass the preflight.
+fn estimate_point_bytes(grid: &Grid, engine: Engine, path: &Path) -> Result<Vec<u64>> {
     let manifest = grid.get_manifest();
-    for point_index in 0..manifest.get_point_count() {
+    let estimate_bytes = |point_index| {
         let scenario = grid.create_scenario(Run { point_index, seed: manifest.first_seed })?;
-        PreparedRun::new(scenario, Deployment::default(), path)
+        let result_bytes = slotsim_sweep::estimate_result_bytes(&scenario);
+        if engine == Engine::Virtual {
+            return Ok(result_bytes);
+        }
+        let prepared = PreparedRun::new(scenario, Deployment::default(), path)
             .with_context(|| format!("in the runs with {}", manifest.describe_point(point_index)))?;
-    }
-    Ok(())
+        Ok(result_bytes + prepared.get_disk_bytes())
+    };
+    (0..manifest.get_point_count()).map(estimate_bytes).collect()
+}
+
+fn create_files(directory: &SweepDirectory, array_layout: Option<ArrayLayout>) -> Result<()> {
+    let _lock = directory.create_files()?;
+    array_layout.map_or(Ok(()), |layout| directory.write_array_layout(layout))?;
+    slotsim_report::write_shared_script(directory)
 }
 
 /// Writes the tables and the report if every share has finished, and returns the exit status of `runs`.
 fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
     let _lock = directory.lock_files()?;
-    let results = SweepResults::read(directory)?;
-    if results.unfinished_run_count == 0 {
+    let manifest = directory.get_manifest();
+    let unfinished_runs = directory.list_unfinished_runs(&manifest.list_runs())?;
+    if unfinished_runs.is_empty() {
+        let results = SweepResults::read(directory)?;
         slotsim_sweep::write_tables(directory, &results)?;
         let report_path = slotsim_report::write_sweep_report(directory, &results)?;
-        println!("{}", format_means(directory, &results));
+        println!("Means, with 95% confidence intervals:\n{}", format_means(directory, &results));
         println!("tables  {}, means.csv, and both as Parquet", directory.get_path().join("runs.csv").display());
         println!("report  {}", report_path.display());
     } else {
         eprintln!(
             "Unfinished runs: {}. The command that finishes the last one writes the tables. Repeat this one to continue.",
-            results.unfinished_run_count
+            unfinished_runs.len()
         );
+        if let Some(layout) = directory.read_array_layout()? {
+            let ids = layout.list_task_ids(unfinished_runs.iter().map(|&run| manifest.get_run_index(run)));
+            let ids: Vec<_> = ids.iter().map(usize::to_string).collect();
+            eprintln!("Array tasks with unfinished runs: --array={}", ids.join(","));
+        }
     }
     Ok(slotsim_sweep::combine_exit_statuses(directory.read_exit_statuses(runs)?))
 }
@@ -191,7 +225,7 @@ impl Runner for EngineRunner<'_> {
                 prepared.run(directory, slotsim_live::RunOptions { on_notification, interrupt: self.interrupt })?
             }
         };
-        slotsim_report::write_run_report(directory)?;
+        slotsim_report::write_sweep_run_report(directory)?;
         Ok(summary)
     }
 

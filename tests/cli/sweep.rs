@@ -1,8 +1,16 @@
 //! `slotsim sweep` and `slotsim report`.
 
 use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
 
-use crate::cluster::{Workspace, assert_output, lock_machine};
+use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
+
+fn execute_with(executable: &Path, workspace: &Workspace, arguments: &str, variables: &[(String, usize)]) -> Output {
+    let mut command = Command::new(executable);
+    command.args(arguments.split_whitespace()).current_dir(workspace.get_path(""));
+    command.envs(variables.iter().map(|(name, value)| (name, value.to_string()))).output().unwrap()
+}
 
 #[test]
 fn last_share_writes_the_tables_and_a_repeat_runs_nothing() {
@@ -30,6 +38,65 @@ fn violation_under_a_weak_rule_is_a_result() {
         table.contains("\nview-merge-unsigned,1,1,holds,violated,") && table.contains("\nview-merge,1,0,"),
         "{table}"
     );
+}
+
+#[test]
+fn another_build_of_the_same_version_reuses_no_run() {
+    let workspace = Workspace::new(5, "");
+    let (original, copy) = (Path::new(env!("CARGO_BIN_EXE_slotsim")), workspace.get_path("slotsim"));
+    // Another process writes the copy, because a descriptor that a concurrent fork inherits would block its execution.
+    let run_shell = |script: &str| {
+        assert!(Command::new("sh").args(["-c", script]).args([original, &copy]).status().unwrap().success())
+    };
+    run_shell(r#"cp "$0" "$1""#);
+    let command = "sweep small.toml --vary prover.cost=5ms,10ms --seeds 1";
+    let share_command = format!("{command} --output out --share 1/2");
+    assert_output(&workspace.execute(command), 0, "0 already finished");
+    assert_output(&workspace.execute(&format!("{command} --output out --share 0/2")), 0, "Unfinished runs: 1");
+    assert_output(&execute_with(&copy, &workspace, command, &[]), 0, "2 already finished");
+
+    run_shell(r#"echo >> "$1""#);
+    assert_output(&execute_with(&copy, &workspace, command, &[]), 0, "0 already finished");
+    assert_output(&execute_with(&copy, &workspace, &share_command, &[]), 2, "holds a different sweep: the build");
+    assert!(!workspace.get_path("out/runs/point-001-seed-1").exists());
+}
+
+#[test]
+fn resubmitted_array_tasks_run_their_own_shares() {
+    let workspace = Workspace::new(3, "");
+    let execute_task = |id, [count, min, max]: [usize; 3]| {
+        let variables = [("ID", id), ("COUNT", count), ("MIN", min), ("MAX", max), ("STEP", 1)];
+        let variables = variables.map(|(suffix, value)| (format!("SLURM_ARRAY_TASK_{suffix}"), value));
+        let command = "sweep small.toml --vary prover.cost=5ms,10ms --seeds 4 --output out";
+        execute_with(Path::new(env!("CARGO_BIN_EXE_slotsim")), &workspace, command, &variables)
+    };
+    assert_output(&execute_task(3, [2, 3, 5]), 2, "pass --share");
+    assert!(!workspace.get_path("out").exists());
+    for id in [0, 1, 2, 4, 6] {
+        assert_output(&execute_task(id, [8, 0, 7]), 0, &format!("in share {id}/8"));
+    }
+    assert_output(&execute_task(7, [8, 0, 7]), 0, "--array=3,5\n");
+    assert_output(&execute_task(3, [2, 3, 5]), 0, "1 runs in share 3/8, 0 already finished");
+    assert_output(&execute_task(5, [2, 3, 5]), 0, "out/runs.csv");
+}
+
+#[test]
+fn disk_usage_is_within_the_estimate_and_an_excess_is_refused() {
+    let workspace = Workspace::new(10, "");
+    let output = workspace.execute("sweep small.toml --vary slots=5,200 --seeds 8 --output out");
+    let text = get_text(&output);
+    let estimate = text.split_once("needs up to ").and_then(|(_, rest)| rest.split_once(" MB")).expect(&text).0;
+    let get_bytes = |path: &str| {
+        let output = Command::new("du").args(["--summarize", "--bytes"]).arg(workspace.get_path(path)).output();
+        get_text(&output.unwrap()).split_whitespace().next().unwrap().parse::<f64>().unwrap()
+    };
+    let ratio = get_bytes("out/runs") / (estimate.parse::<f64>().unwrap() * 1e6);
+    assert!((0.3..1.0).contains(&ratio), "{ratio}");
+    assert!(get_bytes("out/runs/point-000-seed-1/report.html") < 20_000.0);
+
+    let output = workspace.execute("sweep small.toml --vary slots=10000000 --seeds 100000 --output large");
+    assert_output(&output, 2, "100000 runs need about 3.0 PB of disk");
+    assert!(!workspace.get_path("large").exists());
 }
 
 #[test]

@@ -133,6 +133,11 @@ impl PreparedRun {
         Ok(PreparedRun { scenario, deployment, addresses, local, cluster, started_at })
     }
 
+    /// Returns the estimated bytes of the nodes' data on this machine.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.local.as_ref().map_or(0, |(preflight, _)| preflight.get_disk_bytes())
+    }
+
     /// Runs to the end, and writes the results into `directory`, which was created with [`ENGINE_NAME`].
     pub fn run(self, directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;

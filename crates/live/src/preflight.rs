@@ -152,6 +152,11 @@ impl Preflight {
         Ok(Preflight { requirements: requirements.map(create_requirement).into() })
     }
 
+    pub fn get_disk_bytes(&self) -> u64 {
+        let requirements = self.requirements.iter().filter(|requirement| requirement.limit == Limit::DiskBytes);
+        requirements.map(|requirement| requirement.needed as u64).sum()
+    }
+
     /// Fails with every requirement that the host does not meet.
     pub fn check_requirements(&self, is_overload_allowed: bool) -> Result<()> {
         let unmet: String = (self.requirements.iter())

@@ -19,9 +19,9 @@ function createVerdict(status, headline, details) {
   return createElement("div", { className: `verdict ${status}` }, createElement("strong", {}, headline), paragraphs);
 }
 
-function createPageHeader(title, facts) {
+function createPageHeader(title, facts, control) {
   document.title = `${title} · slotsim`;
-  return createElement("header", {}, createElement("h1", {}, title), createMutedText(facts.join(" · ")));
+  return createElement("header", {}, createElement("h1", {}, title), createMutedText(facts.join(" · ")), control);
 }
 
 /** Formats integers in full, and other numbers with four significant digits. */
@@ -37,11 +37,13 @@ const formatBytes = (value) =>
     .replace(/([a-zA-Z]?)$/, " $1B");
 const formatShare = (count, total) => (total > 0 ? d3.format(".2~%")(count / total) : "–");
 const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+const describeBuild = ({ program_version, build_id }) =>
+  `slotsim ${program_version}${build_id ? `, build ${build_id.slice(0, 8)}` : ""}`;
 const capitalizeText = (text) => text[0].toUpperCase() + text.slice(1);
 
-function downloadBlob(fileName, blob) {
+function downloadBlob(id, extension, blob) {
   const href = URL.createObjectURL(blob);
-  createElement("a", { href, download: fileName }).click();
+  createElement("a", { href, download: `${id}${isInRealTerms ? "-12s" : ""}.${extension}` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
@@ -54,7 +56,7 @@ function escapeFormula(cell) {
 function createCsvButton(id, rows) {
   return createButton("CSV", () => {
     const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((cells) => cells.map(escapeFormula));
-    downloadBlob(`${id}.csv`, new Blob([`${d3.csvFormatRows(lines)}\n`], { type: "text/csv" }));
+    downloadBlob(id, "csv", new Blob([`${d3.csvFormatRows(lines)}\n`], { type: "text/csv" }));
   });
 }
 

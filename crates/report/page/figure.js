@@ -101,8 +101,8 @@ function createFigure(options, getPlotOptions) {
   if (rows.length === 0) return createFigureFrame(options, null);
   const svg = drawPlot(options, getPlotOptions());
   return createFigureFrame(options, svg, [
-    createButton("SVG", () => downloadBlob(`${id}.svg`, new Blob([serializeSvg(svg)], { type: "image/svg+xml" }))),
-    createButton("PNG", async () => downloadBlob(`${id}.png`, await convertToPng(svg))),
+    createButton("SVG", () => downloadBlob(id, "svg", new Blob([serializeSvg(svg)], { type: "image/svg+xml" }))),
+    createButton("PNG", async () => downloadBlob(id, "png", await convertToPng(svg))),
     createCsvButton(id, rows),
   ]);
 }

@@ -31,8 +31,8 @@ function parseQuantities(labels) {
 const describeLabels = (axes, labels) => Object.fromEntries(axes.map(({ key }, index) => [key, labels[index]]));
 
 function createMeanRow({ manifest, metrics }, point, metricIndex) {
-  const { run_count, mean, margin } = point.estimates[metricIndex] ?? { run_count: 0, mean: null, margin: null };
-  const [ci_low, ci_high] = margin === null ? [null, null] : [mean - margin, mean + margin];
+  const { run_count, mean, interval } = point.estimates[metricIndex] ?? { run_count: 0, mean: null };
+  const [ci_low, ci_high] = interval ?? [null, null];
   return {
     ...describeLabels(manifest.axes, point.labels),
     metric: metrics[metricIndex].name,
@@ -41,6 +41,13 @@ function createMeanRow({ manifest, metrics }, point, metricIndex) {
     ci_low,
     ci_high,
   };
+}
+
+/** Returns `mean [low, high]` with enough digits to tell the limits apart. */
+function formatEstimate({ mean, ci_low, ci_high }) {
+  if (ci_low === null) return formatNumber(mean);
+  const format = d3.format(`,.${Math.max(0, Math.min(12, 1 - Math.floor(Math.log10(ci_high - ci_low))))}f`);
+  return `${format(mean)} [${format(ci_low)}, ${format(ci_high)}]`;
 }
 
 /** `layout` has the axis of each role, and the `points` that match the fixed keys. */
@@ -55,30 +62,26 @@ function createMetricFigure(sweep, metricIndex, { x, series, panels, points }) {
   }));
   const quantities = parseQuantities(x.labels);
   const getPosition = (row) => (quantities ? quantities.values[x.labels.indexOf(row[x.key])] : row[x.key]);
-  // An interval is cut where it leaves the possible values. The tables have it whole.
-  const minimum = rows.every((row) => row.mean >= 0) ? 0 : -Infinity;
-  const maximum = unit.startsWith("%") && rows.every((row) => row.mean <= 100) ? 100 : Infinity;
+  const isPartial = (row) => row.run_count < sweep.manifest.seed_count && sweep.results.unfinished_run_count > 0;
   const createSeriesMarks = ({ label, color, symbol, dash }, index) => {
     const data = rows.filter((row) => !series || row[series.key] === label);
     // A small offset keeps equal values of different series visible.
     const dx = (index - (legend.length - 1) / 2) * (quantities ? 3 : 10);
     const position = { x: getPosition, fx: panels && ((row) => row[panels.key]), dx };
-    const interval = { y1: (row) => Math.max(minimum, row.ci_low), y2: (row) => Math.min(maximum, row.ci_high) };
+    const title = (row) => `${formatEstimate(row)} ${unit}, from ${formatCount(row.run_count, "run")}`;
+    const dot = { ...position, y: "mean", symbol, r: 3.8, title };
     return [
       quantities &&
         Plot.line(d3.sort(data, getPosition), { ...position, y: "mean", stroke: color, strokeDasharray: dash }),
       Plot.ruleX(
         data.filter((row) => row.ci_high > row.ci_low),
-        { ...position, ...interval, stroke: color, marker: "tick" },
+        { ...position, y1: "ci_low", y2: "ci_high", stroke: color, marker: "tick" },
       ),
-      Plot.dot(data, {
-        ...position,
-        y: "mean",
-        fill: color,
-        symbol,
-        r: 3.8,
-        title: (row) => `${formatNumber(row.mean)} ${unit}`,
-      }),
+      Plot.dot(data.filter(isPartial), { ...dot, stroke: color, fill: "white" }),
+      Plot.dot(
+        data.filter((row) => !isPartial(row)),
+        { ...dot, fill: color },
+      ),
     ];
   };
   const panelCount = panels?.labels.length ?? 1;
@@ -103,7 +106,7 @@ function createMetricFigure(sweep, metricIndex, { x, series, panels, points }) {
       insetBottom: 8,
       insetTop: 6,
       tickFormat: formatTick,
-      ...(rows.every((row) => row.mean === 0) && { domain: [0, 1] }),
+      ...(rows.every((row) => row.mean === 0 && !row.ci_high) && { domain: [0, 1] }),
     },
     ...(panels && {
       fx: { label: null, domain: panels.labels, tickFormat: (label) => `${panels.key}: ${label}`, padding: 0.06 },
@@ -114,14 +117,29 @@ function createMetricFigure(sweep, metricIndex, { x, series, panels, points }) {
 
 const formatTick = (value) => (Math.abs(value) >= 1e5 ? d3.format("~s")(value) : formatNumber(value));
 
-/** Returns the metric plots with the controls that assign the keys to roles. */
-function createMetricSection(sweep) {
+/** Returns the initial role of each key, as the index of the axis that has each role or -1, and the fixed values. */
+function createAxisSelection(axes) {
+  const roles = Object.keys(AXIS_ROLES).map((role, index) => [role, index < axes.length ? index : -1]);
+  return { roles: Object.fromEntries(roles), fixedIndices: axes.map(() => 0) };
+}
+
+/** States which runs the means rest on. In an unfinished sweep, points may have finished different seeds. */
+function describeSeeds({ points }) {
+  const seedLists = points.map(({ runs }) => runs.map((run) => run.seed).join());
+  const [minCount, maxCount] = d3.extent(points, ({ runs }) => runs.length);
+  if (new Set(seedLists).size > 1) {
+    const counts = minCount === maxCount ? formatCount(maxCount, "run") : `${minCount} to ${maxCount} runs`;
+    return `The points have finished different seeds (${counts} each), so their differences are not paired yet. Hollow points lack seeds.`;
+  }
+  if (maxCount === 0) return "No run has finished.";
+  return maxCount === 1
+    ? "Every point uses the same seed. With one seed only rates have intervals, which hold for that seed's network."
+    : `Every point uses the same ${formatCount(maxCount, "seed")}.`;
+}
+
+/** Returns the metric plots with the controls that assign the keys to roles, which modify the selection. */
+function createMetricSection(sweep, { roles, fixedIndices }) {
   const { axes } = sweep.manifest;
-  /** The index of the axis that has each role, or -1. */
-  const roles = Object.fromEntries(
-    Object.keys(AXIS_ROLES).map((role, index) => [role, index < axes.length ? index : -1]),
-  );
-  const fixedIndices = axes.map(() => 0);
   const [controls, figures] = [createElement("div", { className: "controls" }), createFigureGrid()];
 
   const createSelect = (title, entries, selectedValue, setValue) => {
@@ -166,10 +184,7 @@ function createMetricSection(sweep) {
   }
 
   drawSection();
-  const note =
-    sweep.manifest.seed_count > 1
-      ? "Points are means over seeds, and bars are 95% confidence intervals (Student's t). Every point uses the same seeds."
-      : "With one seed there are no confidence intervals. Use --seeds to get them.";
+  const note = `Points are means over seeds, and bars are 95% confidence intervals. ${describeSeeds(sweep.results)}`;
   return createSection("Metrics", createMutedText(note), controls, figures);
 }
 
@@ -177,13 +192,9 @@ const defineLabelColumns = (axes) =>
   axes.map(({ key }, index) => ({ title: key, getValue: (row) => row.labels[index] }));
 
 function createMeanTable(sweep) {
-  const formatEstimate = (estimate) =>
-    estimate &&
-    formatNumber(estimate.mean) +
-      (estimate.margin === null ? "" : ` ± ${formatNumber(Number(estimate.margin.toPrecision(2)))}`);
   const defineMetricColumn = ({ title, unit }, index) => ({
     title: `${title} (${unit})`,
-    getValue: (point) => formatEstimate(point.estimates[index]),
+    getValue: (point) => formatEstimate(createMeanRow(sweep, point, index)),
     isNumeric: true,
   });
   return createTable({
@@ -194,14 +205,20 @@ function createMeanTable(sweep) {
     csvRows: sweep.results.points.flatMap((point) =>
       sweep.metrics.map((_, index) => createMeanRow(sweep, point, index)),
     ),
-    columns: [...defineLabelColumns(sweep.manifest.axes), ...sweep.metrics.map(defineMetricColumn)],
+    columns: [
+      ...defineLabelColumns(sweep.manifest.axes),
+      { title: "Runs", getValue: (point) => point.runs.length, isNumeric: true },
+      ...sweep.metrics.map(defineMetricColumn),
+    ],
   });
 }
 
-function describeRunResult({ exit_status, promises }) {
+function describeRunResult({ exit_status, is_complete, promises }) {
   const violated = promises.filter(([, status]) => status === "violated").map(([name]) => name);
   if (violated.length > 0) return ["violated", `✗ violates ${violated.join(", ")}`];
-  return exit_status === 0 ? ["holds", "✓ all five hold"] : ["incomplete", "? incomplete or invalid timing"];
+  if (exit_status === 0) return ["holds", "✓ no violation"];
+  const hasMissingData = !is_complete || promises.some(([, status]) => status === "incomplete");
+  return ["incomplete", hasMissingData ? "? incomplete" : "? invalid timing"];
 }
 
 function createRunTable({ manifest, metrics }, runs) {
@@ -223,7 +240,7 @@ function createRunTable({ manifest, metrics }, runs) {
     csvRows: runs.map(createCsvRow),
     columns: [
       ...defineLabelColumns(manifest.axes),
-      { title: "Seed", getValue: (run) => String(run.seed) },
+      defineTextColumn("Seed", "seed"),
       { title: "Promises", getValue: (run) => createStatus(describeRunResult(run)) },
       { title: "Report", getValue: ({ name }) => createElement("a", { href: `runs/${name}/report.html` }, name) },
     ],
@@ -253,18 +270,44 @@ function createSweepVerdict(runs, unfinishedCount) {
   return createVerdict("holds", `All five promises hold in ${total}.`, []);
 }
 
-function showSweepPage(main, sweep) {
+/** Returns `sweep` with its times in the terms that the page shows. Points may differ in their slot length. */
+function scaleSweepTimes(sweep) {
+  const isTime = (index) => sweep.metrics[index].unit === "ms";
+  const scalePoint = (point) => {
+    const factor = point.runs.length > 0 ? getTimeFactor(point.runs[0].slot_ms) : 1;
+    const scaleValue = (value, index) => (isTime(index) ? scaleTime(value, factor) : value);
+    const scaleEstimate = (estimate, index) =>
+      estimate && {
+        ...estimate,
+        mean: scaleValue(estimate.mean, index),
+        interval: estimate.interval?.map((limit) => scaleValue(limit, index)),
+      };
+    const runs = point.runs.map((run) => ({ ...run, values: run.values.map(scaleValue) }));
+    return { ...point, runs, estimates: point.estimates.map(scaleEstimate) };
+  };
+  return {
+    ...sweep,
+    metrics: sweep.metrics.map((metric, index) => (isTime(index) ? { ...metric, unit: getTimeUnit() } : metric)),
+    results: { ...sweep.results, points: sweep.results.points.map(scalePoint) },
+  };
+}
+
+function showSweepPage(main, recordedSweep, selection = createAxisSelection(recordedSweep.manifest.axes)) {
+  const sweep = scaleSweepTimes(recordedSweep);
   const { manifest, results } = sweep;
   const runs = results.points.flatMap(({ labels, runs }) => runs.map((run) => ({ ...run, labels })));
+  const facts = [
+    `${manifest.engine} engine`,
+    ...manifest.axes.map(({ key, labels }) => `${formatCount(labels.length, "value")} of ${key}`),
+    formatCount(manifest.seed_count, "seed"),
+    describeBuild(manifest),
+  ];
+  const slotDurations = runs.map((run) => run.slot_ms);
+  const control = createTimeScaleControl(slotDurations, () => showSweepPage(main, recordedSweep, selection));
   main.replaceChildren(
-    createPageHeader(`Sweep of ${manifest.scenario}`, [
-      `${manifest.engine} engine`,
-      ...manifest.axes.map(({ key, labels }) => `${formatCount(labels.length, "value")} of ${key}`),
-      formatCount(manifest.seed_count, "seed"),
-      `slotsim ${manifest.program_version}`,
-    ]),
+    createPageHeader(`Sweep of ${manifest.scenario}`, facts, control),
     createSweepVerdict(runs, results.unfinished_run_count),
-    createMetricSection(sweep),
+    createMetricSection(sweep, selection),
     createSection("Tables", createFigureGrid(createMeanTable(sweep), createRunTable(sweep, runs))),
   );
 }

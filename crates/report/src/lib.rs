@@ -10,6 +10,7 @@ mod server;
 pub use server::LiveServer;
 
 use anyhow::{Result, ensure};
+use page::ScriptLocation;
 use serde_json::json;
 use slotsim_results::{RunDirectory, replace_file};
 use slotsim_sweep::{METRICS, SweepDirectory, SweepResults};
@@ -35,17 +36,27 @@ pub fn write_report(directory: &Path) -> Result<PathBuf> {
 }
 
 pub fn write_run_report(directory: &RunDirectory) -> Result<PathBuf> {
-    write_page(directory.get_path(), &run_data::RunData::read(directory)?)
+    write_page(directory.get_path(), &run_data::RunData::read(directory)?, ScriptLocation::Embedded)
+}
+
+/// Writes the report of a run of a sweep, without the script that [`write_shared_script`] writes for all of them.
+pub fn write_sweep_run_report(directory: &RunDirectory) -> Result<PathBuf> {
+    write_page(directory.get_path(), &run_data::RunData::read(directory)?, ScriptLocation::SweepDirectory)
+}
+
+/// The caller holds [`SweepDirectory::lock_files`], and is the sweep's build, whose pages the script must match.
+pub fn write_shared_script(directory: &SweepDirectory) -> Result<()> {
+    Ok(replace_file(&directory.get_path().join(page::SHARED_SCRIPT_FILE), page::SCRIPT.as_bytes())?)
 }
 
 /// The caller holds [`SweepDirectory::lock_files`].
 pub fn write_sweep_report(directory: &SweepDirectory, results: &SweepResults) -> Result<PathBuf> {
     let data = json!({ "kind": "sweep", "manifest": directory.get_manifest(), "metrics": METRICS, "results": results });
-    write_page(directory.get_path(), &data)
+    write_page(directory.get_path(), &data, ScriptLocation::Embedded)
 }
 
-fn write_page(directory: &Path, data: &impl serde::Serialize) -> Result<PathBuf> {
+fn write_page(directory: &Path, data: &impl serde::Serialize, script_location: ScriptLocation) -> Result<PathBuf> {
     let path = directory.join(REPORT_FILE);
-    replace_file(&path, page::render_page(&page::encode_data(data)?).as_bytes())?;
+    replace_file(&path, page::render_page(&page::encode_data(data)?, script_location).as_bytes())?;
     Ok(path)
 }

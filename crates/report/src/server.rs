@@ -62,7 +62,7 @@ impl LiveServer {
         let state =
             Arc::new(ServerState { directory: directory.clone(), has_violation: false.into(), cache: None.into() });
         let router = Router::new()
-            .route("/", get(async || Html(page::render_page(""))))
+            .route("/", get(async || Html(page::render_page("", page::ScriptLocation::Embedded))))
             .route("/data", get(serve_data))
             .layer(middleware::from_fn(check_host))
             .with_state(state.clone());

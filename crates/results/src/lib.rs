@@ -47,4 +47,5 @@ pub use slotsim_scenario::TraceFilter;
 pub use statistics::compute_percentiles;
 pub use summary::*;
 pub use table::convert_csv_to_parquet;
+pub use trace::MAX_TRACE_BYTES;
 pub use verdict::*;

@@ -10,7 +10,7 @@ use std::{
 };
 
 /// A trace ends with a `truncated` line once it has this many bytes.
-const MAX_TRACE_BYTES: u64 = 256_000_000;
+pub const MAX_TRACE_BYTES: u64 = 256_000_000;
 
 pub(crate) struct TraceWriter {
     path: PathBuf,

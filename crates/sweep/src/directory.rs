@@ -1,14 +1,15 @@
 //! The directory of a sweep, which several processes may share.
 
-use crate::{Manifest, Run, grid::FORMAT_VERSION};
+use crate::{ArrayLayout, Manifest, Run, grid::FORMAT_VERSION};
 use anyhow::{Context, Result, bail, ensure};
-use slotsim_results::{RunDirectory, RunState, Summary, replace_file};
+use slotsim_results::{RunDirectory, RunState, replace_file};
 use std::{
     fs::{self, File, TryLockError},
     path::{Path, PathBuf},
 };
 
 pub const MANIFEST_FILE: &str = "sweep.json";
+const ARRAY_FILE: &str = "array.json";
 const RUNS_DIRECTORY: &str = "runs";
 const LOCKS_DIRECTORY: &str = "locks";
 
@@ -18,24 +19,29 @@ pub struct SweepDirectory {
 }
 
 impl SweepDirectory {
-    /// Opens `path` if it holds the same grid as `manifest`, or creates the sweep if `path` is absent or empty.
-    pub fn open_or_create(path: &Path, manifest: &Manifest) -> Result<SweepDirectory> {
-        let locks_path = path.join(LOCKS_DIRECTORY);
+    /// Returns the sweep of `manifest` in `path`, which must hold that sweep, or be absent or empty. It writes nothing.
+    pub fn prepare(path: &Path, manifest: &Manifest) -> Result<SweepDirectory> {
         // The locks are created first, so a directory with other entries and without them is not a sweep in the making.
         let has_entries = fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
-        ensure!(
-            !has_entries || locks_path.is_dir() || path.join(MANIFEST_FILE).exists(),
-            "output directory {} is not empty and holds no sweep; choose another --output",
-            path.display()
-        );
-        let directory = SweepDirectory { path: path.into(), manifest: manifest.clone() };
-        let _lock = directory.lock_files()?;
-        if !path.join(MANIFEST_FILE).exists() {
-            replace_file(&path.join(MANIFEST_FILE), &serde_json::to_vec_pretty(manifest)?)?;
-        } else if let Some(difference) = describe_difference(&SweepDirectory::open(path)?.manifest, manifest) {
-            bail!("{} holds a different sweep: {difference}; choose another --output", path.display());
+        if path.join(MANIFEST_FILE).exists() {
+            if let Some(difference) = describe_difference(&SweepDirectory::open(path)?.manifest, manifest) {
+                bail!("{} holds a different sweep: {difference}; choose another --output", path.display());
+            }
+        } else if has_entries && !path.join(LOCKS_DIRECTORY).is_dir() {
+            bail!("output directory {} is not empty and holds no sweep; choose another --output", path.display());
         }
-        Ok(directory)
+        Ok(SweepDirectory { path: path.into(), manifest: manifest.clone() })
+    }
+
+    /// Writes the manifest unless it exists, and returns the lock of [`SweepDirectory::lock_files`].
+    pub fn create_files(&self) -> Result<File> {
+        let (lock, manifest_path) = (self.lock_files()?, self.path.join(MANIFEST_FILE));
+        // Another process may have created a different sweep since `prepare`.
+        SweepDirectory::prepare(&self.path, &self.manifest)?;
+        if !manifest_path.exists() {
+            replace_file(&manifest_path, &serde_json::to_vec_pretty(&self.manifest)?)?;
+        }
+        Ok(lock)
     }
 
     pub fn open(path: &Path) -> Result<SweepDirectory> {
@@ -43,7 +49,10 @@ impl SweepDirectory {
         let read_manifest = || -> Result<Manifest> {
             let value: serde_json::Value = serde_json::from_slice(&fs::read(&manifest_path)?)?;
             let version = &value["format_version"];
-            ensure!(*version == FORMAT_VERSION, "format version {version} is not supported; expected {FORMAT_VERSION}");
+            ensure!(
+                version.as_u64().is_some_and(|version| (1..=FORMAT_VERSION.into()).contains(&version)),
+                "format version {version} is not supported; expected 1 to {FORMAT_VERSION}"
+            );
             let manifest: Manifest = serde_json::from_value(value)?;
             manifest.check_size()?;
             Ok(manifest)
@@ -64,20 +73,40 @@ impl SweepDirectory {
         self.path.join(RUNS_DIRECTORY).join(run.get_name())
     }
 
-    /// Returns the summary of `run`, or `None` if the run has not finished.
-    pub fn read_summary(&self, run: Run) -> Result<Option<Summary>> {
+    /// Returns the layout of the job array that last divided the sweep.
+    pub fn read_array_layout(&self) -> Result<Option<ArrayLayout>> {
+        let path = self.path.join(ARRAY_FILE);
+        let read_layout = || -> Result<_> { Ok(serde_json::from_slice(&fs::read(&path)?)?) };
+        path.exists().then(read_layout).transpose().with_context(|| path.display().to_string())
+    }
+
+    /// The caller holds [`SweepDirectory::lock_files`].
+    pub fn write_array_layout(&self, layout: ArrayLayout) -> Result<()> {
+        Ok(replace_file(&self.path.join(ARRAY_FILE), &serde_json::to_vec_pretty(&layout)?)?)
+    }
+
+    /// Returns `None` unless `run` has finished, and no other build than the sweep's has resumed it.
+    pub(crate) fn open_finished_run(&self, run: Run) -> Result<Option<RunDirectory>> {
         let path = self.get_run_path(run);
         if !path.join(slotsim_results::MANIFEST_FILE).exists() {
             return Ok(None);
         }
         let directory = RunDirectory::open(&path)?;
-        let is_finished = directory.read_manifest()?.state == RunState::Complete;
-        Ok(is_finished.then(|| directory.read_summary()).transpose()?)
+        let manifest = directory.read_manifest()?;
+        let is_same_build = self.manifest.build_id.is_none_or(|build_id| manifest.is_from_build(build_id));
+        Ok((manifest.state == RunState::Complete && is_same_build).then_some(directory))
+    }
+
+    /// Returns those of `runs` that have not finished.
+    pub fn list_unfinished_runs(&self, runs: &[Run]) -> Result<Vec<Run>> {
+        let select_run = |&run: &Run| self.open_finished_run(run).map(|found| found.is_none().then_some(run));
+        runs.iter().filter_map(|run| select_run(run).transpose()).collect()
     }
 
     /// Returns the exit status of each of `runs`, or `None` for one that has not finished.
     pub fn read_exit_statuses(&self, runs: &[Run]) -> Result<Vec<Option<u8>>> {
-        runs.iter().map(|&run| Ok(self.read_summary(run)?.map(|summary| summary.get_exit_status()))).collect()
+        let read_status = |directory: RunDirectory| Ok(directory.read_summary()?.get_exit_status());
+        runs.iter().map(|&run| self.open_finished_run(run)?.map(read_status).transpose()).collect()
     }
 
     /// Waits for the lock on the manifest, the tables and the reports. Dropping the file releases it.
@@ -115,6 +144,7 @@ fn describe_difference(stored: &Manifest, requested: &Manifest) -> Option<String
             ("--seed", manifest.first_seed.to_string()),
             ("--engine", manifest.engine.clone()),
             ("the program version", manifest.program_version.clone()),
+            ("the build (the hash of the executable)", manifest.build_id.unwrap_or_default().to_string()),
         ]
     };
     let mut fields = describe_fields(stored).into_iter().zip(describe_fields(requested));

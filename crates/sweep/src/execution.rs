@@ -44,7 +44,7 @@ pub fn execute_runs(
 
 fn execute_run(grid: &Grid, directory: &SweepDirectory, run: Run, runner: &impl Runner) -> Result<Option<Summary>> {
     let Some(_lock) = directory.try_lock_run(run)? else { return Ok(None) };
-    if directory.read_summary(run)?.is_some() {
+    if directory.open_finished_run(run)?.is_some() {
         return Ok(None);
     }
     // An unfinished run starts again. Resuming a virtual run replays it anyway, and resuming a live run would add a

@@ -8,7 +8,7 @@ use slotsim_types::Digest;
 use std::path::{Path, PathBuf};
 
 /// The version of `sweep.json` and of the tables.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 const MAX_RUN_COUNT: u64 = 100_000;
 
 pub struct GridOptions<'a> {
@@ -28,6 +28,8 @@ pub struct GridOptions<'a> {
 pub struct Manifest {
     pub format_version: u32,
     pub program_version: String,
+    /// The only build whose runs belong to the sweep; `None` before version 0.3.0.
+    pub build_id: Option<Digest>,
     pub scenario: String,
     pub engine: String,
     pub axes: Vec<Axis>,
@@ -81,6 +83,11 @@ impl Manifest {
         seeds.flat_map(|seed| (0..self.get_point_count()).map(move |point_index| Run { point_index, seed })).collect()
     }
 
+    /// Returns the index of `run` in [`Manifest::list_runs`].
+    pub fn get_run_index(&self, run: Run) -> usize {
+        (run.seed - self.first_seed) as usize * self.get_point_count() + run.point_index
+    }
+
     /// Returns the index of the point's value on each axis. The last axis changes fastest.
     pub fn get_value_indices(&self, point_index: usize) -> Vec<usize> {
         let mut stride = self.get_point_count();
@@ -121,6 +128,7 @@ impl Grid {
         let mut manifest = Manifest {
             format_version: FORMAT_VERSION,
             program_version: env!("CARGO_PKG_VERSION").into(),
+            build_id: Some(slotsim_results::get_build_id()?),
             scenario: scenario.into(),
             engine: engine.into(),
             axes: dimensions.iter().map(create_axis).collect(),
@@ -161,7 +169,7 @@ impl Grid {
         settings.slots + settings.extra_slots
     }
 
-    /// Returns a path that depends only on the grid, so that repeating a command continues its sweep.
+    /// Returns a path that depends only on the grid and the build, so that repeating a command continues its sweep.
     pub fn get_default_path(&self) -> PathBuf {
         let stem = Path::new(&self.manifest.scenario).file_stem().unwrap_or_default().to_string_lossy();
         let text = serde_json::to_string(&self.manifest).expect("a manifest has only string keys");

@@ -7,8 +7,11 @@
 //! The run directories are the only record of progress, so any number of processes can work on one sweep. The caller
 //! supplies the engine as a [`Runner`]. `docs/sweeps.md` describes the command and the files.
 
+mod array;
 mod dimension;
 mod directory;
+mod disk_usage;
+mod estimate;
 mod execution;
 mod grid;
 mod metrics;
@@ -16,11 +19,14 @@ mod results;
 mod share;
 mod tables;
 
+pub use array::{ArrayLayout, ArrayTask};
 pub use dimension::Dimension;
 pub use directory::{MANIFEST_FILE, SweepDirectory};
+pub use disk_usage::{check_disk_space, estimate_result_bytes, format_bytes};
+pub use estimate::{Estimate, RateSample};
 pub use execution::{Runner, execute_runs};
 pub use grid::{Axis, Grid, GridOptions, Manifest, Run};
 pub use metrics::{METRICS, Metric};
-pub use results::{Estimate, PointResult, RunResult, SweepResults, combine_exit_statuses};
+pub use results::{PointResult, RunResult, SweepResults, combine_exit_statuses};
 pub use share::Share;
 pub use tables::write_tables;

@@ -1,7 +1,9 @@
-//! The figures that a sweep takes from each run's summary.
+//! The figures that a sweep takes from each run.
 
+use crate::{Estimate, RateSample};
 use serde::Serialize;
-use slotsim_results::{DelayExcess, Percentiles, Reason, Summary, compute_percentiles};
+use slotsim_results::{Percentiles, Reason, RowOutcome, SlotRow, SlotSet, Summary, compute_percentiles};
+use std::ops::RangeInclusive;
 
 /// A numeric column of `runs.csv`.
 #[derive(Serialize)]
@@ -10,65 +12,129 @@ pub struct Metric {
     /// The title of its plot.
     pub title: &'static str,
     pub unit: &'static str,
-    /// Returns `None` if the run has no such value.
     #[serde(skip)]
-    pub compute: fn(&Summary) -> Option<f64>,
+    source: Source,
 }
 
+enum Source {
+    /// The percentage of rows that give `true`, among those that do not give `None`.
+    Rows(fn(&SlotRow) -> Option<bool>),
+    /// The percentage of slots in a set.
+    Slots(fn(&Summary) -> &SlotSet),
+    /// A figure within a range; `None` if the run has no such value.
+    Figure(fn(&Summary) -> Option<f64>, RangeInclusive<f64>),
+}
+
+/// One run's contribution to a metric.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Sample {
+    Rate(RateSample),
+    Figure(f64),
+}
+
+impl Sample {
+    pub fn get_value(self) -> f64 {
+        match self {
+            Sample::Rate(rate) => rate.get_percent(),
+            Sample::Figure(value) => value,
+        }
+    }
+}
+
+impl Metric {
+    pub(crate) fn measure_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
+        match self.source {
+            Source::Rows(classify_row) => {
+                RateSample::from_events(&rows.iter().filter_map(classify_row).collect::<Vec<_>>()).map(Sample::Rate)
+            }
+            Source::Slots(get_slots) => measure_slot_set(get_slots(summary), summary.slot_count).map(Sample::Rate),
+            Source::Figure(compute_value, _) => compute_value(summary).map(Sample::Figure),
+        }
+    }
+
+    pub(crate) fn estimate_mean(&self, samples: impl Iterator<Item = Sample>) -> Option<Estimate> {
+        if let Source::Figure(_, range) = &self.source {
+            return Estimate::from_values(&samples.map(Sample::get_value).collect::<Vec<_>>(), range.clone());
+        }
+        let rates = samples.filter_map(|sample| if let Sample::Rate(rate) = sample { Some(rate) } else { None });
+        Estimate::from_rates(&rates.collect::<Vec<_>>())
+    }
+}
+
+/// A set lists only its first ranges, so the slots up to the last of those give the dispersion. Its members after
+/// `slot_count`, among the extra slots, do not count.
+fn measure_slot_set(slots: &SlotSet, slot_count: u64) -> Option<RateSample> {
+    let is_cut = slots.range_count > slots.ranges.len() as u64;
+    let listed_slot_count = slots.ranges.last().filter(|_| is_cut).map_or(slot_count, |range| range.1.min(slot_count));
+    let mut events = vec![false; listed_slot_count as usize];
+    for slot in slots.ranges.iter().flat_map(|&(first, last)| first.max(1)..=last.min(listed_slot_count)) {
+        events[slot as usize - 1] = true;
+    }
+    let excess_count =
+        slots.last_range.map_or(0, |(first, last)| last.saturating_sub(slot_count.max(first.max(1) - 1)));
+    let event_count = (slots.slot_count - excess_count).min(slot_count);
+    Some(RateSample { event_count, slot_count, ..RateSample::from_events(&events)? })
+}
+
+/// Defines a figure that is never negative.
 const fn define_metric(
     name: &'static str,
     title: &'static str,
     unit: &'static str,
-    compute: fn(&Summary) -> Option<f64>,
+    compute_value: fn(&Summary) -> Option<f64>,
 ) -> Metric {
-    Metric { name, title, unit, compute }
+    Metric { name, title, unit, source: Source::Figure(compute_value, 0.0..=f64::INFINITY) }
 }
 
-const SLOT_PERCENT: &str = "% of slots";
+const fn define_row_rate(name: &'static str, title: &'static str, classify: fn(&SlotRow) -> Option<bool>) -> Metric {
+    Metric { name, title, unit: "% of slots", source: Source::Rows(classify) }
+}
+
+const fn define_set_rate(name: &'static str, title: &'static str, get_slots: fn(&Summary) -> &SlotSet) -> Metric {
+    Metric { name, title, unit: "% of slots", source: Source::Slots(get_slots) }
+}
 
 pub const METRICS: &[Metric] = &[
-    define_metric("noop_percent", "No-ops", SLOT_PERCENT, |run| compute_slot_percent(run, run.slots.outcomes.noop)),
-    define_metric("lost_percent", "Lost slots", SLOT_PERCENT, |run| {
-        compute_slot_percent(run, run.slots.outcomes.empty + run.slots.outcomes.unsaved)
+    define_row_rate("noop_percent", "No-ops", |row| Some(row.outcome == RowOutcome::Noop)),
+    define_row_rate("lost_percent", "Lost slots", |row| {
+        Some(matches!(row.outcome, RowOutcome::Empty | RowOutcome::Unsaved))
     }),
-    define_metric("proven_percent", "Proven blocks", SLOT_PERCENT, |run| {
-        compute_slot_percent(run, run.slots.outcomes.proven)
+    define_row_rate("proven_percent", "Proven blocks", |row| Some(row.outcome == RowOutcome::Proven)),
+    define_row_rate("late_proof_accepted_percent", "Late proofs accepted", |row| {
+        Some(row.reason == Reason::LateProofAccepted)
     }),
-    define_metric("late_proof_accepted_percent", "Late proofs accepted", SLOT_PERCENT, |run| {
-        compute_slot_percent(run, run.slots.late_proofs_accepted)
+    define_row_rate("timely_proof_dropped_percent", "Timely proofs dropped", |row| {
+        Some(row.reason == Reason::TimelyProofDropped)
     }),
-    define_metric("timely_proof_dropped_percent", "Timely proofs dropped", SLOT_PERCENT, |run| {
-        compute_slot_percent(run, run.slots.timely_proofs_dropped)
+    define_row_rate("split_view_noop_percent", "No-ops after a split view", |row| {
+        Some(row.outcome == RowOutcome::Noop && row.reason == Reason::SplitView)
     }),
-    define_metric("split_view_noop_percent", "No-ops after a split view", SLOT_PERCENT, |run| {
-        compute_slot_percent(run, run.slots.noop_reasons.get(&Reason::SplitView).copied().unwrap_or(0))
-    }),
-    define_metric("fault_free_proven_percent", "Proven, without a fault", "% of such slots", |run| {
-        compute_percent(run.slots.fault_free.proven_count, run.slots.fault_free.slot_count)
-    }),
-    define_metric("faulty_proven_percent", "Proven, with a fault", "% of such slots", |run| {
-        let fault_free = run.slots.fault_free;
-        let proven_count = run.slots.outcomes.proven.checked_sub(fault_free.proven_count)?;
-        compute_percent(proven_count, run.slot_count.checked_sub(fault_free.slot_count)?)
-    }),
+    Metric {
+        name: "fault_free_proven_percent",
+        title: "Proven, without a fault",
+        unit: "% of such slots",
+        source: Source::Rows(|row| row.fault.is_empty().then_some(row.outcome == RowOutcome::Proven)),
+    },
+    Metric {
+        name: "faulty_proven_percent",
+        title: "Proven, with a fault",
+        unit: "% of such slots",
+        source: Source::Rows(|row| (!row.fault.is_empty()).then_some(row.outcome == RowOutcome::Proven)),
+    },
     define_metric("violation_count", "Promise violations", "count", |run| {
         Some(run.promises.iter().map(|(_, promise)| promise.violation_count as f64).sum())
     }),
-    define_metric("stalled_percent", "Finality stalled", SLOT_PERCENT, |run| {
-        compute_slot_percent(run, run.finality_stalls.slot_count)
-    }),
+    define_set_rate("stalled_percent", "Finality stalled", |run| &run.finality_stalls),
     define_metric("longest_noop_run", "Longest no-op run", "blocks", |run| {
         Some(run.slots.noop_run_lengths.last().map_or(0, |entry| entry.length) as f64)
     }),
-    define_metric("payload_over_bound_percent", "Payload delay above the bound", SLOT_PERCENT, |run| {
-        compute_excess_percent(run, &run.slots.delay_bound.payload)
+    define_set_rate("payload_over_bound_percent", "Payload delay above the bound", |run| {
+        &run.slots.delay_bound.payload.slots
     }),
-    define_metric("proof_over_bound_percent", "Proof delay above the bound", SLOT_PERCENT, |run| {
-        compute_excess_percent(run, &run.slots.delay_bound.proof)
+    define_set_rate("proof_over_bound_percent", "Proof delay above the bound", |run| {
+        &run.slots.delay_bound.proof.slots
     }),
-    define_metric("vote_over_bound_percent", "Vote delay above the bound", SLOT_PERCENT, |run| {
-        compute_excess_percent(run, &run.slots.delay_bound.vote)
-    }),
+    define_set_rate("vote_over_bound_percent", "Vote delay above the bound", |run| &run.slots.delay_bound.vote.slots),
     define_metric("block_p99_ms", "Block arrival, p99", "ms", |run| {
         Some(get_percentiles(&run.histograms.block_arrival_ms)?.p99)
     }),
@@ -92,29 +158,34 @@ pub const METRICS: &[Metric] = &[
     define_metric("messages_per_node_slot", "Messages", "per node and slot", |run| {
         compute_per_node_slot(run, run.slots.traffic.messages as f64)
     }),
-    define_metric("duplicate_percent", "Duplicate chunks", "% of bytes", |run| {
-        compute_percent(run.slots.traffic.duplicate_bytes, run.slots.traffic.bytes)
-    }),
-    define_metric("builder_profit_per_slot", "Builders' profit", "gwei per slot", |run| {
-        compute_ratio(run.slots.builders.iter().map(|builder| builder.profit as f64).sum(), run.slot_count as f64)
-    }),
+    Metric {
+        name: "duplicate_percent",
+        title: "Duplicate chunks",
+        unit: "% of bytes",
+        source: Source::Figure(
+            |run| compute_ratio(100.0 * run.slots.traffic.duplicate_bytes as f64, run.slots.traffic.bytes as f64),
+            0.0..=100.0,
+        ),
+    },
+    Metric {
+        name: "builder_profit_per_slot",
+        title: "Builders' profit",
+        unit: "gwei per slot",
+        source: Source::Figure(
+            |run| {
+                compute_ratio(
+                    run.slots.builders.iter().map(|builder| builder.profit as f64).sum(),
+                    run.slot_count as f64,
+                )
+            },
+            f64::NEG_INFINITY..=f64::INFINITY,
+        ),
+    },
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];
 
 fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
     (denominator > 0.0).then(|| numerator / denominator)
-}
-
-fn compute_percent(count: u64, total: u64) -> Option<f64> {
-    compute_ratio(100.0 * count as f64, total as f64)
-}
-
-fn compute_slot_percent(run: &Summary, slot_count: u64) -> Option<f64> {
-    compute_percent(slot_count, run.slot_count)
-}
-
-fn compute_excess_percent(run: &Summary, excess: &DelayExcess) -> Option<f64> {
-    compute_slot_percent(run, excess.slots.slot_count)
 }
 
 fn compute_per_node_slot(run: &Summary, total: f64) -> Option<f64> {

@@ -1,16 +1,11 @@
 //! The metrics of the finished runs, and their means over seeds.
 
-use crate::{METRICS, Run, SweepDirectory};
+use crate::{Estimate, METRICS, Run, SweepDirectory, metrics::Sample};
 use anyhow::Result;
-use serde::Serialize;
-use slotsim_results::{PromiseStatus, Summary};
+use serde::{Serialize, Serializer};
+use slotsim_results::{PromiseStatus, RunDirectory};
 use slotsim_types::Digest;
-use statrs::{
-    distribution::{ContinuousCDF, StudentsT},
-    statistics::Statistics,
-};
 
-const CONFIDENCE_LEVEL: f64 = 0.95;
 const EXIT_VIOLATED: u8 = 1;
 const EXIT_INCOMPLETE: u8 = 3;
 
@@ -34,21 +29,22 @@ pub struct PointResult {
 #[derive(Debug, Serialize)]
 pub struct RunResult {
     pub name: String,
+    /// Serialized as text, because JavaScript rounds integers above 2^53.
+    #[serde(serialize_with = "serialize_as_text")]
     pub seed: u64,
     pub exit_status: u8,
+    pub is_complete: bool,
+    pub slot_ms: f64,
     pub promises: Vec<(&'static str, PromiseStatus)>,
     /// For each of [`METRICS`].
     pub values: Vec<Option<f64>>,
     pub digest: Digest,
+    #[serde(skip)]
+    samples: Vec<Option<Sample>>,
 }
 
-/// The mean of one metric over the seeds of one point.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Estimate {
-    pub run_count: usize,
-    pub mean: f64,
-    /// Half the width of Student's 95% confidence interval of the mean; `None` with one run.
-    pub margin: Option<f64>,
+fn serialize_as_text<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
 }
 
 impl SweepResults {
@@ -57,17 +53,15 @@ impl SweepResults {
         let mut point_runs: Vec<Vec<RunResult>> = (0..manifest.get_point_count()).map(|_| Vec::new()).collect();
         let mut unfinished_run_count = 0;
         for run in manifest.list_runs() {
-            match directory.read_summary(run)? {
-                Some(summary) => point_runs[run.point_index].push(RunResult::new(run, &summary)),
+            match directory.open_finished_run(run)? {
+                Some(directory) => point_runs[run.point_index].push(RunResult::read(run, &directory)?),
                 None => unfinished_run_count += 1,
             }
         }
         let create_point = |(point_index, runs): (usize, Vec<RunResult>)| PointResult {
             labels: manifest.get_labels(point_index).into_iter().map(String::from).collect(),
-            estimates: (0..METRICS.len())
-                .map(|index| {
-                    Estimate::from_samples(&runs.iter().filter_map(|run| run.values[index]).collect::<Vec<_>>())
-                })
+            estimates: (METRICS.iter().enumerate())
+                .map(|(index, metric)| metric.estimate_mean(runs.iter().filter_map(|run| run.samples[index])))
                 .collect(),
             runs,
         };
@@ -85,49 +79,33 @@ pub fn combine_exit_statuses(statuses: impl IntoIterator<Item = Option<u8>>) -> 
 }
 
 impl RunResult {
-    fn new(run: Run, summary: &Summary) -> RunResult {
-        RunResult {
+    fn read(run: Run, directory: &RunDirectory) -> Result<RunResult> {
+        let (summary, rows) = (directory.read_summary()?, directory.read_rows()?);
+        anyhow::ensure!(
+            rows.len() as u64 == summary.slot_count,
+            "{} has {} rows; expected {}. Remove that directory and repeat the sweep",
+            directory.get_path().display(),
+            rows.len(),
+            summary.slot_count
+        );
+        let samples: Vec<_> = METRICS.iter().map(|metric| metric.measure_run(&summary, &rows)).collect();
+        Ok(RunResult {
             name: run.get_name(),
             seed: run.seed,
             exit_status: summary.get_exit_status(),
+            is_complete: summary.complete,
+            slot_ms: summary.slot_ms,
             promises: summary.promises.iter().map(|(name, promise)| (name, promise.status)).collect(),
-            values: METRICS.iter().map(|metric| (metric.compute)(summary)).collect(),
+            values: samples.iter().map(|sample| sample.map(Sample::get_value)).collect(),
             digest: summary.digest,
-        }
-    }
-}
-
-impl Estimate {
-    fn from_samples(samples: &[f64]) -> Option<Estimate> {
-        let run_count = samples.len();
-        let degrees_of_freedom = run_count.checked_sub(1)? as f64;
-        let margin = StudentsT::new(0.0, 1.0, degrees_of_freedom).ok().map(|distribution| {
-            distribution.inverse_cdf((1.0 + CONFIDENCE_LEVEL) / 2.0) * samples.std_dev() / (run_count as f64).sqrt()
-        });
-        Some(Estimate { run_count, mean: samples.mean(), margin })
-    }
-}
-
-impl std::fmt::Display for Estimate {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "{:.2}", self.mean)?;
-        self.margin.map_or(Ok(()), |margin| write!(formatter, " ± {margin:.2}"))
+            samples,
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn margin_uses_student_quantile() {
-        // The standard deviation is 2, and the 97.5% quantile at two degrees of freedom is 4.3027.
-        let estimate = Estimate::from_samples(&[8.0, 10.0, 12.0]).unwrap();
-        assert_eq!(estimate.mean, 10.0);
-        assert!((estimate.margin.unwrap() - 4.3027 * 2.0 / 3f64.sqrt()).abs() < 1e-3, "{estimate:?}");
-        assert_eq!(Estimate::from_samples(&[5.0]), Some(Estimate { run_count: 1, mean: 5.0, margin: None }));
-        assert_eq!(Estimate::from_samples(&[]), None);
-    }
 
     #[test]
     fn violation_outranks_incomplete_run() {

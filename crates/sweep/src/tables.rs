@@ -42,12 +42,10 @@ pub fn write_tables(directory: &SweepDirectory, results: &SweepResults) -> Resul
             run_rows.push(row);
         }
         for (metric, estimate) in METRICS.iter().zip(&point.estimates) {
-            let (mean, margin) =
-                (estimate.map(|estimate| estimate.mean), estimate.and_then(|estimate| estimate.margin));
-            let compute_limit = |sign: f64| Some(mean? + sign * margin?);
+            let (low, high) = estimate.and_then(|estimate| estimate.interval).unzip();
             let mut row = point.labels.clone();
             row.extend([metric.name.into(), estimate.map_or(0, |estimate| estimate.run_count).to_string()]);
-            row.extend([mean, compute_limit(-1.0), compute_limit(1.0)].map(format_number));
+            row.extend([estimate.map(|estimate| estimate.mean), low, high].map(format_number));
             mean_rows.push(row);
         }
     }

@@ -50,9 +50,15 @@ impl Runner for VirtualRunner {
     }
 }
 
+fn open_or_create(path: &Path, grid: &Grid) -> Result<SweepDirectory> {
+    let directory = SweepDirectory::prepare(path, grid.get_manifest())?;
+    directory.create_files()?;
+    Ok(directory)
+}
+
 /// Executes every run of `grid` in `path`, and returns the sorted names of those that were attempted.
 fn execute_sweep(grid: &Grid, path: &Path, runner: VirtualRunner) -> Vec<String> {
-    let directory = SweepDirectory::open_or_create(path, grid.get_manifest()).unwrap();
+    let directory = open_or_create(path, grid).unwrap();
     execute_runs(grid, &directory, &grid.get_manifest().list_runs(), 2, &AtomicBool::new(false), &runner);
     let mut names = runner.attempted_runs.into_inner().unwrap();
     names.sort();
@@ -132,8 +138,7 @@ fn simultaneous_sweeps_execute_each_run_once() {
 #[test]
 fn refuses_a_different_grid_and_a_foreign_directory() {
     let output = tempfile::tempdir().unwrap();
-    let open_directory =
-        |grid: Result<Grid>| SweepDirectory::open_or_create(output.path(), grid.unwrap().get_manifest());
+    let open_directory = |grid: Result<Grid>| open_or_create(output.path(), &grid.unwrap());
     fs::write(output.path().join("notes.txt"), "").unwrap();
     assert!(open_directory(create_grid(&[COSTS], &[], 2)).err().unwrap().to_string().contains("is not empty"));
     assert_eq!(fs::read_dir(output.path()).unwrap().count(), 1);
@@ -147,8 +152,34 @@ fn refuses_a_different_grid_and_a_foreign_directory() {
         let message = open_directory(grid).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
     }
-    fs::write(output.path().join("sweep.json"), r#"{"format_version": 2}"#).unwrap();
-    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 2"));
+    fs::write(output.path().join("sweep.json"), r#"{"format_version": 3}"#).unwrap();
+    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 3"));
+}
+
+#[test]
+fn repeats_a_run_that_another_build_resumed() {
+    let (output, grid) = (tempfile::tempdir().unwrap(), create_grid(&[COSTS], &[], 1).unwrap());
+    execute_sweep(&grid, output.path(), VirtualRunner::default());
+    let path = output.path().join("runs/point-001-seed-5/manifest.json");
+    let mut manifest: slotsim_results::Manifest = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest.resume_build_ids.push(Default::default());
+    fs::write(path, serde_json::to_vec(&manifest).unwrap()).unwrap();
+    assert_eq!(execute_sweep(&grid, output.path(), VirtualRunner::default()), ["point-001-seed-5"]);
+}
+
+#[test]
+fn rare_events_on_which_all_seeds_agree_have_an_interval() {
+    let output = tempfile::tempdir().unwrap();
+    let grid = create_grid(&["prover.cost=100ms"], &[r#"faults=[{kind="withhold-proof",slots="4"}]"#], 3).unwrap();
+    execute_sweep(&grid, output.path(), VirtualRunner::default());
+    let means = write_and_read_table(output.path(), "means.csv");
+    let read_estimate = |metric: &str| {
+        let row = means.iter().find(|row| row["metric"] == metric).unwrap();
+        ["ci_low", "mean", "ci_high"].map(|column| row[column].parse::<f64>().unwrap())
+    };
+    assert!(matches!(read_estimate("noop_percent"), [0.1..5.0, 10.0, 25.0..100.0]));
+    assert!(matches!(read_estimate("stalled_percent"), [0.0, 0.0, 10.0..100.0]));
+    assert!(matches!(read_estimate("fault_free_proven_percent"), [0.1..90.0, 100.0, 100.0]));
 }
 
 #[test]

@@ -1,0 +1,57 @@
+//! Estimates the disk space of a sweep, and refuses one that does not fit.
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+
+use slotsim_results::MAX_TRACE_BYTES;
+use slotsim_scenario::Scenario;
+use std::path::Path;
+
+// Upper estimates of the files of a run, measured as described in journal/report.md.
+const BYTES_PER_RUN: u64 = 100_000;
+const BYTES_PER_SLOT: u64 = 3_000;
+const BYTES_PER_NODE_AND_SLOT: u64 = 2;
+const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 2_500;
+/// The run's directory, its files and its lock.
+const FILES_PER_RUN: u64 = 11;
+
+/// Returns the bytes of a run directory, without the node data of a live run.
+pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
+    let (settings, slot_count) = (scenario.get_settings(), scenario.get_final_slot().0);
+    let node_count = u64::from(settings.validators.count) + u64::from(settings.builders.count);
+    let trace_bytes = scenario.get_trace_filter().map_or(0, |filter| {
+        let traced_slot_count = (0..=slot_count).filter(|&slot| filter.slots.contains(slot)).count();
+        (filter.nodes.len() as u64 * traced_slot_count as u64 * TRACE_BYTES_PER_NODE_AND_SLOT).min(MAX_TRACE_BYTES)
+    });
+    // The scenario is in `scenario.toml` and in the report.
+    let scenario_bytes = 2 * scenario.to_toml().len() as u64;
+    BYTES_PER_RUN + scenario_bytes + slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT) + trace_bytes
+}
+
+/// Fails unless the file system of `path`, which need not exist, has room for `run_count` runs of `byte_count` bytes
+/// in total.
+pub fn check_disk_space(path: &Path, run_count: usize, byte_count: u64) -> Result<()> {
+    let absolute_path = std::path::absolute(path)?;
+    let existing_path = absolute_path.ancestors().find(|path| path.exists()).unwrap_or(&absolute_path);
+    let statistics = nix::sys::statvfs::statvfs(existing_path)
+        .with_context(|| format!("cannot access {}", existing_path.display()))?;
+    let (path, remedy) = (path.display(), "lower --seeds, --slots or the number of values, or change --output");
+    let available_bytes = statistics.blocks_available() * statistics.fragment_size();
+    ensure!(
+        byte_count <= available_bytes,
+        "{run_count} runs need about {} of disk, and {path} has {}; {remedy}",
+        format_bytes(byte_count),
+        format_bytes(available_bytes)
+    );
+    // A file system without a limit on files reports a total of 0.
+    let (file_count, available_file_count) = (run_count as u64 * FILES_PER_RUN, statistics.files_available());
+    ensure!(
+        statistics.files() == 0 || file_count <= available_file_count,
+        "{run_count} runs need {file_count} files, and {path} has room for {available_file_count}; {remedy}"
+    );
+    Ok(())
+}
+
+pub fn format_bytes(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
+}

@@ -1,0 +1,125 @@
+//! Means over seeds with their 95% confidence intervals. `journal/intervals.md` compares the methods.
+
+use serde::Serialize;
+use statrs::{
+    distribution::{Beta, ContinuousCDF, Normal, StudentsT},
+    statistics::Statistics,
+};
+use std::{fmt, ops::RangeInclusive};
+
+/// The quantile of the upper limit of a two-sided 95% interval.
+const UPPER_QUANTILE: f64 = 0.975;
+/// The consecutive parts into which a run is divided to measure how its events cluster.
+const BATCH_COUNT: usize = 10;
+/// A limit allows for one more burst than was observed, of at least this many slots. Without it, runs that happen to
+/// contain no burst, or only short ones, would exclude the true rate.
+const MIN_UNOBSERVED_BURST_LENGTH: f64 = 8.0;
+
+/// The mean of one metric over the seeds of one point.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Estimate {
+    pub run_count: usize,
+    pub mean: f64,
+    /// The lower and the upper limit; `None` if the runs say nothing about the variance.
+    pub interval: Option<(f64, f64)>,
+}
+
+/// The events among the slots of one run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RateSample {
+    pub event_count: u64,
+    pub slot_count: u64,
+    /// The variance of `event_count` divided by the one that independent slots would give. For rare events it is about
+    /// the length of a burst.
+    pub dispersion: f64,
+}
+
+impl RateSample {
+    /// `events` has one entry for each slot, in order. Returns `None` if it is empty.
+    pub fn from_events(events: &[bool]) -> Option<RateSample> {
+        let count_events = |events: &[bool]| events.iter().filter(|&&is_event| is_event).count() as f64;
+        let (event_count, slot_count) = (count_events(events), events.len());
+        let (rate, batch_count) = (event_count / slot_count as f64, BATCH_COUNT.min(slot_count));
+        let get_squared_residual = |index: usize| {
+            let batch = &events[index * slot_count / batch_count..(index + 1) * slot_count / batch_count];
+            (count_events(batch) - rate * batch.len() as f64).powi(2)
+        };
+        let dispersion = if rate > 0.0 && rate < 1.0 {
+            let variance = (0..batch_count).map(get_squared_residual).sum::<f64>() / (1.0 - 1.0 / batch_count as f64);
+            variance / (event_count * (1.0 - rate))
+        } else {
+            0.0
+        };
+        (slot_count > 0).then_some(RateSample {
+            event_count: event_count as u64,
+            slot_count: slot_count as u64,
+            dispersion,
+        })
+    }
+
+    pub fn get_percent(&self) -> f64 {
+        100.0 * self.event_count as f64 / self.slot_count as f64
+    }
+
+    fn get_rate_variance(&self) -> f64 {
+        let rate = self.event_count as f64 / self.slot_count as f64;
+        self.dispersion * rate * (1.0 - rate) / self.slot_count as f64
+    }
+}
+
+impl Estimate {
+    /// Returns Student's interval, cut to `range`. One value, or equal values, give no interval.
+    pub fn from_values(values: &[f64], range: RangeInclusive<f64>) -> Option<Estimate> {
+        let (run_count, first_value) = (values.len(), *values.first()?);
+        if values.iter().all(|&value| value == first_value) {
+            return Some(Estimate { run_count, mean: first_value, interval: None });
+        }
+        let mean = values.mean();
+        let margin = get_student_quantile(run_count - 1) * values.std_dev() / (run_count as f64).sqrt();
+        let interval = ((mean - margin).max(*range.start()), (mean + margin).min(*range.end()));
+        Some(Estimate { run_count, mean, interval: Some(interval) })
+    }
+
+    /// Returns a percentage. Its interval contains both the one from the slots within the runs, and Student's over
+    /// the runs, which alone reflects what a seed fixes for a whole run, such as the topology.
+    pub fn from_rates(samples: &[RateSample]) -> Option<Estimate> {
+        let percents: Vec<f64> = samples.iter().map(RateSample::get_percent).collect();
+        let estimate = Estimate::from_values(&percents, 0.0..=100.0)?;
+        let (rate, squared_run_count) = (estimate.mean / 100.0, (samples.len() as f64).powi(2));
+        // The mean weights every run equally, so runs of unequal length count with their harmonic mean.
+        let slot_count = squared_run_count / samples.iter().map(|sample| 1.0 / sample.slot_count as f64).sum::<f64>();
+        let variance = samples.iter().map(RateSample::get_rate_variance).sum::<f64>() / squared_run_count;
+        let quantile_ratio =
+            get_student_quantile(samples.len() * (BATCH_COUNT - 1)) / Normal::standard().inverse_cdf(UPPER_QUANTILE);
+        // `max` also replaces the NaN of a rate of 0 or 1.
+        let dispersion = (variance * quantile_ratio.powi(2) * slot_count / (rate * (1.0 - rate))).max(1.0);
+        let low = 100.0 * (1.0 - compute_upper_limit(1.0 - rate, slot_count, dispersion));
+        let high = 100.0 * compute_upper_limit(rate, slot_count, dispersion);
+        let (student_low, student_high) = estimate.interval.unwrap_or((estimate.mean, estimate.mean));
+        Some(Estimate { interval: Some((low.min(student_low), high.max(student_high))), ..estimate })
+    }
+}
+
+fn get_student_quantile(degrees_of_freedom: usize) -> f64 {
+    let distribution = StudentsT::new(0.0, 1.0, degrees_of_freedom as f64).expect("there are at least two samples");
+    distribution.inverse_cdf(UPPER_QUANTILE)
+}
+
+/// Clopper and Pearson's upper limit, counted in bursts instead of slots. Theirs adds one event to those observed;
+/// this one adds a burst, and takes the beta distribution with the resulting mean and variance.
+fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64) -> f64 {
+    let (event_count, burst_length) = (rate * slot_count, dispersion.max(MIN_UNOBSERVED_BURST_LENGTH));
+    let unit = (event_count * dispersion + burst_length.powi(2)) / (event_count + burst_length);
+    // The second parameter is 0, and the limit 1, if every slot is an event.
+    Beta::new((event_count + burst_length) / unit, (slot_count - event_count) / unit)
+        .map_or(1.0, |distribution| distribution.inverse_cdf(UPPER_QUANTILE))
+}
+
+/// Prints `mean [low, high]`, with enough decimals for two significant digits of the interval's width.
+impl fmt::Display for Estimate {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Some((low, high)) = self.interval else { return write!(formatter, "{:.2}", self.mean) };
+        let precision = (1.0 - (high - low).log10().floor()).clamp(2.0, 12.0) as usize;
+        write!(formatter, "{:.precision$} [{low:.precision$}, {high:.precision$}]", self.mean)
+    }
+}

@@ -1,0 +1,130 @@
+//! The coverage of the 95% intervals, on seeded series whose true rate is known. `--nocapture` prints the figures.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use slotsim_sweep::{Estimate, RateSample};
+
+const TRIAL_COUNT: usize = 1000;
+/// 95%, less two standard errors of a share of `TRIAL_COUNT` trials.
+const MIN_COVERAGE: f64 = 0.936;
+
+/// A stationary two-state Markov chain whose bursts have geometric lengths.
+#[derive(Clone, Copy, Debug)]
+struct Process {
+    slot_count: usize,
+    rate: f64,
+    /// `None` makes the slots independent.
+    mean_burst_length: Option<f64>,
+    /// Each seed multiplies the rate by a uniform draw within this distance of 1.
+    seed_spread: f64,
+}
+
+impl Process {
+    fn new(slot_count: usize, rate: f64, mean_burst_length: Option<f64>) -> Process {
+        Process { slot_count, rate, mean_burst_length, seed_spread: 0.0 }
+    }
+
+    fn draw_sample(&self, random: &mut StdRng) -> RateSample {
+        let rate = self.rate * (1.0 + self.seed_spread * random.random_range(-1.0..1.0));
+        let end_probability = self.mean_burst_length.map_or(1.0 - rate, f64::recip);
+        let start_probability = end_probability * rate / (1.0 - rate);
+        let (mut events, mut is_event) = (Vec::new(), random.random_bool(rate));
+        while events.len() < self.slot_count {
+            let probability = if is_event { end_probability } else { start_probability };
+            let length = 1 + (random.random::<f64>().ln() / (1.0 - probability).ln()) as usize;
+            events.resize(self.slot_count.min(events.len() + length), is_event);
+            is_event = !is_event;
+        }
+        RateSample::from_events(&events).unwrap()
+    }
+}
+
+fn assert_coverage(processes: &[Process], seed_counts: &[usize], min_coverage: f64) {
+    let mut failures = Vec::new();
+    for (process, &seed_count) in processes.iter().flat_map(|process| seed_counts.iter().map(move |n| (process, n))) {
+        let (mut random, mut covered_count, mut total_width) = (StdRng::seed_from_u64(1), 0, 0.0);
+        for _ in 0..TRIAL_COUNT {
+            let samples: Vec<_> = (0..seed_count).map(|_| process.draw_sample(&mut random)).collect();
+            let estimate = Estimate::from_rates(&samples).unwrap();
+            let (low, high) = estimate.interval.unwrap();
+            assert!(0.0 <= low && low <= estimate.mean && estimate.mean <= high && high <= 100.0, "{estimate:?}");
+            assert!(low < high, "{estimate:?}");
+            covered_count += usize::from((low..=high).contains(&(100.0 * process.rate)));
+            total_width += high - low;
+        }
+        let (coverage, width) = (covered_count as f64 / TRIAL_COUNT as f64, total_width / TRIAL_COUNT as f64);
+        let line = format!("{process:?}, {seed_count} seeds: coverage {coverage:.3}, mean width {width:.3}");
+        println!("{line}");
+        failures.extend((coverage < min_coverage).then_some(line));
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+fn compute_interval(slot_count: usize, is_event: impl Fn(usize) -> bool, seed_count: usize) -> (f64, f64) {
+    let sample = RateSample::from_events(&(0..slot_count).map(is_event).collect::<Vec<_>>()).unwrap();
+    Estimate::from_rates(&vec![sample; seed_count]).unwrap().interval.unwrap()
+}
+
+#[test]
+fn covers_independent_events_at_every_rate() {
+    let rates = [0.000_02, 0.000_3, 0.000_8, 0.01, 0.5, 0.999_7];
+    assert_coverage(&rates.map(|rate| Process::new(10_000, rate, None)), &[1, 2, 3, 10], MIN_COVERAGE);
+    assert_coverage(&[0.01, 0.2, 0.5].map(|rate| Process::new(7, rate, None)), &[1, 3], MIN_COVERAGE);
+}
+
+#[test]
+fn covers_short_bursts_even_if_none_is_observed() {
+    let rates = [0.000_4, 0.001_6, 0.003_2, 0.008, 0.05, 0.4];
+    assert_coverage(&rates.map(|rate| Process::new(10_000, rate, Some(8.0))), &[1, 3], MIN_COVERAGE);
+}
+
+#[test]
+fn covers_long_bursts_if_ten_are_expected() {
+    let processes = [(0.025, 25.0), (0.1, 100.0), (0.4, 100.0)];
+    assert_coverage(&processes.map(|(rate, length)| Process::new(10_000, rate, Some(length))), &[1, 3], MIN_COVERAGE);
+}
+
+#[test]
+fn covers_a_rate_that_depends_on_the_seed() {
+    let processes = [0.001, 0.2].map(|rate| Process { seed_spread: 0.5, ..Process::new(10_000, rate, None) });
+    assert_coverage(&processes, &[10], MIN_COVERAGE);
+    // Student's interval assumes normal runs. With two uniform ones it covers 1 - 1 / (12.706 + 1), or 92.7%.
+    assert_coverage(&processes, &[2, 3], MIN_COVERAGE - (0.95 - 0.927));
+}
+
+#[test]
+fn width_follows_the_number_of_bursts() {
+    // Clopper and Pearson give 0.0345 to 0.158% for 8 independent events in 10,000 slots.
+    let (low, high) = compute_interval(10_000, |slot| slot % 1250 == 0, 1);
+    assert!((0.02..0.0346).contains(&low) && (0.158..0.4).contains(&high), "{low} to {high}");
+    let (burst_low, burst_high) = compute_interval(10_000, |slot| slot < 8, 1);
+    assert!(burst_low < low / 10.0 && burst_high > high, "{burst_low} to {burst_high}");
+    // Without events the limit is -ln(0.025) bursts of 8 slots.
+    let (low, high) = compute_interval(10_000, |_| false, 3);
+    assert!(low == 0.0 && (high - 100.0 * 3.689 * 8.0 / 30_000.0).abs() < 1e-4, "{low} to {high}");
+    assert_eq!(compute_interval(10_000, |_| true, 3), (100.0 - high, 100.0));
+}
+
+#[test]
+fn approaches_the_normal_interval_with_many_events() {
+    for slot_count in [100_000, 10_000_000, 10_000_000_000] {
+        for rate in [0.1, 0.5] {
+            let sample = RateSample { event_count: (slot_count as f64 * rate) as u64, slot_count, dispersion: 0.5 };
+            let (low, high) = Estimate::from_rates(&[sample]).unwrap().interval.unwrap();
+            let expected_width = 200.0 * 1.96 * (rate * (1.0 - rate) / slot_count as f64).sqrt();
+            assert!(((high - low) / expected_width - 1.0).abs() < 0.06, "{sample:?}: {low} to {high}");
+        }
+    }
+}
+
+#[test]
+fn other_metrics_use_student_quantile_within_their_range() {
+    let estimate_values = |values: &[f64]| Estimate::from_values(values, 0.0..=f64::INFINITY);
+    // The standard deviation is 2, and the 97.5% quantile at two degrees of freedom is 4.3027.
+    assert_eq!(estimate_values(&[8.0, 10.0, 12.0]).unwrap().to_string(), "10.00 [5.03, 14.97]");
+    assert_eq!(estimate_values(&[0.0, 2.0, 4.0]).unwrap().to_string(), "2.00 [0.00, 6.97]");
+    assert_eq!(estimate_values(&[5.0]), Some(Estimate { run_count: 1, mean: 5.0, interval: None }));
+    assert_eq!(estimate_values(&[5.0, 5.0]).unwrap().interval, None);
+    assert_eq!(estimate_values(&[]), None);
+    let narrow = Estimate { run_count: 1, mean: 0.0, interval: Some((0.0, 0.001_234)) };
+    assert_eq!(narrow.to_string(), "0.0000 [0.0000, 0.0012]");
+}
