@@ -323,7 +323,7 @@ impl<'process> Driver<'process> {
                 self.store.append(write).map_err(|error| NodeError::Disk(error.into()))?;
             }
             Output::Flush => {
-                let environment = &process.environment;
+                let environment = &mut process.environment;
                 let duration =
                     scale_duration(FSYNC_DURATION, process.work_time_factor) + environment.get_flush_delay(now);
                 let modelled_finish = self.jobs.flush_timer.start_flush(now, duration);

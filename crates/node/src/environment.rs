@@ -3,7 +3,9 @@
 use anyhow::Result;
 use slotsim_core::{Protocol, voting::list_rule_names};
 use slotsim_link::{NetworkConditions, Topology};
-use slotsim_scenario::{FaultCommand, FaultSchedule, NodeAction, Overrides, Scenario, SharedFaultSchedule};
+use slotsim_scenario::{
+    FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule,
+};
 use slotsim_types::{Backend, Config, Nanos, Node, NodeId};
 use std::sync::Arc;
 
@@ -16,16 +18,9 @@ pub struct Environment {
     shared_schedule: SharedFaultSchedule,
     schedule: Arc<FaultSchedule>,
     applied_command_count: usize,
-    /// Each entry holds from its time until the next entry. The first time is `Nanos::MIN`.
-    timeline: Vec<(Nanos, LocalFaults)>,
-}
-
-/// The faults of this node's clock and disk. The supervisor applies crashes and pauses.
-#[derive(Clone, Copy, Default)]
-struct LocalFaults {
-    clock_offset: Nanos,
-    is_disk_full: bool,
-    flush_delay: Nanos,
+    network_conditions: IntervalCache<NetworkConditions>,
+    /// The faults of this node's clock and disk. The supervisor applies crashes and pauses.
+    local_faults: IntervalCache<LocalFaults>,
 }
 
 impl Environment {
@@ -39,7 +34,8 @@ impl Environment {
             topology: scenario.get_topology().clone(),
             clock_skew: scenario.get_clock_skew(node),
             shared_schedule,
-            timeline: build_timeline(&schedule, node),
+            network_conditions: IntervalCache::default(),
+            local_faults: IntervalCache::default(),
             schedule,
             applied_command_count: 0,
         })
@@ -60,43 +56,28 @@ impl Environment {
             self.applied_command_count += 1;
         }
         self.schedule = self.shared_schedule.load().clone();
-        self.timeline = build_timeline(&self.schedule, self.node);
+        (self.network_conditions, self.local_faults) = Default::default();
         Ok(())
     }
 
-    pub fn get_network_conditions(&self, time: Nanos) -> &NetworkConditions {
-        self.schedule.get_network_conditions(time)
+    pub fn get_network_conditions(&mut self, time: Nanos) -> &NetworkConditions {
+        self.network_conditions.get_value(&self.schedule, time, FaultSchedule::get_network_conditions)
     }
 
     /// Returns how far the node's clock is ahead of true time.
-    pub fn get_clock_offset(&self, time: Nanos) -> Nanos {
+    pub fn get_clock_offset(&mut self, time: Nanos) -> Nanos {
         self.clock_skew + self.get_local_faults(time).clock_offset
     }
 
-    pub fn is_disk_full(&self, time: Nanos) -> bool {
+    pub fn is_disk_full(&mut self, time: Nanos) -> bool {
         self.get_local_faults(time).is_disk_full
     }
 
-    pub fn get_flush_delay(&self, time: Nanos) -> Nanos {
-        self.get_local_faults(time).flush_delay
+    pub fn get_flush_delay(&mut self, time: Nanos) -> Nanos {
+        self.get_local_faults(time).disk_delay
     }
 
-    fn get_local_faults(&self, time: Nanos) -> LocalFaults {
-        self.timeline[self.timeline.partition_point(|(start, _)| *start <= time) - 1].1
+    fn get_local_faults(&mut self, time: Nanos) -> LocalFaults {
+        *self.local_faults.get_value(&self.schedule, time, |schedule, time| schedule.get_local_faults(self.node, time))
     }
-}
-
-fn build_timeline(schedule: &FaultSchedule, node: NodeId) -> Vec<(Nanos, LocalFaults)> {
-    let mut faults = LocalFaults::default();
-    let mut timeline = vec![(Nanos::MIN, faults)];
-    for timed_action in schedule.get_node_actions().iter().filter(|timed_action| timed_action.node == node) {
-        match timed_action.action {
-            NodeAction::SetClockOffset(offset) => faults.clock_offset = offset,
-            NodeAction::SetDiskFull(is_disk_full) => faults.is_disk_full = is_disk_full,
-            NodeAction::SetDiskDelay(delay) => faults.flush_delay = delay,
-            NodeAction::Crash | NodeAction::Restart(_) | NodeAction::Pause | NodeAction::Resume => continue,
-        }
-        timeline.push((timed_action.time, faults));
-    }
-    timeline
 }

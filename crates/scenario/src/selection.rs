@@ -207,8 +207,6 @@ impl NodeSelection {
         excluded: &NodeSet,
     ) -> Result<Vec<NodeId>, String> {
         let role_count = role_ids.len();
-        let mut candidates: Vec<NodeId> =
-            role_ids.clone().map(NodeId).filter(|node| !excluded.contains(*node)).collect();
         let count = match self {
             NodeSelection::Indices(indices) => {
                 if indices.get_last() >= role_count as u64 {
@@ -223,8 +221,8 @@ impl NodeSelection {
                 if let Some(node) = excluded.iter().find(is_selected) {
                     return Err(format!("{role} {} of `{self}` is also in an earlier group", node.0 - role_ids.start));
                 }
-                candidates.retain(is_selected);
-                candidates.len()
+                let indices = indices.0.iter().cloned().flatten();
+                return Ok(indices.map(|index| NodeId(role_ids.start + index as u32)).collect());
             }
             NodeSelection::RandomCount(count) => *count as usize,
             NodeSelection::LowestShare(share)
@@ -232,17 +230,20 @@ impl NodeSelection {
             | NodeSelection::FastestShare(share)
             | NodeSelection::SlowestShare(share) => share.multiply(role_count as i64) as usize,
         };
+        let mut candidates: Vec<NodeId> = role_ids.map(NodeId).filter(|node| !excluded.contains(*node)).collect();
         if count > candidates.len() {
             return Err(format!("`{self}` selects {count} {role}s, but only {} are available", candidates.len()));
         }
-        if self.is_random() {
-            candidates.sort_by_cached_key(|node| derive_random(seed, "selection", &[node.0.into()]));
-        }
-        let get_rank = |node: &NodeId| (Reverse(config.placements[node.as_usize()].uplink_bits_per_second), *node);
+        let get_speed_rank = |node: NodeId| (Reverse(config.placements[node.as_usize()].uplink_bits_per_second), node);
         match self {
-            NodeSelection::FastestShare(_) => candidates.sort_by_key(get_rank),
-            NodeSelection::SlowestShare(_) => candidates.sort_by_key(|node| Reverse(get_rank(node))),
-            _ => {}
+            NodeSelection::RandomCount(_) | NodeSelection::RandomShare(_) => {
+                move_lowest_first(&mut candidates, count, |node| derive_random(seed, "selection", &[node.0.into()]));
+            }
+            NodeSelection::FastestShare(_) => move_lowest_first(&mut candidates, count, get_speed_rank),
+            NodeSelection::SlowestShare(_) => {
+                move_lowest_first(&mut candidates, count, |node| Reverse(get_speed_rank(node)));
+            }
+            NodeSelection::Indices(_) | NodeSelection::LowestShare(_) => {}
         }
         candidates.truncate(count);
         Ok(candidates)
@@ -250,6 +251,15 @@ impl NodeSelection {
 
     fn is_random(&self) -> bool {
         matches!(self, NodeSelection::RandomCount(_) | NodeSelection::RandomShare(_))
+    }
+}
+
+/// Moves the `count` nodes with the lowest ranks to the front, in linear time. Ranks must be distinct.
+fn move_lowest_first<Rank: Ord>(nodes: &mut Vec<NodeId>, count: usize, get_rank: impl Fn(NodeId) -> Rank) {
+    if (1..nodes.len()).contains(&count) {
+        let mut ranked_nodes: Vec<(Rank, NodeId)> = nodes.iter().map(|&node| (get_rank(node), node)).collect();
+        ranked_nodes.select_nth_unstable(count);
+        *nodes = ranked_nodes.into_iter().map(|(_, node)| node).collect();
     }
 }
 
@@ -267,6 +277,18 @@ impl NodeGroup {
 
     pub(crate) fn is_random(&self) -> bool {
         self.validators.iter().chain(&self.builders).any(NodeSelection::is_random)
+    }
+
+    pub(crate) fn has_indices(&self) -> bool {
+        self.validators.iter().chain(&self.builders).any(|selection| matches!(selection, NodeSelection::Indices(_)))
+    }
+
+    /// Returns one group for each role that this one selects from.
+    pub(crate) fn split_by_role(&self) -> Vec<NodeGroup> {
+        match (&self.validators, &self.builders) {
+            (Some(_), Some(_)) => vec![NodeGroup::new(&self.validators, &None), NodeGroup::new(&None, &self.builders)],
+            _ => vec![self.clone()],
+        }
     }
 
     /// Resolves the group among the nodes that are not `excluded`. `seed` decides a random selection.

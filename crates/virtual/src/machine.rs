@@ -4,6 +4,7 @@ use crate::{disk::Disk, event::EventClass, setup::Setup};
 use slotsim_link::{Downlink, Uplink};
 use slotsim_scenario::TimedNodeAction;
 use slotsim_types::{BlockRef, Input, Nanos, Node, NodeId, derive_random, mix_bits};
+use std::collections::VecDeque;
 
 /// A paused node keeps this many inputs and drops later messages, as full socket buffers would.
 const MAX_HELD_INPUT_COUNT: usize = 4096;
@@ -15,7 +16,7 @@ pub struct Machine {
     pub process: Option<Box<dyn Node>>,
     /// When the node's core has finished all work so far.
     pub busy_until: Nanos,
-    /// The time of the next scheduled crash. Nothing that the node would do from then on happens.
+    /// The time of the next crash among the loaded actions. Nothing that the node would do from then on happens.
     pub crash_time: Nanos,
     /// The node's clock minus the true time.
     pub clock_offset: Nanos,
@@ -41,8 +42,8 @@ pub struct ColdState {
     /// The inputs that wait for the end of a pause.
     pub held_inputs: Vec<Input>,
     pub paused_at: Nanos,
-    /// The node's fault actions that have not happened yet, latest first.
-    pub pending_actions: Vec<TimedNodeAction>,
+    /// The node's fault actions that have been loaded and have not happened yet, earliest first.
+    pub pending_actions: VecDeque<TimedNodeAction>,
 }
 
 #[derive(Clone, Copy)]

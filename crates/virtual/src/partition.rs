@@ -16,7 +16,9 @@ use crate::{
     setup::Setup,
 };
 use parking_lot::Mutex;
+use slotsim_link::NetworkConditions;
 use slotsim_results::{Collector, Measurement};
+use slotsim_scenario::{IntervalCache, NodeActionCursor};
 use slotsim_types::{BlockRef, Context, Event, Input, Message, Nanos, NodeId, Output, Slot};
 use std::sync::Arc;
 
@@ -36,6 +38,10 @@ pub struct Partition<'a> {
     pub outboxes: Vec<Outbox>,
     /// The lowest time in `outboxes`.
     outbox_time: Nanos,
+    node_actions: NodeActionCursor,
+    /// The machines have their fault actions up to this time.
+    fault_horizon: Nanos,
+    network_conditions: IntervalCache<NetworkConditions>,
     replicas: Replicas,
     chain: Arc<Mutex<SharedChain>>,
     pub collector: Collector,
@@ -65,6 +71,9 @@ impl<'a> Partition<'a> {
             outputs: Vec::new(),
             outboxes: placement.partitions.iter().map(|_| Outbox::default()).collect(),
             outbox_time: Nanos::MAX,
+            node_actions: NodeActionCursor::new(setup.faults.clone()),
+            fault_horizon: 0,
+            network_conditions: IntervalCache::default(),
             replicas: Replicas::default(),
             chain: Arc::default(),
             collector,
@@ -111,6 +120,7 @@ impl<'a> Partition<'a> {
             message_count: std::mem::take(&mut self.sent_message_count),
         };
         self.collector.record_measurement(self.setup.config.get_slot_start(slot), traffic);
+        self.load_fault_actions(self.setup.config.get_slot_start(slot + 1));
         self.schedule_client_request(slot + 1);
         image.chain = self.chain.clone();
         image.event_count = self.event_count;

@@ -136,15 +136,14 @@ impl Agent {
         }
         let Ok(plan) = Plan::read(&self.context.layout) else { return Ok(()) };
         let plan = Plan { genesis_unix_nanos: plan.genesis_unix_nanos.or(self.plan.genesis_unix_nanos), ..plan };
-        let missed_actions = self.timeline.update_schedule(&self.scenario, &plan)?;
+        self.timeline.update_schedule(&self.scenario, &plan)?;
         (self.plan, self.plan_identity) = (plan, identity);
-        self.apply_actions(&missed_actions);
         Ok(())
     }
 
     fn apply_due_actions(&mut self) {
         let Some(now) = self.plan.get_time().filter(|_| self.stop_requested_at.is_none()) else { return };
-        let actions = self.timeline.take_due_actions(now);
+        let actions: Vec<_> = self.timeline.take_due_actions(now).collect();
         self.apply_actions(&actions);
     }
 

@@ -8,7 +8,7 @@ use crate::units::{Amount, Duration, Share, SlotTime};
 use crate::workload::COST_RANGE;
 use crate::{NodeGroup, NodeSelection, NodeSet, Recipients};
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_types::{Config, Nanos, derive_random};
+use slotsim_types::{Config, Nanos, Slot, derive_random};
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
 const DEFAULT_SLOW_FACTOR: f64 = 6.0;
@@ -23,9 +23,6 @@ const DEFAULT_SPLIT_MARGIN: SlotTime = SlotTime::from_percent(4);
 
 const MAX_GROUP_COUNT: usize = u8::MAX as usize;
 
-/// Bounds the memory of one fault: its windows times the nodes that it stores for each.
-const MAX_WINDOW_ENTRY_COUNT: usize = 10_000_000;
-
 /// What resolving a fault needs from its scenario.
 #[derive(Clone, Debug)]
 pub(super) struct FaultContext {
@@ -34,13 +31,27 @@ pub(super) struct FaultContext {
     pub median_cost: f64,
 }
 
+/// A validated entry. Its size does not depend on the number of nodes or occurrences.
 #[derive(Clone, Debug)]
 pub(super) struct Fault {
     pub kind: FaultKind,
+    pub target: Target,
     pub timing: FaultTiming,
-    pub effect: Effect,
+    settings: Arc<FaultSettings>,
+    /// Whether each repetition selects its nodes anew.
+    is_redrawn: bool,
 }
 
+/// The variant of a fault's [`Effect`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Target {
+    Builder,
+    Validator,
+    Node,
+    Network,
+}
+
+/// What a fault does, and to which nodes.
 #[derive(Clone, Debug)]
 pub(super) enum Effect {
     /// `builders` is `None` for every builder.
@@ -52,16 +63,11 @@ pub(super) enum Effect {
         validators: NodeSet,
     },
     Node {
+        nodes: NodeSet,
         fault: NodeFault,
-        windows: Windows<NodeSet>,
     },
-    Network {
-        windows: Windows<NetworkRule>,
-    },
+    Network(NetworkRule),
 }
-
-/// Disjoint intervals in time order, each with the nodes or the rule that it applies to.
-pub(super) type Windows<T> = Vec<(Range<Nanos>, T)>;
 
 #[derive(Clone, Debug)]
 pub(super) enum BuilderFault {
@@ -77,47 +83,51 @@ pub(super) enum BuilderFault {
 }
 
 impl Fault {
-    /// `seed` decides the fault's draws. `injected_at` is 0 for a fault of the scenario file.
+    /// Returns the fault with the effect of its first draw. `seed` decides the draws. `injected_at` is 0 for a fault of
+    /// the scenario file.
     pub fn new(
         settings: &FaultSettings,
         context: &FaultContext,
         seed: u64,
         injected_at: Nanos,
-    ) -> SettingResult<Fault> {
+    ) -> SettingResult<(Fault, Effect)> {
         settings.check_keys()?;
         let timing = FaultTiming::new(settings, &context.config, context.slot_count, seed, injected_at)?;
-        let resolver = Resolver { settings, config: &context.config, timing: &timing };
-        Ok(Fault { kind: settings.kind, effect: resolver.resolve_effect(context.median_cost)?, timing })
+        let resolver = Resolver { settings, config: &context.config, timing: &timing, draw_index: 0 };
+        let effect = resolver.resolve_effect(context.median_cost)?;
+        let (target, is_redrawn) = match effect {
+            Effect::Builder { .. } => (Target::Builder, false),
+            Effect::Validator { .. } => (Target::Validator, false),
+            Effect::Node { .. } => (Target::Node, NodeGroup::new(&settings.validators, &settings.builders).is_random()),
+            Effect::Network(_) => (Target::Network, settings.groups.iter().flatten().any(NodeGroup::is_random)),
+        };
+        Ok((Fault { kind: settings.kind, target, timing, settings: Arc::new(settings.clone()), is_redrawn }, effect))
     }
 
-    /// Ends the fault, with its later repetitions, at `time`.
-    pub fn end_at(&mut self, time: Nanos) {
-        self.timing.lifetime.end = time;
-        match &mut self.effect {
-            Effect::Node { windows, .. } => truncate_windows(windows, time),
-            Effect::Network { windows } => truncate_windows(windows, time),
-            Effect::Builder { .. } | Effect::Validator { .. } => {}
+    /// Returns the part of `slot` in which the fault applies.
+    pub fn get_active_times(&self, slot: Slot) -> Option<Range<Nanos>> {
+        match self.target {
+            Target::Builder | Target::Validator => self.timing.get_slot_times(slot),
+            Target::Node | Target::Network => self.timing.get_window_times(slot),
         }
     }
-}
 
-fn truncate_windows<T>(windows: &mut Windows<T>, end: Nanos) {
-    windows.retain_mut(|(times, _)| {
-        times.end = times.end.min(end);
-        !times.is_empty()
-    });
-}
+    /// Returns the counter from which the fault's nodes in `slot` are drawn.
+    pub fn get_draw_index(&self, slot: Slot) -> u64 {
+        if self.is_redrawn { self.timing.get_repetition(slot.0) } else { 0 }
+    }
 
-/// Returns the value of the first window that overlaps `times`.
-pub(super) fn find_window<T>(windows: &Windows<T>, times: Range<Nanos>) -> Option<&T> {
-    let (window_times, value) = windows.get(windows.partition_point(|(window, _)| window.end <= times.start))?;
-    (window_times.start < times.end).then_some(value)
+    pub fn resolve_effect(&self, context: &FaultContext, draw_index: u64) -> SettingResult<Effect> {
+        let resolver = Resolver { settings: &self.settings, config: &context.config, timing: &self.timing, draw_index };
+        resolver.resolve_effect(context.median_cost)
+    }
 }
 
 struct Resolver<'a> {
     settings: &'a FaultSettings,
     config: &'a Config,
     timing: &'a FaultTiming,
+    draw_index: u64,
 }
 
 impl Resolver<'_> {
@@ -196,12 +206,7 @@ impl Resolver<'_> {
     }
 
     fn resolve_node_fault(&self, fault: NodeFault) -> SettingResult<Effect> {
-        let is_random = NodeGroup::new(&self.settings.validators, &self.settings.builders).is_random();
-        let entry_count = self.select_nodes(self.timing.seed)?.len();
-        Ok(Effect::Node {
-            fault,
-            windows: self.resolve_windows(entry_count, is_random, |seed| self.select_nodes(seed))?,
-        })
+        Ok(Effect::Node { nodes: self.select_nodes(self.derive_repetition_seed())?, fault })
     }
 
     fn resolve_network_fault(&self, effect: NetworkEffect) -> SettingResult<Effect> {
@@ -210,59 +215,36 @@ impl Resolver<'_> {
         if one_way && groups.is_none() {
             return Err(SettingError::new("one_way", "`one_way` needs `groups`"));
         }
-        let is_random = groups.into_iter().flatten().any(NodeGroup::is_random);
-        let entry_count = if is_random { self.config.get_node_count() } else { 1 };
-        let windows = self.resolve_windows(entry_count, is_random, |seed| {
-            let node_groups = groups.map(|groups| self.assign_groups(groups, seed)).transpose()?;
-            Ok(NetworkRule { effect, node_groups, one_way })
-        })?;
-        Ok(Effect::Network { windows })
+        let node_groups = groups.map(|groups| self.assign_groups(groups)).transpose()?;
+        Ok(Effect::Network(NetworkRule { effect, node_groups, one_way }))
     }
 
-    /// Pairs each window with the result of `create_value`, which is called again per repetition if `is_random`.
-    fn resolve_windows<T: Clone>(
-        &self,
-        entries_per_window: usize,
-        is_random: bool,
-        create_value: impl Fn(u64) -> SettingResult<T>,
-    ) -> SettingResult<Windows<T>> {
-        let windows = self.timing.list_windows();
-        if windows.len() * entries_per_window > MAX_WINDOW_ENTRY_COUNT {
-            let window_count = windows.len();
-            let message = format!(
-                "{window_count} occurrences times {entries_per_window} nodes exceed the limit of {MAX_WINDOW_ENTRY_COUNT}"
-            );
-            return Err(SettingError::new("slots", message));
-        }
-        let get_seed = |repetition| derive_random(self.timing.seed, "repetition", &[repetition]);
-        let (mut repetition, mut value) = (0, create_value(get_seed(0))?);
-        let mut resolved_windows = Vec::with_capacity(windows.len());
-        for window in windows {
-            if is_random && window.repetition != repetition {
-                (repetition, value) = (window.repetition, create_value(get_seed(window.repetition))?);
-            }
-            resolved_windows.push((window.times, value.clone()));
-        }
-        Ok(resolved_windows)
-    }
-
-    /// Returns the group index of every node. Each group selects among the nodes that earlier groups left.
-    fn assign_groups(&self, groups: &[NodeGroup], seed: u64) -> SettingResult<Arc<[u8]>> {
+    /// Returns the group index of every node. Listed indices are assigned first, so that no draw can collide with
+    /// them. Then each group selects among the nodes that are left.
+    fn assign_groups(&self, groups: &[NodeGroup]) -> SettingResult<Arc<[u8]>> {
         if !(1..=MAX_GROUP_COUNT).contains(&groups.len()) {
             return Err(SettingError::new(
                 "groups",
                 format!("found {} groups; expected 1 to {MAX_GROUP_COUNT}", groups.len()),
             ));
         }
+        let mut parts: Vec<(usize, NodeGroup)> = (groups.iter().enumerate())
+            .flat_map(|(index, group)| group.split_by_role().into_iter().map(move |part| (index, part)))
+            .collect();
+        parts.sort_by_key(|(_, part)| !part.has_indices());
         let mut node_groups = vec![groups.len() as u8; self.config.get_node_count()];
         let mut assigned = NodeSet::default();
-        for (index, group) in groups.iter().enumerate() {
-            let members = group.select_nodes(self.config, seed, &assigned);
+        for (index, part) in parts {
+            let members = part.select_nodes(self.config, self.derive_repetition_seed(), &assigned);
             let members = members.map_err(|error| error.prefix_key(format!("groups.{index}")))?;
             members.iter().for_each(|node| node_groups[node.as_usize()] = index as u8);
             assigned = assigned.iter().chain(members.iter()).collect();
         }
         Ok(node_groups.into())
+    }
+
+    fn derive_repetition_seed(&self) -> u64 {
+        derive_random(self.timing.seed, "repetition", &[self.draw_index])
     }
 
     fn select_nodes(&self, seed: u64) -> SettingResult<NodeSet> {

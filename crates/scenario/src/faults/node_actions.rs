@@ -1,8 +1,10 @@
-//! Turns node faults, which may overlap, into one consistent list of actions for an engine.
+//! Turns node faults, which may overlap, into one consistent stream of actions for an engine.
 
-use super::DiskMode;
-use super::fault::{Effect, Fault};
+use super::fault::{Effect, Target};
+use super::slot_cache::Occurrence;
+use super::{DiskMode, FaultSchedule};
 use slotsim_types::{Nanos, NodeId};
+use std::{collections::VecDeque, sync::Arc};
 
 /// Something that an engine does to a node.
 ///
@@ -30,6 +32,14 @@ pub struct TimedNodeAction {
     pub action: NodeAction,
 }
 
+/// The combined faults of one node's clock and disk at one time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LocalFaults {
+    pub clock_offset: Nanos,
+    pub is_disk_full: bool,
+    pub disk_delay: Nanos,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum NodeFault {
     Crash(DiskMode),
@@ -42,7 +52,6 @@ pub(super) enum NodeFault {
 /// The start or the end of a fault on one node.
 struct Boundary {
     node: NodeId,
-    time: Nanos,
     fault: NodeFault,
     is_start: bool,
 }
@@ -59,28 +68,86 @@ struct NodeCondition {
     disk_delay: Nanos,
 }
 
-/// Returns the actions of `faults` ordered by time, then by node.
-pub(super) fn list_node_actions(faults: &[Fault]) -> Vec<TimedNodeAction> {
-    let mut boundaries = Vec::new();
-    for fault in faults {
-        let Effect::Node { fault, windows } = &fault.effect else { continue };
-        for (times, nodes) in windows {
-            for (time, is_start) in [(times.start, true), (times.end, false)] {
-                boundaries.extend(nodes.iter().map(|node| Boundary { node, time, fault: *fault, is_start }));
-            }
+/// Yields the node actions of a schedule, ordered by time and then by node. Simultaneous actions on one node must be
+/// applied in this order. It resolves no slot beyond the time that it is asked for.
+pub struct NodeActionCursor {
+    schedule: Arc<FaultSchedule>,
+    /// Every action up to this time has been yielded or is in `pending_actions`.
+    time: Nanos,
+    /// The node faults that apply at `time`, in the order of the schedule.
+    active_occurrences: Vec<Occurrence>,
+    /// Indexed by [`NodeId`].
+    conditions: Vec<NodeCondition>,
+    pending_actions: VecDeque<TimedNodeAction>,
+}
+
+impl NodeActionCursor {
+    /// Returns a cursor at the start of the run.
+    pub fn new(schedule: Arc<FaultSchedule>) -> NodeActionCursor {
+        NodeActionCursor {
+            conditions: vec![NodeCondition::default(); schedule.context.config.get_node_count()],
+            schedule,
+            time: 0,
+            active_occurrences: Vec::new(),
+            pending_actions: VecDeque::new(),
         }
     }
-    boundaries.sort_by_key(|boundary| (boundary.time, boundary.node));
 
-    let node_count = boundaries.iter().map(|boundary| boundary.node.as_usize() + 1).max().unwrap_or(0);
-    let mut conditions = vec![NodeCondition::default(); node_count];
-    let mut actions = Vec::new();
-    for batch in boundaries.chunk_by(|left, right| (left.time, left.node) == (right.time, right.node)) {
-        let Boundary { node, time, .. } = batch[0];
-        let new_actions = conditions[node.as_usize()].apply_boundaries(batch);
-        actions.extend(new_actions.map(|action| TimedNodeAction { time, node, action }));
+    /// Returns a time before which no action remains, or `None` after the last slot.
+    pub fn get_next_time(&self) -> Option<Nanos> {
+        let pending_time = self.pending_actions.front().map(|action| action.time);
+        pending_time.or_else(|| self.schedule.find_next_change_time(self.time))
     }
-    actions
+
+    /// Yields the remaining actions up to and including `time`.
+    pub fn take_actions(&mut self, time: Nanos) -> impl Iterator<Item = TimedNodeAction> {
+        std::iter::from_fn(move || {
+            loop {
+                let next_time = self.get_next_time().filter(|next_time| *next_time <= time)?;
+                if let Some(action) = self.pending_actions.pop_front() {
+                    return Some(action);
+                }
+                self.apply_occurrences(next_time, self.schedule.list_occurrences(Target::Node, next_time));
+            }
+        })
+    }
+
+    /// Continues with `schedule`, which commands have derived from the previous one. Where a command took effect before
+    /// the cursor's time, the actions that were missed come first.
+    pub fn replace_schedule(&mut self, schedule: Arc<FaultSchedule>) {
+        let previous_count = std::mem::replace(&mut self.schedule, schedule.clone()).faults.len();
+        let is_added = |occurrence: &Occurrence| occurrence.fault_index >= previous_count;
+        let cursor_time = self.time;
+        let added_at = schedule.faults[previous_count..].iter().map(|fault| fault.timing.lifetime.start).min();
+        for time in schedule.iter_change_times(added_at.unwrap_or(cursor_time)..cursor_time) {
+            let earlier_occurrences = self.active_occurrences.iter().filter(|occurrence| !is_added(occurrence));
+            let added_occurrences = schedule.list_occurrences(Target::Node, time).into_iter().filter(is_added);
+            self.apply_occurrences(time, earlier_occurrences.cloned().chain(added_occurrences).collect());
+        }
+        self.apply_occurrences(cursor_time, schedule.list_occurrences(Target::Node, cursor_time));
+    }
+
+    /// Makes `occurrences` the active ones from `time` on, and queues the actions that this takes.
+    fn apply_occurrences(&mut self, time: Nanos, occurrences: Vec<Occurrence>) {
+        let mut boundaries = Vec::new();
+        let previous = &self.active_occurrences;
+        for (changed, others, is_start) in [(previous, &occurrences, false), (&occurrences, previous, true)] {
+            for occurrence in changed {
+                if others.binary_search_by_key(&occurrence.get_key(), Occurrence::get_key).is_err()
+                    && let Effect::Node { nodes, fault } = self.schedule.get_effect(occurrence)
+                {
+                    boundaries.extend(nodes.iter().map(|node| Boundary { node, fault: *fault, is_start }));
+                }
+            }
+        }
+        boundaries.sort_by_key(|boundary| boundary.node);
+        for batch in boundaries.chunk_by(|left, right| left.node == right.node) {
+            let node = batch[0].node;
+            let actions = self.conditions[node.as_usize()].apply_boundaries(batch);
+            self.pending_actions.extend(actions.map(|action| TimedNodeAction { time, node, action }));
+        }
+        (self.time, self.active_occurrences) = (time, occurrences);
+    }
 }
 
 impl NodeCondition {

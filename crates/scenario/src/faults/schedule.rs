@@ -1,85 +1,99 @@
-//! The faults of a run, indexed for the queries that engines and wrappers make.
+//! The faults of a run, and the queries that engines and wrappers make.
 
-use super::fault::{BuilderFault, Effect, Fault, FaultContext, find_window};
-use super::node_actions::list_node_actions;
-use super::{BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, TimedNodeAction, ValidatorFaults};
+use super::fault::{BuilderFault, Effect, Fault, FaultContext, Target};
+use super::node_actions::NodeFault;
+use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
+use super::{BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, LocalFaults, ValidatorFaults};
 use crate::distribution::convert_to_uniform;
 use crate::error::{SettingError, SettingResult};
 use crate::{IndexRanges, ScenarioError, Settings};
-use slotsim_link::NetworkConditions;
-use slotsim_types::{Config, Nanos, NodeId, Slot, derive_random};
-use std::{collections::BTreeSet, sync::Arc};
+use slotsim_link::{NetworkConditions, NetworkRule};
+use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
+use std::collections::{BTreeSet, HashMap};
+use std::{iter, ops::Range, sync::Arc};
 
 /// The most faults in a schedule, injected ones included.
 const MAX_FAULT_COUNT: usize = 10_000;
 
 /// An immutable schedule. All times are true times, and every fault ends with the scenario's last slot.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct FaultSchedule {
-    context: FaultContext,
-    faults: Vec<Fault>,
-    node_actions: Vec<TimedNodeAction>,
-    /// Each entry holds from its time until the next entry. The first time is `Nanos::MIN`.
-    network_timeline: Vec<(Nanos, NetworkConditions)>,
+    pub(super) context: FaultContext,
+    /// Commands only append to this list.
+    pub(super) faults: Vec<Fault>,
+    byzantine_validators: Bitmap,
+    cache: SlotCache,
 }
 
 impl FaultSchedule {
     pub(crate) fn new(settings: &Settings, config: Arc<Config>) -> SettingResult<FaultSchedule> {
         check_fault_count(settings.faults.len())?;
         let median_cost = settings.prover.cost.to_durations(config.timing.slot_duration).compute_median();
-        let context = FaultContext { config, slot_count: settings.slots, median_cost };
+        let mut schedule = FaultSchedule {
+            context: FaultContext { config, slot_count: settings.slots, median_cost },
+            faults: Vec::with_capacity(settings.faults.len()),
+            byzantine_validators: Bitmap::default(),
+            cache: SlotCache::default(),
+        };
         // A fault's draws depend on its kind and first slot, not on its index, so that adding or removing another
         // fault leaves them unchanged.
-        let get_identity = |fault: &FaultSettings| (fault.kind, fault.slots.as_ref().map_or(1, IndexRanges::get_first));
-        let mut faults = Vec::new();
+        let mut ordinals = HashMap::new();
         for (index, fault) in settings.faults.iter().enumerate() {
-            let (kind, first_slot) = get_identity(fault);
-            let ordinal =
-                settings.faults[..index].iter().filter(|other| get_identity(other) == (kind, first_slot)).count();
-            let seed = derive_random(settings.seed, kind.into(), &[first_slot, ordinal as u64]);
-            faults.push(
-                Fault::new(fault, &context, seed, 0).map_err(|error| error.prefix_key(format!("faults.{index}")))?,
-            );
+            let first_slot = fault.slots.as_ref().map_or(1, IndexRanges::get_first);
+            let ordinal = ordinals.entry((fault.kind, first_slot)).and_modify(|ordinal| *ordinal += 1).or_insert(0);
+            let seed = derive_random(settings.seed, fault.kind.into(), &[first_slot, *ordinal]);
+            schedule.add_fault(fault, seed, 0).map_err(|error| error.prefix_key(format!("faults.{index}")))?;
         }
-        Ok(FaultSchedule::from_faults(context, faults))
+        Ok(schedule)
     }
 
-    fn from_faults(context: FaultContext, faults: Vec<Fault>) -> FaultSchedule {
-        let node_actions = list_node_actions(&faults);
-        FaultSchedule { node_actions, network_timeline: build_network_timeline(&faults), context, faults }
+    fn add_fault(&mut self, settings: &FaultSettings, seed: u64, injected_at: Nanos) -> SettingResult {
+        let (fault, effect) = Fault::new(settings, &self.context, seed, injected_at)?;
+        if let Effect::Validator { validators } = effect {
+            self.byzantine_validators.union_with(&validators.iter().collect());
+        }
+        self.faults.push(fault);
+        Ok(())
     }
 
     /// Returns the schedule after `command`. It equals this one at all times before `command.time`.
     pub fn apply_command(&self, command: &FaultCommand) -> Result<FaultSchedule, ScenarioError> {
-        let faults = self.change_faults(command).map_err(|error| error.locate_at("fault", None))?;
-        Ok(FaultSchedule::from_faults(self.context.clone(), faults))
+        let mut schedule = FaultSchedule {
+            context: self.context.clone(),
+            faults: self.faults.clone(),
+            byzantine_validators: self.byzantine_validators.clone(),
+            cache: SlotCache::default(),
+        };
+        schedule.change_faults(command).map_err(|error| error.locate_at("fault", None))?;
+        Ok(schedule)
     }
 
-    fn change_faults(&self, command: &FaultCommand) -> SettingResult<Vec<Fault>> {
-        let mut faults = self.faults.clone();
+    fn change_faults(&mut self, command: &FaultCommand) -> SettingResult {
         match &command.change {
             FaultChange::Add(settings) => {
-                check_fault_count(faults.len() + 1)?;
-                let seed = derive_random(self.context.config.seed, "injected-fault", &[faults.len() as u64]);
-                faults.push(Fault::new(settings, &self.context, seed, command.time)?);
+                check_fault_count(self.faults.len() + 1)?;
+                let seed = derive_random(self.context.config.seed, "injected-fault", &[self.faults.len() as u64]);
+                self.add_fault(settings, seed, command.time)
             }
             FaultChange::End(kind) => {
                 let is_selected = |fault: &Fault| fault.kind == *kind && fault.timing.is_in_progress(command.time);
-                if !faults.iter().any(is_selected) {
+                if !self.faults.iter().any(is_selected) {
                     return Err(SettingError::new("", format!("no `{kind}` fault is in progress")));
                 }
-                faults.iter_mut().filter(|fault| is_selected(fault)).for_each(|fault| fault.end_at(command.time));
+                for fault in self.faults.iter_mut().filter(|fault| is_selected(fault)) {
+                    fault.timing.lifetime.end = command.time;
+                }
+                Ok(())
             }
         }
-        Ok(faults)
     }
 
     /// Returns the faults of the block that `builder` bids for `slot`. They take effect if the bid wins.
     pub fn get_builder_faults(&self, slot: Slot, builder: NodeId) -> BuilderFaults {
         let mut result = BuilderFaults::default();
-        for Fault { timing, effect, .. } in &self.faults {
-            let Effect::Builder { builders, fault } = effect else { continue };
-            if !timing.applies_in_slot(slot) || builders.as_ref().is_some_and(|builders| !builders.contains(builder)) {
+        for (Fault { timing, .. }, occurrence) in self.iter_occurrences(&self.resolve_slot(slot), Target::Builder) {
+            let Effect::Builder { builders, fault } = self.get_effect(occurrence) else { continue };
+            if builders.as_ref().is_some_and(|builders| !builders.contains(builder)) {
                 continue;
             }
             match fault {
@@ -101,57 +115,128 @@ impl FaultSchedule {
     }
 
     pub fn get_validator_faults(&self, slot: Slot, validator: NodeId) -> ValidatorFaults {
-        let mut result = ValidatorFaults::default();
-        for fault in self.iter_validator_faults(validator).filter(|fault| fault.timing.applies_in_slot(slot)) {
-            result.equivocate |= fault.kind == FaultKind::Equivocate;
-            result.false_observation |= fault.kind == FaultKind::FalseObservation;
-            result.false_sync |= fault.kind == FaultKind::FalseSync;
-            result.invalid_signature |= fault.kind == FaultKind::InvalidSignature;
+        if !self.is_byzantine_validator(validator) {
+            return ValidatorFaults::default();
         }
-        result
+        let resolved = self.resolve_slot(slot);
+        resolved.validator_faults.get_or_init(|| self.list_validator_faults(&resolved))[validator.as_usize()]
+    }
+
+    fn list_validator_faults(&self, resolved: &ResolvedSlot) -> Vec<ValidatorFaults> {
+        let mut results = vec![ValidatorFaults::default(); self.context.config.validator_count as usize];
+        for (fault, occurrence) in self.iter_occurrences(resolved, Target::Validator) {
+            let Effect::Validator { validators } = self.get_effect(occurrence) else { continue };
+            for validator in validators.iter() {
+                let result = &mut results[validator.as_usize()];
+                result.equivocate |= fault.kind == FaultKind::Equivocate;
+                result.false_observation |= fault.kind == FaultKind::FalseObservation;
+                result.false_sync |= fault.kind == FaultKind::FalseSync;
+                result.invalid_signature |= fault.kind == FaultKind::InvalidSignature;
+            }
+        }
+        results
     }
 
     /// Returns whether any validator fault, in any slot, selects `node`.
     pub fn is_byzantine_validator(&self, node: NodeId) -> bool {
-        self.iter_validator_faults(node).next().is_some()
+        self.byzantine_validators.contains(node)
     }
 
-    fn iter_validator_faults(&self, node: NodeId) -> impl Iterator<Item = &Fault> {
-        self.faults
-            .iter()
-            .filter(move |fault| matches!(&fault.effect, Effect::Validator { validators } if validators.contains(node)))
+    /// Returns the faults that the process of `node` applies to itself at `time`.
+    pub fn get_local_faults(&self, node: NodeId, time: Nanos) -> LocalFaults {
+        let mut result = LocalFaults::default();
+        for occurrence in self.list_occurrences(Target::Node, time) {
+            // Their nodes need not be drawn.
+            if matches!(self.faults[occurrence.fault_index].kind, FaultKind::Crash | FaultKind::Pause) {
+                continue;
+            }
+            match self.get_effect(&occurrence) {
+                Effect::Node { nodes, .. } if !nodes.contains(node) => {}
+                Effect::Node { fault: NodeFault::ClockOffset(offset), .. } => result.clock_offset += offset,
+                Effect::Node { fault: NodeFault::DiskFull, .. } => result.is_disk_full = true,
+                Effect::Node { fault: NodeFault::SlowDisk(delay), .. } => result.disk_delay += delay,
+                _ => {}
+            }
+        }
+        result
     }
 
-    /// Returns every node action, ordered by time. Simultaneous actions on one node must be applied in this order.
-    pub fn get_node_actions(&self) -> &[TimedNodeAction] {
-        &self.node_actions
+    /// Returns the conditions for a message sent at `time`. [`super::IntervalCache`] makes repeated queries cheap.
+    pub fn get_network_conditions(&self, time: Nanos) -> NetworkConditions {
+        NetworkConditions { rules: self.list_network_rules(time..time + 1) }
     }
 
-    /// Returns the node actions later than `time`. A time, unlike an index, stays a valid cursor across commands.
-    pub fn get_node_actions_after(&self, time: Nanos) -> &[TimedNodeAction] {
-        &self.node_actions[self.node_actions.partition_point(|action| action.time <= time)..]
+    /// Returns the rules that apply at any of `times`, each once.
+    pub fn list_network_rules(&self, times: Range<Nanos>) -> Vec<NetworkRule> {
+        let mut occurrences: Vec<Occurrence> =
+            self.iter_change_times(times).flat_map(|time| self.list_occurrences(Target::Network, time)).collect();
+        occurrences.sort_by_key(Occurrence::get_key);
+        occurrences.dedup_by_key(|occurrence| occurrence.get_key());
+        let get_rule = |occurrence| match self.get_effect(occurrence) {
+            Effect::Network(rule) => Some(rule.clone()),
+            _ => None,
+        };
+        occurrences.iter().filter_map(get_rule).collect()
     }
 
-    /// Returns the conditions for a message sent at `time`.
-    #[inline]
-    pub fn get_network_conditions(&self, time: Nanos) -> &NetworkConditions {
-        &self.network_timeline[self.network_timeline.partition_point(|(start, _)| *start <= time) - 1].1
+    /// Yields the start of `times`, and each later one of them at which a fault may start or end.
+    pub fn iter_change_times(&self, times: Range<Nanos>) -> impl Iterator<Item = Nanos> {
+        iter::successors(Some(times.start), |time| self.find_next_change_time(*time))
+            .take_while(move |time| *time < times.end)
+    }
+
+    /// Returns the first time after `time` at which a fault may start or end.
+    pub(super) fn find_next_change_time(&self, time: Nanos) -> Option<Nanos> {
+        let is_in_run = self.context.config.get_slot_at(time).0 <= self.context.slot_count;
+        is_in_run.then(|| self.get_constant_times(time).end)
+    }
+
+    /// Returns an interval around `time`, within its slot, in which no fault starts or ends.
+    pub(super) fn get_constant_times(&self, time: Nanos) -> Range<Nanos> {
+        let change_times = &self.resolve_slot(self.context.config.get_slot_at(time)).change_times;
+        let index = change_times.partition_point(|change_time| *change_time <= time);
+        let start = index.checked_sub(1).map_or(Nanos::MIN, |index| change_times[index]);
+        start..change_times.get(index).copied().unwrap_or(Nanos::MAX)
+    }
+
+    /// Returns the occurrences with `target` that apply at `time`.
+    pub(super) fn list_occurrences(&self, target: Target, time: Nanos) -> Vec<Occurrence> {
+        let resolved = self.resolve_slot(self.context.config.get_slot_at(time));
+        let occurrences = self.iter_occurrences(&resolved, target).map(|(_, occurrence)| occurrence);
+        occurrences.filter(|occurrence| occurrence.times.contains(&time)).cloned().collect()
+    }
+
+    pub(super) fn get_effect<'a>(&self, occurrence: &'a Occurrence) -> &'a Effect {
+        occurrence.get_effect(&self.faults, &self.context)
+    }
+
+    fn iter_occurrences<'a>(
+        &'a self,
+        resolved: &'a ResolvedSlot,
+        target: Target,
+    ) -> impl Iterator<Item = (&'a Fault, &'a Occurrence)> {
+        let occurrences =
+            resolved.occurrences.iter().map(|occurrence| (&self.faults[occurrence.fault_index], occurrence));
+        occurrences.filter(move |(fault, _)| fault.target == target)
+    }
+
+    fn resolve_slot(&self, slot: Slot) -> Arc<ResolvedSlot> {
+        self.cache.resolve_slot(slot, &self.faults, &self.context)
     }
 
     /// Returns the kinds of the faults injected in `slot`, sorted and without duplicates. `builder` is the builder of
     /// the slot's block; without one, builder faults that select particular builders are left out.
     pub fn list_slot_faults(&self, slot: Slot, builder: Option<NodeId>) -> Vec<FaultKind> {
-        let config = &self.context.config;
-        let slot_times = || config.get_slot_start(slot)..config.get_slot_start(slot + 1);
-        let faults = self.faults.iter().filter(|fault| match &fault.effect {
-            Effect::Builder { builders: Some(builders), .. } => {
-                builder.is_some_and(|builder| builders.contains(builder)) && fault.timing.applies_in_slot(slot)
+        let get_kind = |occurrence: &Occurrence| {
+            let fault = &self.faults[occurrence.fault_index];
+            if fault.target == Target::Builder
+                && let Effect::Builder { builders: Some(builders), .. } = self.get_effect(occurrence)
+            {
+                return builder.filter(|builder| builders.contains(*builder)).map(|_| fault.kind);
             }
-            Effect::Builder { .. } | Effect::Validator { .. } => fault.timing.applies_in_slot(slot),
-            Effect::Node { windows, .. } => find_window(windows, slot_times()).is_some(),
-            Effect::Network { windows } => find_window(windows, slot_times()).is_some(),
-        });
-        faults.map(|fault| fault.kind).collect::<BTreeSet<_>>().into_iter().collect()
+            Some(fault.kind)
+        };
+        self.resolve_slot(slot).occurrences.iter().filter_map(get_kind).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// Returns [`FaultSchedule::list_slot_faults`] as text such as `split-view+crash`; empty for a fault-free slot.
@@ -165,20 +250,4 @@ fn check_fault_count(fault_count: usize) -> SettingResult {
         return Err(SettingError::new("faults", format!("{fault_count} faults exceed the limit of {MAX_FAULT_COUNT}")));
     }
     Ok(())
-}
-
-fn build_network_timeline(faults: &[Fault]) -> Vec<(Nanos, NetworkConditions)> {
-    let window_lists: Vec<_> = faults
-        .iter()
-        .filter_map(|fault| match &fault.effect {
-            Effect::Network { windows } => Some(windows),
-            _ => None,
-        })
-        .collect();
-    let boundaries = window_lists.iter().copied().flatten().flat_map(|(times, _)| [times.start, times.end]);
-    let get_conditions = |time| NetworkConditions {
-        rules: window_lists.iter().filter_map(|windows| find_window(windows, time..time + 1)).cloned().collect(),
-    };
-    let change_times: BTreeSet<Nanos> = boundaries.chain([Nanos::MIN]).collect();
-    change_times.into_iter().map(|time| (time, get_conditions(time))).collect()
 }

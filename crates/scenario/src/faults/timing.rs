@@ -5,7 +5,7 @@ use crate::IndexRanges;
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::units::{Duration, Share, SlotTime};
 use slotsim_types::{Config, Nanos, Slot, derive_index};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// The slots of one fault, with its repetitions and its probability.
 #[derive(Clone, Debug)]
@@ -21,13 +21,6 @@ pub(super) struct FaultTiming {
     duration: Option<Nanos>,
     /// The times between the fault's injection and its end by a command.
     pub lifetime: Range<Nanos>,
-}
-
-/// An uninterrupted interval during which a node or network fault applies.
-pub(super) struct Window {
-    pub times: Range<Nanos>,
-    /// The index of the repetition by `every`.
-    pub repetition: u64,
 }
 
 impl FaultTiming {
@@ -82,9 +75,37 @@ impl FaultTiming {
         })
     }
 
-    /// Returns whether a builder or validator fault applies in `slot`.
-    pub fn applies_in_slot(&self, slot: Slot) -> bool {
-        self.is_scheduled(slot.0) && self.lifetime.contains(&self.get_slot_start(slot.0))
+    /// Returns the times of `slot` if a builder or validator fault applies in it.
+    pub fn get_slot_times(&self, slot: Slot) -> Option<Range<Nanos>> {
+        let applies = self.is_scheduled(slot.0) && self.lifetime.contains(&self.get_slot_start(slot.0));
+        applies.then(|| self.get_slot_start(slot.0)..self.get_slot_start(slot.0 + 1))
+    }
+
+    /// Returns the part of `slot` in which a node or network fault applies. Each run of consecutive slots within a
+    /// repetition is one window, from whose start `offset` and `duration` count.
+    pub fn get_window_times(&self, slot: Slot) -> Option<Range<Nanos>> {
+        let range = self.find_range(slot.0).filter(|range| *range.start() <= slot.0 && self.is_drawn(slot.0))?;
+        // Any earlier start gives the same result: `offset` has passed, and so has `duration`.
+        let lookback_slot_count = 2 + self.duration.unwrap_or(0) as u64 / self.slot_duration as u64;
+        let mut first_slot = *range.start();
+        if self.probability < Share::ONE {
+            let mut earlier_slots = (first_slot.max(slot.0.saturating_sub(lookback_slot_count))..slot.0).rev();
+            first_slot = earlier_slots.find(|slot| !self.is_drawn(*slot)).map_or(first_slot, |slot| slot + 1);
+        }
+        let start = (self.get_slot_start(first_slot) + self.offset).max(self.lifetime.start);
+        let end = self.duration.map_or(Nanos::MAX, |duration| start + duration).min(self.lifetime.end);
+        Some(start.max(self.get_slot_start(slot.0))..end.min(self.get_slot_start(slot.0 + 1)))
+            .filter(|times| !times.is_empty())
+    }
+
+    /// Returns whether the fault may apply in any of `slots`.
+    pub fn overlaps(&self, slots: &Range<u64>) -> bool {
+        self.find_range(slots.start).is_some_and(|range| *range.start() < slots.end)
+    }
+
+    /// Returns the index of the repetition by `every` that contains `slot`.
+    pub fn get_repetition(&self, slot: u64) -> u64 {
+        self.period.map_or(0, |period| slot.saturating_sub(self.slots.get_first()) / period)
     }
 
     /// Returns whether the fault has started by `time` and is not over.
@@ -93,30 +114,26 @@ impl FaultTiming {
         scheduled_times.contains(&time) && self.lifetime.contains(&time)
     }
 
-    /// Returns the windows in time order: one for each run of consecutive slots within a repetition.
-    pub fn list_windows(&self) -> Vec<Window> {
-        let mut windows: Vec<Window> = Vec::new();
-        for slot in (self.slots.get_first()..=self.last_slot).filter(|slot| self.is_scheduled(*slot)) {
-            let repetition = self.period.map_or(0, |period| (slot - self.slots.get_first()) / period);
-            let (start, end) = (self.get_slot_start(slot), self.get_slot_start(slot + 1));
-            match windows.last_mut() {
-                Some(window) if window.times.end == start && window.repetition == repetition => window.times.end = end,
-                _ => windows.push(Window { times: start + self.offset..end, repetition }),
-            }
+    /// Returns the first range of `slots`, in any repetition, that contains or follows `slot`.
+    fn find_range(&self, slot: u64) -> Option<RangeInclusive<u64>> {
+        if slot > self.last_slot {
+            return None;
         }
-        windows.retain_mut(|Window { times, .. }| {
-            times.start = times.start.max(self.lifetime.start);
-            times.end = self.duration.map_or(times.end, |duration| times.end.min(times.start + duration));
-            !times.is_empty()
-        });
-        windows
+        let (ranges, period) = (self.slots.get_ranges(), self.period.unwrap_or(0));
+        let shift = self.get_repetition(slot) * period;
+        let (range, shift) = match ranges.get(ranges.partition_point(|range| range.end() + shift < slot)) {
+            Some(range) => (range, shift),
+            None => (&ranges[0], shift + period),
+        };
+        Some(range.start() + shift..=self.last_slot.min(range.end() + shift)).filter(|range| !range.is_empty())
     }
 
     fn is_scheduled(&self, slot: u64) -> bool {
-        let first_slot = self.slots.get_first();
-        (first_slot..=self.last_slot).contains(&slot)
-            && self.slots.contains(self.period.map_or(slot, |period| first_slot + (slot - first_slot) % period))
-            && (derive_index(self.seed, "occurrence", &[slot], Share::ONE.0 as usize) as u64) < self.probability.0
+        self.find_range(slot).is_some_and(|range| range.contains(&slot)) && self.is_drawn(slot)
+    }
+
+    fn is_drawn(&self, slot: u64) -> bool {
+        (derive_index(self.seed, "occurrence", &[slot], Share::ONE.0 as usize) as u64) < self.probability.0
     }
 
     fn get_slot_start(&self, slot: u64) -> Nanos {

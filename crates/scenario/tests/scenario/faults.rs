@@ -14,9 +14,13 @@ fn parse_faults(faults: &str) -> Arc<FaultSchedule> {
     parse_scenario(&text).get_fault_schedule().clone()
 }
 
+fn list_all_actions(schedule: &Arc<FaultSchedule>) -> Vec<TimedNodeAction> {
+    NodeActionCursor::new(schedule.clone()).take_actions(Nanos::MAX).collect()
+}
+
 /// Returns the actions on `node` with their times in ms.
-fn list_actions(schedule: &FaultSchedule, node: u32) -> Vec<(Nanos, NodeAction)> {
-    let actions = schedule.get_node_actions().iter().filter(|action| action.node == NodeId(node));
+fn list_actions(schedule: &Arc<FaultSchedule>, node: u32) -> Vec<(Nanos, NodeAction)> {
+    let actions = list_all_actions(schedule).into_iter().filter(|action| action.node == NodeId(node));
     actions.map(|action| (action.time / MILLISECOND, action.action)).collect()
 }
 
@@ -41,7 +45,7 @@ fn every_kind_takes_effect_in_its_slots_only() {
             let has_effect = schedule.get_builder_faults(Slot(slot), BUILDER) != BuilderFaults::default()
                 || schedule.get_validator_faults(Slot(slot), NodeId(1)) != ValidatorFaults::default()
                 || !schedule.get_network_conditions(slot as Nanos * SECOND).rules.is_empty()
-                || schedule.get_node_actions().first().is_some_and(|action| action.time == slot as Nanos * SECOND);
+                || list_all_actions(&schedule).first().is_some_and(|action| action.time == slot as Nanos * SECOND);
             assert_eq!(has_effect, slot == 5, "{kind} in slot {slot}");
             assert_eq!(
                 schedule.get_slot_label(Slot(slot), None),
@@ -115,7 +119,7 @@ fn overlapping_crashes_merge_with_the_most_damaging_disk_mode() {
         [(2450, Crash), (7000, Restart(DiskMode::Empty)), (100_000, Crash), (101_000, Restart(DiskMode::Keep))];
     assert_eq!(list_actions(&schedule, 1), expected);
     assert_eq!(list_actions(&schedule, BUILDER.0).len(), 4);
-    assert!(schedule.get_node_actions().is_sorted_by_key(|action| action.time));
+    assert!(list_all_actions(&schedule).is_sorted_by_key(|action| action.time));
 }
 
 #[test]
@@ -161,7 +165,7 @@ fn repeated_random_partition_moves_and_ends() {
 fn third_down_leaves_exactly_a_quorum() {
     let scenario = load_builtin("third-down", &[]);
     let (mut up_count, mut min_up_count) = (1000, 1000);
-    for batch in scenario.get_fault_schedule().get_node_actions().chunk_by(|left, right| left.time == right.time) {
+    for batch in list_all_actions(scenario.get_fault_schedule()).chunk_by(|left, right| left.time == right.time) {
         let validator_actions = batch.iter().filter(|action| action.node.0 < 1000);
         up_count += validator_actions.map(|action| if action.action == Crash { -1 } else { 1 }).sum::<i32>();
         min_up_count = min_up_count.min(up_count);
@@ -188,7 +192,11 @@ fn commands_add_and_end_faults_for_every_clone() {
     let schedule = reader.load();
     assert_eq!(list_actions(&schedule, 1), [(5300, Crash), (7500, Restart(DiskMode::Stale))]);
     assert_eq!(list_actions(&schedule, 3), [(5600, Pause), (5800, Resume)]);
-    assert_eq!(schedule.get_node_actions_after(7500 * MILLISECOND).len(), 2, "the later scheduled crash remains");
+    assert_eq!(
+        list_actions(&schedule, 2),
+        [(50_000, Crash), (51_000, Restart(DiskMode::Keep))],
+        "the later scheduled crash remains"
+    );
     let vanishes = [5, 6, 7, 8].map(|slot| schedule.get_builder_faults(Slot(slot), BUILDER).vanish.is_some());
     assert_eq!(vanishes, [false, true, true, false]);
     let is_partitioned =

@@ -2,6 +2,7 @@
 
 mod diagnostics;
 mod faults;
+mod large_schedules;
 mod loading;
 mod workload;
 

@@ -8,46 +8,52 @@ use crate::{
 };
 use slotsim_results::Measurement;
 use slotsim_scenario::{DiskMode, NodeAction};
-use slotsim_types::{Input, Nanos, derive_random};
+use slotsim_types::{Input, Nanos, derive_random, mix_bits};
 
 /// A `stale` disk is between 1 and this many slots old.
 const MAX_STALE_SLOT_COUNT: u64 = 32;
 
 impl Partition<'_> {
     pub(super) fn schedule_starts_and_faults(&mut self) {
-        for action in self.setup.faults.get_node_actions().iter().rev() {
-            let location = self.locations[action.node.as_usize()];
-            if location.get_partition() == self.index {
-                self.machines[location.get_node_index() as usize].cold.pending_actions.push(*action);
-            }
-        }
         for node_index in 0..self.machines.len() as u32 {
-            let machine = &mut self.machines[node_index as usize];
-            machine.crash_time = find_crash_time(machine);
             self.schedule.push(0, EventClass::Fault.get_order(0), node_index, EventKind::Start);
-            self.schedule_fault_action(node_index);
         }
+        self.load_fault_actions(0);
     }
 
-    fn schedule_fault_action(&mut self, node_index: u32) {
-        let machine = &mut self.machines[node_index as usize];
-        if let Some(time) = machine.cold.pending_actions.last().map(|action| action.time.max(0)) {
-            self.schedule.push(time, machine.draw_order(EventClass::Fault), node_index, EventKind::Fault);
+    /// Gives the machines their fault actions up to one slot after `time`.
+    #[cold]
+    pub(super) fn load_fault_actions(&mut self, time: Nanos) {
+        self.fault_horizon = self.fault_horizon.max(time + self.setup.config.timing.slot_duration);
+        for action in self.node_actions.take_actions(self.fault_horizon) {
+            let location = self.locations[action.node.as_usize()];
+            if location.get_partition() != self.index {
+                continue;
+            }
+            let machine = &mut self.machines[location.get_node_index() as usize];
+            if action.action == NodeAction::Crash {
+                machine.crash_time = machine.crash_time.min(action.time);
+            }
+            machine.cold.pending_actions.push_back(action);
+            // The order is not drawn, because the time of this call depends on the partition's other machines. Each
+            // event applies the node's earliest action, so simultaneous ones need no order.
+            let order = EventClass::Fault.get_order(mix_bits(action.node.0.into()));
+            self.schedule.push(action.time, order, location.get_node_index(), EventKind::Fault);
         }
     }
 
     #[cold]
     pub(super) fn apply_fault_action(&mut self, node_index: u32) {
         let machine = &mut self.machines[node_index as usize];
-        match machine.cold.pending_actions.pop().expect("a fault event has an action").action {
+        match machine.cold.pending_actions.pop_front().expect("a fault event has an action").action {
             NodeAction::Crash => {
                 (machine.is_crashed, machine.is_paused) = (true, false);
-                let mut later_actions = machine.cold.pending_actions.iter().rev().map(|action| action.action);
-                let restart = later_actions.find(|action| matches!(action, NodeAction::Restart(_)));
-                self.stop_node(node_index, restart == Some(NodeAction::Restart(DiskMode::Keep)));
+                self.stop_node(node_index);
             }
             NodeAction::Restart(disk_mode) => {
                 (machine.is_crashed, machine.crash_time) = (false, find_crash_time(machine));
+                // The mode of overlapping crashes is known only now.
+                machine.disk.handle_stop(disk_mode == DiskMode::Keep, &self.chain);
                 self.damage_disk(node_index, disk_mode);
                 self.start_node(node_index, true);
             }
@@ -64,7 +70,6 @@ impl Partition<'_> {
             }
             NodeAction::SetDiskDelay(delay) => machine.fsync_duration = self.setup.fsync_duration + delay,
         }
-        self.schedule_fault_action(node_index);
     }
 
     #[cold]
@@ -77,9 +82,9 @@ impl Partition<'_> {
         self.deliver_input(node_index, |_| Input::Start(stored_state));
     }
 
-    /// Ends the node's process, if it runs. With `keeps_page_cache`, its unsynced writes survive.
+    /// Ends the node's process, if it runs. The caller decides whether its unsynced writes survive.
     #[cold]
-    pub(super) fn stop_node(&mut self, node_index: u32, keeps_page_cache: bool) {
+    pub(super) fn stop_node(&mut self, node_index: u32) {
         let machine = &mut self.machines[node_index as usize];
         if machine.process.take().is_none() {
             return;
@@ -89,7 +94,6 @@ impl Partition<'_> {
         machine.busy_until = machine.busy_until.min(machine.crash_time).max(self.now);
         machine.cold.prover_job = None;
         machine.cold.held_inputs = Vec::new();
-        machine.disk.handle_stop(keeps_page_cache, &self.chain);
         self.collector.record_measurement(machine.busy_until, Measurement::NodeDown(machine.id));
     }
 
@@ -131,6 +135,6 @@ impl Partition<'_> {
 }
 
 fn find_crash_time(machine: &Machine) -> Nanos {
-    let crash = machine.cold.pending_actions.iter().rfind(|action| action.action == NodeAction::Crash);
+    let crash = machine.cold.pending_actions.iter().find(|action| action.action == NodeAction::Crash);
     crash.map_or(Nanos::MAX, |action| action.time)
 }

@@ -6,6 +6,7 @@ use crate::{
     machine::ProverJob,
 };
 use slotsim_link::DropCause;
+use slotsim_scenario::FaultSchedule;
 use slotsim_types::{BroadcastId, Input, Message, Nanos, NodeId, Output};
 
 /// Takes the place of a message that was sent. It owns no memory.
@@ -22,8 +23,12 @@ impl Partition<'_> {
         }
         // The frequent outputs are read in place: moving one out of the buffer stalls on the handler's recent stores.
         for output in &mut outputs {
+            let time = self.machines[node_index as usize].busy_until;
+            // A backlog of work may reach past a crash that has not been loaded.
+            if time > self.fault_horizon {
+                self.load_fault_actions(time);
+            }
             let machine = &mut self.machines[node_index as usize];
-            let time = machine.busy_until;
             if time >= machine.crash_time {
                 break;
             }
@@ -42,7 +47,8 @@ impl Partition<'_> {
                 }
                 // R4: a failed write stops the node.
                 Output::Write(_) | Output::Flush if machine.is_disk_full => {
-                    self.stop_node(node_index, true);
+                    machine.disk.handle_stop(true, &self.chain);
+                    self.stop_node(node_index);
                     break;
                 }
                 Output::Write(write) => machine
@@ -90,7 +96,8 @@ impl Partition<'_> {
             let (wire_size, priority) = (message.get_wire_size(&setup.config), message.get_priority(&setup.config));
             self.sent_byte_count += wire_size as u64;
             self.sent_message_count += 1;
-            let conditions = setup.faults.get_network_conditions(send_time);
+            let conditions =
+                self.network_conditions.get_value(&setup.faults, send_time, FaultSchedule::get_network_conditions);
             match machine.uplink.send_message(&setup.topology, conditions, send_time, to, wire_size, priority) {
                 Ok(time) => (time, EventKind::Arrival { wire_size: wire_size as u32, priority }),
                 Err(DropCause::QueueFull) => return record_queue_drop(&mut self.collector, from, self.now, message),
