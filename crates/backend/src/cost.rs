@@ -1,6 +1,6 @@
 //! The real-world time that the model charges for [`Work`] and for the disk.
 
-use slotsim_types::{MICROSECOND, Nanos, Work};
+use slotsim_types::{BackgroundJob, MICROSECOND, Nanos, Work};
 
 /// A typical fsync of a small append on an SSD.
 pub const FSYNC_DURATION: Nanos = 2000 * MICROSECOND;
@@ -55,5 +55,14 @@ pub fn get_work_duration(work: Work) -> Nanos {
         Work::Encoding { byte_count } => get_linear_cost(450, 2150, byte_count),
         Work::Decoding { byte_count } => get_linear_cost(550, 4300, byte_count),
         Work::Execution { byte_count } => get_linear_cost(150, 200, byte_count),
+    }
+}
+
+/// Returns the time of `job`. Storing shards also takes one fsync.
+pub fn get_background_duration(job: &BackgroundJob) -> Nanos {
+    match job {
+        BackgroundJob::ReadShards { payloads, .. } => payloads.len() as Nanos * READ_DURATION,
+        BackgroundJob::Rebuild(job) => job.list_work().into_iter().map(get_work_duration).sum(),
+        BackgroundJob::StoreShards(shards) => shards.len() as Nanos * READ_DURATION,
     }
 }

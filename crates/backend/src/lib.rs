@@ -8,7 +8,7 @@ mod modelled;
 mod prover;
 mod real;
 
-pub use cost::{FSYNC_DURATION, FlushTimer, READ_DURATION, get_work_duration, scale_duration};
+pub use cost::{FSYNC_DURATION, FlushTimer, READ_DURATION, get_background_duration, get_work_duration, scale_duration};
 pub use modelled::ModelledBackend;
 pub use prover::{burn_cpu_time, get_thread_cpu_time};
 pub use real::{

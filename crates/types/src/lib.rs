@@ -20,6 +20,7 @@ mod prefetch;
 mod proposer;
 mod random;
 mod record;
+mod repair;
 mod store;
 mod transport;
 
@@ -40,5 +41,6 @@ pub use prefetch::*;
 pub use proposer::*;
 pub use random::*;
 pub use record::*;
+pub use repair::*;
 pub use store::*;
 pub use transport::*;

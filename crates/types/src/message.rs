@@ -2,7 +2,7 @@
 
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Blob, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, Header, NodeId, PayloadId, Proof, Slot, Statement, Transfer,
+    GossipMessage, Header, NodeId, PayloadId, Proof, RepairMessage, Slot, Statement, Transfer,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -106,6 +106,7 @@ pub enum Message {
         payload: PayloadId,
         validators: Arc<Bitmap>,
     },
+    Repair(RepairMessage),
 }
 
 /// The queue of a link that a message uses.
@@ -115,7 +116,7 @@ pub enum Priority {
     Control,
     /// Payload data and large proofs on the slot path.
     Bulk,
-    /// Sync and retrieval data, which yields to the slot path.
+    /// Sync, retrieval and repair data, which yields to the slot path.
     Background,
 }
 
@@ -194,6 +195,7 @@ impl Message {
                 Message::Transfer(_) => size_of::<Transfer>(),
                 Message::Heartbeat(_) => size_of::<Slot>(),
                 Message::ShardPushRequest { validators, .. } => PayloadId::WIRE_SIZE + validators.get_wire_size(),
+                Message::Repair(message) => message.get_wire_size(config),
             }
     }
 
@@ -201,6 +203,7 @@ impl Message {
         match self {
             Message::Gossip(message) if message.is_bulk() => Priority::Bulk,
             Message::Shard(_) => Priority::Bulk,
+            Message::Repair(message) => message.get_priority(),
             Message::PayloadChunk(_) | Message::Snapshot(_) => Priority::Background,
             Message::SyncResponse(segment) if segment.blocks.len() > 8 => Priority::Background,
             _ if self.get_proof().is_some() && !config.has_small_proofs() => Priority::Bulk,

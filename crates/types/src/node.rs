@@ -1,8 +1,8 @@
 //! The contract between a node and the engine that drives it.
 
 use crate::{
-    BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId, Payload, PayloadId, PrefetchStage,
-    Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
+    BackgroundResult, BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId, Payload, PayloadId,
+    PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
 };
 
 /// A validator or builder: a state machine that reads no clock, socket, disk or global random source.
@@ -69,6 +69,9 @@ pub enum Input {
     TransferSubmitted(Transfer),
     /// The disk found that its shard of a proven block fails its checksum.
     ShardLost(PayloadId),
+    /// The disk has its shard of a block that the latest commit proved. It kept the shard when its chain was damaged.
+    ShardFound(PayloadId),
+    BackgroundCompleted(BackgroundResult),
 }
 
 #[derive(Clone, Debug)]
@@ -135,6 +138,10 @@ pub enum Timer {
     Sampling(Slot),
     Sync(u64),
     Retrieval(u64),
+    /// A round of repair may start, or its requests may have timed out.
+    Repair,
+    /// A rebuilder checks the progress of the collection with this id.
+    RepairCollection(u64),
     Gossip(GossipTimer),
     /// Reserved for the wrappers that inject faults.
     Fault(u64),

@@ -18,7 +18,11 @@ const MAX_SLICE_COUNT: usize = 128;
 pub struct Outbound {
     pub stream: TcpStream,
     queue: VecDeque<Bytes>,
+    /// Each of these frames enters `queue` only when that is empty.
+    background_frames: VecDeque<Frame>,
+    /// The bytes in both queues, and those in `background_frames`.
     pub queued_bytes: usize,
+    pub background_bytes: usize,
     /// When the socket last accepted bytes, or the queue last became non-empty.
     pub active_at: Nanos,
 }
@@ -29,20 +33,40 @@ impl Outbound {
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        Ok(Outbound { stream, queue: VecDeque::new(), queued_bytes: 0, active_at: now })
+        Ok(Outbound {
+            stream,
+            queue: VecDeque::new(),
+            background_frames: VecDeque::new(),
+            queued_bytes: 0,
+            background_bytes: 0,
+            active_at: now,
+        })
     }
 
-    pub fn queue_frame(&mut self, frame: Frame, now: Nanos) {
-        if self.queue.is_empty() {
+    pub fn queue_frame(&mut self, frame: Frame, is_background: bool, now: Nanos) {
+        if self.queued_bytes == 0 {
             self.active_at = now;
         }
         self.queued_bytes += frame.get_length();
+        if is_background {
+            self.background_bytes += frame.get_length();
+            self.background_frames.push_back(frame);
+        } else {
+            self.append_parts(frame);
+        }
+    }
+
+    fn append_parts(&mut self, frame: Frame) {
         self.queue.extend(frame.0.into_iter().filter(|part| !part.is_empty()));
     }
 
     /// Writes until the queue is empty or the socket is full. After an error the connection is unusable.
     pub fn write_queue(&mut self, now: Nanos) -> io::Result<()> {
-        while !self.queue.is_empty() {
+        while self.queued_bytes > 0 {
+            if let Some(frame) = self.background_frames.pop_front_if(|_| self.queue.is_empty()) {
+                self.background_bytes -= frame.get_length();
+                self.append_parts(frame);
+            }
             let slices: Vec<_> = self.queue.iter().take(MAX_SLICE_COUNT).map(|part| IoSlice::new(part)).collect();
             let mut written = match self.stream.write_vectored(&slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,

@@ -7,7 +7,7 @@
 use crate::TransportKey;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_types::{Blob, Config, GossipMessage, Message, Nanos, NodeId, Proof, SECOND};
+use slotsim_types::{Blob, Config, GossipMessage, Message, Nanos, NodeId, Proof, RepairMessage, SECOND};
 use std::{mem, ops::Range};
 
 const MAC_BYTES: usize = 16;
@@ -185,6 +185,7 @@ fn get_fragment_data(message: &mut Message) -> Option<&mut Blob> {
     match message {
         Message::Gossip(GossipMessage::Chunk(fragment))
         | Message::Shard(fragment)
+        | Message::Repair(RepairMessage::Shard(fragment))
         | Message::PayloadChunk(fragment) => Some(&mut fragment.data),
         _ => None,
     }

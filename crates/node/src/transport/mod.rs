@@ -16,7 +16,7 @@ use crate::TransportKey;
 use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES, estimate_buffer_bytes};
 use frame::Codec;
 use libc::{POLLIN, POLLOUT, pollfd};
-use slotsim_types::{Config, Message, Nanos, NodeId};
+use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage};
 use std::{io, net::SocketAddr};
 use stream::Streams;
 
@@ -70,14 +70,15 @@ impl Transport {
         // Short chunks also need flow control, because they come in bursts.
         let is_chunk = matches!(&message, Message::Gossip(gossip) if gossip.is_bulk())
             || matches!(message, Message::PayloadChunk(_));
-        let is_control = !matches!(message, Message::Shard(_));
+        let is_repair_shard = matches!(message, Message::Repair(RepairMessage::Shard(_)));
+        let is_control = !is_repair_shard && !matches!(message, Message::Shard(_));
         let frame = self.codec.encode_frame(to, stamp, message);
         let address = self.addresses[to.as_usize()];
         if is_chunk
             || frame.get_length() > MAX_DATAGRAM_BYTES
             || !reserve_space(estimate_buffer_bytes(&frame), self.datagrams.buffer_bytes)
         {
-            self.streams.queue_frame(&self.codec, to, address, frame, now)
+            self.streams.queue_frame(&self.codec, (to, address), frame, is_repair_shard, now)
         } else {
             self.datagrams.queue_frame(address, frame, is_control)
         }

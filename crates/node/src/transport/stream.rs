@@ -17,6 +17,9 @@ pub const MAX_CONNECTION_COUNT: usize = 400;
 /// Accepted connections that have not completed the handshake. A further one replaces the oldest.
 pub const MAX_UNAUTHENTICATED_COUNT: usize = 64;
 
+/// A connection's background queue holds this many of the largest frames.
+const MAX_BACKGROUND_FRAME_COUNT: usize = 16;
+
 const LISTEN_BACKLOG: usize = 1024;
 
 /// Closes a connection that has not completed the handshake, or whose peer accepts no bytes.
@@ -68,19 +71,31 @@ impl Streams {
         self.poll.as_raw_fd()
     }
 
-    /// Returns false if the peer's queue is full or no connection can be opened.
-    pub fn queue_frame(&mut self, codec: &Codec, to: NodeId, address: SocketAddr, frame: Frame, now: Nanos) -> bool {
+    /// Returns false if the peer's queue is full or no connection can be opened. A background frame has a queue of its
+    /// own, which waits for the other.
+    pub fn queue_frame(
+        &mut self,
+        codec: &Codec,
+        (to, address): (NodeId, SocketAddr),
+        frame: Frame,
+        is_background: bool,
+        now: Nanos,
+    ) -> bool {
         if !self.outbound.contains_key(&to) && self.open_connection(codec, to, address, now).is_err() {
             return false;
         }
         let connection = self.outbound.get_mut(&to).expect("the connection exists or was just opened");
-        if connection.queued_bytes + frame.get_length() > codec.get_max_frame_bytes() {
+        let (queued_bytes, max_bytes) = match is_background {
+            true => (connection.background_bytes, MAX_BACKGROUND_FRAME_COUNT * codec.get_max_frame_bytes()),
+            false => (connection.queued_bytes - connection.background_bytes, codec.get_max_frame_bytes()),
+        };
+        if queued_bytes + frame.get_length() > max_bytes {
             return false;
         }
         if connection.queued_bytes == 0 {
             self.unsent_peers.push(to);
         }
-        connection.queue_frame(frame, now);
+        connection.queue_frame(frame, is_background, now);
         true
     }
 
@@ -96,7 +111,7 @@ impl Streams {
         let mut connection = Outbound::connect(address, now)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut connection.stream, Token(to.as_usize()), interest)?;
-        connection.queue_frame(codec.encode_handshake(to, now), now);
+        connection.queue_frame(codec.encode_handshake(to, now), false, now);
         self.outbound.insert(to, connection);
         self.unsent_peers.push(to);
         Ok(())

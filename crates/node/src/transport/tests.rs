@@ -305,3 +305,15 @@ fn drops_for_a_stalled_peer_and_reconnects_to_a_restarted_one() {
     });
     assert_eq!(pair.received[0].envelope.message, create_chunk(9));
 }
+
+#[test]
+fn chunk_overtakes_queued_repair_shards() {
+    let mut pair = Pair::new();
+    let shard = Message::Repair(RepairMessage::Shard(create_fragment(1, 700_000)));
+    for message in std::iter::repeat_n(shard, 16).chain([create_chunk(0)]) {
+        assert!(pair.sender.queue_message((RECIPIENT, message), STAMP, sys::get_unix_time(), |_, _| true));
+    }
+    pair.sender.send_queued_messages(sys::get_unix_time());
+    pair.poll_until(|pair| pair.received.len() == 17);
+    assert_eq!(pair.received[0].envelope.message, create_chunk(0));
+}
