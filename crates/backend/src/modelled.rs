@@ -75,7 +75,7 @@ impl ModelledBackend {
     }
 
     fn is_modelled_fragment(&self, fragment: &Fragment) -> bool {
-        fragment.data.0.is_empty() && fragment.payload.length <= self.config.max_payload_bytes
+        fragment.data.0.is_empty() && fragment.payload.length <= self.config.get_max_coded_bytes()
     }
 
     fn create_payload(&self, id: PayloadId) -> Arc<dyn EncodedPayload> {
@@ -160,6 +160,15 @@ impl Backend for ModelledBackend {
 
     fn decode_snapshot(&self, snapshot: &Blob) -> Option<Arc<dyn ExecutionState>> {
         Some(Arc::new(ModelledState { root: Digest(snapshot.0[..].try_into().ok()?) }))
+    }
+
+    fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>> {
+        let id = PayloadId { slot, commitment: *root, length: slotsim_types::SNAPSHOT_BYTES };
+        (snapshot.0[..] == root.0).then(|| self.create_payload(id))
+    }
+
+    fn decode_coded_snapshot(&self, snapshot: &Payload) -> Option<Arc<dyn ExecutionState>> {
+        Some(Arc::new(ModelledState { root: snapshot.id.commitment }))
     }
 
     fn build_payload(

@@ -4,8 +4,8 @@
 use crate::Protocol;
 use slotsim_types::{
     Backend, BidPlan, Block, ChainSegment, Config, Context, CustodyChange, Event, Fragment, Input, MILLISECOND,
-    Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Read, ReadResult, Record, Slot, Snapshot, Status,
-    StoredState, WorkingSet, Workload, Write,
+    Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Read, ReadResult, Record, Slot, Snapshot,
+    SnapshotCustody, Status, StoredState, WorkingSet, Workload, Write,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -34,17 +34,29 @@ pub struct Disk {
     /// The shard of each proven payload; `None` if it is missing.
     pub shards: BTreeMap<PayloadId, Option<Fragment>>,
     pub snapshot: Option<Snapshot>,
+    pub snapshot_custody: SnapshotCustody,
 }
 
 impl Disk {
-    fn apply_write(&mut self, write: Write) {
-        if let Write::Commit(segment) = &write {
-            self.commits.push(segment.clone());
+    fn apply_write(&mut self, config: &Config, write: Write) {
+        match &write {
+            Write::Commit(segment) => self.commits.push(segment.clone()),
+            Write::Snapshot(write) => self.snapshot_custody.apply(write.clone()),
+            _ => {}
         }
         self.working_set.apply(write, |change| match change {
             CustodyChange::Keep(shard) => _ = self.shards.insert(shard.payload, Some(shard)),
             CustodyChange::Missing(payload) => _ = self.shards.insert(payload, None),
         });
+        let tip_slot = self.working_set.get_tip().map_or(Slot::GENESIS, |tip| tip.slot);
+        let custody_start = config.get_custody_start(tip_slot, self.snapshot_custody.get_certified_slot());
+        while self.shards.first_key_value().is_some_and(|(payload, _)| payload.slot < custody_start) {
+            self.shards.pop_first();
+        }
+    }
+
+    fn read_shard(&self, payload: &PayloadId) -> Option<Fragment> {
+        self.shards.get(payload).cloned().flatten().or_else(|| self.snapshot_custody.find_shard(payload).cloned())
     }
 
     pub fn iter_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
@@ -154,8 +166,12 @@ impl Cluster {
         }
         let missing_shards =
             disk.shards.iter().filter(|(_, shard)| shard.is_none()).map(|(&payload, _)| payload).collect();
-        let stored =
-            StoredState { working_set: disk.working_set.clone(), missing_shards, snapshot: disk.snapshot.clone() };
+        let stored = StoredState {
+            working_set: disk.working_set.clone(),
+            missing_shards,
+            snapshot: disk.snapshot.clone(),
+            snapshot_custody: disk.snapshot_custody.clone(),
+        };
         self.start_node(node, Some(Box::new(stored)));
     }
 
@@ -239,7 +255,7 @@ impl Cluster {
             }
             Output::SetTimer { at, timer } => ((at - host.clock_offset - self.now).max(0), Input::Timer(timer)),
             Output::Flush => {
-                host.unflushed_writes.drain(..).for_each(|write| host.disk.apply_write(write));
+                host.unflushed_writes.drain(..).for_each(|write| host.disk.apply_write(&self.protocol.config, write));
                 (FLUSH_DURATION, Input::Flushed)
             }
             Output::Read { purpose, read } => {
@@ -247,7 +263,7 @@ impl Cluster {
                     Read::Chain { after_slot, limit } => {
                         ReadResult::Chain(host.disk.read_chain(after_slot, limit as usize))
                     }
-                    Read::Shard(payload) => ReadResult::Shard(host.disk.shards.get(&payload).cloned().flatten()),
+                    Read::Shard(payload) => ReadResult::Shard(host.disk.read_shard(&payload)),
                 };
                 (0, Input::ReadCompleted { purpose, result })
             }

@@ -1,6 +1,7 @@
 //! The committed chain and the shards of proven blocks, by slot.
 
 use crate::{
+    coded_snapshots::{CodedSnapshots, delete_coded_snapshots},
     error::{IoContext, Result},
     layout::{Layout, sync_path},
     table::{Table, TableKind, sync_table_file},
@@ -35,12 +36,13 @@ pub(crate) struct Archive {
     pub layout: Arc<Layout>,
     chain: Table,
     shards: Table,
+    pub snapshots: CodedSnapshots,
 }
 
 impl Archive {
     pub fn new(layout: &Arc<Layout>) -> Archive {
         let (chain, shards) = (Table::new(layout, TableKind::Chain), Table::new(layout, TableKind::Shards));
-        Archive { layout: layout.clone(), chain, shards }
+        Archive { layout: layout.clone(), chain, shards, snapshots: CodedSnapshots::new(layout) }
     }
 
     /// Returns the first block above `slot`; `None` at the tip or at a hole.
@@ -59,8 +61,22 @@ impl Archive {
         })
     }
 
+    /// Returns the shard of a proven payload or of a coded snapshot.
     pub fn get_shard(&mut self, payload: PayloadId) -> Result<Option<Fragment>> {
-        Ok(self.get_slot_shard(payload.slot)?.filter(|shard| shard.payload == payload))
+        let mut shard = self.get_slot_shard(payload.slot)?.filter(|shard| shard.payload == payload);
+        if shard.is_none() && self.layout.config.custody_retention_slots.is_some() {
+            shard = self.snapshots.get_shard(payload.slot)?.filter(|shard| shard.payload == payload);
+        }
+        Ok(shard)
+    }
+
+    /// Returns the certified snapshot if its shard is absent or corrupt.
+    pub fn find_lost_snapshot(&mut self) -> Result<Option<PayloadId>> {
+        let slot = self.layout.get_snapshot_slot();
+        if slot == Slot::GENESIS || self.snapshots.get_shard(slot)?.is_some() {
+            return Ok(None);
+        }
+        Ok(self.snapshots.get_certificate(slot)?.map(|certificate| certificate.snapshot))
     }
 
     pub fn get_slot_shard(&mut self, slot: Slot) -> Result<Option<Fragment>> {
@@ -134,7 +150,8 @@ impl Archive {
     }
 
     pub fn take_unsynced_paths(&mut self) -> Vec<PathBuf> {
-        self.chain.take_unsynced_paths().into_iter().chain(self.shards.take_unsynced_paths()).collect()
+        let paths = self.chain.take_unsynced_paths().into_iter().chain(self.shards.take_unsynced_paths());
+        paths.chain(self.snapshots.take_unsynced_paths()).collect()
     }
 }
 
@@ -144,15 +161,18 @@ pub(crate) fn sync_archive(layout: &Layout, paths: &[PathBuf]) -> Result<()> {
     sync_path(&layout.directory)
 }
 
-/// Deletes the shard files whose slots have all left custody at the durable `tip_slot`.
-pub(crate) fn delete_expired_shards(layout: &Layout, tip_slot: Slot) -> Result<()> {
-    if layout.config.custody_retention_slots.is_none() {
+/// Deletes the shard files whose slots have all left custody at the durable `tip_slot`, and the coded snapshots before
+/// the one of `snapshot_slot`, whose certificate is durable (C4).
+pub(crate) fn delete_expired_shards(layout: &Layout, tip_slot: Slot, snapshot_slot: Slot) -> Result<()> {
+    if snapshot_slot == Slot::GENESIS {
         return Ok(());
     }
+    delete_coded_snapshots(layout, |slot| slot < snapshot_slot)?;
+    let custody_start = layout.config.get_custody_start(tip_slot, snapshot_slot);
     let last_slot_offset = TableKind::Shards.get_slots_per_file(&layout.config) - 1;
     for path in layout.list_files()? {
         let first_slot = TableKind::Shards.parse_first_slot(&path);
-        if first_slot.is_some_and(|first_slot| !layout.has_custody(first_slot + last_slot_offset, tip_slot)) {
+        if first_slot.is_some_and(|first_slot| first_slot + last_slot_offset < custody_start) {
             fs::remove_file(&path).add_context("delete", &path)?;
         }
     }

@@ -1,6 +1,7 @@
 //! What a `crash` fault does to the disk of a stopped node.
 
 use crate::{
+    coded_snapshots::delete_coded_snapshots,
     error::{IoContext, Result, allow_missing},
     layout::{Layout, open_writable},
     log::{LogPosition, read_log_file, scan_frames},
@@ -55,7 +56,8 @@ fn roll_back(layout: &Arc<Layout>, slot_count: u64) -> Result<()> {
     }
     // Replaying the old generations would put the removed blocks back into the archive.
     (0..2).try_for_each(|file_index| delete_file(&layout.get_log_path(file_index)))?;
-    recovery.write_checkpoint().map(drop)
+    recovery.write_checkpoint()?;
+    delete_coded_snapshots(layout, |slot| slot > lock.slot)
 }
 
 /// Zero bytes are spared because most of them are unused space of a log or an index.
@@ -93,7 +95,7 @@ fn drop_unsynced(layout: &Layout) -> Result<()> {
         }
     }
     for path in layout.list_files()? {
-        if [TableKind::Chain, TableKind::Shards].iter().any(|kind| kind.parse_first_slot(&path).is_some()) {
+        if TableKind::ALL.iter().any(|kind| kind.parse_first_slot(&path).is_some()) {
             drop_unsynced_values(&path)?;
         }
     }

@@ -4,10 +4,7 @@ use crate::{
     layout::{CHECKSUM_BYTES, PAGE_BYTES, get_log_capacity},
     table::{INDEX_ENTRY_BYTES, TableKind},
 };
-use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, Proof, Slot, Statement};
-
-/// A builder's snapshot of 100,000 accounts.
-const SNAPSHOT_BYTES: u64 = 1_600_000;
+use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, Proof, SNAPSHOT_BYTES, Slot, Statement};
 
 /// Returns the bytes that the store of `node` occupies after `slot_count` slots, if every slot is proven and
 /// payloads have a mean length of `mean_payload_bytes`.
@@ -21,11 +18,19 @@ pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_
         let payload = PayloadId { slot: Slot::GENESIS, commitment: Digest::default(), length: mean_payload_bytes };
         let shard_bytes = Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64;
         let slots_per_file = TableKind::Shards.get_slots_per_file(config);
-        let retained_slots =
-            config.custody_retention_slots.map_or(u64::MAX, |slots| slots.saturating_add(slots_per_file));
-        slot_count.min(retained_slots).saturating_mul(entry_overhead + shard_bytes)
+        let (retained_slots, snapshot_bytes) = match config.custody_retention_slots.zip(config.get_snapshot_interval())
+        {
+            None => (u64::MAX, 0),
+            // A snapshot is replaced within half an interval of the next snapshot block. Until then the disk holds the
+            // shards of both, and the log holds another copy of one.
+            Some((retention_slots, interval)) => (
+                retention_slots.max(interval + interval / 2).saturating_add(slots_per_file),
+                3 * u64::from(config.get_shard_length(SNAPSHOT_BYTES)),
+            ),
+        };
+        slot_count.min(retained_slots).saturating_mul(entry_overhead + shard_bytes).saturating_add(snapshot_bytes)
     } else {
-        SNAPSHOT_BYTES
+        SNAPSHOT_BYTES.into()
     };
     let fixed_bytes = 2 * get_log_capacity(config, node) + 6 * PAGE_BYTES;
     slot_count.saturating_mul(chain_entry_bytes).saturating_add(role_bytes).saturating_add(fixed_bytes)

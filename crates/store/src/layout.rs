@@ -8,7 +8,10 @@ use std::{
     io::{self, Read},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -68,12 +71,14 @@ pub(crate) struct Layout {
     pub node: NodeId,
     /// Enters every checksum, so that files of another version, chain or node never verify.
     pub seed: u64,
+    /// The slot of the highest certified snapshot in the store.
+    snapshot_slot: AtomicU64,
 }
 
 impl Layout {
     pub fn new(directory: &Path, config: Arc<Config>, node: NodeId) -> Arc<Layout> {
         let seed = Digest::compute("slotsim/store", &(FORMAT_VERSION, config.chain_id, node)).get_prefix();
-        Arc::new(Layout { directory: directory.into(), config, node, seed })
+        Arc::new(Layout { directory: directory.into(), config, node, seed, snapshot_slot: AtomicU64::new(0) })
     }
 
     pub fn get_log_path(&self, file_index: usize) -> PathBuf {
@@ -92,9 +97,17 @@ impl Layout {
         self.directory.join("snapshot")
     }
 
+    pub fn get_snapshot_slot(&self) -> Slot {
+        Slot(self.snapshot_slot.load(Ordering::Relaxed))
+    }
+
+    pub fn raise_snapshot_slot(&self, slot: Slot) {
+        self.snapshot_slot.fetch_max(slot.0, Ordering::Relaxed);
+    }
+
     /// Returns whether this node keeps a shard of a proven block of `slot` while its tip is at `tip_slot`.
     pub fn has_custody(&self, slot: Slot, tip_slot: Slot) -> bool {
-        self.config.is_validator(self.node) && !is_custody_expired(&self.config, slot, tip_slot - 1)
+        self.config.is_validator(self.node) && slot >= self.config.get_custody_start(tip_slot, self.get_snapshot_slot())
     }
 
     /// Returns the files of the store in the order of their names.

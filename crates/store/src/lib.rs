@@ -9,6 +9,7 @@
 //! - [`apply_disk_fault`] and [`estimate_disk_bytes`] serve the supervisor.
 
 mod archive;
+mod coded_snapshots;
 mod disk_fault;
 mod error;
 mod estimate;

@@ -25,8 +25,8 @@ const CHECKPOINT_SCRUB_SLOTS: u64 = 16;
 
 #[derive(Default)]
 struct Jobs {
-    /// The files to sync and the durable tip slot.
-    archive_sync: Option<(Vec<PathBuf>, Slot)>,
+    /// The files to sync, the durable tip slot and the slot of the durable snapshot certificate.
+    archive_sync: Option<(Vec<PathBuf>, Slot, Slot)>,
     is_archive_sync_pending: bool,
     /// Only the latest snapshot waits.
     snapshot: Option<Snapshot>,
@@ -65,8 +65,10 @@ impl Maintenance {
         self.queue.jobs.lock().is_archive_sync_pending
     }
 
-    pub fn request_archive_sync(&self, paths: Vec<PathBuf>, tip_slot: Slot) {
-        self.update_jobs(|jobs| (jobs.archive_sync, jobs.is_archive_sync_pending) = (Some((paths, tip_slot)), true));
+    pub fn request_archive_sync(&self, paths: Vec<PathBuf>, tip_slot: Slot, snapshot_slot: Slot) {
+        self.update_jobs(|jobs| {
+            (jobs.archive_sync, jobs.is_archive_sync_pending) = (Some((paths, tip_slot, snapshot_slot)), true)
+        });
     }
 
     pub fn request_snapshot(&self, snapshot: Snapshot) {
@@ -111,9 +113,9 @@ impl Worker {
             let (archive_sync, snapshot, is_stopping) =
                 (jobs.archive_sync.take(), jobs.snapshot.take(), jobs.is_stopping);
             drop(jobs);
-            if let Some((paths, tip_slot)) = archive_sync {
+            if let Some((paths, tip_slot, snapshot_slot)) = archive_sync {
                 sync_archive(&self.layout, &paths)?;
-                delete_expired_shards(&self.layout, tip_slot)?;
+                delete_expired_shards(&self.layout, tip_slot, snapshot_slot)?;
                 self.queue.jobs.lock().is_archive_sync_pending = false;
             }
             if let Some(snapshot) = snapshot {
@@ -136,6 +138,9 @@ impl Worker {
             }
         }
         self.monitor.raise_scrubbed_slot(end_slot);
+        if let Some(snapshot) = archive.find_lost_snapshot()? {
+            self.monitor.add_suspect(snapshot.slot);
+        }
         if end_slot >= self.restart_scrub_end {
             self.restart_scrub_end = Slot::GENESIS;
         }

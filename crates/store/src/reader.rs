@@ -8,7 +8,8 @@ use crate::{
 };
 use parking_lot::Mutex;
 use slotsim_types::{
-    Aggregate, Block, ChainSegment, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Record, Slot, Write,
+    Aggregate, Block, ChainSegment, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Record, Slot,
+    SnapshotCustody, Write,
 };
 use std::{
     collections::BTreeSet,
@@ -94,6 +95,10 @@ impl Reader {
             monitor.add_suspect(payload.slot);
         }
         Ok(shard)
+    }
+
+    pub fn read_snapshot_custody(&self) -> Result<SnapshotCustody> {
+        Archive::new(&self.layout).snapshots.read_custody()
     }
 
     /// Returns a shard that the log holds, which includes those of the slots that the node has not saved yet. It

@@ -36,6 +36,7 @@ impl Recovery {
         generations.sort_by_key(|(_, generation)| generation.number);
         let (state, archive) = (State::default(), Archive::new(layout));
         let mut recovery = Recovery { state, archive, latest_generation: 0, checkpoint_file_index: 1 };
+        recovery.archive.snapshots.recover_custody()?;
         let mut has_lost_data = false;
         for (file_index, generation) in generations {
             recovery.latest_generation = generation.number;
@@ -68,7 +69,7 @@ impl Recovery {
         sync_archive(&layout, &self.archive.take_unsynced_paths())?;
         flusher.start_generation(&self.state);
         flusher.flush()?;
-        delete_expired_shards(&layout, self.state.get_tip_slot())?;
+        delete_expired_shards(&layout, self.state.get_tip_slot(), layout.get_snapshot_slot())?;
         let hint_path = layout.get_damage_hint_path();
         allow_missing(fs::remove_file(&hint_path)).add_context("delete", &hint_path)?;
         Ok(flusher)

@@ -28,6 +28,7 @@ impl State {
                 return Err(StoreError::InvalidCommit { tip_slot: self.get_tip_slot() });
             }
             Write::Commit(segment) => archive.insert_blocks(segment)?,
+            Write::Snapshot(write) => archive.snapshots.apply(write)?,
             // The archive has one shard a slot, which a shard of another block of that slot must not replace.
             Write::Shard(shard) if shard.payload.slot < self.get_tip_slot() => {
                 let committed = archive.get_block(shard.payload.slot)?;

@@ -13,8 +13,8 @@ use crate::{
     state::State,
 };
 use slotsim_types::{
-    Backend, Blob, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot, StoredState, WorkingSet,
-    Write,
+    Backend, Blob, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot, SnapshotCustody, StoredState,
+    WorkingSet, Write,
 };
 use std::{fs::File, path::Path, sync::Arc};
 
@@ -25,13 +25,19 @@ pub struct Recovered {
     pub missing_shards: Vec<PayloadId>,
     /// The slot and the encoded state of a builder's snapshot.
     pub snapshot: Option<(Slot, Blob)>,
+    pub snapshot_custody: SnapshotCustody,
 }
 
 impl Recovered {
     pub fn into_stored_state(self, backend: &dyn Backend) -> StoredState {
         let snapshot =
             self.snapshot.and_then(|(slot, blob)| Some(Snapshot { slot, state: backend.decode_snapshot(&blob)? }));
-        StoredState { working_set: self.working_set, missing_shards: self.missing_shards, snapshot }
+        StoredState {
+            working_set: self.working_set,
+            missing_shards: self.missing_shards,
+            snapshot_custody: self.snapshot_custody,
+            snapshot,
+        }
     }
 }
 
@@ -66,11 +72,12 @@ impl Store {
         let mut recovery = Recovery::run(&layout)?;
         let flusher = recovery.write_checkpoint()?;
         sync_path(&directory.join(".."))?;
-        let Recovery { state, archive, .. } = recovery;
+        let Recovery { state, mut archive, .. } = recovery;
         let recovered = Recovered {
             working_set: state.working_set.clone(),
             missing_shards: state.missing_shards.iter().copied().collect(),
             snapshot: read_snapshot(&layout, state.get_tip_slot())?,
+            snapshot_custody: archive.snapshots.read_custody()?,
         };
         let monitor = Arc::new(Monitor::default());
         monitor.set_tip_slot(state.get_tip_slot());
@@ -96,7 +103,8 @@ impl Store {
     pub fn append(&mut self, write: Write) -> Result<()> {
         if self.flusher.is_rotation_due() && !self.maintenance.is_archive_sync_pending() {
             self.flusher.start_generation(&self.state);
-            self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), self.state.get_tip_slot());
+            let (tip_slot, snapshot_slot) = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
+            self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), tip_slot, snapshot_slot);
         }
         self.flusher.append(&write)?;
         let found_shards =
@@ -156,6 +164,9 @@ impl Store {
     pub fn take_damage(&mut self) -> Result<Vec<Damage>> {
         let (mut damage, scrubbed_slot) = (Vec::new(), self.monitor.get_scrubbed_slot());
         for slot in self.monitor.take_suspects() {
+            if slot == self.archive.layout.get_snapshot_slot() {
+                damage.extend(self.archive.find_lost_snapshot()?.map(Damage::Shard));
+            }
             match self.archive.verify_slot(slot, self.state.get_tip_slot())? {
                 Finding::ChainHole => {
                     write_damage_hint(&self.archive.layout, slot)?;

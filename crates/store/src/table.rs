@@ -26,13 +26,20 @@ const MAX_SLOTS_PER_FILE: u64 = 4096;
 pub(crate) enum TableKind {
     Chain,
     Shards,
+    SnapshotShards,
+    SnapshotCertificates,
 }
 
 impl TableKind {
+    pub const ALL: [TableKind; 4] =
+        [TableKind::Chain, TableKind::Shards, TableKind::SnapshotShards, TableKind::SnapshotCertificates];
+
     fn get_name(self) -> &'static str {
         match self {
             TableKind::Chain => "chain",
             TableKind::Shards => "shards",
+            TableKind::SnapshotShards => "snapshot-shard",
+            TableKind::SnapshotCertificates => "snapshot-certificate",
         }
     }
 
@@ -40,6 +47,7 @@ impl TableKind {
     pub fn get_slots_per_file(self, config: &Config) -> u64 {
         match (self, config.custody_retention_slots) {
             (TableKind::Shards, Some(retention_slots)) => (retention_slots / 8).clamp(8, MAX_SLOTS_PER_FILE),
+            (TableKind::SnapshotShards | TableKind::SnapshotCertificates, _) => 1,
             _ => MAX_SLOTS_PER_FILE,
         }
     }

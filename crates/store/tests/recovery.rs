@@ -40,7 +40,7 @@ impl Model {
 
     fn get_recovered(&self) -> Recovered {
         let missing_shards = self.missing_shards.iter().copied().collect();
-        Recovered { working_set: self.working_set.clone(), missing_shards, snapshot: None }
+        Recovered { working_set: self.working_set.clone(), missing_shards, ..Recovered::default() }
     }
 
     /// Returns the writes of a few slots, with empty slots, no-ops, missing shards and repairs.

@@ -45,6 +45,13 @@ pub trait Backend: Send + Sync {
     /// Decodes the result of [`ExecutionState::encode_snapshot`]. The state's root is recomputed from its contents.
     fn decode_snapshot(&self, snapshot: &Blob) -> Option<Arc<dyn ExecutionState>>;
 
+    /// Codes the result of [`ExecutionState::encode_snapshot`] like a payload of `slot`. Returns `None` unless it is
+    /// the state with `root`.
+    fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>>;
+
+    /// Reverses [`Backend::encode_snapshot`], given the verified chunks of its result.
+    fn decode_coded_snapshot(&self, snapshot: &Payload) -> Option<Arc<dyn ExecutionState>>;
+
     /// Builds a payload of `length` bytes for execution on `state`: the executable `transfers`, then generated ones.
     fn build_payload(
         &self,

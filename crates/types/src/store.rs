@@ -1,7 +1,12 @@
 //! What a node writes to and reads from its disk.
 //!
 //! A disk holds the *committed chain* (every block up to the highest one with a vote certificate, the *tip*), the
-//! validator's shards of the proven blocks below the tip, a builder's snapshot, and the [`WorkingSet`].
+//! validator's shards of the proven blocks below the tip, its [`SnapshotCustody`], a builder's snapshot, and the
+//! [`WorkingSet`].
+
+mod retention;
+
+pub use retention::*;
 
 use crate::{Aggregate, Block, BlockRef, ChainSegment, ExecutionState, Fragment, PayloadId, Proof, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,6 +34,7 @@ pub enum Write {
     Safety(SafetyState),
     /// Appends blocks to the committed chain. The first is a child of the tip, and `vote_certificate` is the last's.
     Commit(ChainSegment),
+    Snapshot(SnapshotWrite),
 }
 
 /// A builder's state after every slot below `slot`, which is the slot of a committed block.
@@ -42,7 +48,7 @@ pub struct Snapshot {
 pub enum Read {
     /// At most `limit` committed blocks, starting with the first above `after_slot`.
     Chain { after_slot: Slot, limit: u32 },
-    /// This validator's shard of a proven block below the tip.
+    /// This validator's shard of a proven block below the tip, or of a coded snapshot.
     Shard(PayloadId),
 }
 
@@ -90,6 +96,7 @@ impl WorkingSet {
             Write::Shard(shard) => self.shards.push(shard),
             Write::Safety(safety) => self.safety = safety,
             Write::Commit(segment) => self.apply_commit(segment, on_custody_change),
+            Write::Snapshot(_) => {}
         }
     }
 
@@ -121,4 +128,5 @@ pub struct StoredState {
     /// The proven payloads below the tip of which a validator's disk has no shard, in increasing slots.
     pub missing_shards: Vec<PayloadId>,
     pub snapshot: Option<Snapshot>,
+    pub snapshot_custody: SnapshotCustody,
 }

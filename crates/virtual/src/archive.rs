@@ -4,7 +4,10 @@
 //! reads back exactly what its own disk committed, also if no other disk did.
 
 use rangemap::RangeSet;
-use slotsim_types::{Aggregate, Blob, Block, ChainSegment, Config, CustodyChange, Fragment, NodeId, PayloadId, Slot};
+use slotsim_types::{
+    Aggregate, Blob, Block, ChainSegment, Config, CustodyChange, Fragment, NodeId, PayloadId, Slot, SnapshotCustody,
+    SnapshotWrite,
+};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 struct SharedEntry {
@@ -69,6 +72,8 @@ pub struct Archive {
     tip_slot: Slot,
     /// `Config::custody_retention_slots`.
     retention_slot_count: Option<u64>,
+    /// `None` until a validator has written a shard of a coded snapshot.
+    snapshot_custody: Option<Arc<SnapshotCustody>>,
     /// `None` while there are none.
     differences: Option<Arc<Differences>>,
 }
@@ -81,6 +86,7 @@ impl Archive {
             length: 0,
             tip_slot: Slot::GENESIS,
             retention_slot_count: config.custody_retention_slots,
+            snapshot_custody: None,
             differences: None,
         }
     }
@@ -137,6 +143,37 @@ impl Archive {
         self.edit_differences().missing_shard_slots.insert(slots);
     }
 
+    pub fn get_snapshot_custody(&self) -> Option<&SnapshotCustody> {
+        self.snapshot_custody.as_deref()
+    }
+
+    pub fn apply_snapshot_write(&mut self, write: SnapshotWrite) {
+        Arc::make_mut(self.snapshot_custody.get_or_insert_default()).apply(write);
+    }
+
+    /// Loses the shards of coded snapshots, and the certificate, whose slot satisfies the respective predicate.
+    pub fn lose_snapshots(&mut self, is_shard_lost: impl Fn(Slot) -> bool, is_certificate_lost: impl Fn(Slot) -> bool) {
+        self.record_deleted_shards();
+        if let Some(custody) = self.snapshot_custody.as_mut().map(Arc::make_mut) {
+            custody.shards.retain(|shard| !is_shard_lost(shard.payload.slot));
+            custody.certificate.take_if(|certificate| is_certificate_lost(certificate.snapshot.slot));
+        }
+    }
+
+    /// Keeps deleted shards from reappearing when a fault lowers the start of custody.
+    fn record_deleted_shards(&mut self) {
+        let custody_start = self.get_custody_start();
+        if custody_start > Slot::GENESIS {
+            self.lose_shards(0..custody_start.0);
+        }
+    }
+
+    /// The disk deletes a shard as soon as C4 allows it.
+    fn get_custody_start(&self) -> Slot {
+        let custody = self.get_snapshot_custody().zip(self.retention_slot_count);
+        custody.map_or(Slot::GENESIS, |(custody, slot_count)| custody.get_custody_start(self.tip_slot, slot_count))
+    }
+
     /// Keeps the longest chain of at most `max_length` blocks that ends in a vote certificate, and returns its tip.
     /// `tip_certificate` is the prevote certificate of the present tip.
     pub fn truncate(
@@ -145,6 +182,7 @@ impl Archive {
         max_length: usize,
         tip_certificate: &Arc<Aggregate>,
     ) -> Option<ChainSegment> {
+        self.record_deleted_shards();
         let mut heights = 0..max_length.min(self.length);
         let tip_height = heights.rfind(|&height| self.get_vote_certificate(shared, height).is_some());
         let tip = tip_height.and_then(|height| self.read_segment(shared, height..height + 1, tip_certificate));
@@ -157,6 +195,7 @@ impl Archive {
         differences.uncertified_heights.remove(length..usize::MAX);
         differences.missing_shard_slots.remove(tip_slot.0..u64::MAX);
         differences.shards.retain(|payload, _| payload.slot < tip_slot);
+        self.lose_snapshots(|slot| slot > tip_slot, |slot| slot > tip_slot);
         tip
     }
 
@@ -224,6 +263,7 @@ impl Archive {
         self.get_proven_payload(shared, self.count_blocks_below(shared, payload.slot)) == Some(*payload)
     }
 
+    /// Returns whether clients may still request the payload of `slot`.
     pub fn is_retained(&self, slot: Slot) -> bool {
         self.retention_slot_count.is_none_or(|slot_count| slot + slot_count >= self.tip_slot)
     }
@@ -233,8 +273,11 @@ impl Archive {
     #[inline]
     pub fn has_shard(&self, shared: &SharedChain, payload: &PayloadId, shared_height: Option<usize>) -> bool {
         let is_on_shared_chain = shared_height.is_some_and(|height| height + 1 < self.length);
+        if self.find_snapshot_shard(payload).is_some() {
+            return true;
+        }
         self.is_validator
-            && self.is_retained(payload.slot)
+            && payload.slot >= self.get_custody_start()
             && match &self.differences {
                 None => is_on_shared_chain,
                 Some(differences) if differences.missing_shard_slots.contains(&payload.slot.0) => false,
@@ -243,7 +286,14 @@ impl Archive {
             }
     }
 
+    fn find_snapshot_shard(&self, snapshot: &PayloadId) -> Option<&Fragment> {
+        self.get_snapshot_custody()?.find_shard(snapshot)
+    }
+
     pub fn read_shard(&self, shared: &SharedChain, payload: PayloadId) -> Option<Fragment> {
+        if let Some(shard) = self.find_snapshot_shard(&payload) {
+            return Some(shard.clone());
+        }
         self.has_shard(shared, &payload, shared.find_proven_height(&payload)).then(|| {
             let stored_shard = self.differences.as_ref().and_then(|differences| differences.shards.get(&payload));
             stored_shard.cloned().unwrap_or(Fragment { payload, index: self.node.0, data: Blob::default() })
@@ -257,7 +307,7 @@ impl Archive {
         slot_ranges
             .flat_map(|slots| count_below(slots.start)..count_below(slots.end))
             .filter_map(|height| self.get_proven_payload(shared, height))
-            .filter(|payload| self.is_validator && self.is_retained(payload.slot))
+            .filter(|payload| self.is_validator && payload.slot >= self.get_custody_start())
             .collect()
     }
 }

@@ -118,8 +118,10 @@ impl Disk {
         {
             self.journal.synced_count += 1;
             let is_commit = matches!(write, Write::Commit(_));
-            if let Write::Commit(segment) = &write {
-                self.archive.append_segment(&mut shared.lock(), segment);
+            match &write {
+                Write::Commit(segment) => self.archive.append_segment(&mut shared.lock(), segment),
+                Write::Snapshot(write) => self.archive.apply_snapshot_write(write.clone()),
+                _ => {}
             }
             self.working_set.apply(write, |change| match change {
                 CustodyChange::Keep(shard) if !is_commit => self.archive.restore_shard(&shared.lock(), shard),
@@ -150,7 +152,8 @@ impl Disk {
     }
 
     /// Loses what fails its checksum (R4): a few custody shards, and each of the safety state, the working set's
-    /// shards, the snapshot and a suffix of the chain with probability one half.
+    /// shards, the snapshot, each shard and certificate of a coded snapshot, and a suffix of the chain with probability
+    /// one half.
     pub fn corrupt(&mut self, shared: &SharedChain, seed: u64) {
         let draw = |stream, counter, bound: u64| derive_index(seed, stream, &[counter], bound as usize) as u64;
         if draw("chain", 0, 2) == 0 {
@@ -166,6 +169,10 @@ impl Disk {
         if draw("snapshot", 0, 2) == 0 {
             self.snapshot = None;
         }
+        self.archive.lose_snapshots(
+            |slot| draw("snapshot-shard", slot.0, 2) == 0,
+            |slot| draw("snapshot-certificate", slot.0, 2) == 0,
+        );
         let tip_slot = self.get_tip_slot().0;
         for slot in (0..CORRUPTED_SHARD_COUNT.min(tip_slot)).map(|counter| draw("shard", counter, tip_slot)) {
             self.archive.lose_shards(slot..slot + 1);
@@ -205,6 +212,7 @@ impl Disk {
             working_set: self.working_set.clone(),
             missing_shards: self.archive.list_missing_shards(shared),
             snapshot: self.snapshot.clone().filter(|snapshot| snapshot.slot <= self.get_tip_slot()),
+            snapshot_custody: self.archive.get_snapshot_custody().cloned().unwrap_or_default(),
         }
     }
 

@@ -168,6 +168,15 @@ impl Backend for RealBackend {
         Some(Arc::new(AccountState::decode(self.config.clone(), snapshot.0.clone())?))
     }
 
+    fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>> {
+        self.decode_snapshot(snapshot).filter(|state| state.get_root() == *root)?;
+        Some(Arc::new(RealPayload::encode(self.config.clone(), self.code.clone(), slot, snapshot.0.to_vec())))
+    }
+
+    fn decode_coded_snapshot(&self, snapshot: &Payload) -> Option<Arc<dyn ExecutionState>> {
+        self.decode_snapshot(&Blob(self.get_payload_bytes(snapshot).into()))
+    }
+
     fn build_payload(
         &self,
         state: &dyn ExecutionState,

@@ -29,7 +29,7 @@ pub fn split_fragment<'a>(config: &Config, kind: TreeKind, fragment: &'a Fragmen
     let hash_count = merkle::get_depth(leaf_count as usize) + 1;
     let (hashes, contents) = fragment.data.0.split_at_checked(hash_count * size_of::<Hash>())?;
     let (other_root, path) = hashes.as_chunks().0.split_last()?;
-    (length <= config.max_payload_bytes && fragment.index < leaf_count && contents.len() == content_length as usize)
+    (length <= config.get_max_coded_bytes() && fragment.index < leaf_count && contents.len() == content_length as usize)
         .then_some(FragmentParts { path, other_root, contents })
 }
 

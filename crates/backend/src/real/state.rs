@@ -32,6 +32,10 @@ pub type AccountBytes = [u8; 16];
 /// A transfer id and a little-endian slot.
 const RECEIPT_BYTES: usize = 40;
 const ACCOUNT_TABLE_BYTES: usize = ACCOUNT_COUNT as usize * size_of::<AccountBytes>();
+const _: () = assert!(
+    ACCOUNT_TABLE_BYTES == slotsim_types::SNAPSHOT_BYTES as usize
+        && ACCOUNT_TABLE_BYTES + MAX_RECEIPT_COUNT * RECEIPT_BYTES == slotsim_types::MAX_SNAPSHOT_BYTES as usize
+);
 const PAGE_BYTES: usize = 65_536;
 const GENESIS_ACCOUNT: AccountBytes = (GENESIS_BALANCE as u128).to_le_bytes();
 

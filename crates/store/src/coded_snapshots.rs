@@ -1,0 +1,84 @@
+//! A validator's shards and certificates of coded snapshots, each in a file of its own.
+
+use crate::{
+    error::{IoContext, Result},
+    layout::Layout,
+    table::{Table, TableKind},
+};
+use slotsim_types::{Fragment, Slot, SnapshotCertificate, SnapshotCustody, SnapshotWrite};
+use std::{fs, path::PathBuf, sync::Arc};
+
+const TABLE_KINDS: [TableKind; 2] = [TableKind::SnapshotShards, TableKind::SnapshotCertificates];
+
+pub(crate) struct CodedSnapshots {
+    layout: Arc<Layout>,
+    shards: Table,
+    certificates: Table,
+}
+
+impl CodedSnapshots {
+    pub fn new(layout: &Arc<Layout>) -> CodedSnapshots {
+        let [shards, certificates] = TABLE_KINDS.map(|kind| Table::new(layout, kind));
+        CodedSnapshots { layout: layout.clone(), shards, certificates }
+    }
+
+    pub fn get_shard(&mut self, slot: Slot) -> Result<Option<Fragment>> {
+        self.shards.get(slot)
+    }
+
+    pub fn get_certificate(&mut self, slot: Slot) -> Result<Option<Arc<SnapshotCertificate>>> {
+        self.certificates.get(slot)
+    }
+
+    pub fn apply(&mut self, write: &SnapshotWrite) -> Result<()> {
+        match write {
+            SnapshotWrite::Shard(shard) => self.shards.insert(shard.payload.slot, shard, |existing| existing == *shard),
+            SnapshotWrite::Certificate(certificate) => {
+                let slot = certificate.snapshot.slot;
+                self.layout.raise_snapshot_slot(slot);
+                self.certificates.insert(slot, certificate, |existing| existing == *certificate)
+            }
+        }
+    }
+
+    /// Returns the highest intact certificate, and the intact shards from its slot on.
+    pub fn read_custody(&mut self) -> Result<SnapshotCustody> {
+        let mut custody = SnapshotCustody::default();
+        for (slot, _) in list_files(&self.layout, TableKind::SnapshotShards)? {
+            custody.shards.extend(self.get_shard(slot)?);
+        }
+        for (slot, _) in list_files(&self.layout, TableKind::SnapshotCertificates)? {
+            self.get_certificate(slot)?.into_iter().for_each(|it| custody.apply(SnapshotWrite::Certificate(it)));
+        }
+        Ok(custody)
+    }
+
+    /// Returns what [`Self::read_custody`] does, and schedules it for the next sync, because a process that was
+    /// killed may have left it unsynced.
+    pub fn recover_custody(&mut self) -> Result<SnapshotCustody> {
+        let custody = self.read_custody()?;
+        let shards = custody.shards.iter().cloned().map(SnapshotWrite::Shard);
+        let mut writes = shards.chain(custody.certificate.clone().map(SnapshotWrite::Certificate));
+        writes.try_for_each(|write| self.apply(&write))?;
+        Ok(custody)
+    }
+
+    pub fn take_unsynced_paths(&mut self) -> impl Iterator<Item = PathBuf> + use<> {
+        self.shards.take_unsynced_paths().into_iter().chain(self.certificates.take_unsynced_paths())
+    }
+}
+
+/// Returns the files of `kind` with their slots, in increasing slots.
+fn list_files(layout: &Layout, kind: TableKind) -> Result<Vec<(Slot, PathBuf)>> {
+    Ok(layout.list_files()?.into_iter().filter_map(|path| Some((kind.parse_first_slot(&path)?, path))).collect())
+}
+
+/// Deletes the shards and certificates of the snapshots whose slot satisfies `is_deleted`.
+pub(crate) fn delete_coded_snapshots(layout: &Layout, is_deleted: impl Fn(Slot) -> bool) -> Result<()> {
+    for kind in TABLE_KINDS {
+        for (_, path) in list_files(layout, kind)?.into_iter().filter(|(slot, _)| is_deleted(*slot)) {
+            fs::remove_file(&path).add_context("delete", &path)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! Coded snapshots, which keep the state recoverable when custody of payloads expires (C1 to C5).
+
+use crate::{Aggregate, BlockRef, Config, Digest, Fragment, Header, PayloadId, Slot, Statement};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
+
+/// The bytes of a state without receipts: 100,000 accounts of 16 bytes. Links and the modelled backend use this size.
+pub const SNAPSHOT_BYTES: u32 = 1_600_000;
+/// The bytes of a state with 32,768 receipts of 40 bytes.
+pub const MAX_SNAPSHOT_BYTES: u32 = SNAPSHOT_BYTES + 32_768 * 40;
+
+/// The mean number of validators that download a snapshot from one builder in one slot, at most.
+pub const SNAPSHOT_DOWNLOADS_PER_SLOT: u32 = 32;
+
+/// The lower bound keeps snapshots to a small share of the traffic, and the upper one bounds a builder's replay.
+const SNAPSHOT_INTERVAL_RANGE: (u64, u64) = (16, 256);
+/// The downloads of a snapshot are spread over its interval divided by this.
+const DOWNLOAD_WINDOW_DIVISOR: u64 = 4;
+
+/// C3: shows that a quorum has verified the snapshot and holds its shards durably.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotCertificate {
+    /// A snapshot is coded like a payload. Its slot is that of the block whose pre-state it holds.
+    pub snapshot: PayloadId,
+    pub aggregate: Arc<Aggregate>,
+}
+
+impl SnapshotCertificate {
+    /// Returns what the holder of a shard of `snapshot` signs. No block has this id, and no validator prevotes slot 0.
+    pub fn create_statement(snapshot: &PayloadId) -> Statement {
+        Statement::new_prevote(BlockRef { slot: Slot::GENESIS, id: Digest::compute("slotsim/snapshot", snapshot) })
+    }
+
+    pub fn get_wire_size(&self) -> usize {
+        PayloadId::WIRE_SIZE + self.aggregate.get_wire_size()
+    }
+}
+
+/// A change to a validator's [`SnapshotCustody`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotWrite {
+    Shard(Fragment),
+    /// Lets the disk delete the shards of earlier snapshots, and the expired shards of earlier payloads.
+    Certificate(Arc<SnapshotCertificate>),
+}
+
+/// What a validator's disk holds of coded snapshots.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotCustody {
+    pub certificate: Option<Arc<SnapshotCertificate>>,
+    /// The shards of the certified snapshot and of later ones.
+    pub shards: Vec<Fragment>,
+}
+
+impl SnapshotCustody {
+    /// Returns the slot of the certified snapshot; slot 0, whose state every node can compute, if there is none.
+    pub fn get_certified_slot(&self) -> Slot {
+        self.certificate.as_ref().map_or(Slot::GENESIS, |certificate| certificate.snapshot.slot)
+    }
+
+    /// Returns [`Config::get_custody_start`] for this disk.
+    pub fn get_custody_start(&self, tip_slot: Slot, retention_slot_count: u64) -> Slot {
+        compute_custody_start(tip_slot, self.get_certified_slot(), retention_slot_count)
+    }
+
+    pub fn find_shard(&self, snapshot: &PayloadId) -> Option<&Fragment> {
+        self.shards.iter().find(|shard| shard.payload == *snapshot)
+    }
+
+    pub fn apply(&mut self, write: SnapshotWrite) {
+        match write {
+            SnapshotWrite::Shard(shard) => self.shards.push(shard),
+            SnapshotWrite::Certificate(certificate) => {
+                self.shards.retain(|shard| shard.payload.slot >= certificate.snapshot.slot);
+                self.certificate = Some(certificate);
+            }
+        }
+    }
+}
+
+fn compute_custody_start(tip_slot: Slot, snapshot_slot: Slot, retention_slot_count: u64) -> Slot {
+    snapshot_slot.min(tip_slot - 1 - retention_slot_count)
+}
+
+impl Config {
+    /// Returns the number of slots between coded snapshots; `None` if shards never expire.
+    ///
+    /// At half the retention, the latest certified snapshot is recent enough for shards to be deleted as they expire.
+    pub fn get_snapshot_interval(&self) -> Option<u64> {
+        let (min_interval, max_interval) = SNAPSHOT_INTERVAL_RANGE;
+        let interval = (self.custody_retention_slots? / 2).clamp(min_interval, max_interval);
+        let min_window = self.validator_count.div_ceil(SNAPSHOT_DOWNLOADS_PER_SLOT * self.builder_count);
+        Some(interval.max(DOWNLOAD_WINDOW_DIVISOR * u64::from(min_window)))
+    }
+
+    /// Returns the number of slots over which the validators spread their downloads of a snapshot.
+    pub fn get_snapshot_window(&self) -> Option<u64> {
+        Some(self.get_snapshot_interval()? / DOWNLOAD_WINDOW_DIVISOR)
+    }
+
+    /// C1: returns whether the committed `block` is the first of its interval, so that its pre-state is coded.
+    pub fn is_snapshot_block(&self, block: &Header) -> bool {
+        self.get_snapshot_interval()
+            .is_some_and(|interval| block.slot.0 / interval > block.get_parent().slot.0 / interval)
+    }
+
+    /// C4: returns the lowest slot whose payload is in custody: it has not expired, or it follows the certified
+    /// snapshot of `snapshot_slot`.
+    pub fn get_custody_start(&self, tip_slot: Slot, snapshot_slot: Slot) -> Slot {
+        self.custody_retention_slots
+            .map_or(Slot::GENESIS, |slot_count| compute_custody_start(tip_slot, snapshot_slot, slot_count))
+    }
+
+    /// Returns the length of the largest payload or snapshot whose fragments are valid.
+    pub fn get_max_coded_bytes(&self) -> u32 {
+        self.max_payload_bytes.max(self.custody_retention_slots.map_or(0, |_| MAX_SNAPSHOT_BYTES))
+    }
+}
