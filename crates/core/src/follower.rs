@@ -1,8 +1,8 @@
 //! What validators and builders have in common: following the chain, holding payloads and serving both to peers.
 
-use crate::Protocol;
 use crate::chain::{Chain, ChainChange};
 use crate::payloads::{Payloads, Requester};
+use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, NodeId, ReadPurpose, ReadResult, Slot, StatementKind, Status,
@@ -102,6 +102,9 @@ impl Follower {
             ChainChange::Imported { payload, builder } if payload.slot + 1 >= context.get_slot() => {
                 let completion = self.payloads.gossip.expect_payload(context, payload, builder);
                 self.handle_completion(context, completion);
+                if self.chain.tree.find_payload_entry(&payload).is_some_and(|entry| entry.proof.is_some()) {
+                    proofs::schedule_forwarding(context, payload.slot);
+                }
             }
             // P4: nothing keeps requesting a no-op's payload.
             ChainChange::Discarded(payload) => self.payloads.finish_retrieval(context, &payload),
@@ -135,7 +138,9 @@ impl Follower {
             Announcement::VoteCertificate(certificate) => {
                 self.chain.import_certificate(context, from, certificate, StatementKind::Vote)
             }
-            Announcement::Proof(proof) => self.chain.import_proof(context, proof, received_at),
+            Announcement::Proof(proof) => {
+                proofs::receive_proof(context, &self.protocol.groups, &mut self.chain, from, proof, received_at)
+            }
             Announcement::Observations(aggregates) => {
                 aggregates.iter().for_each(|aggregate| self.chain.fetch_observed_block(context, from, aggregate))
             }
@@ -149,6 +154,9 @@ impl Follower {
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
             Input::Timer(Timer::Gossip(timer)) => self.payloads.gossip.handle_timer(context, timer),
             Input::Timer(Timer::Sync(request_id)) => self.chain.handle_sync_timer(context, request_id),
+            Input::Timer(Timer::Proof(timer, slot)) => {
+                proofs::handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)
+            }
             Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
             Input::PayloadRequested(payload) => self.payloads.retrieve(context, payload, Requester::Client, &[]),
             Input::ReadCompleted { purpose: ReadPurpose::Serve(peer), result } => match result {
@@ -167,6 +175,8 @@ impl Follower {
             }
             Message::SyncResponse(segment) => self.chain.handle_sync_response(context, from, &segment, received_at),
             Message::ProofRequest(block) => self.chain.serve_proof_request(context, from, &block),
+            Message::ProofQuery(block) => proofs::handle_query(context, &mut self.chain, from, &block),
+            Message::ProofOffer(block) => proofs::handle_offer(context, &mut self.chain, from, &block),
             Message::PayloadRequest { payload, part } => {
                 self.payloads.handle_payload_request(context, from, payload, part)
             }

@@ -9,6 +9,7 @@ mod builder;
 mod chain;
 mod follower;
 mod payloads;
+mod proofs;
 mod protocol;
 #[cfg(feature = "testing")]
 pub mod testing;

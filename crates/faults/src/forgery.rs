@@ -10,11 +10,13 @@ pub fn alter_digest(digest: &Digest) -> Digest {
     Digest::compute("slotsim/fault", digest)
 }
 
-/// Returns `statement` with the opposite view, or unchanged if it is not an observation.
+/// Returns `statement` with the opposite view, or unchanged if it has none.
 pub fn invert_view(statement: Statement) -> Statement {
     let kind = match statement.kind {
         StatementKind::Observation(View::Timely) => StatementKind::Observation(View::Late),
         StatementKind::Observation(View::Late) => StatementKind::Observation(View::Timely),
+        StatementKind::UncertifiedView(View::Timely) => StatementKind::UncertifiedView(View::Late),
+        StatementKind::UncertifiedView(View::Late) => StatementKind::UncertifiedView(View::Timely),
         kind => kind,
     };
     Statement { kind, ..statement }

@@ -178,6 +178,26 @@ impl Config {
         Nanos::from(self.transport.count_slow_start_rounds(byte_count)) * self.timing.relay_timeout / 2
     }
 
+    /// Returns the time from an observation deadline to the start of the next slot.
+    pub fn get_delay_bound(&self) -> Nanos {
+        self.timing.slot_duration - self.timing.observation_deadline
+    }
+
+    /// Returns the time for which `byte_count` bytes occupy the uplink of `node`.
+    pub fn get_upload_time(&self, node: NodeId, byte_count: usize) -> Nanos {
+        let bits_per_second = self.placements[node.as_usize()].uplink_bits_per_second.max(1);
+        (8.0 * byte_count as f64 * crate::SECOND as f64 / bits_per_second as f64) as Nanos
+    }
+
+    /// Returns the time that `sender` needs, besides the latency, to deliver `copy_count` proofs; 0 if they are small.
+    pub fn get_proof_transfer_time(&self, sender: NodeId, copy_count: usize) -> Nanos {
+        if self.has_small_proofs() {
+            return 0;
+        }
+        self.get_upload_time(sender, copy_count * self.proof_wire_bytes as usize)
+            + self.get_slow_start_time(self.proof_wire_bytes.into())
+    }
+
     /// Returns the number of gossip chunks of a payload of `length` bytes. An empty payload has one.
     pub fn get_chunk_count(&self, length: u32) -> u32 {
         length.div_ceil(self.gossip.chunk_bytes).max(1)

@@ -116,6 +116,7 @@ impl Broadcast {
         if let Some(attested) = attested {
             self.responsive.union_with(attested);
         }
+        let mut message_count = 0;
         for (group, progress) in groups.groups.iter().zip(&mut self.progress) {
             let mut unanswered = group
                 .members
@@ -137,6 +138,7 @@ impl Broadcast {
                 let step = if progress.tried_count == 0 { 1 } else { count_responsive() / progress.next_relay_count };
                 untried.step_by(step.max(1)).take(progress.next_relay_count).collect()
             };
+            message_count += relays.len();
             for relay in relays {
                 let skipped = if is_direct { Some(groups.all_validators.clone()) } else { skipped.clone() };
                 context.send(relay, Message::Relay { id: self.id, announcement: self.announcement.clone(), skipped });
@@ -151,6 +153,10 @@ impl Broadcast {
                 progress.next_relay_count *= RELAY_GROWTH_FACTOR;
             }
         }
-        context.set_timer(context.now + context.config.timing.relay_timeout, Timer::Broadcast(self.id));
+        let mut timeout = context.config.timing.relay_timeout;
+        if matches!(self.announcement, Announcement::Proof(_)) {
+            timeout += context.config.get_proof_transfer_time(context.node, message_count);
+        }
+        context.set_timer(context.now + timeout, Timer::Broadcast(self.id));
     }
 }

@@ -1,4 +1,4 @@
-//! A1: a builder's choice of parent and outcome, and its bid.
+//! A1: a builder's choice of parent and outcomes, and its bids.
 
 use super::{executor::Executor, mempool::Mempool};
 use crate::chain::Entry;
@@ -14,8 +14,7 @@ use std::sync::Arc;
 /// this in each further slot, because all signers but one may be faulty or down.
 const PROOF_SOURCE_COUNT: usize = 4;
 
-/// What a bid says about the parent. A builder bids again in a slot when this changes.
-#[derive(Clone, PartialEq, Eq)]
+/// What a bid says about the parent.
 struct Decision {
     parent: BlockRef,
     proof: Option<Arc<Proof>>,
@@ -26,8 +25,9 @@ struct Decision {
 pub struct Bidder {
     /// The slot for which bidding is open, from the bid cutoff on.
     bid_slot: Slot,
-    /// Those of the bids for `bid_slot`.
-    decisions: Vec<Decision>,
+    /// The parent of each bid for `bid_slot`, and whether the bid proves it. Later evidence needs no further bid,
+    /// because the proposer attaches it (A2).
+    offered_outcomes: Vec<(BlockRef, bool)>,
     /// The payloads of the bids for `bid_slot`, with the state that each was built for.
     payloads: Vec<(slotsim_types::Digest, Arc<dyn EncodedPayload>)>,
     /// Verified evidence about the head or higher blocks, at most one for each block and view.
@@ -43,7 +43,7 @@ impl Bidder {
         let slot = config.get_slot_at(context.now + cutoff);
         if slot != self.bid_slot {
             self.bid_slot = slot;
-            self.decisions.clear();
+            self.offered_outcomes.clear();
             self.payloads.clear();
         }
         self.set_timer(context);
@@ -76,7 +76,12 @@ impl Bidder {
                 && self
                     .find_evidence(&block, view)
                     .is_none_or(|known| view == View::Timely && lacks_proof && known != aggregate)
-                && follower.protocol.voting_rule.is_evidence(context.config, aggregate, block, view)
+                && follower.protocol.voting_rule.is_evidence(
+                    context.config,
+                    std::slice::from_ref(aggregate),
+                    block,
+                    view,
+                )
                 && context.verify_aggregate(aggregate)
             {
                 self.evidence
@@ -114,15 +119,13 @@ impl Bidder {
         {
             return;
         }
-        let decision = self.decide_outcome(context, follower.protocol.voting_rule, head, executor);
-        // A2 lets the proposer refuse `proven` if it cannot get the payload in time, so `noop` is offered as well.
-        let fallback = self
-            .find_evidence(&head.reference, View::Late)
-            .filter(|_| head.reference.slot + 1 < self.bid_slot)
-            .map(|late| Decision { parent: head.reference, proof: None, evidence: Some(late.clone()) });
-        for decision in std::iter::once(decision).chain(fallback) {
-            if !self.decisions.contains(&decision) && self.send_bid(context, follower, executor, mempool, &decision) {
-                self.decisions.push(decision);
+        let decisions = self.decide_outcomes(context, follower.protocol.voting_rule, head, executor);
+        for decision in decisions.into_iter().flatten() {
+            let outcome = (decision.parent, decision.proof.is_some());
+            if !self.offered_outcomes.contains(&outcome)
+                && self.send_bid(context, follower, executor, mempool, &decision)
+            {
+                self.offered_outcomes.push(outcome);
             }
         }
     }
@@ -148,22 +151,29 @@ impl Bidder {
         executor.execute_or_fetch(context, follower, &block, &[sources[0], block.builder]);
     }
 
-    fn decide_outcome(&self, context: &Context, rule: &dyn VotingRule, head: &Entry, executor: &Executor) -> Decision {
-        let parent = head.reference;
+    /// Returns the `proven` and the `noop` bid, as far as the builder can make each and the proposer may need it.
+    fn decide_outcomes(
+        &self,
+        context: &Context,
+        rule: &'static dyn VotingRule,
+        head: &Entry,
+        executor: &Executor,
+    ) -> [Option<Decision>; 2] {
+        let (config, parent) = (context.config, head.reference);
+        let [timely, late] = [View::Timely, View::Late].map(|view| self.find_evidence(&parent, view).cloned());
         let proof = head.get_proof().filter(|proof| executor.find_state(&proof.claim.post_state).is_some()).cloned();
-        match (
-            self.find_evidence(&parent, View::Timely).filter(|_| proof.is_some()),
-            self.find_evidence(&parent, View::Late),
-        ) {
-            (Some(timely), _) => Decision { parent, proof, evidence: Some(timely.clone()) },
-            (None, Some(late)) => Decision { parent, proof: None, evidence: Some(late.clone()) },
-            (None, None) => {
-                let is_timely = head.was_complete_at(context.config.get_observation_deadline(parent.slot));
-                // If `late` validators accept a proof, then every validator does, so any proof is the safe choice.
-                let ballot = Ballot { claimed_view: View::Timely, own_view: View::Late, is_next_slot: true };
-                Decision { parent, proof: proof.filter(|_| is_timely || rule.accepts_outcome(ballot)), evidence: None }
-            }
-        }
+        let (proof, needs_noop) = if rule.has_evidence(config) {
+            // The evidence may reach the proposer too late for a bid to answer it, so an open outcome gets both bids.
+            let is_conclusive = timely.as_ref().is_some_and(|timely| rule.is_conclusive(config, timely));
+            (proof.filter(|_| timely.is_some() || late.is_none()), !is_conclusive || late.is_some())
+        } else {
+            let is_timely = head.was_complete_at(config.get_observation_deadline(parent.slot));
+            // If `late` validators accept a proof, then every validator does, so any proof is the safe choice.
+            let ballot = Ballot { claimed_view: View::Timely, own_view: View::Late, is_next_slot: true };
+            (proof.filter(|_| is_timely || rule.accepts_outcome(ballot)), false)
+        };
+        let noop = (needs_noop || proof.is_none()).then_some(Decision { parent, proof: None, evidence: late });
+        [proof.is_some().then_some(Decision { parent, proof, evidence: timely }), noop]
     }
 
     /// Returns false if the builder lacks the state to build on.

@@ -3,6 +3,7 @@
 mod bidder;
 mod executor;
 mod mempool;
+mod prefetch;
 mod publisher;
 
 use crate::Protocol;
@@ -56,6 +57,9 @@ impl Builder {
                 }
                 return;
             }
+            Message::ShardPushRequest { payload, validators } => {
+                return self.publisher.push_shards(context, follower, from, &payload, &validators);
+            }
             Message::SnapshotRequest(root) if context.config.is_builder(from) => {
                 return self.executor.serve_snapshot(context, from, &root);
             }
@@ -71,10 +75,10 @@ impl Builder {
     fn advance(&mut self, context: &mut Context) {
         let follower = &mut self.follower;
         while let Some(change) = follower.poll_change(context) {
-            if let ChainChange::Imported { payload, builder } = change
-                && builder == context.node
-                && let Some(encoded) = self.bidder.take_payload(&payload)
-            {
+            let ChainChange::Imported { payload, builder } = change else { continue };
+            if builder != context.node {
+                prefetch::schedule_prefetch(context, payload.slot);
+            } else if let Some(encoded) = self.bidder.take_payload(&payload) {
                 self.publisher.publish_payload(context, follower, encoded);
             }
         }
@@ -110,6 +114,7 @@ impl Node for Builder {
                 self.mempool.handle_deadline(context, self.executor.get_saved_state());
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),
+            Input::Timer(Timer::Prefetch(slot)) => return prefetch::prefetch_missing_data(context, follower, slot),
             Input::Timer(Timer::Shards) => return self.publisher.send_shards(context, follower, &mut self.executor),
             Input::Flushed => {
                 follower.chain.handle_flushed(context);

@@ -133,14 +133,14 @@ impl Chain {
         context.outputs.push(Output::Flush);
     }
 
-    /// Carries out the actions of the oldest flush, and returns the statement that may now be signed, if any.
-    pub fn handle_flushed(&mut self, context: &mut Context) -> Option<Statement> {
-        let mut statement = None;
+    /// Carries out the actions of the oldest flush, and returns the statements that may now be signed.
+    pub fn handle_flushed(&mut self, context: &mut Context) -> smallvec::SmallVec<[Statement; 2]> {
+        let mut statements = smallvec::SmallVec::new();
         loop {
             let (action, is_last) = self.flush_actions.pop_front().expect("each Flushed answers one Flush");
             match action {
                 FlushAction::Save(blocks) => self.save_records(context, blocks),
-                FlushAction::Attest(durable_statement) => statement = Some(durable_statement),
+                FlushAction::Attest(statement) => statements.push(statement),
                 FlushAction::ReportView(view) => context.report(Event::ViewFrozen(view)),
             }
             if is_last {
@@ -148,7 +148,7 @@ impl Chain {
                     // This rewinds the ring buffer, so that the next actions reuse the same cache lines.
                     self.flush_actions.clear();
                 }
-                return statement;
+                return statements;
             }
         }
     }

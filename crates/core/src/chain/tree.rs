@@ -1,5 +1,6 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
+use crate::proofs::Forwarding;
 use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ pub struct Entry {
     /// The first valid proof and its arrival time.
     pub proof: Option<(Arc<Proof>, Nanos)>,
     pub has_invalid_proof: bool,
+    pub forwarding: Forwarding,
     /// When the node had the whole payload or, in sampling mode, its shard and samples.
     pub payload_received_at: Option<Nanos>,
     /// A validator's frozen view (O1).
@@ -32,6 +34,7 @@ impl Entry {
             certificate: None,
             proof: None,
             has_invalid_proof: false,
+            forwarding: Forwarding::default(),
             payload_received_at: None,
             view: View::Late,
             is_block_written: false,

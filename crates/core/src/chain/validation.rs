@@ -1,6 +1,6 @@
 //! Static validity (B1, B2). Live import, catch-up and the proposer's choice of a bid all use these functions.
 
-use slotsim_types::{Aggregate, Bid, Block, Context, NodeId, Proof, SigningDomain, Slot};
+use slotsim_types::{Aggregate, Bid, Block, Context, NodeId, Proof, SigningDomain, Slot, StatementKind};
 
 /// Returns whether `certificate` is a prevote or vote certificate signed by a quorum.
 pub fn verify_certificate(context: &mut Context, certificate: &Aggregate) -> bool {
@@ -31,7 +31,11 @@ pub fn validate_bid(context: &mut Context, bid: &Bid, parent: &Block, known_proo
         && header.payload_length <= context.config.max_payload_bytes
         && header.proving_cost >= 0
         && context.config.is_builder(header.builder)
-        && header.evidence.as_ref().is_none_or(|evidence| evidence.signers.is_within(context.config.validator_count))
+        && header.evidence.as_ref().is_none_or(|evidence| {
+            // Clients decode headers, and know only the statements of `docs/api.md`.
+            !matches!(evidence.statement.kind, StatementKind::UncertifiedView(_))
+                && evidence.signers.is_within(context.config.validator_count)
+        })
         && header.pre_state == proof.map_or(parent.pre_state, |proof| proof.claim.post_state)
         && context.verify(header.builder, SigningDomain::Bid, header.get_digest(), &bid.signature)
         && proof.is_none_or(|proof| Some(proof) == known_proof || verify_proof(context, proof, parent))

@@ -121,6 +121,18 @@ impl Payloads {
         }
     }
 
+    /// A6: rebuilds `payload` without a rebuilder and without waves, each of which would add hops.
+    pub fn rebuild_from_every_validator(&mut self, context: &mut Context, payload: PayloadId) {
+        if self.get_payload(&payload).is_some() || self.find_retrieval_index(&payload).is_some() {
+            return;
+        }
+        let mut rebuild = Rebuild::new(context);
+        let timeout = rebuild.request_every_shard(context, payload);
+        let requesters = vec![Requester::Local(PayloadPart::Whole)];
+        self.retrievals.push(Retrieval { payload, requesters, stage: Stage::Rebuild(rebuild), timer_id: 0 });
+        self.set_timer(context, self.retrievals.len() - 1, timeout);
+    }
+
     /// Obtains `payload` for `requester`, asking the nodes in `sources` first.
     pub fn retrieve(&mut self, context: &mut Context, payload: PayloadId, requester: Requester, sources: &[NodeId]) {
         let is_peer = matches!(requester, Requester::Peer(..));

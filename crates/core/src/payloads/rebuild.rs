@@ -54,6 +54,14 @@ impl Rebuild {
         Some(if wave_end == pass_end { relay_timeout * (2 << pass) } else { relay_timeout / 2 })
     }
 
+    /// Sends a whole pass at once, and returns the time to wait for answers. A validator that has no shard yet answers
+    /// if it gets one by the deadline.
+    pub fn request_every_shard(&mut self, context: &mut Context, payload: PayloadId) -> Nanos {
+        context.config.iter_validators().for_each(|validator| context.send(validator, Message::ShardRequest(payload)));
+        self.visit_count = context.config.validator_count;
+        context.config.timing.slot_duration / 2
+    }
+
     /// Returns all shards if `shard` is the last one needed.
     pub fn add_shard(&mut self, context: &mut Context, shard: &Fragment) -> Option<&[Fragment]> {
         let holder = NodeId(shard.index);

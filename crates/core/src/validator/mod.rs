@@ -1,17 +1,18 @@
 //! The validator: routes each input to its parts, then lets them act on the new state.
 
 mod custody;
+mod outcome;
 mod proposer;
 mod recovery;
 mod relay;
 mod sampling;
 mod voter;
 
-use crate::Protocol;
 use crate::aggregation::Round;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
+use crate::{Protocol, proofs};
 use slotsim_types::{
     Announcement, Context, Input, Message, Nanos, Node, NodeId, PrefetchStage, Slot, Status, Timer, prefetch_value,
 };
@@ -47,6 +48,13 @@ impl Validator {
                 if follower.payloads.results.is_empty() && !self.proposer.is_active() {
                     return;
                 }
+            }
+            Message::Relay { id, announcement: Announcement::Proof(proof), skipped: None }
+                if context.config.is_builder(from) =>
+            {
+                context.send(from, Message::RelayAcknowledgement(id));
+                let groups = &follower.protocol.groups;
+                proofs::relay_published_proof(context, groups, &mut follower.chain, proof, received_at);
             }
             Message::Relay { id, announcement, skipped } => {
                 if self.relay.forward_announcement(
@@ -96,6 +104,9 @@ impl Validator {
             self.voter.handle_observations(context, aggregates);
             self.custody.handle_observations(context, aggregates);
         }
+        if let Announcement::BlockWithEvidence(block, evidence) = &announcement {
+            self.voter.outcome_check.add_attachment(block.get_ref(), evidence);
+        }
         self.follower.import_announcement(context, from, received_at, announcement);
     }
 
@@ -117,6 +128,7 @@ impl Validator {
         // The timer is early only if the clock has stepped back, in which case it is set again.
         if context.now >= context.config.get_observation_deadline(slot) {
             self.voter.observe_slot(context, &mut self.follower, &mut self.custody, slot);
+            proofs::schedule_query(context, &self.follower.chain);
             self.proposer.prepare_slot(context, &mut self.follower, slot + 1);
         }
         self.follower.handle_deadline(context);
@@ -173,7 +185,7 @@ impl Node for Validator {
             Input::Timer(timer) => self.handle_timer(context, timer),
             Input::ClockStepped => self.handle_clock_step(context),
             Input::Flushed => {
-                if let Some(statement) = self.follower.chain.handle_flushed(context) {
+                for statement in self.follower.chain.handle_flushed(context) {
                     self.relay.send_attestation(context, &self.follower, statement);
                 }
                 self.follower.update_readiness();

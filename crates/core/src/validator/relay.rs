@@ -42,7 +42,7 @@ impl Relay {
             Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
                 is_candidate(certificate.statement.slot)
             }
-            Announcement::Proof(_) => config.is_builder(origin),
+            Announcement::Proof(_) => config.is_builder(origin) || is_candidate(context.get_slot()),
             Announcement::ObservationRequest(slot) => is_candidate(*slot + 1),
             Announcement::Observations(aggregates) => {
                 aggregates.iter().all(|aggregate| is_candidate(aggregate.statement.slot + 1))
@@ -104,6 +104,12 @@ impl Relay {
             slot != round.slot || (!recent_signers.contains(known) && recent_signers.contains(relay))
         }) {
             self.default_relay = Some((round.slot, relay));
+        }
+        if round.phase == Phase::Observation
+            && let Some(attestation) = self.attestations[Phase::UncertifiedView as usize]
+            && attestation.statement.slot == round.slot
+        {
+            context.send(relay, Message::Attestation(attestation));
         }
         match self.attestations[round.phase as usize] {
             Some(attestation) if attestation.statement.slot == round.slot => {

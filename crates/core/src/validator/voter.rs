@@ -1,11 +1,10 @@
-//! The rules that decide what a validator signs: prevotes (V1 to V3), votes (V4) and observations (O1, O2).
+//! The rules that decide what a validator signs: prevotes (V1 to V3, V6), votes (V4) and views (O1, O2, O4).
 //!
 //! Each decision is written and flushed here. The statement is signed only once that flush has completed.
 
-use super::{custody::Custody, recovery::Recovery};
+use super::{custody::Custody, outcome::OutcomeCheck, recovery::Recovery};
 use crate::chain::{Entry, FlushAction};
 use crate::follower::Follower;
-use crate::voting::Ballot;
 use slotsim_types::{
     Aggregate, BlockRef, Context, Event, FrozenView, PrevoteRefusal, SafetyState, Slot, Statement, StatementKind, View,
     WorkingSet, Write,
@@ -15,6 +14,7 @@ use std::sync::Arc;
 #[derive(Default)]
 pub struct Voter {
     safety: SafetyState,
+    prevoted_block: BlockRef,
     voted_slot: Slot,
     /// The views of blocks up to this slot can no longer become `timely`, even if the clock steps back.
     frozen_slot: Slot,
@@ -23,6 +23,7 @@ pub struct Voter {
     recovery: Option<Box<Recovery>>,
     /// The latest reason for not prevoting each block of the current slot.
     refusals: Vec<(BlockRef, PrevoteRefusal)>,
+    pub outcome_check: OutcomeCheck,
 }
 
 impl Voter {
@@ -91,24 +92,17 @@ impl Voter {
         for index in 0..follower.chain.tree.get_slot_entries(slot).len() {
             let entry = &follower.chain.tree.get_slot_entries(slot)[index];
             let (block, parent) = (entry.reference, entry.block.get_parent());
-            let earlier_refusal =
-                self.refusals.iter().find(|(refused, _)| *refused == block).map(|&(_, refusal)| refusal);
-            let refusal =
-                match (earlier_refusal, self.check_prevote(context, follower, custody, entry, earlier_refusal)) {
-                    (_, Ok(())) => {
-                        self.safety.prevoted_slot = slot;
-                        self.frozen_slot = self.frozen_slot.max(parent.slot);
-                        self.refusals.clear();
-                        return self.flush_decision(
-                            context,
-                            follower,
-                            [FlushAction::Attest(Statement::new_prevote(block))],
-                        );
-                    }
-                    (None, Err(refusal)) => refusal,
-                    (Some(_), Err(_)) => continue,
-                };
-            self.refusals.push((block, refusal));
+            let Err(refusal) = self.check_prevote(context, follower, custody, entry) else {
+                (self.safety.prevoted_slot, self.prevoted_block) = (slot, block);
+                self.frozen_slot = self.frozen_slot.max(parent.slot);
+                self.refusals.clear();
+                return self.flush_decision(context, follower, [FlushAction::Attest(Statement::new_prevote(block))]);
+            };
+            match self.refusals.iter_mut().find(|(refused, _)| *refused == block) {
+                Some((_, earlier)) if *earlier == refusal || refusal == PrevoteRefusal::DeadlinePassed => continue,
+                Some((_, earlier)) => *earlier = refusal,
+                None => self.refusals.push((block, refusal)),
+            }
             if refusal == PrevoteRefusal::ShardMissing {
                 custody.request_parent_shard(context, follower, &block);
             }
@@ -116,12 +110,11 @@ impl Voter {
     }
 
     fn check_prevote(
-        &self,
+        &mut self,
         context: &mut Context,
         follower: &Follower,
         custody: &Custody,
         entry: &Entry,
-        earlier_refusal: Option<PrevoteRefusal>,
     ) -> Result<(), PrevoteRefusal> {
         let block = &entry.block;
         if block.slot < self.first_slot {
@@ -135,16 +128,17 @@ impl Voter {
         if parent.reference.slot < self.safety.lock.slot {
             return Err(PrevoteRefusal::BelowLock);
         }
-        // V2. A frozen view does not change, so evidence is verified at most once.
-        if earlier_refusal.map_or_else(
-            || !accepts_outcome(context, follower, entry, parent),
-            |refusal| refusal != PrevoteRefusal::ShardMissing,
-        ) {
+        // V2.
+        if !self.outcome_check.accepts_outcome(context, follower.protocol.voting_rule, entry, parent) {
             return Err(PrevoteRefusal::OutcomeRejected);
         }
         // V3. The shard was written when it arrived, so the flush before the prevote makes it durable.
         if block.parent_proof.is_some() && !custody.has_shard(&parent.block.get_payload_id()) {
             return Err(PrevoteRefusal::ShardMissing);
+        }
+        // V6. A small proof has arrived inside the block.
+        if block.parent_proof.is_some() && !context.config.has_small_proofs() && parent.proof.is_none() {
+            return Err(PrevoteRefusal::ProofMissing);
         }
         Ok(())
     }
@@ -167,11 +161,12 @@ impl Voter {
         }
     }
 
-    /// O1 and O2, at the observation deadline of `slot`.
+    /// O1, O2 and O4, at the observation deadline of `slot`.
     pub fn observe_slot(&mut self, context: &mut Context, follower: &mut Follower, custody: &mut Custody, slot: Slot) {
         for (block, reason) in self.refusals.drain(..) {
             context.report(Event::PrevoteWithheld { block, reason });
         }
+        self.outcome_check.prune(slot);
         // R1.
         if follower.get_restart_slot().is_some_and(|restart_slot| slot <= restart_slot) {
             return;
@@ -188,9 +183,22 @@ impl Voter {
             let view = follower.chain.tree.find_entry(&lock).map_or(View::Late, |entry| entry.view);
             actions.push(FlushAction::Attest(Statement { kind: StatementKind::Observation(view), slot, block: lock }));
         }
+        if lock.slot < slot {
+            actions.extend(self.create_uncertified_view(context, follower, slot).map(FlushAction::Attest));
+        }
         if !actions.is_empty() {
             self.flush_decision(context, follower, actions);
         }
+    }
+
+    /// O4: the block's certificate may still appear, and its successor then needs evidence. Of an equivocating
+    /// proposer's blocks, the one that this validator prevoted is the likeliest to be certified.
+    fn create_uncertified_view(&self, context: &Context, follower: &Follower, slot: Slot) -> Option<Statement> {
+        let (config, rule) = (context.config, follower.protocol.voting_rule);
+        let entries = follower.chain.tree.get_slot_entries(slot);
+        let entry = entries.iter().find(|entry| entry.reference == self.prevoted_block).or(entries.first())?;
+        let statement = Statement { kind: StatementKind::UncertifiedView(entry.view), slot, block: entry.reference };
+        (rule.has_evidence(config) && rule.is_observer(config, slot, context.node)).then_some(statement)
     }
 
     fn freeze_views(
@@ -223,16 +231,4 @@ impl Voter {
         }
         reports
     }
-}
-
-/// V2: the voting rule accepts the outcome, or the block carries valid evidence for it.
-fn accepts_outcome(context: &mut Context, follower: &Follower, entry: &Entry, parent: &Entry) -> bool {
-    let (block, rule) = (&entry.block, follower.protocol.voting_rule);
-    let claimed_view = if block.parent_proof.is_some() { View::Timely } else { View::Late };
-    let ballot = Ballot { claimed_view, own_view: parent.view, is_next_slot: parent.reference.slot + 1 == block.slot };
-    rule.accepts_outcome(ballot)
-        || block.evidence.as_ref().is_some_and(|evidence| {
-            rule.is_evidence(context.config, evidence, parent.reference, claimed_view)
-                && context.verify_aggregate(evidence)
-        })
 }

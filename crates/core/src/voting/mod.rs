@@ -7,7 +7,8 @@ mod frozen_only;
 mod view_merge;
 mod view_merge_unsigned;
 
-use slotsim_types::{Aggregate, BlockRef, Config, NodeId, Slot, StatementKind, View};
+use slotsim_types::{Aggregate, BlockRef, Config, NodeId, Slot, View};
+use std::sync::Arc;
 
 const RULES: &[(&str, &dyn VotingRule)] = &[
     ("view-merge", &view_merge::ViewMerge),
@@ -36,6 +37,11 @@ pub trait VotingRule: Send + Sync {
         None
     }
 
+    /// Returns how many `timely` observations leave too few validators for `late` evidence.
+    fn get_conclusive_threshold(&self, config: &Config) -> Option<usize> {
+        self.get_evidence_threshold(config, View::Timely)
+    }
+
     /// Returns whether the observation that `validator` makes of the block of `block_slot` counts toward evidence.
     fn is_observer(&self, _config: &Config, _block_slot: Slot, _validator: NodeId) -> bool {
         true
@@ -48,14 +54,38 @@ pub trait VotingRule: Send + Sync {
 }
 
 impl dyn VotingRule {
-    /// Returns whether `aggregate` is evidence (O3) of `view` for `block`, provided that its signature verifies.
-    pub(crate) fn is_evidence(&self, config: &Config, aggregate: &Aggregate, block: BlockRef, view: View) -> bool {
-        aggregate.statement.kind == StatementKind::Observation(view)
-            && aggregate.statement.block == block
-            && aggregate.signers.is_within(config.validator_count)
-            && self
-                .get_evidence_threshold(config, view)
-                .is_some_and(|threshold| self.count_observers(config, aggregate) >= threshold)
+    pub(crate) fn has_evidence(&self, config: &Config) -> bool {
+        self.get_evidence_threshold(config, View::Late).is_some()
+    }
+
+    /// Returns whether `parts` are evidence (O3, O4) of `view` for `block`, provided that their signatures verify.
+    pub(crate) fn is_evidence(&self, config: &Config, parts: &[Arc<Aggregate>], block: BlockRef, view: View) -> bool {
+        let is_relevant = |part: &Arc<Aggregate>| {
+            part.statement.kind.get_view() == Some(view)
+                && part.statement.block == block
+                && part.signers.is_within(config.validator_count)
+        };
+        match parts {
+            [only] => is_relevant(only) && self.meets_threshold(config, only, view),
+            [first, second] if is_relevant(first) && is_relevant(second) => {
+                let mut union = Aggregate::clone(first);
+                union.signers.union_with(&second.signers);
+                self.meets_threshold(config, &union, view)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether the signers of `observations` are enough for evidence of `view`.
+    pub(crate) fn meets_threshold(&self, config: &Config, observations: &Aggregate, view: View) -> bool {
+        self.get_evidence_threshold(config, view)
+            .is_some_and(|threshold| self.count_observers(config, observations) >= threshold)
+    }
+
+    /// Returns whether the signers of `timely_observations` rule out `late` evidence.
+    pub(crate) fn is_conclusive(&self, config: &Config, timely_observations: &Aggregate) -> bool {
+        self.get_conclusive_threshold(config)
+            .is_some_and(|threshold| self.count_observers(config, timely_observations) >= threshold)
     }
 }
 

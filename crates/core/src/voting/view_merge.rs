@@ -16,4 +16,8 @@ impl VotingRule for ViewMerge {
             View::Late => config.validator_count as usize - config.get_quorum() + 1,
         })
     }
+
+    fn get_conclusive_threshold(&self, config: &Config) -> Option<usize> {
+        Some(config.get_quorum())
+    }
 }

@@ -60,7 +60,9 @@ fn certifies_block_4(message: &Message) -> bool {
     match (message, message.get_announcement()) {
         (Message::SyncResponse(segment), _) => segment.blocks.iter().any(|block| block.slot == Slot(4)),
         (_, Some(Announcement::PrevoteCertificate(certificate))) => certificate.statement.slot == Slot(4),
-        (_, Some(Announcement::Block(block))) => block.get_parent().slot == Slot(4),
+        (_, Some(Announcement::Block(block) | Announcement::BlockWithEvidence(block, _))) => {
+            block.get_parent().slot == Slot(4)
+        }
         _ => false,
     }
 }
@@ -222,7 +224,7 @@ fn highest_bidder_cannot_halt_the_chain_by_withholding_shards() {
     });
     cluster.run_until_slot(16);
     assert_saves_past(&cluster, honest, 12);
-    assert!(assert_agreement(&cluster, &list_nodes(&cluster), 12).starts_with("PPN-"));
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 12), "PPNPPPPPPPPP");
 }
 
 /// A2: the highest bidder lacks every other builder's proof, so it offers no-ops that timely validators refuse.

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use slotsim_core::testing::Disk;
-use slotsim_types::{Input, Message, NodeId, Slot};
+use slotsim_types::{Attestation, Input, Message, NodeId, Slot, StatementKind, View};
 
 #[test]
 fn any_node_retrieves_every_payload_with_a_third_and_the_builders_down() {
@@ -49,11 +49,17 @@ fn wiped_validators_repair_their_shards_from_one_rebuild_each() {
     assert!((1..=18).all(|slot| rebuilders.borrow().iter().filter(|(rebuilt, _)| *rebuilt == Slot(slot)).count() <= 1));
 }
 
+/// V3. Three of the seven `late` observations are lost, so that `proven` is the only outcome with evidence.
 #[test]
 fn validators_without_the_payload_obtain_their_shard_before_prevoting_proven() {
     let mut cluster = create_cluster(12, 2);
-    drop_messages(&mut cluster, |slot, _, to, message| {
-        slot == 3 && (5..12).contains(&to.0) && matches!(message, Message::Gossip(_) | Message::Shard(_))
+    drop_messages(&mut cluster, |slot, from, to, message| match message {
+        Message::Gossip(_) | Message::Shard(_) => slot == 3 && (5..12).contains(&to.0),
+        Message::Attestation(Attestation { statement, .. }) => {
+            (statement.kind, statement.slot) == (StatementKind::Observation(View::Late), Slot(3)) && from.0 >= 9
+        }
+        Message::ShardPushRequest { .. } => true,
+        _ => false,
     });
     cluster.run_until_slot(7);
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 5), "PPPPP");

@@ -3,7 +3,7 @@
 use super::false_proof::ProofForgery;
 use crate::delay::DelayedOutputs;
 use slotsim_scenario::{BuilderFaults, NodeSet};
-use slotsim_types::{Announcement, Context, Event, Message, Nanos, Output, Proof, SECOND, Slot};
+use slotsim_types::{Announcement, Context, Event, Message, Nanos, Output, Proof, Slot};
 use std::sync::Arc;
 
 pub struct ProofRelease {
@@ -31,7 +31,8 @@ impl ProofRelease {
             (Some(withholding), _) => (withholding.recipients.clone(), 0, withholding.release_at),
             (None, Some(split)) => {
                 // The last of the direct copies leaves the uplink at `early_release_at`.
-                let early_offset = split.early_release_at - get_upload_time(context, split.recipients.len());
+                let byte_count = split.recipients.len() * context.config.proof_wire_bytes as usize;
+                let early_offset = split.early_release_at - context.config.get_upload_time(context.node, byte_count);
                 (split.recipients.clone(), early_offset, Some(split.late_release_at))
             }
             (None, None) if forgery.is_some() => (NodeSet::default(), 0, Some(0)),
@@ -98,11 +99,4 @@ impl ProofRelease {
             delayed_outputs.emit_at(context, release_at, Output::Send { to, message });
         }
     }
-}
-
-/// Returns the time for which `proof_count` proofs occupy this node's uplink.
-fn get_upload_time(context: &Context, proof_count: usize) -> Nanos {
-    let bit_count = 8.0 * proof_count as f64 * f64::from(context.config.proof_wire_bytes);
-    let bits_per_second = context.config.placements[context.node.as_usize()].uplink_bits_per_second.max(1);
-    (bit_count * SECOND as f64 / bits_per_second as f64) as Nanos
 }

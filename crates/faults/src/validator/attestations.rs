@@ -14,6 +14,7 @@ pub fn sign_attestation(context: &mut Context, statement: Statement) -> Attestat
 /// all faulty validators aggregate.
 fn create_false_statement(statement: Statement, genesis: BlockRef) -> Statement {
     match statement.slot.0 % 8 {
+        _ if matches!(statement.kind, StatementKind::UncertifiedView(_)) => invert_view(statement),
         // O2: a block that does not exist, which the recipients try to fetch.
         3 => Statement { block: BlockRef { slot: statement.slot, id: alter_digest(&statement.block.id) }, ..statement },
         // R2: the lowest possible lock, for a recovering validator to adopt.
@@ -23,8 +24,9 @@ fn create_false_statement(statement: Statement, genesis: BlockRef) -> Statement 
     }
 }
 
+/// Returns whether `statement` is an observation or an uncertified view, which faults treat alike.
 pub fn is_observation(statement: &Statement) -> bool {
-    matches!(statement.kind, StatementKind::Observation(_))
+    statement.kind.get_view().is_some()
 }
 
 /// Replaces an observation, or the report of one, by a false observation with a valid signature.

@@ -42,7 +42,7 @@ impl Equivocation {
 
     pub fn handle_message(&mut self, context: &mut Context, message: &Message) {
         match (message, message.get_announcement()) {
-            (_, Some(Announcement::Block(block))) => {
+            (_, Some(Announcement::Block(block) | Announcement::BlockWithEvidence(block, _))) => {
                 self.attest_statement(context, Statement::new_prevote(block.get_ref()))
             }
             (_, Some(Announcement::PrevoteCertificate(certificate))) => {
@@ -100,9 +100,11 @@ impl Equivocation {
                 context.outputs.push(output.clone());
                 return self.propose_second_block(context, delayed_outputs, block);
             }
-            Output::Send { to, message: Message::Relay { id, announcement: Announcement::Block(block), skipped } } => {
-                if let Some(second_block) = self.second_block.as_ref().filter(|second| second.slot == block.slot) {
-                    return split_broadcast(context, *to, *id, [block, second_block], skipped.as_deref());
+            Output::Send { to, message: Message::Relay { id, announcement, skipped } } => {
+                let slot = announcement.get_block().map(|block| block.slot);
+                if let Some(second_block) = self.second_block.as_ref().filter(|second| Some(second.slot) == slot) {
+                    let blocks = [announcement.clone(), Announcement::Block(second_block.clone())];
+                    return split_broadcast(context, *to, *id, blocks, skipped.as_deref());
                 }
             }
             Output::Send { to, message: Message::Attestation(attestation) }
@@ -157,14 +159,14 @@ fn split_broadcast(
     context: &mut Context,
     relay: NodeId,
     id: BroadcastId,
-    blocks: [&Arc<Block>; 2],
+    blocks: [Announcement; 2],
     skipped: Option<&Bitmap>,
 ) {
     for is_second in [is_in_second_half(relay), !is_in_second_half(relay)] {
         let other_half =
             context.config.iter_validators().filter(|&validator| is_in_second_half(validator) != is_second);
         let skipped = other_half.chain(skipped.into_iter().flat_map(Bitmap::iter)).collect();
-        let announcement = Announcement::Block(blocks[usize::from(is_second)].clone());
+        let announcement = blocks[usize::from(is_second)].clone();
         context.send(relay, Message::Relay { id, announcement, skipped: Some(Arc::new(skipped)) });
     }
 }

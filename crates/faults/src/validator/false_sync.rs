@@ -20,7 +20,7 @@ pub struct FalseSync {
 
 impl FalseSync {
     pub fn record_block(&mut self, message: &Message) {
-        if let Some(Announcement::Block(block)) = message.get_announcement() {
+        if let Some(block) = message.get_announcement().and_then(Announcement::get_block) {
             self.announced_blocks.truncate(MAX_ANNOUNCED_BLOCK_COUNT - 1);
             self.announced_blocks.push_front(block.clone());
         }

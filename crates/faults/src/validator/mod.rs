@@ -51,7 +51,8 @@ impl ValidatorWrapper {
         }
 
         let start = context.outputs.len();
-        let is_proof_request = matches!(input, Input::Message { message: Message::ProofRequest(_), .. });
+        let is_proof_request =
+            matches!(input, Input::Message { message: Message::ProofRequest(_) | Message::ProofQuery(_), .. });
         if let Input::Message { message, .. } = &input {
             state.equivocation.record_bid(context, message);
             state.false_sync.record_block(message);

@@ -120,10 +120,14 @@ fn withheld_items_go_out_at_their_release_time() {
 }
 
 #[test]
-fn only_recipients_get_a_withheld_proof() {
+fn builder_sends_a_withheld_proof_only_to_recipients_which_forward_it() {
     let mut fixture = Fixture::new("{ kind = 'withhold-proof', slots = '3', recipients = '2-4' }");
-    assert_eq!(fixture.run_slots(5), "PPNPP");
-    assert_eq!(list_timely_validators(&fixture), [2, 3, 4]);
+    assert_eq!(fixture.run_slots(5), "PPPPP");
+    let addressees = fixture.select_messages(|sent| {
+        (sent.from == SLOT_3_BUILDER && sent.message.get_proof()?.claim.block.slot == Slot(3)).then_some(sent.to.0)
+    });
+    assert_eq!(addressees, [2, 3, 4]);
+    assert_eq!(list_timely_validators(&fixture).len(), VALIDATOR_COUNT as usize);
 }
 
 #[test]

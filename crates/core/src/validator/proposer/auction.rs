@@ -1,13 +1,17 @@
 //! A2: the proposer's choice among the bids.
 
+use super::observations::ObservationCollection;
+use super::support::{Prospect, Support};
 use crate::chain::{Entry, validation};
 use crate::follower::Follower;
 use crate::payloads::Requester;
-use slotsim_types::{Aggregate, Announcement, Bid, Context, Message, NodeId, PayloadPart, Slot, StatementKind, View};
+use slotsim_types::{
+    Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, NodeId, PayloadPart, Slot, StatementKind, View,
+};
 use std::{cmp::Reverse, sync::Arc};
 
-/// A builder bids again when it learns of a new head or of evidence.
-const MAX_BIDS_PER_BUILDER: usize = 4;
+/// A builder bids for both outcomes, and again when it learns of a new head.
+const MAX_BIDS_PER_BUILDER: usize = 6;
 
 struct Offer {
     bid: Arc<Bid>,
@@ -22,8 +26,8 @@ pub struct Auction {
 
 impl Auction {
     /// Spares the verification of evidence that this proposer has built.
-    pub fn trust_evidence(&mut self, evidence: Arc<Aggregate>) {
-        self.valid_evidence.push(evidence);
+    pub fn trust_evidence(&mut self, evidence: &[Arc<Aggregate>]) {
+        self.valid_evidence.extend_from_slice(evidence);
     }
 
     pub fn add_bid(&mut self, context: &mut Context, follower: &mut Follower, bid: Arc<Bid>) {
@@ -39,14 +43,17 @@ impl Auction {
             StatementKind::Prevote,
         );
         // Few nodes may know this head, and the published quorum of observations need not name it.
+        let (parent, view) = (header.get_parent(), header.get_claimed_view());
         let head_certificate = follower.chain.tree.get_head_certificate();
-        if header.get_parent().slot < head_certificate.statement.slot {
+        if parent.slot < head_certificate.statement.slot {
             let announcement = Announcement::PrevoteCertificate(head_certificate.clone());
             context.send(header.builder, Message::Announcement(announcement));
         }
-        let view = if header.parent_proof.is_some() { View::Timely } else { View::Late };
+        if self.iter_bidders(parent, view).next().is_none() {
+            context.report(Event::BidReceived { slot: header.slot, parent, view });
+        }
         let has_valid_evidence = header.evidence.as_ref().is_some_and(|evidence| {
-            follower.protocol.voting_rule.is_evidence(context.config, evidence, header.get_parent(), view)
+            follower.protocol.voting_rule.is_evidence(context.config, header.evidence.as_slice(), parent, view)
                 && (self.valid_evidence.contains(evidence) || context.verify_aggregate(evidence))
         });
         if view == View::Timely {
@@ -55,46 +62,64 @@ impl Auction {
         self.offers.push(Offer { bid, has_valid_evidence });
     }
 
-    /// Returns the best bid that is valid and acceptable now. Invalid bids are dropped as they come up.
-    pub fn select_bid(&mut self, context: &mut Context, follower: &Follower) -> Option<Bid> {
-        self.offers.sort_by_key(|Offer { bid, has_valid_evidence }| {
-            let header = &bid.header;
-            let is_proven = header.parent_proof.is_some();
-            Reverse((header.get_parent().slot, *has_valid_evidence, header.bid_value, is_proven, header.builder))
-        });
-        let mut index = 0;
-        while let Some(Offer { bid, .. }) = self.offers.get(index) {
-            let parent = follower.chain.tree.find_entry(&bid.header.get_parent());
-            // After a slot without a certified block, validators may lack their shards, and the builder may withhold them.
-            let acceptable_parent = parent.filter(|parent| {
-                bid.header.parent_proof.is_none()
-                    || parent.reference.slot + 1 == bid.header.slot
-                    || follower.payloads.get_payload(&parent.block.get_payload_id()).is_some()
+    /// Iterates over the builders of the bids that give `parent` the outcome for which `view` stands.
+    pub fn iter_bidders(&self, parent: BlockRef, view: View) -> impl Iterator<Item = NodeId> + '_ {
+        let headers = self.offers.iter().map(|offer| &offer.bid.header);
+        headers
+            .filter(move |header| (header.get_parent(), header.get_claimed_view()) == (parent, view))
+            .map(|header| header.builder)
+    }
+
+    /// Returns the best bid that is valid and acceptable now, and whether it has valid evidence of its own. Invalid
+    /// bids are dropped as they come up.
+    pub fn select_bid(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+        observations: &ObservationCollection,
+    ) -> Option<(Arc<Bid>, bool)> {
+        loop {
+            let ranked_offers = self.offers.iter().enumerate().filter_map(|(index, offer)| {
+                let header = &offer.bid.header;
+                let parent = follower.chain.tree.find_entry(&header.get_parent())?;
+                let support = offer.find_support(context, follower, observations, parent)?;
+                let is_proven = header.parent_proof.is_some();
+                let rank = (parent.reference.slot, support, header.bid_value, is_proven, header.builder);
+                Some((rank, index, parent))
             });
-            let is_own = |parent: &&Entry| {
-                context.config.iter_proposers(bid.header.slot, &parent.block).any(|node| node == context.node)
-            };
-            match acceptable_parent.filter(is_own) {
-                None => index += 1,
-                Some(parent)
-                    if follower.chain.has_valid_parent_certificate(context, bid)
-                        && validation::validate_bid(
-                            context,
-                            bid,
-                            &parent.block,
-                            parent.get_proof().map(|proof| &**proof),
-                        ) =>
-                {
-                    return Some(Bid::clone(bid));
-                }
-                Some(_) => _ = self.offers.remove(index),
+            let (_, index, parent) = ranked_offers.min_by_key(|&(rank, ..)| Reverse(rank))?;
+            let Offer { bid, has_valid_evidence } = &self.offers[index];
+            if follower.chain.has_valid_parent_certificate(context, bid)
+                && validation::validate_bid(context, bid, &parent.block, parent.get_proof().map(|proof| &**proof))
+            {
+                return Some((bid.clone(), *has_valid_evidence));
             }
+            self.offers.remove(index);
         }
-        None
     }
 }
 
-/// Starts to fetch the head's payload before the bids arrive, if A2 will require it and the head has a proof.
+impl Offer {
+    /// Returns `None` if the proposer may not take this offer, or not yet.
+    fn find_support(
+        &self,
+        context: &Context,
+        follower: &Follower,
+        observations: &ObservationCollection,
+        parent: &Entry,
+    ) -> Option<Support> {
+        let (config, header) = (context.config, &self.bid.header);
+        let prospect = Prospect::new(follower, observations, parent, header, self.has_valid_evidence);
+        let support = prospect.get_support(config);
+        let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
+            && context.now >= config.get_slot_start(header.slot) + prospect.get_waiting_time(context, support)
+            && !prospect.lacks_proof(config);
+        is_acceptable.then_some(support)
+    }
+}
+
+/// After a slot without a certified block, starts to fetch the payload of a `timely` head. Validators that have returned
+/// since then ask the proposer for their shards (V3).
 pub fn prefetch_head_payload(context: &mut Context, follower: &mut Follower, slot: Slot) {
     let head = follower.chain.tree.get_head();
     if head.view == View::Timely {

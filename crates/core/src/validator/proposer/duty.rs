@@ -3,12 +3,14 @@
 use super::{
     auction::Auction,
     observations::{ObservationCollection, Publication},
+    supply,
+    support::{Prospect, list_timeouts},
 };
 use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
 use slotsim_types::{
-    Aggregate, Announcement, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, SigningDomain, Slot,
-    Statement, StatementKind,
+    Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, SigningDomain, Slot,
+    Statement, StatementKind, Timer, View,
 };
 use std::sync::Arc;
 
@@ -28,6 +30,7 @@ pub struct Duty {
     broadcasts: Vec<Broadcast>,
     broadcast_count: u64,
     responsive: Bitmap,
+    are_timeouts_set: bool,
 }
 
 impl Duty {
@@ -40,6 +43,7 @@ impl Duty {
             broadcasts: Vec::new(),
             broadcast_count: 0,
             responsive: Bitmap::default(),
+            are_timeouts_set: false,
         }
     }
 
@@ -50,7 +54,7 @@ impl Duty {
         relay: NodeId,
         aggregate: Arc<Aggregate>,
     ) {
-        if matches!(aggregate.statement.kind, StatementKind::Observation(_)) {
+        if aggregate.statement.kind.get_view().is_some() {
             follower.chain.fetch_observed_block(context, relay, &aggregate);
             return self.observations.add_aggregate(follower, relay, aggregate);
         }
@@ -86,27 +90,56 @@ impl Duty {
     pub fn try_propose(&mut self, context: &mut Context, follower: &Follower) -> bool {
         let (config, head_slot) = (context.config, follower.chain.tree.get_head().reference.slot);
         if !(config.get_slot_start(self.slot)..config.get_prevote_deadline(self.slot)).contains(&context.now)
-            || (self.slot > head_slot + MAX_SLOTS_WITHOUT_QUORUM && !self.observations.has_quorum(context, follower))
+            || (self.slot > head_slot + MAX_SLOTS_WITHOUT_QUORUM && !self.observations.has_quorum(context, head_slot))
         {
             return false;
         }
-        let Some(bid) = self.auction.select_bid(context, follower) else { return false };
+        let Some((bid, has_valid_evidence)) = self.auction.select_bid(context, follower, &self.observations) else {
+            if !std::mem::replace(&mut self.are_timeouts_set, true) {
+                for timeout in list_timeouts(config) {
+                    context.set_timer(config.get_slot_start(self.slot) + timeout, Timer::SlotStart(self.slot));
+                }
+            }
+            return false;
+        };
+        self.propose(context, follower, &bid, has_valid_evidence);
+        true
+    }
+
+    fn propose(&mut self, context: &mut Context, follower: &Follower, bid: &Bid, has_valid_evidence: bool) {
         let signature = context.sign(SigningDomain::Block, bid.header.get_digest());
-        let block = Arc::new(Block { bid, signature });
+        let block = Arc::new(Block { bid: bid.clone(), signature });
         self.collection = Some((Statement::new_prevote(block.get_ref()), Collector::default()));
         context.report(Event::Proposed(block.clone()));
         // The winner comes first, because its proof is on the critical path.
         context.send(block.builder, Message::Announcement(Announcement::Block(block.clone())));
-        self.announce(context, follower, Announcement::Block(block));
-        true
+        let parent = follower.chain.tree.find_entry(&block.get_parent()).expect("the bid was validated");
+        let prospect = Prospect::new(follower, &self.observations, parent, &bid.header, has_valid_evidence);
+        let mut needed_proof = None;
+        if block.parent_proof.is_some() {
+            supply::request_shard_push(context, &prospect, self.auction.iter_bidders(parent.reference, View::Timely));
+            needed_proof = supply::find_needed_proof(context, &prospect, self.slot);
+        }
+        let announcement = match prospect.find_attachment() {
+            Some(evidence) => Announcement::BlockWithEvidence(block, evidence.clone()),
+            None => Announcement::Block(block),
+        };
+        self.announce(context, follower, announcement);
+        if let Some((proof, holders)) = needed_proof {
+            self.start_broadcast(context, follower, proof, context.config.relay_count as usize, Some(&holders));
+        }
+    }
+
+    pub fn mark_observations_overdue(&mut self) {
+        self.observations.is_overdue = true;
     }
 
     pub fn publish_observations(&mut self, context: &mut Context, follower: &Follower) {
         while let Some(publication) = self.observations.poll_publication(context, follower) {
             match publication {
                 Publication::Evidence(evidence) => {
-                    self.auction.trust_evidence(evidence.clone());
-                    send_to_builders(context, &Announcement::Observations(Arc::new(vec![evidence])));
+                    self.auction.trust_evidence(&evidence);
+                    send_to_builders(context, &Announcement::Observations(evidence));
                 }
                 Publication::Quorum(aggregates) => {
                     self.announce(context, follower, Announcement::Observations(Arc::new(aggregates)))

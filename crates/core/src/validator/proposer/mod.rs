@@ -4,6 +4,8 @@
 mod auction;
 mod duty;
 mod observations;
+mod supply;
+mod support;
 mod takeover;
 
 use crate::aggregation::Round;
@@ -84,9 +86,10 @@ impl Proposer {
     }
 
     pub fn request_observations(&mut self, context: &mut Context, follower: &Follower, observed_slot: Slot) {
-        if let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == observed_slot + 1)
-            && self.takeover.is_proposer(context, follower, duty.slot)
-        {
+        let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == observed_slot + 1) else { return };
+        duty.mark_observations_overdue();
+        if self.takeover.is_proposer(context, follower, duty.slot) {
+            duty.publish_observations(context, follower);
             duty.request_observations(context, follower);
         }
     }

@@ -1,8 +1,10 @@
-//! A proposer's collection of the previous slot's observations into evidence (O3) and into a quorum (R2).
+//! A proposer's collection of the previous slot's observations into evidence (O3, O4) and into a quorum (R2).
 
 use crate::aggregation::Collector;
 use crate::follower::Follower;
-use slotsim_types::{Aggregate, Bitmap, BlockRef, Context, NodeId, Slot, Statement, StatementKind, View};
+use slotsim_types::{
+    Aggregate, Bitmap, BlockRef, Context, Event, Evidence, NodeId, Slot, Statement, StatementKind, View,
+};
 use std::sync::Arc;
 
 /// Honest validators name only a few blocks in one slot. Smaller aggregates beyond this many are left out.
@@ -10,7 +12,7 @@ const MAX_QUORUM_STATEMENTS: usize = 16;
 
 pub enum Publication {
     /// For the builders.
-    Evidence(Arc<Aggregate>),
+    Evidence(Evidence),
     /// For every node, after a slot without a vote certificate.
     Quorum(Vec<Arc<Aggregate>>),
 }
@@ -18,7 +20,11 @@ pub enum Publication {
 pub struct ObservationCollection {
     slot: Slot,
     collector: Collector,
-    published_evidence: Vec<(BlockRef, View)>,
+    /// Apart from the observations, because they show no lock and so must not count toward R2.
+    uncertified_views: Collector,
+    evidence: Vec<(BlockRef, View, Evidence)>,
+    /// The observations have had their time, so `timely` evidence is no longer held back until it is conclusive.
+    pub is_overdue: bool,
     is_quorum_published: bool,
 }
 
@@ -27,13 +33,19 @@ impl ObservationCollection {
         ObservationCollection {
             slot,
             collector: Collector::default(),
-            published_evidence: Vec::new(),
+            uncertified_views: Collector::default(),
+            evidence: Vec::new(),
+            is_overdue: false,
             is_quorum_published: false,
         }
     }
 
     pub fn add_aggregate(&mut self, follower: &Follower, relay: NodeId, aggregate: Arc<Aggregate>) {
-        self.collector.add_aggregate(&follower.protocol.groups, relay, aggregate);
+        let collector = match aggregate.statement.kind {
+            StatementKind::UncertifiedView(_) => &mut self.uncertified_views,
+            _ => &mut self.collector,
+        };
+        collector.add_aggregate(&follower.protocol.groups, relay, aggregate);
     }
 
     pub fn has_seen_invalid_aggregate(&self) -> bool {
@@ -44,10 +56,25 @@ impl ObservationCollection {
         self.collector.get_signers(|_| true)
     }
 
-    /// Returns whether a quorum is claimed to have observed blocks up to the head, as R2 counts them.
-    pub fn has_quorum(&self, context: &Context, follower: &Follower) -> bool {
-        let head_slot = follower.chain.tree.get_head().reference.slot;
-        self.collector.get_signers(|statement| statement.block.slot <= head_slot).len() >= context.config.get_quorum()
+    /// Returns the validators that are claimed to have `view` of `block`.
+    pub fn get_viewers(&self, block: BlockRef, view: View) -> Bitmap {
+        let is_counted = |statement: &Statement| statement.block == block && statement.kind.get_view() == Some(view);
+        let mut viewers = self.collector.get_signers(is_counted);
+        viewers.union_with(&self.uncertified_views.get_signers(is_counted));
+        viewers
+    }
+
+    pub fn find_evidence(&self, block: BlockRef, view: View) -> Option<&Evidence> {
+        self.evidence.iter().find(|known| (known.0, known.1) == (block, view)).map(|(_, _, evidence)| evidence)
+    }
+
+    pub fn has_evidence(&self, block: BlockRef) -> bool {
+        self.evidence.iter().any(|&(known, ..)| known == block)
+    }
+
+    /// Returns whether a quorum is claimed to have observed blocks up to `block_slot`, as R2 counts them.
+    pub fn has_quorum(&self, context: &Context, block_slot: Slot) -> bool {
+        self.collector.get_signers(|statement| statement.block.slot <= block_slot).len() >= context.config.get_quorum()
     }
 
     fn needs_quorum(&self, follower: &Follower) -> bool {
@@ -56,41 +83,78 @@ impl ObservationCollection {
 
     /// Returns the validators whose observations have arrived, if more are needed.
     pub fn get_observers_if_incomplete(&self, context: &Context, follower: &Follower) -> Option<Bitmap> {
-        let head = follower.chain.tree.get_head().reference;
-        let needs_evidence = follower.protocol.voting_rule.get_evidence_threshold(context.config, View::Late).is_some()
-            && self.published_evidence.iter().all(|&(block, _)| block != head);
+        let needs_evidence = follower.protocol.voting_rule.has_evidence(context.config)
+            && !self.has_evidence(follower.chain.tree.get_head().reference);
         let is_in_time = context.now < context.config.get_prevote_deadline(self.slot + 1);
         (is_in_time && (needs_evidence || self.needs_quorum(follower))).then(|| self.get_observers())
     }
 
     pub fn poll_publication(&mut self, context: &mut Context, follower: &Follower) -> Option<Publication> {
-        let (config, rule, head) =
-            (context.config, follower.protocol.voting_rule, follower.chain.tree.get_head().reference);
-        let recent_signers = &follower.chain.tree.get_head_certificate().signers;
-        for view in [View::Timely, View::Late] {
-            let statement = Statement { kind: StatementKind::Observation(view), slot: self.slot, block: head };
-            if !self.published_evidence.contains(&(head, view))
-                && let Some(evidence) = self.collector.build_aggregate(context, &statement, recent_signers, |merged| {
-                    rule.is_evidence(config, merged, head, view)
-                })
+        let block = follower.chain.tree.get_head().reference;
+        for view in [View::Late, View::Timely] {
+            if self.find_evidence(block, view).is_none()
+                && let Some(evidence) = self.build_evidence(context, follower, block, view)
             {
-                self.published_evidence.push((head, view));
+                self.evidence.push((block, view, evidence.clone()));
+                context.report(Event::EvidenceFormed { slot: self.slot + 1, block, view });
                 return Some(Publication::Evidence(evidence));
             }
         }
-        if !self.needs_quorum(follower) || !self.has_quorum(context, follower) {
+        self.build_quorum(context, follower).map(Publication::Quorum)
+    }
+
+    fn build_evidence(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+        block: BlockRef,
+        view: View,
+    ) -> Option<Evidence> {
+        let (config, rule) = (context.config, follower.protocol.voting_rule);
+        // Conclusive evidence spares every builder a second bid, and without faults it follows within milliseconds.
+        let needs_conclusion = view == View::Timely
+            && !self.is_overdue
+            && !self.has_evidence(block)
+            && context.now < config.get_slot_start(self.slot + 1);
+        let is_sufficient = |claim: &Aggregate| {
+            rule.meets_threshold(config, claim, view) && (!needs_conclusion || rule.is_conclusive(config, claim))
+        };
+        let recent_signers = &follower.chain.tree.get_head_certificate().signers;
+        let statement = Statement { kind: StatementKind::Observation(view), slot: self.slot, block };
+        if let Some(observations) = self.collector.build_aggregate(context, &statement, recent_signers, is_sufficient) {
+            return Some(Arc::new(vec![observations]));
+        }
+        // O4: some validators, or all, did not know at the deadline that the block was certified.
+        let uncertified_statement = Statement { kind: StatementKind::UncertifiedView(view), ..statement };
+        let claim = self.uncertified_views.iter_claims().find(|claim| claim.statement == uncertified_statement)?;
+        if !is_sufficient(&Aggregate { signers: self.get_viewers(block, view), ..claim.clone() }) {
             return None;
         }
-        let claims = self.collector.iter_claims().filter(|claim| claim.statement.block.slot <= head.slot);
+        let parts: Vec<_> = [(&mut self.collector, statement), (&mut self.uncertified_views, uncertified_statement)]
+            .into_iter()
+            .filter_map(|(collector, statement)| {
+                collector.build_aggregate(context, &statement, recent_signers, |_| true)
+            })
+            .collect();
+        rule.is_evidence(config, &parts, block, view).then(|| Arc::new(parts))
+    }
+
+    fn build_quorum(&mut self, context: &mut Context, follower: &Follower) -> Option<Vec<Arc<Aggregate>>> {
+        let head_slot = follower.chain.tree.get_head().reference.slot;
+        if !self.needs_quorum(follower) || !self.has_quorum(context, head_slot) {
+            return None;
+        }
+        let claims = self.collector.iter_claims().filter(|claim| claim.statement.block.slot <= head_slot);
         let mut statements: Vec<_> = claims.map(|claim| (claim.signers.len(), claim.statement)).collect();
         statements.sort_by_key(|&(signer_count, _)| std::cmp::Reverse(signer_count));
         statements.truncate(MAX_QUORUM_STATEMENTS);
+        let recent_signers = &follower.chain.tree.get_head_certificate().signers;
         let aggregates: Vec<_> = statements
             .iter()
             .filter_map(|(_, statement)| self.collector.build_aggregate(context, statement, recent_signers, |_| true))
             .collect();
         let observers: Bitmap = aggregates.iter().flat_map(|aggregate| aggregate.signers.iter()).collect();
-        self.is_quorum_published = observers.len() >= config.get_quorum();
-        self.is_quorum_published.then_some(Publication::Quorum(aggregates))
+        self.is_quorum_published = observers.len() >= context.config.get_quorum();
+        self.is_quorum_published.then_some(aggregates)
     }
 }

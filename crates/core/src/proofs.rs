@@ -1,0 +1,236 @@
+//! F1 to F4: a valid proof that one honest node holds reaches every other.
+//!
+//! Each group has two proof relays. They send the proof to their members and to the relays of a few other groups, so
+//! that it reaches every group within two further hops. Every other holder hands it to those relays.
+
+use crate::aggregation::Groups;
+use crate::chain::{Chain, Entry};
+use slotsim_types::{
+    Announcement, BlockRef, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
+};
+use std::sync::Arc;
+
+/// The validators that a builder asks for a missing proof. If a quorum is timely, all of them are late once in 6,561.
+const BUILDER_QUERY_COUNT: u32 = 8;
+const VALIDATOR_QUERY_COUNT: u32 = 2;
+
+/// A node's part in spreading the proof of one block.
+#[derive(Default)]
+pub struct Forwarding {
+    /// This node has relayed the proof, or has handed it to the relays.
+    is_forwarded: bool,
+    /// Another member of this validator's group has sent the proof.
+    is_received_from_group: bool,
+    /// The peers whose `ProofQuery` waits for the proof.
+    waiting_peers: Vec<NodeId>,
+    /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
+    offering_peers: Vec<NodeId>,
+}
+
+/// F1: relays a proof for its builder. It is sent before it is verified, as it may precede its block.
+pub fn relay_published_proof(
+    context: &mut Context,
+    groups: &Groups,
+    chain: &mut Chain,
+    proof: Arc<Proof>,
+    received_at: Nanos,
+) {
+    let block = proof.claim.block;
+    // A retry asks further members, which is needless where the first relays were only slow.
+    let is_redundant = chain.tree.find_entry(&block).is_some_and(|entry| {
+        let forwarding = &entry.forwarding;
+        let is_relay = find_relay_index(context, groups, chain, block.slot).is_some();
+        entry.proof.is_some() && if is_relay { forwarding.is_forwarded } else { forwarding.is_received_from_group }
+    });
+    if is_redundant {
+        return;
+    }
+    send_to_group(context, groups, &proof);
+    chain.import_proof(context, proof.clone(), received_at);
+    if let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) {
+        answer_queries(context, entry);
+        entry.forwarding.is_forwarded = true;
+        offer_to_other_groups(context, groups, chain, &proof);
+    }
+}
+
+/// Imports a proof that this node was not asked to relay.
+pub fn receive_proof(
+    context: &mut Context,
+    groups: &Groups,
+    chain: &mut Chain,
+    from: NodeId,
+    proof: Arc<Proof>,
+    received_at: Nanos,
+) {
+    let block = proof.claim.block;
+    let was_held = chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some());
+    chain.import_proof(context, proof.clone(), received_at);
+    let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) else {
+        return;
+    };
+    answer_queries(context, entry);
+    let is_from_validator = from != context.node && context.config.is_validator(from);
+    entry.forwarding.is_received_from_group |= is_from_validator && groups.are_in_one_group(from, context.node);
+    let needs_timer = !was_held && !entry.forwarding.is_received_from_group;
+    if is_from_validator && find_relay_index(context, groups, chain, block.slot).is_some() {
+        forward_proof(context, groups, chain, &block);
+    } else if needs_timer {
+        schedule_forwarding(context, block.slot);
+    }
+}
+
+/// F2: a proof from outside the group is forwarded after a timeout. A relay's copy usually arrives within it and
+/// makes that needless, as after a builder's retry to every member.
+pub fn schedule_forwarding(context: &mut Context, slot: Slot) {
+    context.set_timer(context.now + context.config.timing.relay_timeout, Timer::Proof(ProofTimer::Forward, slot));
+}
+
+fn forward_proof(context: &mut Context, groups: &Groups, chain: &mut Chain, block: &BlockRef) {
+    let is_relay = find_relay_index(context, groups, chain, block.slot).is_some();
+    let Some(Entry { proof: Some((proof, _)), forwarding, .. }) = chain.tree.find_entry_mut(block) else { return };
+    if (forwarding.is_received_from_group && !is_relay) || std::mem::replace(&mut forwarding.is_forwarded, true) {
+        return;
+    }
+    let proof = proof.clone();
+    if is_relay {
+        send_to_group(context, groups, &proof);
+    } else {
+        let group_index = groups.get_group_index(context.node).unwrap_or(context.node.as_usize() % groups.groups.len());
+        for relay in list_relays(groups, chain, group_index, block.slot) {
+            offer_proof(context, relay, &proof);
+        }
+    }
+    offer_to_other_groups(context, groups, chain, &proof);
+}
+
+fn list_relays(groups: &Groups, chain: &Chain, group_index: usize, slot: Slot) -> [NodeId; 2] {
+    groups.groups[group_index].list_proof_relays(slot, &chain.tree.get_head_certificate().signers)
+}
+
+/// Returns which of its group's two proof relays this node is, if either.
+fn find_relay_index(context: &Context, groups: &Groups, chain: &Chain, slot: Slot) -> Option<usize> {
+    let relays = list_relays(groups, chain, groups.get_group_index(context.node)?, slot);
+    relays.iter().position(|&relay| relay == context.node)
+}
+
+fn send_to_group(context: &mut Context, groups: &Groups, proof: &Arc<Proof>) {
+    for &member in &groups.get_group(context.node).members {
+        if member != context.node {
+            context.send(member, Message::Announcement(Announcement::Proof(proof.clone())));
+        }
+    }
+}
+
+/// A relay offers the proof to one relay of each successor group, and its group's other relay to the other one. Any
+/// other validator offers it to both.
+fn offer_to_other_groups(context: &mut Context, groups: &Groups, chain: &Chain, proof: &Arc<Proof>) {
+    let Some(group_index) = groups.get_group_index(context.node) else { return };
+    let slot = proof.claim.block.slot;
+    let own_index = find_relay_index(context, groups, chain, slot);
+    for successor in groups.iter_successors(group_index) {
+        for (index, relay) in list_relays(groups, chain, successor, slot).into_iter().enumerate() {
+            // The alternation joins the two sets of relays into one graph.
+            if own_index.is_none_or(|own_index| index == (own_index + successor) % 2) {
+                offer_proof(context, relay, proof);
+            }
+        }
+    }
+}
+
+/// F4: a large proof is sent only on request, because most recipients have it or are about to.
+fn offer_proof(context: &mut Context, peer: NodeId, proof: &Arc<Proof>) {
+    if context.config.has_small_proofs() {
+        context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
+    } else {
+        context.send(peer, Message::ProofOffer(proof.claim.block));
+    }
+}
+
+pub fn handle_offer(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
+    let Some(Entry { proof: None, forwarding, .. }) = chain.tree.find_entry_mut(block) else { return };
+    if !forwarding.offering_peers.contains(&peer) {
+        forwarding.offering_peers.push(peer);
+        if forwarding.offering_peers.len() == 1 {
+            schedule_request(context, peer, block.slot);
+        }
+    }
+}
+
+/// Leaves time for a copy that is already under way, from `peer` or another node.
+fn schedule_request(context: &mut Context, peer: NodeId, slot: Slot) {
+    let timeout = context.config.timing.relay_timeout + context.config.get_proof_transfer_time(peer, 1);
+    context.set_timer(context.now + timeout, Timer::Proof(ProofTimer::Request, slot));
+}
+
+fn request_offered_proof(context: &mut Context, entry: &mut Entry) {
+    let offering_peers = &mut entry.forwarding.offering_peers;
+    if entry.proof.is_none() && !offering_peers.is_empty() {
+        let peer = offering_peers.remove(0);
+        context.send(peer, Message::ProofRequest(entry.reference));
+        if !offering_peers.is_empty() {
+            schedule_request(context, peer, entry.reference.slot);
+        }
+    }
+}
+
+/// F3: asks a few validators for the proof of `entry`, unless this node has it. Each validator asks the next ones by
+/// id, so that a sole holder is asked too.
+pub fn query_proof(context: &mut Context, entry: &Entry) {
+    let (config, node, block) = (context.config, context.node, entry.reference);
+    if entry.proof.is_some() {
+        return;
+    }
+    let validator_count = config.validator_count;
+    let (first_index, query_count) = if config.is_validator(node) {
+        (node.0 + 1, VALIDATOR_QUERY_COUNT.min(validator_count - 1))
+    } else {
+        let index = derive_index(config.seed, "proof source", &[node.0.into(), block.slot.0], validator_count as usize);
+        (index as u32, BUILDER_QUERY_COUNT.min(validator_count))
+    };
+    for index in first_index..first_index + query_count {
+        context.send(NodeId(index % validator_count), Message::ProofQuery(block));
+    }
+}
+
+pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
+    if let Some(entry) = chain.tree.find_entry_mut(block)
+        && !entry.forwarding.waiting_peers.contains(&peer)
+    {
+        entry.forwarding.waiting_peers.push(peer);
+        answer_queries(context, entry);
+    }
+}
+
+fn answer_queries(context: &mut Context, entry: &mut Entry) {
+    let Some((proof, _)) = &entry.proof else { return };
+    for peer in entry.forwarding.waiting_peers.drain(..) {
+        // A builder has no time for an offer and a request, because its bid must follow.
+        if context.config.is_builder(peer) {
+            context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
+        } else {
+            offer_proof(context, peer, proof);
+        }
+    }
+}
+
+/// F3: at an observation deadline, schedules a validator's query for the head's proof. A proof that is only slightly
+/// late arrives before it.
+pub fn schedule_query(context: &mut Context, chain: &Chain) {
+    let head = chain.tree.get_head();
+    if head.proof.is_none() && head.reference.slot != Slot::GENESIS {
+        let at = context.now + context.config.timing.relay_timeout;
+        context.set_timer(at, Timer::Proof(ProofTimer::Query, head.reference.slot));
+    }
+}
+
+pub fn handle_timer(context: &mut Context, groups: &Groups, chain: &mut Chain, timer: ProofTimer, slot: Slot) {
+    for index in 0..chain.tree.get_slot_entries(slot).len() {
+        let entry = &mut chain.tree.get_slot_entries_mut(slot)[index];
+        match (timer, entry.reference) {
+            (ProofTimer::Forward, block) => forward_proof(context, groups, chain, &block),
+            (ProofTimer::Query, _) => query_proof(context, entry),
+            (ProofTimer::Request, _) => request_offered_proof(context, entry),
+        }
+    }
+}
