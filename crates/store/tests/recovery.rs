@@ -90,6 +90,14 @@ impl Model {
     }
 }
 
+/// Returns the shard and the certificate of a snapshot of `slot`.
+fn create_snapshot_writes(config: &Config, slot: Slot) -> [SnapshotWrite; 2] {
+    let snapshot = PayloadId { slot, commitment: Digest([7; 32]), length: SNAPSHOT_BYTES };
+    let aggregate = Arc::new(Aggregate::new_genesis_certificate(BlockRef::default()));
+    let certificate = Arc::new(SnapshotCertificate { snapshot, aggregate });
+    [SnapshotWrite::Shard(create_shard(config, snapshot)), SnapshotWrite::Certificate(certificate)]
+}
+
 struct Disk {
     directory: tempfile::TempDir,
     config: Arc<Config>,
@@ -130,6 +138,9 @@ impl Disk {
                 &mut store,
                 blocks.iter().flat_map(|block| create_slot_writes(&self.config, block)).flatten(),
             );
+            for block in blocks.iter().filter(|block| self.config.is_snapshot_block(block)) {
+                write_durably(&mut store, create_snapshot_writes(&self.config, block.slot).map(Write::Snapshot));
+            }
         }
         // Each opening writes a checkpoint, so after two the log no longer holds a copy of the archived data.
         drop(store);
@@ -360,6 +371,44 @@ fn disk_use_matches_estimate_with_and_without_retention() {
         assert_eq!([0, 798].map(has_shard), [retention.is_none(), true]);
         assert_eq!(recovered.missing_shards, []);
     }
+}
+
+#[test]
+fn expired_shards_stay_until_a_certified_snapshot_follows_them() {
+    let disk = Disk::new(Some(1));
+    let (mut store, chain) = (disk.open_store().0, create_proven_chain(&disk.config, 60, 2_000_000));
+    write_durably(&mut store, chain.iter().flat_map(|block| create_slot_writes(&disk.config, block)).flatten());
+    let mut expected = SnapshotCustody::default();
+    let writes = [32, 48].into_iter().flat_map(|slot| create_snapshot_writes(&disk.config, Slot(slot)));
+    for (write, (first_slot, file_count)) in writes.zip([(1, 1), (32, 2), (32, 3), (48, 2)]) {
+        expected.apply(write.clone());
+        write_durably(&mut store, [Write::Snapshot(write)]);
+        drop(store);
+        disk.apply_fault(DiskFault::DropUnsynced);
+        let recovered;
+        (store, recovered) = disk.open_store();
+        assert_eq!((&recovered.snapshot_custody, &recovered.missing_shards[..]), (&expected, &[][..]));
+        let read_shard = |payload| store.get_reader().read_shard(payload).unwrap();
+        assert!(expected.shards.iter().all(|shard| read_shard(shard.payload).as_ref() == Some(shard)));
+        let first_block = chain.iter().find(|block| read_shard(block.get_payload_id()).is_some()).unwrap();
+        assert_eq!(first_block.slot, Slot(first_slot));
+        let names = fs::read_dir(disk.directory.path()).unwrap().map(|entry| entry.unwrap().file_name());
+        assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("snapshot-")).count(), file_count);
+    }
+}
+
+#[test]
+fn lost_snapshot_shard_is_reported_and_stale_disk_has_no_later_snapshot() {
+    let disk = Disk::new(Some(1));
+    disk.write_proven_history(72, 2_000_000);
+    let (mut store, recovered) = disk.open_store();
+    let snapshot = recovered.snapshot_custody.certificate.unwrap().snapshot;
+    fs::write(disk.get_path("snapshot-shard-0000000064"), [1; 100]).unwrap();
+    assert_eq!(store.get_reader().read_shard(snapshot).unwrap(), None);
+    assert_eq!(store.take_damage().unwrap(), [Damage::Shard(snapshot)]);
+    drop(store);
+    disk.apply_fault(DiskFault::Stale { slot_count: 20 });
+    assert_eq!(disk.open_store().1.snapshot_custody, SnapshotCustody::default());
 }
 
 #[test]

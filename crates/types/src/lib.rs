@@ -21,6 +21,7 @@ mod proposer;
 mod random;
 mod record;
 mod repair;
+mod retention;
 mod store;
 mod transport;
 
@@ -42,5 +43,6 @@ pub use proposer::*;
 pub use random::*;
 pub use record::*;
 pub use repair::*;
+pub use retention::*;
 pub use store::*;
 pub use transport::*;

@@ -2,16 +2,14 @@
 
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Blob, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, Header, NodeId, PayloadId, Proof, RepairMessage, Slot, Statement, Transfer,
+    GossipMessage, Header, NodeId, PayloadId, Proof, RepairMessage, SNAPSHOT_BYTES, Slot, SnapshotCertificate,
+    Statement, Transfer,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
 /// Bytes of transport framing that the link model adds to every message.
 const FRAME_OVERHEAD_BYTES: usize = 64;
-
-/// The bytes of a state snapshot on a link: 100,000 accounts of 16 bytes.
-const SNAPSHOT_WIRE_BYTES: usize = 1_600_000;
 
 /// A proof up to this size is a control message, and travels inside the bids and the block that carry it.
 const MAX_SMALL_PROOF_BYTES: u32 = 8192;
@@ -90,7 +88,7 @@ pub enum Message {
         target: BlockRef,
     },
     SyncResponse(Arc<ChainSegment>),
-    /// From a builder to a builder: requests the state with this root.
+    /// Asks a builder for the state with this root.
     SnapshotRequest(Digest),
     Snapshot(Blob),
     /// From the builder that a client called to the other builders.
@@ -107,6 +105,11 @@ pub enum Message {
         validators: Arc<Bitmap>,
     },
     Repair(RepairMessage),
+    /// From the holder of a shard of a coded snapshot to a collector (C3).
+    SnapshotAttestation(Attestation),
+    SnapshotCertificateRequest,
+    /// From a collector to every validator, or the response to a request; `None` if the sender has no certificate.
+    SnapshotCertificate(Option<Arc<SnapshotCertificate>>),
 }
 
 /// The queue of a link that a message uses.
@@ -191,7 +194,10 @@ impl Message {
                     segment.get_wire_size() + paddings.sum::<usize>()
                 }
                 Message::SnapshotRequest(_) => size_of::<Digest>(),
-                Message::Snapshot(_) => SNAPSHOT_WIRE_BYTES,
+                Message::Snapshot(_) => SNAPSHOT_BYTES as usize,
+                Message::SnapshotAttestation(attestation) => Statement::WIRE_SIZE + attestation.signature.0.len(),
+                Message::SnapshotCertificateRequest => 0,
+                Message::SnapshotCertificate(certificate) => certificate.as_ref().map_or(0, |it| it.get_wire_size()),
                 Message::Transfer(_) => size_of::<Transfer>(),
                 Message::Heartbeat(_) => size_of::<Slot>(),
                 Message::ShardPushRequest { validators, .. } => PayloadId::WIRE_SIZE + validators.get_wire_size(),

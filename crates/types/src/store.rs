@@ -4,11 +4,10 @@
 //! validator's shards of the proven blocks below the tip, its [`SnapshotCustody`], a builder's snapshot, and the
 //! [`WorkingSet`].
 
-mod retention;
-
-pub use retention::*;
-
-use crate::{Aggregate, Block, BlockRef, ChainSegment, ExecutionState, Fragment, PayloadId, Proof, Slot};
+use crate::{
+    Aggregate, Block, BlockRef, ChainSegment, ExecutionState, Fragment, PayloadId, Proof, Slot, SnapshotCustody,
+    SnapshotWrite,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 

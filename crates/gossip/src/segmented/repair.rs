@@ -226,10 +226,10 @@ impl Repair {
         }
     }
 
-    /// Abandons the requests that have been inactive since `cutoff`.
-    fn expire_requests(&mut self, cutoff: Nanos) {
+    /// Abandons the requests that have been inactive for `timeout`.
+    fn expire_requests(&mut self, context: &Context, timeout: Nanos) {
         for stripe in 0..self.downloads.len() {
-            if self.downloads[stripe].last_active_at <= cutoff {
+            if context.has_timed_out(self.downloads[stripe].last_active_at, timeout) {
                 self.abandon_request(stripe);
             }
         }
@@ -244,7 +244,7 @@ impl Repair {
 
     /// Requests each incomplete stripe that an idle peer has offered.
     fn request_offered(&mut self, context: &mut Context, forest: &Forest, assembly: &Assembly) {
-        self.expire_requests(context.now - get_request_timeout(context.config, forest, &assembly.id));
+        self.expire_requests(context, get_request_timeout(context.config, forest, &assembly.id));
         for offset in 0..self.stripes.count {
             // Nodes start with different stripes, so that they have something to offer each other.
             let stripe = (offset + context.node.0) % self.stripes.count;
