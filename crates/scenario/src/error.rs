@@ -10,6 +10,8 @@ const MIN_SUGGESTION_SIMILARITY: f64 = 0.5;
 pub enum ScenarioError {
     #[error("cannot read scenario file {}: {cause}", path.display())]
     Unreadable { path: PathBuf, cause: io::Error },
+    #[error("scenario file {} sets no key; for the standard run, name the built-in scenario `standard`", .0.display())]
+    Empty(PathBuf),
     #[error("{0}")]
     UnknownScenario(String),
     /// `location` is `FILE:LINE`, a file name or a command-line option.

@@ -20,6 +20,7 @@ mod builtin;
 mod distribution;
 mod error;
 mod faults;
+mod latency_matrix;
 mod load;
 mod network;
 mod protocol;

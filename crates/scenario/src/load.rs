@@ -47,7 +47,14 @@ impl Scenario {
             return Scenario::parse(builtin.name, builtin.text, overrides, voting_rules);
         }
         match fs::read(path) {
-            Ok(bytes) => Scenario::parse(&name, &encoding_rs::UTF_8.decode(&bytes).0, overrides, voting_rules),
+            Ok(bytes) => {
+                let text = encoding_rs::UTF_8.decode(&bytes).0;
+                // Such a file is more often a failed script's output than a request for 50,000 slots.
+                if toml::from_str::<Table>(&text).is_ok_and(|table| table.iter().all(is_empty_table)) {
+                    return Err(ScenarioError::Empty(path.into()));
+                }
+                Scenario::parse(&name, &text, overrides, voting_rules)
+            }
             Err(cause) if cause.kind() == io::ErrorKind::NotFound && path.extension().is_none() => {
                 let names = BUILTIN_SCENARIOS.map(|builtin| builtin.name);
                 Err(ScenarioError::UnknownScenario(describe_unknown_name("file or built-in scenario", &name, &names)))
@@ -75,13 +82,16 @@ impl Scenario {
             (overrides.assignments.iter().map(|assignment| (assignment.clone(), format!("--set {assignment}"))))
                 .chain(overrides.slots.map(|slots| (format!("slots={slots}"), format!("--slots {slots}"))))
                 .chain(overrides.seed.map(|seed| (format!("seed={seed}"), format!("--seed {seed}"))));
-        let mut tree =
-            Value::try_from(&settings).map_err(|error| sources.locate_error(SettingError::new("", error)))?;
-        for (assignment, option) in options {
-            let key = apply_assignment(&mut tree, &assignment).map_err(|error| error.locate_at(&option, None))?;
-            sources.options.push((key, option));
+        // Every node process parses its scenario without options, and a long list of overrides makes this copy slow.
+        if *overrides != Overrides::default() {
+            let mut tree =
+                Value::try_from(&settings).map_err(|error| sources.locate_error(SettingError::new("", error)))?;
+            for (assignment, option) in options {
+                let key = apply_assignment(&mut tree, &assignment).map_err(|error| error.locate_at(&option, None))?;
+                sources.options.push((key, option));
+            }
+            settings = deserialize_value(tree).map_err(|error| sources.locate_error(error))?;
         }
-        settings = deserialize_value(tree).map_err(|error| sources.locate_error(error))?;
 
         // Validation precedes truncation, so that errors cite the indices that the entries have in the file.
         let slot_count = settings.slots;
@@ -92,6 +102,11 @@ impl Scenario {
         }
         Scenario::resolve_settings(settings, voting_rules).map_err(|error| sources.locate_error(error))
     }
+}
+
+/// Returns whether an entry is a table that sets nothing. An empty `[trace]` turns tracing on.
+fn is_empty_table((key, value): (&String, &Value)) -> bool {
+    key != "trace" && value.as_table().is_some_and(|table| table.iter().all(is_empty_table))
 }
 
 /// Removes whatever is scheduled beyond `settings.slots`.

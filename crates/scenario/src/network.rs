@@ -1,17 +1,18 @@
 //! Validates the `[network]` table and resolves it to a [`Topology`].
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
-use crate::settings::{ClassSettings, GossipName, NetworkSettings, NodeOverride, ProfileName, Settings};
-use crate::units::{Bandwidth, Duration, Share};
+use crate::latency_matrix::resolve_matrix;
+use crate::settings::{ClassSettings, GossipName, NodeOverride, ProfileName, Settings};
+use crate::units::{Bandwidth, Duration, Proportion, Share};
 use crate::{NodeGroup, NodeSet};
 use slotsim_link::{LinkClass, NodeAssignment, Profile, Region, Topology, TopologyOptions};
-use slotsim_types::{Config, Nanos, SECOND, derive_random};
+use slotsim_types::{Config, SECOND, derive_random};
 use std::ops::RangeInclusive;
 
 /// The most regions, and the most classes.
 const MAX_ENTRY_COUNT: usize = 256;
 
-const LATENCY_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(60 * SECOND);
+pub(crate) const LATENCY_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(60 * SECOND);
 const BANDWIDTH_RANGE: RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth(1_000_000_000_000);
 
 /// Shares may miss 100% by this much, so that three of `33.3%` are accepted.
@@ -19,7 +20,7 @@ const SHARE_SUM_TOLERANCE: Share = Share::from_percent(1);
 
 pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingResult<Topology> {
     let network = &settings.network;
-    let profile = resolve_profile(network)?;
+    let profile = resolve_profile(settings)?;
     let mut assignments = profile.assign_nodes(config.seed, config.validator_count, config.builder_count);
     for (index, node_override) in network.overrides.iter().enumerate() {
         let seed = derive_random(config.seed, "link-override", &[index as u64]);
@@ -46,19 +47,22 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
     Ok(Topology::new(&profile, &assignments, options))
 }
 
-fn resolve_profile(network: &NetworkSettings) -> SettingResult<Profile> {
+fn resolve_profile(settings: &Settings) -> SettingResult<Profile> {
+    let network = &settings.network;
     let mut profile = match network.profile {
         ProfileName::Global => Profile::new_global(),
         ProfileName::Lan => Profile::new_lan(),
     };
     if let Some(regions) = &network.regions {
-        check_entries("regions", regions.iter().map(|region| (region.name.as_str(), region.share)).collect())?;
+        let weights =
+            resolve_weights("regions", regions.iter().map(|region| (region.name.as_str(), region.share)).collect())?;
         profile.regions =
-            regions.iter().map(|region| Region { name: region.name.clone(), weight: region.share.0 }).collect();
+            regions.iter().zip(weights).map(|(region, weight)| Region { name: region.name.clone(), weight }).collect();
     }
     let region_count = profile.regions.len();
     match &network.round_trip_times {
-        Some(rows) => profile.round_trip_times = resolve_matrix(rows, region_count)?,
+        // Runs that recorded version 1 took every zero literally.
+        Some(rows) => profile.round_trip_times = resolve_matrix(rows, &profile.regions, settings.format_version == 1)?,
         None if network.regions.is_some() => {
             let message =
                 format!("`round_trip_times` is missing; expected {region_count} rows of {region_count} times");
@@ -67,18 +71,21 @@ fn resolve_profile(network: &NetworkSettings) -> SettingResult<Profile> {
         None => {}
     }
     if let Some(classes) = &network.classes {
-        check_entries("classes", classes.iter().map(|class| (class.name.as_str(), class.share)).collect())?;
+        let weights =
+            resolve_weights("classes", classes.iter().map(|class| (class.name.as_str(), class.share)).collect())?;
         profile.classes = classes
             .iter()
             .enumerate()
-            .map(|(index, class)| resolve_class(class).map_err(|error| error.prefix_key(format!("classes.{index}"))))
+            .map(|(index, class)| {
+                resolve_class(class, weights[index]).map_err(|error| error.prefix_key(format!("classes.{index}")))
+            })
             .collect::<SettingResult<_>>()?;
     }
     Ok(profile)
 }
 
-/// Checks that the names of regions or classes are distinct and that their shares sum to 100%.
-fn check_entries(key: &str, entries: Vec<(&str, Share)>) -> SettingResult {
+/// Checks that the names of regions or classes are distinct, and returns their shares in parts per billion.
+fn resolve_weights(key: &str, entries: Vec<(&str, Proportion)>) -> SettingResult<Vec<u64>> {
     if entries.len() > MAX_ENTRY_COUNT {
         return Err(SettingError::new(key, format!("{} entries exceed the limit of {MAX_ENTRY_COUNT}", entries.len())));
     }
@@ -87,33 +94,33 @@ fn check_entries(key: &str, entries: Vec<(&str, Share)>) -> SettingResult {
             return Err(SettingError::new(format!("{key}.{index}.name"), format!("`{name}` is defined twice")));
         }
     }
-    let total = Share(entries.iter().map(|(_, share)| share.0).sum());
-    if total.0.abs_diff(Share::ONE.0) > SHARE_SUM_TOLERANCE.0 {
-        return Err(SettingError::new(key, format!("the shares sum to {total}; expected 100%")));
-    }
-    Ok(())
+    let values = entries.iter().map(|(_, proportion)| match proportion {
+        Proportion::Percentage(share) => share.as_f64(),
+        Proportion::Number(number) => *number,
+    });
+    let total: f64 = values.clone().sum();
+    let is_complete = |unit: f64| Share::from_f64(total / unit).0.abs_diff(Share::ONE.0) <= SHARE_SUM_TOLERANCE.0;
+    let are_numbers = entries.iter().all(|(_, proportion)| matches!(proportion, Proportion::Number(_)));
+    let unit = if is_complete(1.0) {
+        1.0
+    } else if are_numbers
+        && total.is_normal()
+        && (values.clone().all(|value| value.fract() == 0.0) || is_complete(100.0))
+    {
+        total
+    } else {
+        let total = Share::from_f64(total);
+        let message =
+            format!("the shares sum to {total}; expected 100%, or node counts (whole numbers) in every entry");
+        return Err(SettingError::new(key, message));
+    };
+    Ok(values.map(|value| Share::from_f64(value / unit).0).collect())
 }
 
-fn resolve_matrix(rows: &[Vec<Duration>], region_count: usize) -> SettingResult<Vec<Vec<Nanos>>> {
-    let check_length = |key: &str, length: usize| match length == region_count {
-        true => Ok(()),
-        false => {
-            Err(SettingError::new(key, format!("found {length} entries; expected one per region, {region_count}")))
-        }
-    };
-    check_length("round_trip_times", rows.len())?;
-    let resolve_row = |(row_index, row): (usize, &Vec<Duration>)| {
-        let key = format!("round_trip_times.{row_index}");
-        check_length(&key, row.len())?;
-        row.iter().map(|time| Ok(check_range(&key, *time, LATENCY_RANGE)?.0)).collect()
-    };
-    rows.iter().enumerate().map(resolve_row).collect()
-}
-
-fn resolve_class(class: &ClassSettings) -> SettingResult<LinkClass> {
+fn resolve_class(class: &ClassSettings, weight: u64) -> SettingResult<LinkClass> {
     Ok(LinkClass {
         name: class.name.clone(),
-        weight: class.share.0,
+        weight,
         uplink_bits_per_second: check_range("uplink", class.uplink, BANDWIDTH_RANGE)?.0,
         downlink_bits_per_second: check_range("downlink", class.downlink, BANDWIDTH_RANGE)?.0,
         access_latency: check_range("access_latency", class.access_latency.unwrap_or(Duration(0)), LATENCY_RANGE)?.0,

@@ -1,6 +1,6 @@
 //! The keys of a scenario file and their defaults. The doc comments become the descriptions in the JSON Schema.
 
-use crate::units::{Bandwidth, Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
+use crate::units::{Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime};
 use crate::{Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -155,8 +155,8 @@ define_table! {
         jitter: Share = Share::from_percent(10),
         /// A link drops a message that would wait longer than this in its queue.
         max_queue_delay: SlotTime = SlotTime::from_percent(100),
-        /// Real-world round-trip times between regions: one row and one column per region.
-        round_trip_times: Option<Vec<Vec<Duration>>> = None,
+        /// Real-world round-trip times between regions: a square matrix, or one triangle with its diagonal.
+        round_trip_times: Option<Vec<Vec<MatrixEntry>>> = None,
         regions: Option<Vec<RegionSettings>> = None,
         /// Kinds of connection. Validators get them by share; builders get the one with the fastest uplink.
         classes: Option<Vec<ClassSettings>> = None,
@@ -242,8 +242,8 @@ pub struct CostOverride {
 #[serde(deny_unknown_fields, expecting = "a table")]
 pub struct RegionSettings {
     pub name: String,
-    /// The share of nodes. The shares of all regions sum to 100%.
-    pub share: Share,
+    /// The share of nodes. The shares of all regions sum to 100%, or are all node counts.
+    pub share: Proportion,
 }
 
 /// A kind of connection, in real-world units.
@@ -251,8 +251,8 @@ pub struct RegionSettings {
 #[serde(deny_unknown_fields, expecting = "a table")]
 pub struct ClassSettings {
     pub name: String,
-    /// The share of validators. The shares of all classes sum to 100%.
-    pub share: Share,
+    /// The share of validators. The shares of all classes sum to 100%, or are all node counts.
+    pub share: Proportion,
     pub uplink: Bandwidth,
     pub downlink: Bandwidth,
     /// One-way latency that this end adds to every message. Default: none.

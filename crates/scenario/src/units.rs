@@ -84,6 +84,19 @@ pub enum Amount {
     Time(SlotTime),
 }
 
+/// An entry of a matrix of times. `None` is a blank one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MatrixEntry(pub Option<Duration>);
+
+/// The nodes of one region or class. The other entries of its list decide whether a number is a share or a count.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Proportion {
+    Percentage(Share),
+    Number(f64),
+}
+
+impl_text_value!(MatrixEntry, "string", "a duration such as \"90ms\", or \"\" for that of the opposite direction");
+impl_text_value!(Proportion, ["string", "number"], "a share such as \"25%\" or 0.25, or a node count");
 impl_text_value!(Duration, "string", "a duration such as \"900ms\" or \"1.2s\"");
 impl_text_value!(Size, "string", "a size such as \"50kB\", \"2MB\" or \"64KiB\"");
 impl_text_value!(Bandwidth, "string", "a bandwidth such as \"50Mbit/s\" or \"1Gbit/s\"");
@@ -101,6 +114,11 @@ impl Share {
 
     pub const fn from_percent(percent: u64) -> Share {
         Share(percent * (BILLION / 100))
+    }
+
+    /// Rounds a non-negative `ratio` to a share.
+    pub fn from_f64(ratio: f64) -> Share {
+        Share((ratio * BILLION as f64).round() as u64)
     }
 
     pub fn as_f64(self) -> f64 {
@@ -150,11 +168,30 @@ fn format_with_unit(formatter: &mut fmt::Formatter, value: i128, units: &[(i128,
     write!(formatter, "{sign}{}{unit}", decimal.trim_end_matches('0').trim_end_matches('.'))
 }
 
+/// Splits `text` into a finite, non-negative number, which may have an exponent, and the letters that follow it.
+fn split_quantity(text: &str) -> Option<(f64, &str)> {
+    let (number, unit) = text.split_at(text.trim_end_matches(char::is_alphabetic).len());
+    Some((parse_number(number)?, unit))
+}
+
+fn parse_number(text: &str) -> Option<f64> {
+    text.trim().parse().ok().filter(|number: &f64| number.is_finite() && number.is_sign_positive())
+}
+
+/// Returns the nanoseconds of an unsigned duration. One number is rounded, where `humantime` would refuse a fraction of
+/// a nanosecond.
+fn parse_nanos(text: &str) -> Option<f64> {
+    let parse_exactly = |text: &str| humantime::parse_duration(&text.to_lowercase()).ok();
+    match split_quantity(text) {
+        Some((number, unit)) => Some((number * parse_exactly(&format!("1{unit}"))?.as_nanos() as f64).round()),
+        None => Some(parse_exactly(text)?.as_nanos() as f64),
+    }
+}
+
 /// Parses a number with a decimal or binary prefix. The result is rounded, where `bytesize` would truncate `4.1MB`.
 fn parse_prefixed_number(text: &str) -> Option<u64> {
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let (number, unit) = split_quantity(text)?;
     let scale = format!("1{unit}").parse::<bytesize::ByteSize>().ok()?.as_u64();
-    let number = number.trim().parse::<f64>().ok().filter(|number| *number >= 0.0)?;
     Some((number * scale as f64).round() as u64)
 }
 
@@ -164,12 +201,12 @@ impl FromStr for Duration {
     fn from_str(text: &str) -> Result<Duration, String> {
         require_unit(text, "ms")?;
         let sign = if text.starts_with('-') { -1 } else { 1 };
-        let duration = humantime::parse_duration(&text.strip_prefix(['-', '+']).unwrap_or(text).to_lowercase())
-            .map_err(|_| format!("`{text}` is not a duration; expected a form such as \"900ms\" or \"1.2s\""))?;
-        if duration.as_nanos() > MAX_DURATION as u128 {
+        let nanos = parse_nanos(text.strip_prefix(['-', '+']).unwrap_or(text))
+            .ok_or_else(|| format!("`{text}` is not a duration; expected a form such as \"900ms\" or \"1.2s\""))?;
+        if nanos > MAX_DURATION as f64 {
             return Err(format!("`{text}` exceeds the longest supported duration of 7 days"));
         }
-        Ok(Duration(sign * duration.as_nanos() as Nanos))
+        Ok(Duration(sign * nanos as Nanos))
     }
 }
 
@@ -221,8 +258,10 @@ impl FromStr for Share {
     fn from_str(text: &str) -> Result<Share, String> {
         let (number, divisor) = text.strip_suffix('%').map_or((text, 1.0), |number| (number.trim(), 100.0));
         match number.parse::<f64>().map(|number| number / divisor) {
-            Ok(share) if (0.0..=MAX_SHARE).contains(&share) => Ok(Share((share * BILLION as f64).round() as u64)),
-            _ => Err(format!("`{text}` is not a valid share; expected a non-negative value such as \"25%\"")),
+            Ok(share) if (0.0..=MAX_SHARE).contains(&share) => Ok(Share::from_f64(share)),
+            _ => Err(format!(
+                "`{text}` is not a share; expected a percentage such as \"25%\", or a fraction such as 0.25"
+            )),
         }
     }
 }
@@ -276,6 +315,42 @@ impl fmt::Display for Amount {
         match self {
             Amount::Number(share) => share.as_f64().fmt(formatter),
             Amount::Time(time) => time.fmt(formatter),
+        }
+    }
+}
+
+impl FromStr for MatrixEntry {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<MatrixEntry, String> {
+        match text {
+            "" | "-" => Ok(MatrixEntry(None)),
+            _ if parse_number(text) == Some(0.0) => Ok(MatrixEntry(Some(Duration(0)))),
+            _ => text.parse().map(|time| MatrixEntry(Some(time))),
+        }
+    }
+}
+
+impl fmt::Display for MatrixEntry {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.map_or(Ok(()), |time| time.fmt(formatter))
+    }
+}
+
+impl FromStr for Proportion {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Proportion, String> {
+        parse_number(text)
+            .map_or_else(|| text.parse().map(Proportion::Percentage), |number| Ok(Proportion::Number(number)))
+    }
+}
+
+impl fmt::Display for Proportion {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Proportion::Percentage(share) => share.fmt(formatter),
+            Proportion::Number(number) => number.fmt(formatter),
         }
     }
 }

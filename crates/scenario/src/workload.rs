@@ -161,7 +161,9 @@ pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistrib
         }
     }
     let total_share = Share(win_shares.iter().map(|share| share.0).sum());
-    if total_share > Share::ONE || (total_share == Share::ZERO && win_shares.len() == builder_count) {
+    // Each share was rounded.
+    let max_total_share = Share(Share::ONE.0 + win_shares.len() as u64);
+    if total_share > max_total_share || (total_share == Share::ZERO && win_shares.len() == builder_count) {
         let message = format!("the shares sum to {total_share}; expected more than 0% and at most 100%");
         return Err(SettingError::new("builders.win_shares", message));
     }

@@ -1,7 +1,7 @@
 use crate::*;
 
 #[track_caller]
-fn assert_error(text: &str, assignments: &[&str], expected_parts: &[&str]) {
+pub fn assert_error(text: &str, assignments: &[&str], expected_parts: &[&str]) {
     let message = try_parse_scenario(text, assignments).map(|_| ()).expect_err(text).to_string();
     for part in expected_parts {
         assert!(message.contains(part), "`{part}` is missing from: {message}");

@@ -4,6 +4,7 @@ mod diagnostics;
 mod faults;
 mod large_schedules;
 mod loading;
+mod spellings;
 mod workload;
 
 use slotsim_scenario::{Overrides, Scenario, ScenarioError};
