@@ -16,7 +16,7 @@ fn get_fixture_path(version: &str, name: &str) -> PathBuf {
 }
 
 /// Returns a workspace whose `out` is the directory `name` of `version`.
-fn extract_run(version: &str, name: &str) -> Workspace {
+pub fn extract_run(version: &str, name: &str) -> Workspace {
     let workspace = Workspace::new(1, "");
     let mut command = Command::new("tar");
     command.args(["--extract", "--no-same-owner", "--file"]).arg(get_fixture_path(version, &format!("{name}.tar.xz")));

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use slotsim_results::Audit;
+use slotsim_results::{Audit, find_chain_end};
 use slotsim_store::Reader;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, Slot};
 
@@ -30,6 +30,11 @@ pub trait Stores: Send + Sync {
 
     /// Allows reads to use every core of this machine. It is off while nodes run there.
     fn set_parallel(&self, is_parallel: bool);
+
+    /// Fails once a read was abandoned, so that its result says nothing about the stores.
+    fn check_access(&self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Stores in this machine's file system.
@@ -121,6 +126,17 @@ impl Audit for StoreAudit {
 
     fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
         self.stores.filter_holders(validators, payload, ShardSearch::Archive)
+    }
+
+    fn list_chain_ends(&mut self, starts: &[(NodeId, Slot)]) -> Vec<Slot> {
+        let stores = &self.stores;
+        let find_end =
+            |&(node, slot)| find_chain_end(slot, |after_slot, limit| stores.read_chain(node, after_slot, limit));
+        starts.par_iter().map(find_end).collect()
+    }
+
+    fn check_access(&self) -> std::io::Result<()> {
+        self.stores.check_access()
     }
 
     /// A rebuild reads W consecutive holders, so they are read together. One at a time, each costs a round trip.

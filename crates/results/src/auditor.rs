@@ -8,7 +8,7 @@ use crate::{
 use slotsim_types::{Backend, Bitmap, Blob, ExecutionState, NodeId, PayloadId, Slot};
 use std::sync::Arc;
 
-const CHAIN_READ_LIMIT: u32 = 256;
+pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
 
 /// Re-executes the proven payloads in slot order.
 pub(crate) struct Auditor {

@@ -150,11 +150,6 @@ impl RunDirectory {
         Ok(EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.1.config)
     }
 
-    /// Returns the format version of `evidence.bin`.
-    pub fn read_evidence_version(&self) -> Result<u32> {
-        Ok(EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.0.version)
-    }
-
     /// Reads `slots.csv`, ignoring an unterminated last line, which a running or killed run may leave.
     pub fn read_rows(&self) -> Result<Vec<SlotRow>> {
         let path = self.path.join(SLOTS_CSV_FILE);

@@ -1,6 +1,6 @@
 //! The compact record of a run. It is the checker's only input, during the run and in `check`.
 
-use crate::{RetrievalResult, histogram::Histogram};
+use crate::{RetrievalResult, histogram::Histogram, recheck::seal::Seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{
     Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, Statement, View,
@@ -25,6 +25,8 @@ pub(crate) enum Entry {
     Custody(CustodyAudit),
     /// It precedes the frame that it describes, unless it is the default.
     Conditions(Box<SlotConditions>),
+    /// At the start, at each `resume` and after `End`.
+    Seal(Seal),
 }
 
 /// Everything that happened during one slot of true time. Events in it may concern other slots.

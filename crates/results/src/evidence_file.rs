@@ -67,6 +67,8 @@ pub(crate) struct EvidenceReader {
     path: PathBuf,
     file: BufReader<File>,
     pub version: u32,
+    /// The header as it was written, without the defaults of later fields.
+    pub header_document: serde_json::Value,
     /// The offset that follows the last intact item.
     pub offset: u64,
 }
@@ -81,9 +83,16 @@ impl EvidenceReader {
         if !(1..=EVIDENCE_VERSION).contains(&found) {
             return Err(Error::UnsupportedVersion { path: path.to_owned(), found, expected: EVIDENCE_VERSION });
         }
-        let mut reader = Self { path: path.to_owned(), file, version: found, offset: PREFIX_BYTES };
+        let mut reader = Self {
+            path: path.to_owned(),
+            file,
+            version: found,
+            header_document: Default::default(),
+            offset: PREFIX_BYTES,
+        };
         let bytes = reader.read_item()?.ok_or("the header is truncated or fails its checksum").with_path(path)?;
-        let header = serde_json::from_slice(&bytes).with_path(path)?;
+        reader.header_document = serde_json::from_slice(&bytes).with_path(path)?;
+        let header = Header::deserialize(&reader.header_document).with_path(path)?;
         Ok((reader, header))
     }
 

@@ -1,9 +1,15 @@
 //! The files that a recorder writes as the run goes.
 
 use crate::{
-    CHECKPOINT_FILE, EVIDENCE_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE,
-    SlotRow, Summary, TRACE_FILE, auditor::Checkpoint, convert_csv_to_parquet, error::WithPath,
-    evidence_file::EvidenceWriter, trace::TraceWriter,
+    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE,
+    SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
+    auditor::Checkpoint,
+    convert_csv_to_parquet,
+    error::WithPath,
+    evidence::Entry,
+    evidence_file::EvidenceWriter,
+    recheck::seal::{create_final_seal, create_seal},
+    trace::TraceWriter,
 };
 use std::{fs::File, path::PathBuf};
 
@@ -17,8 +23,10 @@ pub(crate) struct RunFiles {
 
 impl RunFiles {
     /// Marks the run as incomplete, removes the results of an earlier attempt and starts `slots.csv`.
-    pub fn open(directory: &RunDirectory, evidence: EvidenceWriter, is_traced: bool) -> Result<RunFiles> {
+    pub fn open(directory: &RunDirectory, mut evidence: EvidenceWriter, is_traced: bool) -> Result<RunFiles> {
         directory.set_state(RunState::Incomplete)?;
+        evidence.append(&Entry::Seal(create_seal(directory, [MANIFEST_FILE])?))?;
+        evidence.sync()?;
         directory.remove_file(SUMMARY_FILE)?;
         directory.remove_file(SLOTS_PARQUET_FILE)?;
         let csv_path = directory.get_path().join(SLOTS_CSV_FILE);
@@ -59,6 +67,8 @@ impl RunFiles {
         convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
         File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;
         self.directory.write_json(SUMMARY_FILE, summary)?;
+        self.evidence.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some())?))?;
+        self.evidence.sync()?;
         if has_ended {
             self.directory.set_state(RunState::Complete)?;
             self.directory.remove_file(CHECKPOINT_FILE)?;

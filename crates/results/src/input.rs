@@ -1,5 +1,6 @@
 //! What an engine supplies besides the nodes' events.
 
+use crate::auditor::CHAIN_READ_LIMIT;
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Bitmap, ChainSegment, Fragment, Nanos, NodeId, PayloadId, Slot};
 use std::collections::BTreeMap;
@@ -57,6 +58,45 @@ pub trait Audit {
 
     /// Returns the shard of `payload` on the disk of `validator`, in custody or in the working set.
     fn read_shard(&mut self, validator: NodeId, payload: PayloadId) -> Option<Fragment>;
+
+    /// Returns [`find_chain_end`] for the disk of each node, from the slot that is paired with it.
+    fn list_chain_ends(&mut self, starts: &[(NodeId, Slot)]) -> Vec<Slot> {
+        let find_end =
+            |&(node, slot)| find_chain_end(slot, |after_slot, limit| self.read_chain(node, after_slot, limit));
+        starts.iter().map(find_end).collect()
+    }
+
+    /// Fails once a read was abandoned, so that its result says nothing about the disks.
+    fn check_access(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns the slot of the last block that `read_chain` reaches from `after_slot` without a hole, or else `after_slot`.
+pub fn find_chain_end(mut after_slot: Slot, mut read_chain: impl FnMut(Slot, u32) -> Option<ChainSegment>) -> Slot {
+    while let Some(slot) =
+        read_chain(after_slot, CHAIN_READ_LIMIT).and_then(|segment| Some(segment.blocks.last()?.slot))
+    {
+        after_slot = slot.max(after_slot + 1);
+    }
+    after_slot
+}
+
+/// What [`crate::check_run`] reads besides the files that a [`crate::Recorder`] writes.
+pub struct CheckSources<'a> {
+    /// The nodes' disks, or why they cannot be read.
+    pub stores: Result<&'a mut dyn Audit, String>,
+    /// The engine's own copy of the scenario, which stands in for the seal of a run that has none.
+    pub scenario_text: Option<&'a str>,
+}
+
+impl<'a> From<Option<&'a mut dyn Audit>> for CheckSources<'a> {
+    fn from(stores: Option<&'a mut dyn Audit>) -> Self {
+        CheckSources {
+            stores: stores.ok_or("the hosts' stores are not in the run directory".into()),
+            scenario_text: None,
+        }
+    }
 }
 
 /// What the engine reports about a run when it ends.

@@ -1,73 +1,130 @@
-//! `check`: runs the checker again on the evidence of a run, and compares the result files with it.
+//! `check`: runs the checker again on the evidence of a run, and verifies the other files of its directory.
+//!
+//! The two questions are separate. The verdict always comes from this version's checker. Whether a file was changed is
+//! decided by the seal that the run left in its evidence, so that no version needs the rules of an earlier one.
+
+mod difference;
+pub(crate) mod seal;
+mod stores;
+mod tables;
+mod unsealed;
 
 use crate::{
-    Audit, EVIDENCE_FILE, EngineReport, Promises, Result, RunDirectory, SLOTS_CSV_FILE, SUMMARY_FILE, SlotRow, Summary,
-    auditor::Auditor, checker::Checker, error::WithPath, evidence::Entry, evidence_file::EvidenceReader,
+    CheckSources, EVIDENCE_FILE, EngineReport, MANIFEST_FILE, PromiseResult, Result, RunDirectory, RunState,
+    SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, Summary, checker::Checker, error::WithPath, evidence::Entry,
+    evidence_file::EvidenceReader,
 };
-use slotsim_types::{Backend, Slot};
-use std::sync::Arc;
+use seal::{Seal, SealedFile};
+use slotsim_types::{Backend, Bitmap, Slot};
+use std::{collections::BTreeMap, sync::Arc};
 
-/// Checks the five promises from `evidence.bin`, and that `slots.csv` and `summary.json` follow from it.
+/// The first version of the evidence in which every run that ends is sealed.
+const FIRST_SEALED_VERSION: u32 = 3;
+
+/// Checks the five promises from `evidence.bin`, and that no result file was changed or deleted.
 ///
-/// Certificates and proofs are verified again. With an `audit`, every payload is also rebuilt from the disks as they
-/// are now and executed again; without one, the recorded results of those steps are used. It changes no file.
-pub fn check_run(
+/// Certificates and proofs are verified again. With stores, every payload is also rebuilt from the disks as they are
+/// now and executed again; without them, the recorded results of those steps are used. It changes no file.
+pub fn check_run<'a>(
     directory: &RunDirectory,
     backend: Arc<dyn Backend>,
-    audit: Option<&mut dyn Audit>,
+    sources: impl Into<CheckSources<'a>>,
 ) -> Result<Summary> {
+    let sources = sources.into();
     let path = directory.get_path().join(EVIDENCE_FILE);
     let (mut reader, header) = EvidenceReader::open(&path)?;
     let node_count = header.config.get_node_count();
     let mut checker = Checker::new(Arc::new(header.config), backend.clone(), header.slot_count);
+    let mut seal = Seal::new();
+    if let Some(text) = sources.scenario_text {
+        seal.insert(SCENARIO_FILE.into(), SealedFile::from_toml(text).with_path(SCENARIO_FILE.as_ref())?);
+    }
     let mut report: Option<EngineReport> = None;
+    let mut holdings: BTreeMap<Slot, Bitmap> = BTreeMap::new();
     while let Some(entry) = reader.read_entry()? {
-        match &entry {
-            Entry::End(text) => report = Some(serde_json::from_str(text).with_path(&path)?),
-            Entry::Frame(frame) if !frame.is_well_formed(node_count) => {
-                return Err(format!("the frame of slot {} names an unknown node or action", frame.slot))
-                    .with_path(&path);
-            }
-            _ => checker.apply_entry(&entry),
+        if matches!(&entry, Entry::Frame(frame) if !frame.is_well_formed(node_count)) {
+            let message = format!("the frame of slot {} names an unknown node or action", checker.next_frame_slot);
+            return Err(message).with_path(&path);
+        }
+        checker.apply_entry(&entry);
+        match entry {
+            Entry::End(text) => report = Some(serde_json::from_str(&text).with_path(&path)?),
+            Entry::Seal(files) => seal.extend(files),
+            Entry::Holdings(batch) => holdings.extend(batch),
+            _ => {}
         }
     }
-    if let Some(audit) = audit {
-        let mut auditor = Auditor::new(backend);
-        while let Some(payload) = auditor.audit_next_payload(&checker, audit) {
-            checker.check_repeated_audit(&payload);
-        }
-    }
-    let has_ended = report.is_some();
+    let (has_ended, is_complete) = (report.is_some(), report.as_ref().is_some_and(|report| report.is_complete));
     let mut summary = checker.finish(report.unwrap_or_default());
-    let recorded_summary = has_ended.then(|| directory.read_summary());
-    let is_summary_equal = |recorded: &Summary| (recorded.digest, &recorded.slots) == (summary.digest, &summary.slots);
-    match recorded_summary {
-        Some(Err(error)) => summary.promises.agreement.add_missing_data(Slot::GENESIS, error.to_string()),
-        Some(Ok(recorded)) if !is_summary_equal(&recorded) => {
-            summary.promises.agreement.add_violation(Slot::GENESIS, format!("{SUMMARY_FILE} differs from the evidence"))
+
+    let mut files = FileCheck { directory, findings: &mut checker.promises.agreement };
+    if seal.contains_key(SUMMARY_FILE) {
+        if !seal::is_intact(directory, &seal, SLOTS_CSV_FILE) {
+            // This names the row that was changed.
+            files.compare_rows(&checker.rows, true, |_| true);
         }
-        _ => {}
+    } else if !has_ended {
+        // The last rows of evidence that is cut short lack late arrivals.
+        files.compare_rows(&checker.rows, false, |column| tables::RECORD_COLUMNS.contains(&column));
+    } else if reader.version >= FIRST_SEALED_VERSION {
+        files.add_missing_file(format!("{EVIDENCE_FILE} ends before its seal"));
+    } else {
+        files.compare_unsealed_results(&summary, &checker.rows, &checker.config);
     }
-    match directory.read_rows() {
-        Ok(rows) => compare_rows(&rows, &checker.rows, has_ended, &mut summary.promises),
-        Err(error) => summary.promises.agreement.add_missing_data(Slot::GENESIS, error.to_string()),
+    files.verify_seal(&seal);
+    if !seal.contains_key(SCENARIO_FILE) {
+        files.compare_parameters(&checker.config, &reader.header_document);
+        let note = format!("this run has no seal, so only the protocol parameters in {SCENARIO_FILE} were verified");
+        summary.notes.push(note);
     }
-    Ok(summary)
+    if has_ended {
+        files.compare_parquet();
+    }
+    files.compare_state(is_complete);
+    if *files.findings == summary.promises.agreement {
+        summary.notes.extend(describe_revisions(directory, &summary));
+    }
+
+    match sources.stores {
+        Ok(audit) => summary.notes.extend(stores::check_stores(&mut checker, backend, audit, is_complete, &holdings)),
+        Err(cause) => summary.notes.push(format!("payloads were not audited again, because {cause}")),
+    }
+    checker.promises.update_exercised();
+    Ok(Summary { promises: checker.promises, lost_payload_count: checker.custody.lost_slots.len() as u64, ..summary })
 }
 
-/// If the evidence is cut short, its last rows lack late arrivals, so only their records are compared.
-fn compare_rows(found_rows: &[SlotRow], expected_rows: &[SlotRow], has_ended: bool, promises: &mut Promises) {
-    let get_record = |row: &SlotRow| (row.slot, row.outcome, row.block_id, row.builder, row.pre_state, row.post_state);
-    for (found, expected) in found_rows.iter().zip(expected_rows) {
-        if get_record(found) != get_record(expected) || (has_ended && found != expected) {
-            let difference = crate::checker::describe_difference(found, expected);
-            let message = format!("{SLOTS_CSV_FILE} differs from the evidence: {difference}");
-            promises.agreement.add_violation(Slot(expected.slot), message);
+/// Compares the files of a run with its evidence. A changed file violates agreement, and a missing one is missing data.
+struct FileCheck<'a> {
+    directory: &'a RunDirectory,
+    findings: &'a mut PromiseResult,
+}
+
+impl FileCheck<'_> {
+    fn add_changed_file(&mut self, slot: Slot, name: &str, difference: impl std::fmt::Display) {
+        self.findings.add_violation(slot, format!("{name} differs from the evidence: {difference}"));
+    }
+
+    fn add_missing_file(&mut self, cause: impl ToString) {
+        self.findings.add_missing_data(Slot::GENESIS, cause.to_string());
+    }
+
+    /// A run that is killed between its seal and its last write of the manifest is incomplete, and so is a cut file.
+    fn compare_state(&mut self, is_complete: bool) {
+        match self.directory.read_manifest().map(|manifest| manifest.state == RunState::Complete) {
+            Ok(is_marked_complete) if is_marked_complete == is_complete => {}
+            Ok(true) => self.add_missing_file(format!("{MANIFEST_FILE} says complete, but {EVIDENCE_FILE} is not")),
+            Ok(false) => self.add_missing_file(format!("{MANIFEST_FILE} says incomplete, but {EVIDENCE_FILE} is not")),
+            Err(error) => self.add_missing_file(error),
         }
     }
-    let (found_count, expected_count) = (found_rows.len(), expected_rows.len());
-    if found_count != expected_count {
-        let message = format!("{SLOTS_CSV_FILE} has {found_count} rows and the evidence has {expected_count}");
-        promises.agreement.add_missing_data(Slot(found_count.min(expected_count) as u64 + 1), message);
-    }
+}
+
+/// Names the fields of an intact `summary.json` for which this version's checker finds other values.
+fn describe_revisions(directory: &RunDirectory, summary: &Summary) -> Option<String> {
+    let recorded = unsealed::RecordedSummary::read(directory).ok()?;
+    let derived = serde_json::json!(summary);
+    let fields = derived.as_object()?.keys().filter(|name| *name != "format_version");
+    let fields: Vec<_> = fields.filter(|name| recorded.find_difference(name, &derived).is_some()).cloned().collect();
+    (!fields.is_empty())
+        .then(|| format!("this version derives other values than {SUMMARY_FILE} has for {}", fields.join(", ")))
 }

@@ -1,8 +1,8 @@
 //! Drives the checker during a run: seals frames, audits disks and writes the results.
 
 use crate::{
-    Audit, Collector, EVIDENCE_FILE, EngineReport, Error, Progress, Result, RunDirectory, SlotRow, Summary,
-    TraceFilter,
+    Audit, Collector, EVIDENCE_FILE, EngineReport, Error, Progress, Result, RunDirectory, SCENARIO_FILE, SlotRow,
+    Summary, TraceFilter,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
     custody_auditor::CustodyAuditor,
@@ -10,6 +10,7 @@ use crate::{
     evidence::Entry,
     evidence_file::{EvidenceReader, EvidenceWriter, Header},
     files::RunFiles,
+    recheck::seal::create_seal,
     schedule::ScheduleReader,
 };
 use slotsim_scenario::SharedFaultSchedule;
@@ -71,7 +72,8 @@ impl Recorder {
     pub fn create(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
         RunFiles::remove_progress(directory)?;
         let header = Header { config: (*options.config).clone(), slot_count: options.slot_count };
-        let evidence = EvidenceWriter::create(&directory.get_path().join(EVIDENCE_FILE), &header)?;
+        let mut evidence = EvidenceWriter::create(&directory.get_path().join(EVIDENCE_FILE), &header)?;
+        evidence.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
         let files = Some(RunFiles::open(directory, evidence, options.trace.is_some())?);
         Ok(Recorder { files, ..Recorder::new_in_memory(options) })
     }
@@ -169,7 +171,8 @@ impl Recorder {
             let payloads: Vec<_> = self.checker.iter_retained_payloads().collect();
             for batch in payloads.chunks(HOLDINGS_BATCH_LENGTH) {
                 let holdings = batch.iter().map(|&payload| (payload.slot, audit.get_shard_holders(payload)));
-                self.add_entry(Entry::Holdings(holdings.collect()))?;
+                let holdings = holdings.collect();
+                self.add_audit_entry(Entry::Holdings(holdings), audit)?;
             }
         } else if let Some(files) = &mut self.files {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
@@ -191,14 +194,14 @@ impl Recorder {
         let mut frame = open_frame.seal(self.checker.list_start_slots());
         frame.faults = self.schedule.describe_faults(&self.options.config, &frame);
         let saved_slot = self.checker.saved_slot;
-        self.add_entry(Entry::Frame(Box::new(frame)))?;
+        self.add_audit_entry(Entry::Frame(Box::new(frame)), audit)?;
         self.audit_chain(audit)?;
         while let Some(payload) = self.auditor.audit_next_payload(&self.checker, audit) {
             self.custody_auditor.add_payload(&payload);
-            self.add_entry(Entry::Payload(payload))?;
+            self.add_audit_entry(Entry::Payload(payload), audit)?;
         }
         if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
-            self.add_entry(Entry::Custody(custody))?;
+            self.add_audit_entry(Entry::Custody(custody), audit)?;
         }
         Ok(())
     }
@@ -222,6 +225,12 @@ impl Recorder {
             }
         }
         Ok(())
+    }
+
+    /// Adds `entry` unless a read of `audit` was abandoned.
+    fn add_audit_entry(&mut self, entry: Entry, audit: &dyn Audit) -> Result<()> {
+        audit.check_access().with_path(EVIDENCE_FILE.as_ref())?;
+        self.add_entry(entry)
     }
 
     fn add_entry(&mut self, entry: Entry) -> Result<()> {

@@ -69,6 +69,15 @@ pub enum ColumnType {
     Text,
 }
 
+/// Bytes that are already encoded, and so get no length prefix.
+struct RawBytes(Vec<u8>);
+
+impl BorshSerialize for RawBytes {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
 macro_rules! define_row {
     ($($(#[$attribute:meta])* $name:ident: $type:ty => $column_type:ident,)*) => {
         /// The results of one slot; `docs/results.md` describes every column.
@@ -84,6 +93,12 @@ macro_rules! define_row {
         impl SlotRow {
             /// The name and type of each column, in order.
             pub const COLUMNS: &[(&str, ColumnType)] = &[$((stringify!($name), ColumnType::$column_type),)*];
+
+            /// Returns the digest of a table of the first `column_count` columns, whose earlier rows have `digest`.
+            pub(crate) fn extend_digest(&self, digest: Digest, column_count: usize) -> Digest {
+                let cells = [$(borsh::to_vec(&self.$name).expect("a cell is not NaN"),)*];
+                Digest::compute("slotsim/row", &(digest, RawBytes(cells[..column_count.min(cells.len())].concat())))
+            }
         }
     };
 }

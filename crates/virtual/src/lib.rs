@@ -32,7 +32,7 @@ pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
 
 use setup::Setup;
-use slotsim_results::{Recorder, RunDirectory, SlotRow, Summary};
+use slotsim_results::{CheckSources, Recorder, RunDirectory, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Slot, Status};
 use std::sync::{Arc, atomic::AtomicBool};
@@ -88,7 +88,8 @@ pub fn run_in_memory(scenario: &Scenario, mut options: RunOptions) -> Result<Run
 /// Checks the five promises again from the evidence in `directory`.
 pub fn check(directory: &RunDirectory) -> Result<Summary> {
     let backend = setup::create_backend(&read_scenario(directory)?, Arc::new(directory.read_config()?))?;
-    Ok(slotsim_results::check_run(directory, backend, None)?)
+    let stores = Err("the virtual engine's disks end with its process; the run's own audit is in the evidence".into());
+    Ok(slotsim_results::check_run(directory, backend, CheckSources { stores, scenario_text: None })?)
 }
 
 fn read_scenario(directory: &RunDirectory) -> Result<Scenario> {

@@ -25,14 +25,24 @@ impl Checker {
         };
         self.promises.availability.add_examined("rebuilt_payloads", u64::from(audit.is_rebuilt));
         self.check_rebuild(audit, "when it was saved");
+        if !audit.is_rebuilt && self.custody.lost_slots.contains(&slot) {
+            let message =
+                format!("the payload could not be rebuilt when it was saved, with {} holders", audit.holders.len());
+            self.promises.validity.add_violation(slot, message);
+        }
     }
 
-    /// Checks an audit that was made after the run. Once a payload has expired, later ones cannot be executed.
-    pub fn check_repeated_audit(&mut self, audit: &PayloadAudit) {
+    /// Checks an audit that was made after the run, which ended with the shards of `final_holders`.
+    pub fn check_repeated_audit(&mut self, audit: &PayloadAudit, final_holders: Option<&Bitmap>) {
         let Some(saved) = self.chain.get_slot(audit.slot).filter(|_| self.is_retained(audit.slot)) else { return };
         let expected = saved.record.post_state;
         self.promises.availability.add_examined("payloads_read_again", 1);
         self.check_rebuild(audit, "after the run");
+        if let Some(node) = final_holders.into_iter().flat_map(Bitmap::iter).find(|&node| !audit.holders.contains(node))
+        {
+            let message = format!("the store of validator {node} lacks a shard that it had at the end of the run");
+            self.promises.availability.add_missing_data(audit.slot, message);
+        }
         if let Some(root) = audit.post_state {
             self.check_post_state(audit.slot, root, expected);
         }
@@ -43,15 +53,10 @@ impl Checker {
             return;
         }
         self.check_holders(audit.slot, &audit.holders, occasion);
-        if audit.is_rebuilt {
-            return;
-        }
-        let message = format!("the payload could not be rebuilt {occasion}, with {} holders", audit.holders.len());
-        if audit.holders.len() >= self.witness_threshold && self.custody.lost_slots.insert(audit.slot) {
-            self.promises.availability.add_violation(audit.slot, message.clone());
-        }
-        if self.custody.lost_slots.contains(&audit.slot) {
-            self.promises.validity.add_violation(audit.slot, message);
+        let holder_count = audit.holders.len();
+        if !audit.is_rebuilt && holder_count >= self.witness_threshold && self.custody.lost_slots.insert(audit.slot) {
+            let message = format!("payload lost: the shards of {holder_count} holders did not rebuild it {occasion}");
+            self.promises.availability.add_violation(audit.slot, message);
         }
     }
 

@@ -22,7 +22,7 @@ use crate::{
     statistics::{Statistics, compute_percentiles},
 };
 use activity::SlotActivity;
-pub(crate) use chain::{Chain, describe_difference};
+pub(crate) use chain::Chain;
 use custody::Custody;
 pub(crate) use custody::DiskLoss;
 use nodes::NodeState;
@@ -147,7 +147,7 @@ impl Checker {
             }
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::Conditions(conditions) => self.next_conditions = (**conditions).clone(),
-            Entry::End(_) => {}
+            Entry::End(_) | Entry::Seal(_) => {}
         }
     }
 

@@ -1,7 +1,10 @@
 //! Follows each node's history, and checks that its records have no gap and no rollback (promise 4).
 
 use super::{Checker, describe_node, signing::SigningHistory};
-use crate::evidence::{Action, Frame};
+use crate::{
+    Audit,
+    evidence::{Action, Frame},
+};
 use slotsim_types::{NodeId, Slot};
 
 #[derive(Clone, Default)]
@@ -60,6 +63,22 @@ impl Checker {
         self.iter_honest_nodes()
             .filter(move |(_, state)| state.saved_slot > verified_slot)
             .map(|(node, state)| (node, state.saved_slot))
+    }
+
+    /// Requires the disk of each honest node that was up at the end to hold the blocks of the records that it reported.
+    /// A disk that lost data may have holes that its node has not found yet, so only its tip is required.
+    pub fn check_stored_chains(&mut self, audit: &mut dyn Audit) {
+        let nodes = self.iter_honest_nodes().filter(|(_, state)| !state.is_down && state.saved_slot > Slot::GENESIS);
+        let get_start = |state: &NodeState| state.disk_loss_slot.map_or(Slot::GENESIS, |_| state.saved_slot);
+        let starts: Vec<_> = nodes.map(|(node, state)| (node, get_start(state))).collect();
+        for (&(node, _), end_slot) in starts.iter().zip(audit.list_chain_ends(&starts)) {
+            self.promises.agreement.add_examined("stored_chains", 1);
+            if end_slot <= self.nodes[node.as_usize()].saved_slot {
+                let message =
+                    format!("the store of {} lacks blocks that it had saved", describe_node(&self.config, node));
+                self.promises.agreement.add_missing_data(end_slot + 1, message);
+            }
+        }
     }
 
     pub(super) fn apply_histories(&mut self, frame: &Frame) {

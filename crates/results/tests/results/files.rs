@@ -30,7 +30,10 @@ fn read_file(directory: &RunDirectory, name: &str) -> Vec<u8> {
 }
 
 fn check_directory(directory: &RunDirectory) -> Result<Summary> {
-    check_run(directory, create_run().options.backend, None)
+    let sources = CheckSources { stores: Err("there are none".into()), scenario_text: None };
+    let mut summary = check_run(directory, create_run().options.backend, sources)?;
+    assert_eq!(summary.notes.pop().unwrap(), "payloads were not audited again, because there are none");
+    Ok(summary)
 }
 
 #[test]
@@ -127,7 +130,8 @@ fn check_finds_a_recorded_violation_and_later_damage_to_disks() {
     let mut run = create_run();
     for (corrupt_slot, exit_status) in [(None, 0), (Some(Slot(44)), 1)] {
         run.disks.corrupt_slot = corrupt_slot;
-        let summary = check_run(&directory, run.options.backend.clone(), Some(&mut run.disks)).unwrap();
+        let sources = CheckSources { stores: Ok(&mut run.disks), scenario_text: None };
+        let summary = check_run(&directory, run.options.backend.clone(), sources).unwrap();
         assert_eq!(summary.get_exit_status(), exit_status, "{summary}");
     }
 }

@@ -1,0 +1,98 @@
+//! The seal: what a run wrote into its other files, recorded in its evidence.
+//!
+//! It covers contents, not layout: reformatting a document or changing a table's line ends changes nothing. It detects
+//! mistakes, and is no signature: whoever rewrites the evidence can rewrite the seal.
+
+use super::{FileCheck, difference::find_difference};
+use crate::{
+    MANIFEST_FILE, Result, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, TRACE_FILE, error::WithPath,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_json::Value;
+use slotsim_types::{Digest, Slot};
+use std::{collections::BTreeMap, fs};
+
+/// Where several hosts that share the run's file system keep their stores, each in a subdirectory.
+const HOST_DATA_DIRECTORY: &str = "host-data";
+
+/// By path in the run directory. A later seal adds to the earlier ones.
+pub type Seal = BTreeMap<String, SealedFile>;
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum SealedFile {
+    /// The whole document as JSON, so that a change can be named.
+    Document(String),
+    Digest(Digest),
+    Directory,
+}
+
+impl SealedFile {
+    pub fn from_toml(text: &str) -> Result<SealedFile, toml::de::Error> {
+        Ok(SealedFile::Document(toml::from_str::<Value>(text)?.to_string()))
+    }
+
+    fn read(directory: &RunDirectory, name: &str) -> Result<SealedFile> {
+        let path = directory.get_path().join(name);
+        if path.is_dir() {
+            return Ok(SealedFile::Directory);
+        }
+        let bytes = fs::read(&path).with_path(&path)?;
+        Ok(match name {
+            SCENARIO_FILE => SealedFile::from_toml(&String::from_utf8_lossy(&bytes)).with_path(&path)?,
+            MANIFEST_FILE | SUMMARY_FILE => {
+                let mut document: serde_json::Map<String, Value> = serde_json::from_slice(&bytes).with_path(&path)?;
+                // The manifest's state changes after the seal.
+                document.remove("state");
+                SealedFile::Document(Value::from(document).to_string())
+            }
+            SLOTS_CSV_FILE => {
+                let mut records = csv::ReaderBuilder::new().has_headers(false).from_reader(&bytes[..]).into_records();
+                let digest = records.try_fold(Digest::default(), |digest, record| {
+                    record.map(|cells| Digest::compute("slotsim/seal", &(digest, cells.iter().collect::<Vec<_>>())))
+                });
+                SealedFile::Digest(digest.with_path(&path)?)
+            }
+            _ => SealedFile::Digest(Digest::compute("slotsim/seal", &bytes)),
+        })
+    }
+}
+
+pub fn create_seal<'a>(directory: &RunDirectory, names: impl IntoIterator<Item = &'a str>) -> Result<Seal> {
+    names.into_iter().map(|name| Ok((name.to_owned(), SealedFile::read(directory, name)?))).collect()
+}
+
+/// Seals the files that a run has written by its end. `slots.parquet` is compared with `slots.csv` instead.
+pub fn create_final_seal(directory: &RunDirectory, is_traced: bool) -> Result<Seal> {
+    let names = [SLOTS_CSV_FILE, SUMMARY_FILE].into_iter().chain(is_traced.then_some(TRACE_FILE));
+    let mut seal = create_seal(directory, names)?;
+    let entries = fs::read_dir(directory.get_path().join(HOST_DATA_DIRECTORY)).into_iter().flatten().flatten();
+    for entry in entries.filter(|entry| entry.path().is_dir()) {
+        seal.insert(format!("{HOST_DATA_DIRECTORY}/{}", entry.file_name().display()), SealedFile::Directory);
+    }
+    Ok(seal)
+}
+
+pub fn is_intact(directory: &RunDirectory, seal: &Seal, name: &str) -> bool {
+    SealedFile::read(directory, name).ok().as_ref() == seal.get(name)
+}
+
+impl FileCheck<'_> {
+    pub(super) fn verify_seal(&mut self, seal: &Seal) {
+        for (name, expected) in seal {
+            match (SealedFile::read(self.directory, name), expected) {
+                (Err(error), _) => self.add_missing_file(error),
+                (Ok(SealedFile::Document(found)), SealedFile::Document(expected)) => {
+                    let [found, expected] =
+                        [&found, expected].map(|text| serde_json::from_str(text).unwrap_or_default());
+                    if let Some(difference) = find_difference("", &found, &expected) {
+                        self.add_changed_file(Slot::GENESIS, name, difference);
+                    }
+                }
+                (Ok(found), _) if found != *expected => {
+                    self.add_missing_file(format!("{name} is not the file that the run wrote"))
+                }
+                _ => {}
+            }
+        }
+    }
+}
