@@ -3,9 +3,9 @@
 
 use crate::Protocol;
 use slotsim_types::{
-    Backend, BidPlan, Block, ChainSegment, Config, Context, CustodyChange, Event, Fragment, Input, MILLISECOND,
-    Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Read, ReadResult, Record, Slot, Snapshot,
-    SnapshotCustody, Status, StoredState, WorkingSet, Workload, Write,
+    Backend, BackgroundJob, BackgroundResult, BidPlan, Block, ChainSegment, Config, Context, CustodyChange, Event,
+    Fragment, Input, MILLISECOND, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Read, ReadResult, Record,
+    Slot, Snapshot, SnapshotCustody, Status, StoredState, WorkingSet, Workload, Write,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -266,6 +266,20 @@ impl Cluster {
                     Read::Shard(payload) => ReadResult::Shard(host.disk.read_shard(&payload)),
                 };
                 (0, Input::ReadCompleted { purpose, result })
+            }
+            Output::Background(job) => {
+                let result = match job {
+                    BackgroundJob::ReadShards { peer, payloads } => {
+                        let shards = payloads.iter().filter_map(|payload| host.disk.shards.get(payload)?.clone());
+                        BackgroundResult::ShardsRead { peer, shards: shards.collect() }
+                    }
+                    BackgroundJob::Rebuild(job) => job.run(&*self.backend),
+                    BackgroundJob::StoreShards(shards) => {
+                        host.disk.shards.extend(shards.iter().map(|shard| (shard.payload, Some(shard.clone()))));
+                        BackgroundResult::ShardsStored(shards)
+                    }
+                };
+                (FLUSH_DURATION, Input::BackgroundCompleted(result))
             }
             Output::Prove { block, cpu_time } => (cpu_time, Input::ProofComputed(block)),
             Output::Write(write) => return host.unflushed_writes.push(write),

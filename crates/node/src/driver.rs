@@ -5,6 +5,7 @@
 //! On the protocol clock that is the node's time, and the time scale applies to the CPU time. On the wall clock the
 //! modelled core only lets modelled latency absorb short waits for a real core.
 
+use crate::background::BackgroundTask;
 use crate::handler_time::HandlerStopwatch;
 use crate::jobs::{Job, PendingJobs};
 use crate::network::InFlight;
@@ -15,11 +16,14 @@ use crate::scheduling::PriorityThread;
 use crate::workers::{Completion, Workers};
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
 use anyhow::Context as _;
-use slotsim_backend::{FSYNC_DURATION, READ_DURATION, get_thread_cpu_time, scale_duration};
+use slotsim_backend::{FSYNC_DURATION, READ_DURATION, get_background_duration, get_thread_cpu_time, scale_duration};
 use slotsim_clock::{Wait, get_monotonic_time};
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority, StoredState, Timer};
+use slotsim_types::{
+    BackgroundJob, BackgroundResult, Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority,
+    StoredState, Timer,
+};
 use std::{mem, sync::atomic::Ordering};
 
 /// A message enters the modelled uplink at most the slot length divided by this before it is really sent.
@@ -69,6 +73,8 @@ pub struct Driver<'process> {
     /// When the node last started or continued. Whatever fell due before happens then.
     pub resume_time: Nanos,
     pub has_handled_deadline: bool,
+    /// The buffers of a rebuild may have been freed since the last release of memory.
+    pub has_rebuilt: bool,
     workers: Workers,
     /// The latest timestamp of a handled input.
     latest_due: Nanos,
@@ -108,6 +114,7 @@ impl<'process> Driver<'process> {
             now: Nanos::MIN,
             resume_time: Nanos::MIN,
             has_handled_deadline: false,
+            has_rebuilt: false,
             latest_due: Nanos::MIN,
             proof_delays: ProofDelays::default(),
             outputs: Vec::new(),
@@ -165,6 +172,15 @@ impl<'process> Driver<'process> {
                     // A wait for a core shows as host delay when the proof departs.
                     let due = self.jobs.proof.take().expect("a proof is pending").modelled_finish;
                     self.queue_input(due, Input::ProofComputed(job.block));
+                }
+                Completion::Background { result, finished_at } => {
+                    match &result {
+                        BackgroundResult::ShardsRead { .. } => {}
+                        BackgroundResult::Rebuilt { .. } => self.has_rebuilt = true,
+                        BackgroundResult::ShardsStored(shards) => self.store.confirm_repaired_shards(shards),
+                    }
+                    let job = self.jobs.background.pop_front().expect("a background job is pending");
+                    self.queue_completion(job, finished_at, Input::BackgroundCompleted(result));
                 }
                 Completion::Failed(error) => return Err(NodeError::Disk(error.into())),
             }
@@ -321,6 +337,9 @@ impl<'process> Driver<'process> {
             Output::Write(write) => {
                 self.store.set_disk_full(process.environment.is_disk_full(now));
                 self.store.append(write).map_err(|error| NodeError::Disk(error.into()))?;
+                for payload in self.store.take_found_shards() {
+                    self.queue_input(self.modelled_finish, Input::ShardFound(payload));
+                }
             }
             Output::Flush => {
                 let environment = &mut process.environment;
@@ -344,11 +363,25 @@ impl<'process> Driver<'process> {
                 self.jobs.proof_block = block;
                 self.workers.start_proof(process.id, block, cpu_time).context("cannot start the prover")?;
             }
+            Output::Background(job) => self.start_background_job(job)?,
             Output::PayloadRetrieved { id, payload } => self.retrievals.push((id, payload)),
             Output::Work(_) => {}
             Output::Report(event) => process.log.append_entry(&LogEntry { time: now, item: LogItem::Event(event) }),
         }
         Ok(())
+    }
+
+    fn start_background_job(&mut self, job: BackgroundJob) -> Result<(), NodeError> {
+        let Process { environment, backend, work_time_factor, .. } = &mut *self.process;
+        let mut duration = scale_duration(get_background_duration(&job), *work_time_factor);
+        if matches!(job, BackgroundJob::StoreShards(_)) {
+            duration += scale_duration(FSYNC_DURATION, *work_time_factor) + environment.get_flush_delay(self.now);
+            self.store.set_disk_full(environment.is_disk_full(self.now));
+        }
+        let start = self.jobs.background.back().map_or(self.now, |job| job.modelled_finish.max(self.now));
+        self.jobs.background.push_back(Job { modelled_finish: start + duration, host_delay: 0 });
+        let task = BackgroundTask::new(job, &self.store, backend).map_err(|error| NodeError::Disk(error.into()))?;
+        Ok(self.workers.start_background_task(task).context("cannot start a background job")?)
     }
 
     /// Makes the outputs of a batch of inputs visible to peers and clients, after their events are in the log.
@@ -370,7 +403,9 @@ impl<'process> Driver<'process> {
                 process.api.publish_saved_state(snapshot);
             }
             let slot = process.config.get_slot_at(now + process.environment.get_clock_offset(now));
-            process.api.publish_status(self.node.get_status(), slot);
+            let mut status = self.node.get_status();
+            status.is_ready &= self.store.is_custody_verified();
+            process.api.publish_status(status, slot);
             self.retrievals.drain(..).for_each(|(id, payload)| process.api.complete_retrieval(id, payload));
         }
         Ok(())

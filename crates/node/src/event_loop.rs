@@ -14,7 +14,8 @@ use slotsim_types::{Input, MILLISECOND, Nanos};
 const MAX_BATCH_DURATION: Nanos = MILLISECOND;
 
 /// A rebuild needs several times a validator's usual memory, so validators take turns to release what they have freed.
-/// Otherwise a run's memory grows until every validator has rebuilt a payload (`journal/multi-host.md`).
+/// Otherwise a run's memory grows until every validator has rebuilt a payload (`journal/multi-host.md`). Repair
+/// involves too many of them for that, so a rebuilder also does so at its next deadline.
 const TRIM_INTERVAL_SLOTS: u64 = 64;
 
 /// Why the loop ended without an error.
@@ -118,8 +119,8 @@ impl<'a, 'process> EventLoop<'a, 'process> {
         let driver = &mut *self.driver;
         let (config, now) = (&driver.process.config, driver.now);
         let id = driver.process.id;
-        if config.is_validator(id) && (config.get_slot_at(now).0 + u64::from(id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS)
-        {
+        let is_trim_due = (config.get_slot_at(now).0 + u64::from(id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
+        if config.is_validator(id) && (std::mem::take(&mut driver.has_rebuilt) || is_trim_due) {
             sys::release_freed_memory();
         }
         for measurement in driver.process.network.take_traffic() {

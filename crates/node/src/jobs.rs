@@ -1,4 +1,4 @@
-//! The flushes, reads and proof that the workers have not finished, with the times at which the model finishes them.
+//! The flushes, reads, background jobs and proof that the workers have not finished, with the times at which the model finishes them.
 
 use slotsim_backend::FlushTimer;
 use slotsim_types::{BlockRef, Nanos};
@@ -16,6 +16,7 @@ pub struct PendingJobs {
     pub flush_timer: FlushTimer,
     pub flushes: VecDeque<Job>,
     pub reads: VecDeque<Job>,
+    pub background: VecDeque<Job>,
     pub proof: Option<Job>,
     /// The block of the latest proof. A proof of another block is cancelled, even if its burn has ended.
     pub proof_block: BlockRef,
@@ -29,6 +30,7 @@ impl PendingJobs {
 
     /// The same without flushes, which lead only to attestations and records.
     pub fn get_active_time(&self) -> Nanos {
-        self.reads.front().into_iter().chain(&self.proof).map(|job| job.modelled_finish).min().unwrap_or(Nanos::MAX)
+        let jobs = self.reads.front().into_iter().chain(self.background.front()).chain(&self.proof);
+        jobs.map(|job| job.modelled_finish).min().unwrap_or(Nanos::MAX)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! [`launch`] describes how a supervisor starts and controls it, and `docs/live-node.md` how it works.
 
+mod background;
 mod clock;
 mod control;
 mod driver;

@@ -1,10 +1,11 @@
-//! The threads that keep blocking work off the event loop: fsync, reads and proving.
+//! The threads that keep blocking work off the event loop: fsync, reads, proving and shard repair.
 
+use crate::background::BackgroundTask;
 use crate::sys::{self, Notifier};
 use crate::{clock::Clock, scheduling::PriorityThread};
 use slotsim_backend::burn_cpu_time;
 use slotsim_store::{Flusher, Reader, StoreError};
-use slotsim_types::{BlockRef, MILLISECOND, Nanos, NodeId, Read, ReadPurpose, ReadResult};
+use slotsim_types::{BackgroundResult, BlockRef, MILLISECOND, Nanos, NodeId, Read, ReadPurpose, ReadResult};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
@@ -21,6 +22,7 @@ pub enum Completion {
     Flushed { flush_count: usize, finished_at: Nanos },
     Read { purpose: ReadPurpose, result: ReadResult, finished_at: Nanos },
     Proved { job: ProverJob, used_cpu_time: Nanos },
+    Background { result: BackgroundResult, finished_at: Nanos },
     Failed(StoreError),
 }
 
@@ -51,7 +53,7 @@ struct FlushRequest {
     injected_delay: Nanos,
 }
 
-/// The worker threads of one start of a node. The reader and the prover start with their first job.
+/// The worker threads of one start of a node. All but the flusher start with their first job.
 pub struct Workers {
     clock: Clock,
     completion_sender: CompletionSender,
@@ -61,6 +63,7 @@ pub struct Workers {
     reader: Reader,
     read_requests: Option<SyncSender<(ReadPurpose, Read)>>,
     prover_jobs: Option<Sender<ProverJob>>,
+    background_tasks: Option<Sender<BackgroundTask>>,
     is_proof_cancelled: Arc<AtomicBool>,
 }
 
@@ -92,6 +95,7 @@ impl Workers {
             reader,
             read_requests: None,
             prover_jobs: None,
+            background_tasks: None,
             is_proof_cancelled: Arc::default(),
         })
     }
@@ -121,6 +125,29 @@ impl Workers {
             self.read_requests = Some(read_requests);
         }
         self.read_requests.iter().try_for_each(|requests| requests.send((purpose, read))).map_err(io::Error::other)
+    }
+
+    /// The node bounds its outstanding jobs.
+    pub fn start_background_task(&mut self, task: BackgroundTask) -> io::Result<()> {
+        if self.background_tasks.is_none() {
+            let (background_tasks, tasks) = mpsc::channel::<BackgroundTask>();
+            let (clock, reader, sender) = (self.clock.clone(), self.reader.clone(), self.completion_sender.clone());
+            spawn_thread("background", move || {
+                // The protocol clock waits for a job, and charges no other input for the core that it takes.
+                if matches!(clock, Clock::Wall) {
+                    sys::use_idle_scheduling();
+                }
+                for task in tasks {
+                    sender.send(match task.run(&reader) {
+                        Ok(result) => Completion::Background { result, finished_at: clock.get_time() },
+                        Err(error) => Completion::Failed(error),
+                    });
+                }
+            })?;
+            self.background_tasks = Some(background_tasks);
+        }
+        let tasks = self.background_tasks.as_ref().expect("the thread is started");
+        tasks.send(task).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
     /// Cancels the unfinished job, if there is one, and starts another.

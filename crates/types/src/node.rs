@@ -1,8 +1,8 @@
 //! The contract between a node and the engine that drives it.
 
 use crate::{
-    BackgroundResult, BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId, Payload, PayloadId,
-    PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
+    BackgroundJob, BackgroundResult, BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId,
+    Payload, PayloadId, PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
 };
 
 /// A validator or builder: a state machine that reads no clock, socket, disk or global random source.
@@ -102,6 +102,8 @@ pub enum Output {
         block: BlockRef,
         cpu_time: Nanos,
     },
+    /// Runs a job after the earlier ones, then delivers [`Input::BackgroundCompleted`].
+    Background(BackgroundJob),
     PayloadRetrieved {
         id: PayloadId,
         payload: Option<Payload>,

@@ -134,6 +134,11 @@ impl Disk {
         }
     }
 
+    /// Makes repaired shards durable, apart from the journal.
+    pub fn restore_shards(&mut self, shared: &SharedChain, shards: &[Fragment]) {
+        shards.iter().for_each(|shard| self.archive.restore_shard(shared, shard.clone()));
+    }
+
     /// Ends the outstanding flushes of a process that has stopped. Its unsynced writes all survive or are all lost.
     pub fn handle_stop(&mut self, keeps_unsynced_writes: bool, shared: &Mutex<SharedChain>) {
         if keeps_unsynced_writes {

@@ -35,10 +35,12 @@ pub struct Machine {
     pub cold: Box<ColdState>,
 }
 
-/// The part of a machine that only faults and proving use.
+/// The part of a machine that only faults, proving and repair use.
 #[derive(Default)]
 pub struct ColdState {
     pub prover_job: Option<ProverJob>,
+    /// When the latest background job finishes.
+    pub background_finish_time: Nanos,
     /// The inputs that wait for the end of a pause.
     pub held_inputs: Vec<Input>,
     pub paused_at: Nanos,

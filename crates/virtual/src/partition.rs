@@ -1,5 +1,6 @@
 //! The event loop over the nodes that one thread simulates: it delivers inputs and carries out outputs.
 
+mod background;
 mod client;
 mod faults;
 mod outputs;
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use slotsim_link::NetworkConditions;
 use slotsim_results::{Collector, Measurement};
 use slotsim_scenario::{IntervalCache, NodeActionCursor};
-use slotsim_types::{BlockRef, Context, Event, Input, Message, Nanos, NodeId, Output, Slot};
+use slotsim_types::{BackgroundResult, BlockRef, Context, Event, Input, Message, Nanos, NodeId, Output, Slot};
 use std::sync::Arc;
 
 /// Receives the node, the true time and the event of every report.
@@ -161,6 +162,10 @@ impl<'a> Partition<'a> {
             EventKind::Completion { .. } => match event.input {
                 Input::Flushed => {
                     machine.disk.complete_flush(&self.chain);
+                    true
+                }
+                Input::BackgroundCompleted(BackgroundResult::ShardsStored(ref shards)) => {
+                    machine.disk.restore_shards(&self.chain.lock(), shards);
                     true
                 }
                 Input::ProofComputed(block) => self.finish_proof(key.node_index, block),

@@ -24,7 +24,7 @@ pub struct Setup {
     pub end_time: Nanos,
     pub fsync_duration: Nanos,
     pub read_duration: Nanos,
-    work_time_factor: f64,
+    pub work_time_factor: f64,
     protocol: Arc<Protocol>,
     shared_faults: SharedFaultSchedule,
     node_wrapper: Option<NodeWrapper>,

@@ -92,7 +92,7 @@ impl Partition<'_> {
         machine.incarnation += 1;
         machine.uplink.close_connections();
         machine.busy_until = machine.busy_until.min(machine.crash_time).max(self.now);
-        machine.cold.prover_job = None;
+        (machine.cold.prover_job, machine.cold.background_finish_time) = (None, 0);
         machine.cold.held_inputs = Vec::new();
         self.collector.record_measurement(machine.busy_until, Measurement::NodeDown(machine.id));
     }

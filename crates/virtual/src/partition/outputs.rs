@@ -7,7 +7,7 @@ use crate::{
 };
 use slotsim_link::DropCause;
 use slotsim_scenario::FaultSchedule;
-use slotsim_types::{BroadcastId, Input, Message, Nanos, NodeId, Output};
+use slotsim_types::{BackgroundJob, BroadcastId, Input, Message, Nanos, NodeId, Output};
 
 /// Takes the place of a message that was sent. It owns no memory.
 const NO_MESSAGE: Message = Message::RelayAcknowledgement(BroadcastId(0));
@@ -46,7 +46,9 @@ impl Partition<'_> {
                     self.schedule_completion(node_index, due_time, Input::Timer(*timer));
                 }
                 // R4: a failed write stops the node.
-                Output::Write(_) | Output::Flush if machine.is_disk_full => {
+                Output::Write(_) | Output::Flush | Output::Background(BackgroundJob::StoreShards(_))
+                    if machine.is_disk_full =>
+                {
                     machine.disk.handle_stop(true, &self.chain);
                     self.stop_node(node_index);
                     break;
@@ -69,6 +71,7 @@ impl Partition<'_> {
                     machine.cold.prover_job = Some(ProverJob { block, cpu_time, finish_time });
                     self.schedule_completion(node_index, finish_time, Input::ProofComputed(block));
                 }
+                Output::Background(job) => self.start_background_job(node_index, job),
                 Output::PayloadRetrieved { id, payload } => self.record_retrieval(node_index, *id, payload.take()),
             }
         }
