@@ -7,10 +7,11 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Result, anyhow};
 use clap::ValueEnum;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use slotsim_live::Notification;
+use slotsim_live::{Notification, StartError};
 use slotsim_report::LiveServer;
 use slotsim_results::{RunDirectory, RunState, Summary};
 
+use crate::INVALID_INPUT;
 use crate::progress::ProgressDisplay;
 
 /// Exit status of a run that did not finish, or whose data is missing.
@@ -57,6 +58,13 @@ pub fn drive_live(
     let server = LiveServer::start(directory)?;
     display.print_line(&format!("live report: {}", server.get_url()));
     let on_notification = &mut |notification| match notification {
+        Notification::StartingHosts { launcher: Some(command) } => {
+            display.print_line(&format!("starting the hosts with: {command}"))
+        }
+        Notification::StartingHosts { launcher: None } => display.print_line(&format!(
+            "Copy {}/bundle.json to each host, and run there: slotsim host bundle.json --index N --directory DIR",
+            directory.get_path().display()
+        )),
         Notification::Listening { node_count, duration } => {
             display.print_line(&format!("{node_count} nodes are listening after {duration:.1?}"))
         }
@@ -107,7 +115,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
         }
         Err(error) => {
             eprintln!("error: {error:#}");
-            INCOMPLETE
+            if error.is::<StartError>() { INVALID_INPUT } else { INCOMPLETE }
         }
     };
     if is_resumable && directory.read_manifest()?.state == RunState::Incomplete {

@@ -2,6 +2,7 @@
 
 mod commands;
 mod engine;
+mod output;
 mod progress;
 
 use std::process::ExitCode;
@@ -9,7 +10,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 /// Exit status of a command that returned an error: invalid input or a failed preflight.
-const INVALID_INPUT: u8 = 2;
+pub const INVALID_INPUT: u8 = 2;
 
 #[derive(Parser)]
 #[command(version, about, after_help = "Start with `slotsim run`, which runs the quickstart scenario.")]

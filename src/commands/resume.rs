@@ -4,8 +4,8 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
-use slotsim_live::lock_directory;
+use anyhow::{Result, ensure};
+use slotsim_live::{DeploymentChanges, lock_directory};
 use slotsim_results::{RunDirectory, RunState, Summary};
 use slotsim_virtual::EarlierResults;
 
@@ -19,6 +19,34 @@ pub struct Arguments {
     /// Threads of the virtual engine [default: by the number of nodes and cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Runs live even if the preflight estimates more cores than the host has
+    #[arg(long)]
+    allow_overload: bool,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several machines that have all stopped [default: as before]")]
+struct ClusterArguments {
+    /// The machines, as many as before. Each needs the data of the host at its index
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    hosts: Option<Vec<String>>,
+    /// A shell command that runs its arguments once on every host
+    #[arg(long, value_name = "COMMAND")]
+    launcher: Option<String>,
+    /// Waits for hosts that you start, although the run had a launcher
+    #[arg(long, conflicts_with_all = ["launcher", "host_directory"])]
+    no_launcher: bool,
+    /// The first port on each host
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<u16>,
+    /// Where the hosts that the launcher starts have their data
+    #[arg(long, value_name = "DIR")]
+    host_directory: Option<PathBuf>,
+    /// The indices of hosts whose data is gone. Their nodes start with lost disks
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    lost_hosts: Vec<usize>,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
@@ -29,8 +57,14 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         return finish_run(&directory, Ok(directory.read_summary()?));
     }
     let thread_count = arguments.threads.map(usize::from);
-    let result = match Engine::read_from(&directory)? {
-        Engine::Live => drive_live(&directory, |options| slotsim_live::resume(&directory, options)),
+    let ClusterArguments { hosts, launcher, no_launcher, first_port, host_directory, lost_hosts } = arguments.cluster;
+    let launcher = (no_launcher || launcher.is_some()).then_some(launcher);
+    let is_overload_allowed = arguments.allow_overload;
+    let changes = DeploymentChanges { hosts, first_port, launcher, host_directory, lost_hosts, is_overload_allowed };
+    let engine = Engine::read_from(&directory)?;
+    ensure!(engine == Engine::Live || !changes.has_host_options(), "the options for several hosts need a live run");
+    let result = match engine {
+        Engine::Live => drive_live(&directory, |options| slotsim_live::resume(&directory, changes, options)),
         Engine::Virtual => resume_virtual(&directory, thread_count),
     };
     finish_run(&directory, result)

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::FormattedDuration;
-use slotsim_live::{Deployment, PreparedRun, lock_directory};
+use slotsim_live::{Deployment, PreparedRun, StartError};
 use slotsim_results::RunDirectory;
 use slotsim_scenario::{Overrides, Scenario};
 
 use crate::engine::{Engine, drive_live, drive_virtual, finish_run};
+use crate::output::NewRun;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -71,27 +72,25 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let create_directory = || -> Result<_> {
         let directory = RunDirectory::create(output.as_deref(), &name, engine.get_name(), &scenario.to_toml())?;
         eprintln!("{name}: {}; results in {}", describe_scenario(&scenario, engine), directory.get_path().display());
-        Ok((lock_directory(directory.get_path())?, directory))
+        Ok(directory)
     };
     if engine == Engine::Virtual {
         ensure!(cluster.hosts.is_empty(), "--hosts needs --engine live");
-        let (_lock, directory) = create_directory()?;
+        let run = NewRun::create(output.as_deref(), create_directory)?;
         let result =
-            drive_virtual(threads.map(usize::from), |options| slotsim_virtual::run(&scenario, &directory, options));
-        return finish_run(&directory, result);
+            drive_virtual(threads.map(usize::from), |options| slotsim_virtual::run(&scenario, &run.directory, options));
+        return finish_run(&run.directory, result);
     }
 
     let ClusterArguments { hosts, launcher, first_port, host_directory, host_timeout } = cluster;
-    let is_started_by_user = launcher.is_none() && !hosts.is_empty();
     let deployment =
         Deployment { hosts, launcher, first_port, host_directory, host_timeout, is_overload_allowed: allow_overload };
     let prepared = PreparedRun::new(scenario.clone(), deployment, output.as_deref().unwrap_or(Path::new("runs")))?;
-    let (_lock, directory) = create_directory()?;
-    let path = directory.get_path().display();
-    if is_started_by_user {
-        eprintln!("Copy {path}/bundle.json to each host, and run there: slotsim host bundle.json --index N");
+    let run = NewRun::create(output.as_deref(), create_directory)?;
+    match drive_live(&run.directory, |options| prepared.run(&run.directory, options)) {
+        Err(error) if error.is::<StartError>() => Err(run.discard(error)),
+        result => finish_run(&run.directory, result),
     }
-    finish_run(&directory, drive_live(&directory, |options| prepared.run(&directory, options)))
 }
 
 fn describe_scenario(scenario: &Scenario, engine: Engine) -> String {

@@ -10,23 +10,33 @@ use slotsim_node::PortReservation;
 use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, wait_until};
 
 /// Returns the options for five hosts, and the reservation that keeps other runs off their ports.
-fn create_host_options() -> (String, PortReservation) {
+pub fn create_host_options() -> (String, PortReservation) {
     let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), 3).unwrap();
     let first_port = ports.get_addresses()[0].peer.port();
     (format!("--hosts 127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5 --first-port {first_port}"), ports)
 }
 
-fn spawn_host(workspace: &Workspace, index: usize) -> Process {
+pub fn spawn_host(workspace: &Workspace, index: usize) -> Process {
     workspace.spawn(&format!("host out/bundle.json --index {index} --directory disks"))
 }
 
-fn spawn_cluster(workspace: &Workspace, options: &str) -> (Process, [Process; 5]) {
+pub fn spawn_cluster(workspace: &Workspace, options: &str) -> (Process, [Process; 5]) {
     let run = workspace.spawn(&format!("run small.toml --output out {options}"));
     wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
     (run, [0, 1, 2, 3, 4].map(|index| spawn_host(workspace, index)))
 }
 
-fn kill_process(process: Process) {
+/// Writes `./launch`, which waits for all hosts as `srun --wait=0 --kill-on-bad-exit=0` does. Host `$i` first runs the
+/// shell command `prelude`. The file `launcher.pid` holds the id of their process group.
+pub fn write_launcher(workspace: &Workspace, prelude: &str) {
+    let start_host = format!("({prelude}\nprintf %s \"$bundle\" | \"$@\" --index $i)");
+    let script =
+        format!("#!/bin/sh\necho $$ >launcher.pid\nbundle=$(cat)\nfor i in 0 1 2 3 4; do {start_host} & done; wait\n");
+    fs::write(workspace.get_path("launch"), script).unwrap();
+    fs::set_permissions(workspace.get_path("launch"), fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+pub fn kill_process(process: Process) {
     process.send_signal(Signal::SIGKILL);
     process.wait_for_output();
 }
@@ -71,13 +81,28 @@ fn hosts_rejoin_with_an_old_and_an_empty_disk_without_the_coordinator() {
 #[test]
 fn launcher_passes_the_bundle_on_standard_input() {
     let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(6, ""), create_host_options());
-    let script =
-        "#!/bin/sh\nbundle=$(cat)\nfor i in 0 1 2 3 4; do printf %s \"$bundle\" | \"$@\" --index $i & done; wait\n";
-    fs::write(workspace.get_path("launch"), script).unwrap();
-    fs::set_permissions(workspace.get_path("launch"), fs::Permissions::from_mode(0o755)).unwrap();
+    write_launcher(&workspace, "");
     workspace.assert_promises_hold(
         &workspace.execute(&format!("run small.toml --output out {options} --launcher ./launch")),
     );
     assert!(get_text(&workspace.execute("check out")).contains("payloads read again"));
     assert_eq!(fs::metadata(workspace.get_path("out/bundle.json")).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn host_that_cannot_start_ends_the_run_with_its_cause() {
+    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(6, ""), create_host_options());
+    let command = format!("run small.toml --output out {options} --launcher ./launch --host-directory disks");
+    for (prelude, extra_options, expected_texts) in [
+        ("[ $i = 3 ] && sleep 1 && ulimit -n 100", "", ["host 3 (127.0.0.4) cannot start", "needs 265, has 100"]),
+        ("[ $i = 2 ] && exit 127", "--host-timeout 3s", ["host 2 (127.0.0.3)", "not answered within --host-timeout"]),
+    ] {
+        write_launcher(&workspace, prelude);
+        // The output ends only once every host has exited.
+        let output = workspace.execute(&format!("{command} {extra_options}"));
+        expected_texts.into_iter().for_each(|text| assert_output(&output, 2, text));
+        assert!(!workspace.get_path("out").exists());
+    }
+    write_launcher(&workspace, "");
+    workspace.assert_promises_hold(&workspace.execute(&command));
 }

@@ -22,7 +22,12 @@ fn resumes_after_sigkill_and_after_ctrl_c() {
     assert_eq!(workspace.open_run().read_manifest().unwrap().state, RunState::Incomplete);
     assert_output(&workspace.execute("check out"), 3, "slotsim resume out");
 
-    let resumed_run = workspace.spawn("resume out");
+    let list_urls = || workspace.read_endpoints().into_iter().map(|endpoint| endpoint.url).collect::<Vec<_>>();
+    let (expected_urls, resumed_run) = (list_urls(), workspace.spawn("resume out"));
+    wait_until("validator 0 has restarted", || {
+        assert_eq!(list_urls(), expected_urls);
+        workspace.read_pid(0).is_some_and(|pid| pid != pids[0])
+    });
     workspace.wait_for_saved_slot(0, served_records.as_array().unwrap().len() as u64 + 6);
     let pids: Vec<i32> = workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid).collect();
     resumed_run.send_signal(Signal::SIGINT);

@@ -7,6 +7,7 @@ mod check;
 mod cluster;
 mod compatibility;
 mod faults;
+mod host_interruption;
 mod hosts;
 mod input;
 mod interruption;

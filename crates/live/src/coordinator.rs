@@ -1,13 +1,11 @@
 //! The coordinator: starts the hosts, chooses the start time, checks the run as it goes and ends it.
 
-use std::path::Path;
-use std::process::Child;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use slotsim_node::Genesis;
 use slotsim_results::{EngineReport, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
@@ -20,8 +18,8 @@ use crate::injection::{SharedPlan, serve_fault_changes};
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
 use crate::process::lower_thread_priority;
-use crate::remote::{ClusterHosts, Fleet, serve_plan};
-use crate::{Notification, RunOptions};
+use crate::remote::{ClusterHosts, Fleet, Launcher, serve_plan};
+use crate::{Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
@@ -44,13 +42,6 @@ pub struct Coordinator<'a> {
     pub started_at: Instant,
 }
 
-/// How the hosts of a plan that names any are started. Without a command, the user starts them.
-#[derive(Clone, Copy, Default)]
-pub struct Launcher<'a> {
-    pub command: Option<&'a str>,
-    pub host_directory: Option<&'a Path>,
-}
-
 /// The hosts of a run, with their latest reports.
 struct ObservedHosts {
     hosts: Box<dyn Hosts>,
@@ -58,50 +49,75 @@ struct ObservedHosts {
 }
 
 impl Coordinator<'_> {
-    /// Runs `plan` to its end.
-    pub fn run_plan(mut self, plan: Plan, launcher: Launcher) -> Result<Summary> {
+    /// Runs `plan` to its end. Without a `launcher`, the user starts the hosts that the plan names.
+    pub fn run_plan(mut self, plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
         let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone())?;
         let config = self.genesis.config.clone();
         serve_fault_changes(shared_plan.clone(), self.scenario.clone(), config, self.faults.clone())?;
-        let read_state = |index| HostState::read(&self.layout, index);
-        let states = (0..plan.get_host_count()).map(read_state).collect::<Result<_>>()?;
-        let mut hosts = ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher)?, states };
+        // A power loss can leave a report empty.
+        let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default();
+        let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
+        let mut hosts = ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states };
 
-        let mut has_ended = false;
-        if plan.genesis_unix_nanos.is_some() || self.start_clock(&shared_plan, &mut hosts)? {
-            lower_thread_priority();
-            has_ended = self.follow_slots(&shared_plan.get_copy(), &mut hosts)?;
+        let fleet = self.fleet.clone();
+        let result = self.run_hosts(&shared_plan, &mut hosts).and_then(|has_ended| {
+            // Several hosts may have run for longer than any coordinator.
+            let clock_seconds = hosts.states.iter().map(|state| state.time).max().unwrap_or(0) as f64 / SECOND as f64;
+            let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
+            let report = create_engine_report(&self.genesis.config, &hosts.states);
+            let wall_seconds = wall_seconds.max(clock_seconds);
+            self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
+        });
+        // After any other failure of the coordinator, the hosts continue without it.
+        let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
+        if fleet.is_some_and(|fleet| result.is_ok() || is_start_failure || fleet.is_interrupted()) {
+            shared_plan.update(|plan| {
+                plan.release_hosts();
+                Ok(())
+            })?;
+            hosts.hosts.wait_for_exit()?;
         }
+        result
+    }
+
+    /// Returns true once the run has ended, and false if it was interrupted.
+    fn run_hosts(&mut self, shared_plan: &SharedPlan, hosts: &mut ObservedHosts) -> Result<bool> {
+        let has_started =
+            shared_plan.get_copy().genesis_unix_nanos.is_some() || self.start_clock(shared_plan, hosts)?;
+        if !has_started && self.fleet.is_some() {
+            return Ok(false);
+        }
+        lower_thread_priority();
+        let has_ended = has_started && self.follow_slots(&shared_plan.get_copy(), hosts)?;
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
-        shared_plan.update(|plan| Ok(std::mem::replace(&mut plan.is_stop_requested, true)))?;
-        self.wait_for_stop(&mut hosts)?;
+        shared_plan.update(|plan| {
+            (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended);
+            Ok(())
+        })?;
+        self.wait_for_stop(hosts)?;
         if has_ended || self.fleet.is_none() {
             self.check.drain_logs()?;
         }
-
-        // Several hosts may have run for longer than any coordinator.
-        let clock_seconds = hosts.states.iter().map(|state| state.time).max().unwrap_or(0) as f64 / SECOND as f64;
-        let wall_seconds = clock_seconds.max(self.started_at.elapsed().as_secs_f64() + plan.previous_wall_seconds);
-        let report = create_engine_report(&self.genesis.config, &hosts.states);
-        let summary = self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })?;
-        shared_plan.update(|plan| Ok(std::mem::replace(&mut plan.is_released, !plan.hosts.is_empty())))?;
-        hosts.hosts.wait_for_exit()?;
-        Ok(summary)
+        Ok(has_ended)
     }
 
-    fn launch_hosts(&mut self, shared_plan: &Arc<SharedPlan>, launcher: Launcher) -> Result<Box<dyn Hosts>> {
+    fn launch_hosts(
+        &mut self,
+        shared_plan: &Arc<SharedPlan>,
+        launcher: Option<&Launcher>,
+        states: &[HostState],
+    ) -> Result<Box<dyn Hosts>> {
         let Some(fleet) = self.fleet.clone() else { return Ok(Box::new(LocalHost::launch(&self.layout)?)) };
-        match serve_plan(&fleet.cluster, shared_plan.clone()) {
+        match serve_plan(fleet.clone(), shared_plan.clone()) {
             // A run may be resumed on another machine than the one that started it.
             Err(error) if shared_plan.get_copy().genesis_unix_nanos.is_some() => {
                 let message = format!("{error:#}; the hosts get no further faults, and stop by themselves");
                 (self.options.on_notification)(Notification::Warning(message))
             }
-            result => result?,
+            result => result.map_err(StartError::from)?,
         }
-        let Launcher { command, host_directory } = launcher;
-        Ok(Box::new(ClusterHosts::launch(&self.layout, self.genesis.clone(), fleet, command, host_directory)?))
+        Ok(Box::new(ClusterHosts::launch(&self.layout, self.genesis.clone(), fleet, launcher, states)?))
     }
 
     fn is_interrupted(&self) -> bool {
@@ -110,14 +126,13 @@ impl Coordinator<'_> {
 
     /// Chooses the start time once every node listens. Returns false if the run was interrupted first.
     fn start_clock(&mut self, shared_plan: &SharedPlan, hosts: &mut ObservedHosts) -> Result<bool> {
-        let plan = shared_plan.get_copy();
+        let mut plan = shared_plan.get_copy();
         while !hosts.states.iter().all(|state| state.get_phase(&plan) == HostPhase::Listening) {
             if self.is_interrupted() {
                 return Ok(false);
             }
-            if let Some(status) = hosts.hosts.get_child().map(Child::try_wait).transpose()?.flatten() {
-                bail!("`slotsim host` ended before the run started ({status})");
-            }
+            hosts.hosts.advance_start(shared_plan)?;
+            plan = shared_plan.get_copy();
             sleep(POLL_INTERVAL);
             self.read_host_states(hosts)?;
         }
@@ -153,6 +168,9 @@ impl Coordinator<'_> {
                 continue;
             }
             self.read_host_states(hosts)?;
+            if self.fleet.as_ref().is_some_and(|fleet| fleet.is_unreachable()) {
+                return Ok(false);
+            }
             if !self.check.has_entries_until(slot_end + MIN_CHECK_LAG) {
                 sleep(POLL_INTERVAL);
                 continue;
@@ -184,9 +202,6 @@ impl Coordinator<'_> {
 
     fn wait_for_stop(&mut self, hosts: &mut ObservedHosts) -> Result<()> {
         while !hosts.hosts.have_stopped()? {
-            if self.is_interrupted() {
-                hosts.hosts.abandon_waits();
-            }
             sleep(POLL_INTERVAL);
             self.read_host_states(hosts)?;
         }

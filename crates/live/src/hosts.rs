@@ -2,8 +2,9 @@
 
 use std::process::{Child, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
+use crate::injection::SharedPlan;
 use crate::layout::Layout;
 use crate::plan::HostState;
 use crate::process::create_child_command;
@@ -12,14 +13,11 @@ pub trait Hosts {
     /// Replaces `states` with the latest reports, and returns warnings for the user.
     fn read_states(&mut self, states: &mut [HostState]) -> Result<Vec<String>>;
 
-    /// Returns the process that started the hosts, if this one started it.
-    fn get_child(&mut self) -> Option<&mut Child>;
+    /// Gives starting hosts what they wait for, and fails if one cannot start.
+    fn advance_start(&mut self, plan: &SharedPlan) -> Result<()>;
 
     /// Returns whether every host that is not lost has stopped its nodes.
     fn have_stopped(&mut self) -> Result<bool>;
-
-    /// Stops waiting for hosts that do not answer.
-    fn abandon_waits(&mut self) {}
 
     /// Waits for the hosts' processes to end, once the plan has released them.
     fn wait_for_exit(&mut self) -> Result<()> {
@@ -46,8 +44,11 @@ impl Hosts for LocalHost {
         Ok(Vec::new())
     }
 
-    fn get_child(&mut self) -> Option<&mut Child> {
-        Some(&mut self.child)
+    fn advance_start(&mut self, _plan: &SharedPlan) -> Result<()> {
+        match self.child.try_wait()? {
+            Some(status) => bail!("`slotsim host` ended before the run started ({status})"),
+            None => Ok(()),
+        }
     }
 
     fn have_stopped(&mut self) -> Result<bool> {

@@ -41,6 +41,10 @@ impl Layout {
         self.root.join("bundle.json")
     }
 
+    pub fn get_launcher_path(&self) -> PathBuf {
+        self.root.join("launcher.json")
+    }
+
     /// Returns the default parent of the hosts' own directories.
     pub fn get_host_data_directory(&self) -> PathBuf {
         self.root.join("host-data")
@@ -66,9 +70,13 @@ impl Layout {
         self.get_host_directory(host_index).join("state.json")
     }
 
+    pub fn get_nodes_directory(&self) -> PathBuf {
+        self.root.join("nodes")
+    }
+
     pub fn get_node_directory(&self, config: &Config, node: NodeId) -> PathBuf {
         let (role, index) = get_role_and_index(config, node);
-        self.root.join(format!("nodes/{role}-{index}"))
+        self.get_nodes_directory().join(format!("{role}-{index}"))
     }
 
     pub fn get_stderr_path(&self, config: &Config, node: NodeId) -> PathBuf {

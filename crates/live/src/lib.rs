@@ -24,6 +24,7 @@ mod probe;
 mod process;
 mod remote;
 mod resources;
+mod resume;
 mod setup;
 mod tail;
 
@@ -32,23 +33,24 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Progress, RunDirectory, Summary};
-use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::{SECOND, Slot};
+use slotsim_scenario::Scenario;
+use slotsim_types::Slot;
 
 use crate::audit::{LocalStores, StoreAudit};
 use crate::checking::{StreamingCheck, create_backend};
-use crate::coordinator::{Coordinator, Launcher};
+use crate::coordinator::Coordinator;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
 pub use crate::layout::lock_directory;
-use crate::layout::{Durability, Layout, get_host_root, iter_nodes, sync_path, write_json};
-use crate::plan::{HostState, Plan};
+use crate::layout::{Durability, Layout, get_host_root, iter_nodes, write_json};
+use crate::plan::Plan;
 use crate::preflight::Preflight;
-use crate::remote::{Bundle, ClusterSettings, Fleet, assign_addresses};
-use crate::setup::{create_genesis, create_unkeyed_config, parse_scenario, reserve_loopback_ports, write_node_files};
+use crate::remote::{Bundle, ClusterSettings, Fleet, Launcher, assign_addresses};
+pub use crate::resume::{DeploymentChanges, resume};
+use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
 
 /// The engine's name in `manifest.json`.
 pub const ENGINE_NAME: &str = "live";
@@ -56,6 +58,10 @@ pub const ENGINE_NAME: &str = "live";
 /// What the coordinator tells its caller during a run.
 #[derive(Clone, Debug)]
 pub enum Notification {
+    /// `bundle.json` is written. Without a `launcher`, the user starts the hosts.
+    StartingHosts {
+        launcher: Option<String>,
+    },
     Listening {
         node_count: usize,
         duration: Duration,
@@ -68,6 +74,17 @@ pub enum Notification {
     },
     Warning(String),
     Stopping,
+}
+
+/// The cause for which the nodes were not started, such as an invalid option or a host's failed preflight.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct StartError(String);
+
+impl From<anyhow::Error> for StartError {
+    fn from(error: anyhow::Error) -> StartError {
+        StartError(format!("{error:#}"))
+    }
 }
 
 pub struct RunOptions<'a> {
@@ -144,64 +161,28 @@ impl PreparedRun {
         let Deployment { hosts, launcher, host_directory, host_timeout, is_overload_allowed, .. } = deployment;
         let plan = Plan { hosts, is_overload_allowed, host_timeout, ..Plan::default() };
         let layout = Layout::new(directory.get_path())?;
-        if let Some((preflight, _)) = &local {
-            write_json(&layout.get_root().join(preflight::FILE_NAME), preflight, Durability::Unsynced)?;
+        let launcher = launcher.map(|command| Launcher { command, host_directory });
+        match &local {
+            Some((preflight, _)) => {
+                write_json(&layout.get_root().join(preflight::FILE_NAME), preflight, Durability::Unsynced)?
+            }
+            None => Launcher::record(launcher.as_ref(), &layout)?,
         }
         let (genesis, secrets) = create_genesis(&scenario, addresses)?;
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
         write_node_files(&layout, &genesis, own_nodes)?;
         let mut fleet = None;
         if let Some(cluster) = cluster {
-            fleet = Some(Arc::new(Fleet::new(cluster.clone(), host_timeout)?));
+            fleet = Some(Fleet::new(cluster.clone(), host_timeout, options.interrupt.clone())?);
             Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets }.write_file(&layout)?;
+            let launcher = launcher.as_ref().map(|launcher| launcher.command.clone());
+            (options.on_notification)(Notification::StartingHosts { launcher });
         }
         let faults = scenario.create_shared_fault_schedule();
         let check = StreamingCheck::open(directory, &scenario, &genesis, faults.clone(), fleet.as_ref(), false)?;
-        let launcher = Launcher { command: launcher.as_deref(), host_directory: host_directory.as_deref() };
         Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, fleet, options, started_at }
-            .run_plan(plan, launcher)
+            .run_plan(plan, launcher.as_ref())
     }
-}
-
-/// Finishes an interrupted run.
-///
-/// On one machine the interruption becomes a crash of every node: the slot clock continues with the slot after the last
-/// one that any node saw, and every node recovers (R1 to R3). Several hosts run without a coordinator, so for them this
-/// only continues the check.
-pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
-    let (layout, started_at) = (Layout::new(directory.get_path())?, Instant::now());
-    if !layout.get_plan_path().exists() {
-        let scenario = parse_scenario(&directory.read_scenario_text()?)?;
-        return PreparedRun::new(scenario, Deployment::default(), layout.get_root())?.run(directory, options);
-    }
-    let (mut plan, mut genesis) = (Plan::read(&layout)?, Genesis::read_file(&layout.get_genesis_path())?);
-    let (scenario, config) = (parse_scenario(&genesis.scenario)?, genesis.config.clone());
-    let faults = SharedFaultSchedule::new(plan.create_fault_schedule(&scenario)?);
-    ensure!(!plan.is_released, "the run's hosts were stopped, and a run over several hosts cannot be started again");
-    let read_bundle = || Bundle::read_file(&layout.get_bundle_path());
-    let create_fleet = || Fleet::new(read_bundle()?.cluster, plan.host_timeout).map(Arc::new);
-    let fleet = (!plan.hosts.is_empty()).then(create_fleet).transpose()?;
-    let mut check = StreamingCheck::open(directory, &scenario, &genesis, faults.clone(), fleet.as_ref(), true)?;
-
-    let ports = plan.hosts.is_empty().then(|| reserve_loopback_ports(&config)).transpose()?;
-    if let Some(ports) = &ports {
-        // Even if nothing shows that the nodes started, a power loss may have erased the evidence, so this is a restart.
-        let time = check.drain_logs()?.max(HostState::read(&layout, 0)?.time).max(plan.interrupted_at.unwrap_or(0));
-        check.record_nodes_down(iter_nodes(&config), time);
-        plan.previous_wall_seconds += (time - plan.interrupted_at.unwrap_or(0)) as f64 / SECOND as f64;
-        (plan.interrupted_at, plan.genesis_unix_nanos) = (Some(time), None);
-        check_local_host(&scenario, plan.get_start_slot(&config), layout.get_root(), plan.is_overload_allowed)?;
-        // The ports may differ, and a client must not take the old list for the new one.
-        if layout.get_endpoints_path().exists() {
-            std::fs::remove_file(layout.get_endpoints_path())?;
-        }
-        genesis.addresses = ports.get_addresses().to_vec();
-        genesis.write_file(&layout.get_genesis_path())?;
-        sync_path(&layout.get_genesis_path())?;
-        (plan.attempt, plan.is_stop_requested) = (plan.attempt + 1, false);
-    }
-    Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, fleet, options, started_at }
-        .run_plan(plan, Launcher::default())
 }
 
 /// Checks the five promises again from the recorded evidence, and rebuilds and executes every proven payload from the

@@ -1,12 +1,13 @@
 //! The files through which the coordinator and the hosts communicate. None is on the slot path.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
-use slotsim_types::{Config, Nanos, NodeId, Slot};
+use slotsim_types::{Config, Nanos, NodeId, SECOND, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_json};
 use crate::remote::ClockFigures;
@@ -24,14 +25,23 @@ pub struct Plan {
     pub revision: u64,
     /// The names of the hosts; empty for a run on loopback.
     pub hosts: Vec<String>,
+    /// The hosts' services, which `resume` may have moved since a host got its bundle. Empty in the first attempt.
+    #[serde(default)]
+    pub host_addresses: Vec<SocketAddr>,
     /// What `slotsim fault` has added to the scenario's faults, or ended.
     pub fault_commands: Vec<FaultCommand>,
     /// The time at which the previous attempt was last active; `None` in the first attempt.
     pub interrupted_at: Option<Nanos>,
+    /// Set in an attempt that starts the nodes of several hosts again.
+    #[serde(default)]
+    pub restart: Option<Restart>,
     /// The start of slot 0. It is chosen once every node listens, and has a file of its own.
     #[serde(skip)]
     pub genesis_unix_nanos: Option<i64>,
     pub is_stop_requested: bool,
+    /// The stop was requested before the end of the run.
+    #[serde(default)]
+    pub is_interrupted: bool,
     /// The check has ended, so the hosts may stop serving their events and stores.
     pub is_released: bool,
     /// How long the check waits for a host that does not answer.
@@ -39,6 +49,17 @@ pub struct Plan {
     pub is_overload_allowed: bool,
     /// The time for which earlier attempts ran the slot clock.
     pub previous_wall_seconds: f64,
+}
+
+/// What several hosts need to continue a run after all of them have stopped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restart {
+    /// The checker has the events before this time.
+    pub watermark: Nanos,
+    /// The indices of the hosts that may start without their data.
+    pub lost_hosts: Vec<usize>,
+    /// Until every host has reported its last time, `interrupted_at` is not set for this attempt and no node starts.
+    pub is_interruption_time_pending: bool,
 }
 
 impl Plan {
@@ -67,6 +88,40 @@ impl Plan {
     pub fn write(&self, layout: &Layout) -> Result<()> {
         write_json(&layout.get_plan_path(), self, Durability::Synced)?;
         sync_path(layout.get_root())
+    }
+
+    /// Returns a key by which the newer of two copies is the greater.
+    pub fn get_version(&self) -> (u32, u64) {
+        (self.attempt, self.revision)
+    }
+
+    /// Returns whether the slot clock has started in this attempt or an earlier one.
+    pub fn has_started(&self) -> bool {
+        self.genesis_unix_nanos.is_some() || self.interrupted_at.is_some() || self.restart.is_some()
+    }
+
+    /// Returns the restart of this attempt until its slot clock starts.
+    pub fn get_pending_restart(&self) -> Option<&Restart> {
+        self.restart.as_ref().filter(|_| self.genesis_unix_nanos.is_none())
+    }
+
+    pub fn begin_attempt(&mut self) {
+        (self.attempt, self.genesis_unix_nanos) = (self.attempt + 1, None);
+        (self.is_stop_requested, self.is_interrupted, self.is_released) = (false, false, false);
+    }
+
+    /// Records that the previous attempt was active until `time`. Returns `interrupted_at`, which never decreases.
+    pub fn set_interruption_time(&mut self, time: Nanos) -> Nanos {
+        let previous_time = self.interrupted_at.unwrap_or(0);
+        self.previous_wall_seconds += (time - previous_time).max(0) as f64 / SECOND as f64;
+        self.restart.iter_mut().for_each(|restart| restart.is_interruption_time_pending = false);
+        *self.interrupted_at.insert(time.max(previous_time))
+    }
+
+    /// Makes the hosts stop their nodes and exit.
+    pub fn release_hosts(&mut self) {
+        self.is_interrupted |= !self.is_stop_requested;
+        (self.is_stop_requested, self.is_released) = (true, true);
     }
 
     pub fn get_host_count(&self) -> usize {

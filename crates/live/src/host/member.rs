@@ -1,21 +1,23 @@
 //! One of several hosts: the host agent, with the services that connect it to the rest of the run.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use slotsim_types::Slot;
 
 use super::Host;
 use super::agent::AgentEvent;
-use crate::layout::{Durability, Layout, get_host_root, write_json};
-use crate::plan::Plan;
+use super::directory::HostDirectory;
+use super::interruption::Interruption;
+use crate::layout::{Durability, write_json};
+use crate::plan::{HostPhase, HostState, Plan};
 use crate::preflight::{self, Preflight};
-use crate::remote::{Bundle, DataService, Follower};
+use crate::remote::{Bundle, DataService, Follower, HostReport, report_failure};
+use crate::setup::parse_scenario;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -32,37 +34,75 @@ pub fn run_cluster_host(
     let bundle = Bundle::read_file(bundle_path)?;
     let host_count = bundle.plan.hosts.len();
     ensure!(host_index < host_count, "host index {host_index} is out of range: the run has {host_count} hosts");
-    let root = get_host_root(parent_directory, host_index);
-    fs::create_dir_all(&root).with_context(|| format!("cannot create {}", root.display()))?;
-    let (layout, config) = (Layout::new(&root)?, bundle.genesis.config.clone());
-    bundle.unpack_host(&layout, host_index)?;
-    let host = Host::open(layout.clone(), host_index, bundle.genesis)?;
+    let directory = HostDirectory::new(&bundle, parent_directory, host_index);
+    run_host(&bundle, host_index, &directory, linger_time)
+        .inspect_err(|error| report_failure(&bundle.cluster, host_index, error))
+        .with_context(|| format!("on host {host_index}"))
+}
 
-    let shared_plan = Arc::new(Mutex::new(Plan::read(&layout)?));
-    let slot_duration = config.timing.slot_duration;
-    let follower = Follower::connect(&bundle.cluster, &layout, host_index, slot_duration, shared_plan.clone())?;
+fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
+    let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
+    let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
+    let follower = Follower::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone());
     let plan = shared_plan.lock().clone();
-    let nodes = plan.list_host_nodes(&config, host_index);
+    if plan.is_released {
+        eprintln!("host {host_index}: the coordinator has already ended the run");
+        return Ok(());
+    }
+    ensure!(
+        plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses,
+        "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
+    );
+    directory.check_data(&plan)?;
+
+    let (scenario, nodes) = (parse_scenario(&bundle.genesis.scenario)?, plan.list_host_nodes(config, host_index));
     let late_start_time = plan.get_time().filter(|&time| time >= 0);
-    let first_slot = late_start_time.map_or(Slot::GENESIS, |time| config.get_slot_at(time));
-    let preflight = Preflight::estimate(&host.scenario, &nodes, first_slot, &root)?;
-    preflight.check_requirements(plan.is_overload_allowed).with_context(|| format!("on host {host_index}"))?;
-    write_json(&root.join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
-    // This also truncates the event logs that a power loss has torn, before the service reads them.
-    if let Some(time) = late_start_time.filter(|_| !plan.has_ended(&config, &host.scenario)) {
+    let first_time = match plan.get_pending_restart() {
+        Some(restart) => directory.read_stored_time()?.max(restart.watermark),
+        None => late_start_time.unwrap_or(0),
+    };
+    let preflight = Preflight::estimate(&scenario, &nodes, config.get_slot_at(first_time), &directory.root)?;
+    preflight.check_requirements(plan.is_overload_allowed)?;
+
+    let layout = directory.create_layout()?;
+    let host = Host::open(layout.clone(), host_index, bundle.genesis.clone())?;
+    directory.unpack_bundle(&layout, &plan)?;
+    write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
+    // Both also truncate the event logs that a power loss has torn, before the service reads them.
+    if let Some(time) = late_start_time.filter(|_| !plan.has_ended(config, &scenario)) {
         nodes.par_iter().try_for_each(|&node| host.context.record_host_restart(node, time))?;
     }
+    let state = HostState::read(&layout, host_index)?;
+    let interruption =
+        plan.get_pending_restart().map(|_| Interruption::read(&host.context, &nodes, &state)).transpose()?;
 
-    let report = Arc::new(Mutex::default());
-    let service =
-        DataService::start(&bundle.cluster, (&layout, &config), host_index, shared_plan.clone(), report.clone())?;
-    let (event_sender, scenario) = (host.event_sender.clone(), host.scenario.clone());
-    follower.start_following(move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
+    let report = Arc::new(Mutex::new(HostReport {
+        layout: layout.clone(),
+        state: HostState { phase: HostPhase::Starting, ..state },
+        last_active_time: interruption.as_ref().map(|interruption| interruption.time),
+        ..HostReport::default()
+    }));
+    let service = DataService::start(cluster, (&layout, config), host_index, shared_plan.clone(), report.clone())
+        .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
+    let event_sender = host.event_sender.clone();
+    follower.start_following(layout, move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
+    if let Some((interruption, restart)) = interruption.zip(plan.get_pending_restart()) {
+        let is_pending =
+            |plan: &Plan| plan.restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending);
+        while is_pending(&shared_plan.lock()) {
+            if shared_plan.lock().is_stop_requested {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL);
+        }
+        interruption.record_outages(&host.context, restart, host_index)?;
+    }
+    let plan = shared_plan.lock().clone();
     let (_lock, events) = host.run_agent(plan, Some(report))?;
 
     // Nodes that stopped before the end of the run were stopped by a signal.
-    let is_needed = |plan: &Plan| !plan.is_released && plan.has_ended(&config, &scenario);
-    let stopped_at = std::time::Instant::now();
+    let is_needed = |plan: &Plan| !plan.is_released && plan.has_ended(config, &scenario);
+    let stopped_at = Instant::now();
     while is_needed(&shared_plan.lock()) && service.get_last_request_time().max(stopped_at).elapsed() < linger_time {
         if let Ok(AgentEvent::StopRequested) = events.recv_timeout(POLL_INTERVAL) {
             break;

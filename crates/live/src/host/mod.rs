@@ -5,6 +5,8 @@
 //! the nodes' priority.
 
 mod agent;
+mod directory;
+mod interruption;
 mod jobs;
 mod member;
 mod node;
@@ -30,7 +32,7 @@ use self::agent::{Agent, AgentEvent};
 use self::jobs::JobContext;
 pub use self::member::run_cluster_host;
 use self::reporter::Reporter;
-pub use self::reporter::{Endpoint, write_endpoints};
+pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, lock_directory};
 use crate::plan::Plan;
 use crate::preflight::raise_soft_limits;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_node::Genesis;
 use slotsim_types::NodeId;
 
-use crate::layout::{Durability, Layout, get_role_and_index, write_json};
+use crate::layout::{Durability, Layout, get_role_and_index, read_json, write_json};
 use crate::plan::{HostPhase, HostState};
 use crate::remote::HostReport;
 use crate::resources::{self, ResourceSample, SampledProcess};
@@ -79,6 +79,7 @@ impl Reporter {
                     state: state.clone(),
                     pids: raw_pids,
                     sample: latest_sample.clone(),
+                    last_active_time: None,
                 };
             }
             // Event logs are not synced, so after a power loss `resume` takes the time from this file.
@@ -98,6 +99,21 @@ impl Reporter {
     }
 }
 
+/// Gives the entries of `endpoints.json` the addresses in `genesis`, and marks every node as down.
+pub fn reset_endpoints(layout: &Layout, genesis: &Genesis) -> Result<()> {
+    let path = layout.get_endpoints_path();
+    // The file is absent until the nodes first listen, and a power loss can leave it empty.
+    let Ok(Some(mut endpoints)) = read_json::<Vec<Endpoint>>(&path) else { return Ok(()) };
+    for (endpoint, address) in endpoints.iter_mut().zip(&genesis.addresses) {
+        (endpoint.url, endpoint.pid) = (format_url(address.api), None);
+    }
+    write_json(&path, &endpoints, Durability::Unsynced)
+}
+
+fn format_url(address: SocketAddr) -> String {
+    format!("http://{address}")
+}
+
 /// Writes `endpoints.json` into `layout`. `get_node_layout` returns the directory that holds a node.
 pub fn write_endpoints<'a>(
     layout: &Layout,
@@ -107,9 +123,9 @@ pub fn write_endpoints<'a>(
 ) -> Result<()> {
     let create_endpoint = |&(node, pid): &(NodeId, Option<i32>)| {
         let (role, index) = get_role_and_index(&genesis.config, node);
-        let address: SocketAddr = genesis.addresses.get(node.as_usize())?.api;
+        let url = format_url(genesis.addresses.get(node.as_usize())?.api);
         let data_directory = get_node_layout(node).get_node_arguments(&genesis.config, node).data_directory;
-        Some(Endpoint { role: role.into(), index, url: format!("http://{address}"), pid, data_directory })
+        Some(Endpoint { role: role.into(), index, url, pid, data_directory })
     };
     write_json(
         &layout.get_endpoints_path(),

@@ -1,7 +1,6 @@
 //! The addresses of a run over several hosts, and the one file from which a host starts.
 
 use std::collections::HashMap;
-use std::fs;
 use std::io::Read;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::Path;
@@ -11,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use slotsim_node::{Genesis, NodeAddress, Secrets, parse_versioned, read_secret_file, write_secret_file};
 
 use super::channel::ServiceKey;
-use crate::layout::{Layout, iter_nodes, sync_path};
+use crate::layout::{Layout, sync_path};
 use crate::plan::Plan;
-use crate::setup::write_node_files;
 
 /// How the coordinator and the hosts reach each other.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,7 +56,7 @@ pub fn assign_addresses(
     Ok((ClusterSettings { key: ServiceKey::generate()?, coordinator_address, host_addresses }, node_addresses))
 }
 
-/// `bundle.json`: everything that any host needs, the keys of all nodes included. It never changes during a run.
+/// `bundle.json`: everything that any host needs, the keys of all nodes included. Only `resume` changes it.
 #[derive(Serialize, Deserialize)]
 pub struct Bundle {
     pub cluster: ClusterSettings,
@@ -94,18 +92,13 @@ impl Bundle {
         Ok(bundle)
     }
 
-    /// Writes the files of host `host_index` into `layout`, and keeps the plan and the node data of an earlier start.
-    pub fn unpack_host(&self, layout: &Layout, host_index: usize) -> Result<()> {
-        if layout.get_plan_path().exists() {
-            let chain_id = Genesis::read_file(&layout.get_genesis_path())?.config.chain_id;
-            let directory = layout.get_root().display();
-            ensure!(chain_id == self.genesis.config.chain_id, "{directory} belongs to another run");
-            return Ok(());
-        }
-        let is_own = |(node, _): &(slotsim_types::NodeId, _)| node.as_usize() % self.plan.hosts.len() == host_index;
-        write_node_files(layout, &self.genesis, iter_nodes(&self.genesis.config).zip(&self.secrets).filter(is_own))?;
-        fs::create_dir_all(layout.get_host_directory(host_index))?;
-        self.plan.write(layout)
+    /// Assigns the addresses on `hosts`, from `first_port` or else the same port as before. The keys stay.
+    pub fn relocate(&mut self, hosts: &[String], first_port: Option<u16>) -> Result<()> {
+        let first_port = first_port.unwrap_or(self.cluster.coordinator_address.port());
+        let (cluster, addresses) = assign_addresses(self.secrets.len(), hosts, first_port)?;
+        self.cluster = ClusterSettings { key: self.cluster.key, ..cluster };
+        (self.genesis.addresses, self.plan.hosts) = (addresses, hosts.to_vec());
+        Ok(())
     }
 }
 

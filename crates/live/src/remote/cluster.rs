@@ -1,24 +1,25 @@
 //! Starts several hosts through a launcher, and copies their reports into the run directory.
 
-use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
-use std::path::Path;
-use std::process::{Child, Command};
+use std::fs;
+use std::process::Child;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use slotsim_node::Genesis;
-use slotsim_types::NodeId;
+use slotsim_types::{Nanos, NodeId};
 
 use super::fleet::Fleet;
+use super::launcher::Launcher;
 use super::messages::HostReport;
+use super::restart::find_interruption_time;
 use crate::host::write_endpoints;
 use crate::hosts::Hosts;
+use crate::injection::SharedPlan;
 use crate::layout::{Durability, Layout, iter_nodes, write_json};
 use crate::plan::{HostPhase, HostState};
-use crate::resources;
+use crate::{StartError, resources};
 
 const FILE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a host may be silent before the user is told, after its first answer and before it.
@@ -52,29 +53,27 @@ pub struct ClusterHosts {
     fleet: Arc<Fleet>,
     launcher: Option<Child>,
     hosts: Vec<KnownHost>,
+    /// The time in each host's `state.json` in the run directory.
+    stored_times: Vec<Nanos>,
     published_pids: Vec<(NodeId, Option<i32>)>,
     files_updated_at: Instant,
 }
 
 impl ClusterHosts {
-    /// Runs `slotsim host` through `launcher`, if there is one, with the bundle as its standard input.
+    /// Runs `launcher`, if there is one. `states` holds the hosts' last reports in the run directory.
     pub fn launch(
         layout: &Layout,
         genesis: Arc<Genesis>,
         fleet: Arc<Fleet>,
-        launcher: Option<&str>,
-        host_directory: Option<&Path>,
+        launcher: Option<&Launcher>,
+        states: &[HostState],
     ) -> Result<ClusterHosts> {
-        let start_launcher = |launcher| {
-            let mut command = Command::new("sh");
-            command.arg("-c").arg(format!("exec {launcher} \"$@\"")).arg("sh").arg(std::env::current_exe()?);
-            command.args(["host", "-", "--directory"]).arg(host_directory.unwrap_or(&layout.get_host_data_directory()));
-            // In a process group of its own it does not receive Ctrl-C, which would end the hosts before the check.
-            command.stdin(File::open(layout.get_bundle_path())?).process_group(0);
-            command.spawn().with_context(|| format!("cannot start `{launcher}`"))
-        };
+        for directory in (0..states.len()).map(|index| layout.get_host_directory(index)) {
+            fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        }
         Ok(ClusterHosts {
-            launcher: launcher.map(start_launcher).transpose()?,
+            launcher: launcher.map(|launcher| launcher.spawn_hosts(layout)).transpose()?,
+            stored_times: states.iter().map(|state| state.time).collect(),
             layout: layout.clone(),
             hosts: vec![KnownHost::default(); fleet.get_host_count()],
             published_pids: Vec::new(),
@@ -82,6 +81,24 @@ impl ClusterHosts {
             genesis,
             fleet,
         })
+    }
+
+    /// Fails with the cause for which a host cannot start.
+    fn check_start(&mut self) -> Result<()> {
+        // A host reports its failure before it exits, so the launcher's status is read first.
+        let launcher_status = self.launcher.as_mut().map(Child::try_wait).transpose()?.flatten();
+        let describe_host = |index: usize| format!("host {index} ({})", self.fleet.cluster.host_addresses[index].ip());
+        for index in 0..self.hosts.len() {
+            let (is_lost, contact) = (self.fleet.is_lost(index), self.fleet.get_contact(index));
+            match (&contact.exit_cause, &contact.failure) {
+                (Some(cause), _) => bail!("{} cannot start: {cause}", describe_host(index)),
+                (None, Some((_, cause))) if is_lost && self.launcher.is_some() => {
+                    bail!("{} has not answered within --host-timeout: {cause}", describe_host(index))
+                }
+                _ => {}
+            }
+        }
+        launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
     }
 
     /// Copies the latest report of a host.
@@ -126,12 +143,13 @@ impl ClusterHosts {
             for &(node, pid) in host.report.pids.iter().filter(|_| host.reachability == Reachability::Answering) {
                 pids.get_mut(node.as_usize()).into_iter().for_each(|entry| entry.1 = pid);
             }
+            if host.report.state.time > self.stored_times[index] {
+                self.stored_times[index] = host.report.state.time;
+                write_json(&self.layout.get_host_state_path(index), &host.report.state, Durability::Unsynced)?;
+            }
             if let Some(sample) = host.report.sample.as_ref().filter(|sample| Some(sample.slot) != host.sampled_slot) {
                 host.sampled_slot = Some(sample.slot);
-                let directory = self.layout.get_host_directory(index);
-                fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-                sample.append_to(&directory.join(resources::FILE_NAME))?;
-                write_json(&self.layout.get_host_state_path(index), &host.report.state, Durability::Unsynced)?;
+                sample.append_to(&self.layout.get_host_directory(index).join(resources::FILE_NAME))?;
             }
         }
         let has_started = self.hosts.iter().all(|host| host.report.state.phase != HostPhase::Starting);
@@ -156,21 +174,25 @@ impl Hosts for ClusterHosts {
         Ok(reachabilities.into_iter().filter_map(|reachability| self.take_warning(reachability)).collect())
     }
 
-    fn get_child(&mut self) -> Option<&mut Child> {
-        self.launcher.as_mut()
+    fn advance_start(&mut self, shared_plan: &SharedPlan) -> Result<()> {
+        self.check_start().map_err(StartError::from)?;
+        if let Some(restart) = shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending) {
+            let time = find_interruption_time(&self.fleet, &self.genesis.config, &restart, &self.stored_times);
+            if let Some(time) = time.map_err(StartError::from)? {
+                shared_plan.update(|plan| Ok(plan.set_interruption_time(time)))?;
+            }
+        }
+        Ok(())
     }
 
     fn have_stopped(&mut self) -> Result<bool> {
         let has_stopped = |host: &KnownHost| match host.reachability {
             Reachability::Lost => true,
+            _ if self.fleet.is_unreachable() => true,
             Reachability::Silent if self.fleet.is_interrupted() => true,
             _ => host.report.state.phase == HostPhase::Stopped,
         };
         Ok(self.hosts.iter().all(has_stopped))
-    }
-
-    fn abandon_waits(&mut self) {
-        self.fleet.interrupt_waits();
     }
 
     fn wait_for_exit(&mut self) -> Result<()> {

@@ -1,4 +1,4 @@
-//! The read-only services: the plan and the time on the coordinator, and also events and stores on a host.
+//! The services: the plan and the time on the coordinator, and also events and stores on a host.
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::channel::{generate_random_bytes, serve_requests};
+use super::fleet::Fleet;
 use super::messages::{EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
 use crate::injection::SharedPlan;
@@ -32,12 +33,20 @@ fn encode_plan(plan: Plan) -> Result<Vec<u8>> {
     Ok(borsh::to_vec(&PlanResponse { plan: Json(plan), genesis_unix_nanos, unix_nanos })?)
 }
 
-/// Serves the coordinator's plan and time until the process ends.
-pub fn serve_plan(cluster: &ClusterSettings, plan: Arc<SharedPlan>) -> Result<()> {
-    serve_requests(bind_listener(cluster.coordinator_address)?, cluster.key, move |request| match request {
-        Request::Plan => encode_plan(plan.get_copy()),
-        _ => bail!("the coordinator serves only the plan"),
-    });
+/// Serves the coordinator's plan and time, and accepts the hosts' failures, until the process ends.
+pub fn serve_plan(fleet: Arc<Fleet>, plan: Arc<SharedPlan>) -> Result<()> {
+    serve_requests(
+        bind_listener(fleet.cluster.coordinator_address)?,
+        fleet.cluster.key,
+        move |request| match request {
+            Request::Plan => encode_plan(plan.get_copy()),
+            Request::Failure { host_index, cause } if host_index < fleet.get_host_count() => {
+                fleet.get_contact(host_index).exit_cause = Some(cause);
+                Ok(Vec::new())
+            }
+            _ => bail!("the coordinator serves only the plan"),
+        },
+    );
     Ok(())
 }
 
@@ -105,6 +114,12 @@ impl DataService {
                 borsh::to_vec(&self.stores.filter_holders(&validators, payload, search))?
             }
             Request::Shards { validators, payload } => borsh::to_vec(&self.stores.read_shards(&validators, payload))?,
+            Request::Failure { .. } => bail!("only the coordinator accepts a host's failure"),
+            Request::Release => {
+                let mut plan = self.plan.lock();
+                plan.release_hosts();
+                encode_plan(plan.clone())?
+            }
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{Collector, Measurement};
@@ -125,9 +125,13 @@ impl EventSource for RemoteEvents {
     }
 
     fn feed_until(&mut self, watermark: Nanos, collector: &mut Collector) -> Result<bool> {
-        while !self.has_entries_until(watermark) && !self.fleet.is_closed() {
+        while !self.has_entries_until(watermark) && !self.fleet.is_closed() && !self.fleet.is_abandoned() {
             sleep(POLL_INTERVAL / 4);
         }
+        ensure!(
+            self.has_entries_until(watermark) && !self.fleet.is_unreachable(),
+            "the check was waiting for a host that does not answer"
+        );
         let mut has_later_entries = false;
         for (index, buffer) in self.buffers.iter().enumerate() {
             let (is_lost, mut buffer) = (self.fleet.is_lost(index), buffer.lock());

@@ -1,5 +1,7 @@
 //! The coordinator's view of the hosts, and its access to their stores.
 
+use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -27,6 +29,14 @@ pub struct HostContact {
     pub answered_at: Instant,
     /// When the latest request failed, and why.
     pub failure: Option<(Instant, String)>,
+    /// The error with which the host said that it exits.
+    pub exit_cause: Option<String>,
+}
+
+impl HostContact {
+    fn has_failed_last(&self) -> bool {
+        self.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > self.answered_at)
+    }
 }
 
 pub struct Fleet {
@@ -36,23 +46,31 @@ pub struct Fleet {
     contacts: Vec<Mutex<HostContact>>,
     store_clients: Vec<Mutex<Client>>,
     pool: ThreadPool,
-    is_interrupted: AtomicBool,
+    is_interrupted: Arc<AtomicBool>,
+    /// Set once a read of a store was given up, although the host may still have the data.
+    has_abandoned_read: AtomicBool,
     is_closed: AtomicBool,
 }
 
 impl Fleet {
-    pub fn new(cluster: ClusterSettings, host_timeout: Duration) -> Result<Fleet> {
+    pub fn new(
+        cluster: ClusterSettings,
+        host_timeout: Duration,
+        is_interrupted: Arc<AtomicBool>,
+    ) -> Result<Arc<Fleet>> {
         let (addresses, answered_at) = (&cluster.host_addresses, Instant::now());
-        let create_contact = |_| Mutex::new(HostContact { report: HostReport::default(), answered_at, failure: None });
-        Ok(Fleet {
+        let create_contact =
+            |_| Mutex::new(HostContact { report: HostReport::default(), answered_at, failure: None, exit_cause: None });
+        Ok(Arc::new(Fleet {
             contacts: addresses.iter().map(create_contact).collect(),
             store_clients: addresses.iter().map(|&address| Mutex::new(Client::new(address, cluster.key))).collect(),
             pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
-            is_interrupted: AtomicBool::new(false),
+            is_interrupted,
+            has_abandoned_read: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             cluster,
             host_timeout,
-        })
+        }))
     }
 
     pub fn get_host_count(&self) -> usize {
@@ -68,8 +86,16 @@ impl Fleet {
         contact.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > contact.answered_at + self.host_timeout)
     }
 
-    pub fn interrupt_waits(&self) {
-        self.is_interrupted.store(true, Ordering::Relaxed);
+    /// Returns whether a host is lost and no other answers. That is a stop of the run, and no loss of its disks.
+    pub fn is_unreachable(&self) -> bool {
+        let indices = || 0..self.get_host_count();
+        indices().any(|index| self.is_lost(index)) && indices().all(|index| self.get_contact(index).has_failed_last())
+    }
+
+    /// Returns whether the check must end instead of waiting for a host or continuing without it.
+    pub fn is_abandoned(&self) -> bool {
+        let is_awaited = |index| !self.is_lost(index) && self.get_contact(index).has_failed_last();
+        self.is_unreachable() || (self.is_interrupted() && (0..self.get_host_count()).any(is_awaited))
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -89,11 +115,14 @@ impl Fleet {
     /// restarting as absent would report a violation that did not happen.
     fn request_from_store<T: BorshDeserialize>(&self, host_index: usize, request: &Request) -> Option<T> {
         while !self.is_lost(host_index) && !self.is_closed() {
-            if let Ok(response) = self.store_clients[host_index].lock().send_request(request) {
-                return Some(response);
+            match self.store_clients[host_index].lock().send_request(request) {
+                Ok(response) => return Some(response),
+                Err(_) if self.is_interrupted() => break,
+                Err(_) => {}
             }
             sleep(RETRY_INTERVAL);
         }
+        self.has_abandoned_read.fetch_or(!self.is_lost(host_index) || self.is_unreachable(), Ordering::Relaxed);
         None
     }
 
@@ -131,4 +160,11 @@ impl Stores for Fleet {
     }
 
     fn set_parallel(&self, _is_parallel: bool) {}
+
+    fn check_access(&self) -> io::Result<()> {
+        match self.has_abandoned_read.load(Ordering::Relaxed) {
+            true => Err(io::Error::other("the audit was waiting for a host that does not answer")),
+            false => Ok(()),
+        }
+    }
 }

@@ -3,6 +3,7 @@
 //! Every request for the plan is also a clock sample, as in NTP. The host's system clock is never set: the start of
 //! slot 0 is converted to it instead.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::{self, sleep};
@@ -26,8 +27,6 @@ const SAMPLE_WINDOW_LENGTH: usize = 32;
 const INITIAL_SAMPLE_COUNT: usize = 8;
 /// The slot clock is corrected once it is off by the slot length divided by this.
 const CORRECTION_THRESHOLD_DIVISOR: Nanos = 400;
-/// A restarted host that has the start time on its disk looks for a source for this long before it relies on that.
-const SOURCE_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
 
 /// What a host has measured against the coordinator since its process started.
@@ -50,7 +49,6 @@ struct Sample {
 }
 
 pub struct Follower {
-    layout: Layout,
     /// The coordinator, then every host.
     sources: Vec<Client>,
     host_index: usize,
@@ -64,17 +62,17 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// Waits until a source answers, or the stored plan has to do, and updates `plan` and its files.
+    /// Waits until a source answers, and updates `plan`.
+    ///
+    /// The stored start time is never enough: if all hosts were stopped, `resume` chooses a new one.
     pub fn connect(
         cluster: &ClusterSettings,
-        layout: &Layout,
         host_index: usize,
         slot_duration: Nanos,
         plan: Arc<Mutex<Plan>>,
-    ) -> Result<Follower> {
+    ) -> Follower {
         let addresses = [cluster.coordinator_address].into_iter().chain(cluster.host_addresses.iter().copied());
         let mut follower = Follower {
-            layout: layout.clone(),
             sources: addresses.map(|address| Client::new(address, cluster.key)).collect(),
             source_index: 0,
             fallback_index: 0,
@@ -85,8 +83,9 @@ impl Follower {
             plan,
         };
         let (started_at, mut has_printed_notice) = (Instant::now(), false);
-        while !follower.poll_sources(cluster.host_addresses.len())? {
-            if follower.plan.lock().genesis_unix_nanos.is_some() && started_at.elapsed() > SOURCE_SEARCH_TIMEOUT {
+        loop {
+            if let Some(response) = follower.poll_sources(cluster.host_addresses.len()) {
+                follower.join_attempt(response);
                 break;
             }
             if started_at.elapsed() > WAITING_NOTICE_DELAY && !std::mem::replace(&mut has_printed_notice, true) {
@@ -96,28 +95,42 @@ impl Follower {
             sleep(POLL_INTERVAL / 10);
         }
         follower.figures.max_correction = 0;
-        Ok(follower)
+        follower
     }
 
-    /// Follows on a new thread, and passes the figures or an error to `report` until that returns false.
-    pub fn start_following(mut self, report: impl Fn(Result<ClockFigures>) -> bool + Send + 'static) {
-        // Only hosts with a lower index are sources from now on, so that no two hosts follow each other.
+    /// Follows on a new thread and keeps the plan's files in `layout` current. Passes the figures or an error to
+    /// `report` until that returns false.
+    pub fn start_following(mut self, layout: Layout, report: impl Fn(Result<ClockFigures>) -> bool + Send + 'static) {
+        let mut stored_plan = self.plan.lock().clone();
+        let mut update_plan = move || {
+            // Only hosts with a lower index are sources from now on, so that no two hosts follow each other.
+            if let Some(response) = self.poll_sources(self.host_index) {
+                self.apply_response(response);
+            }
+            let plan = self.plan.lock().clone();
+            if plan != stored_plan {
+                plan.write_clock(&layout)?;
+                plan.write(&layout)?;
+                stored_plan = plan;
+            }
+            Ok(self.figures)
+        };
         thread::spawn(move || {
-            while report(self.poll_sources(self.host_index).map(|_| self.figures)) {
+            while report(update_plan()) {
                 sleep(POLL_INTERVAL);
             }
         });
     }
 
-    /// Asks the coordinator, or else one of the first `host_count` hosts. Returns whether one answered.
-    fn poll_sources(&mut self, host_count: usize) -> Result<bool> {
+    /// Asks the coordinator, or else one of the first `host_count` hosts.
+    fn poll_sources(&mut self, host_count: usize) -> Option<PlanResponse> {
         let mut response = self.request_plan(0);
         if response.is_none() && host_count > 0 {
             self.fallback_index %= host_count;
             response = self.request_plan(1 + self.fallback_index);
             self.fallback_index += usize::from(response.is_none());
         }
-        response.map_or(Ok(false), |response| self.apply_response(response).map(|()| true))
+        response
     }
 
     fn request_plan(&mut self, source_index: usize) -> Option<PlanResponse> {
@@ -147,24 +160,42 @@ impl Follower {
         }
     }
 
-    fn apply_response(&mut self, response: PlanResponse) -> Result<()> {
-        let current = self.plan.lock().clone();
-        let mut plan = if response.plan.0.revision > current.revision { response.plan.0 } else { current.clone() };
+    /// Takes the attempt of the source, which decides what a starting host joins.
+    fn join_attempt(&mut self, response: PlanResponse) {
+        let mut plan = self.plan.lock();
+        if response.plan.0.attempt != plan.attempt || response.genesis_unix_nanos.is_none() {
+            plan.clone_from(&response.plan.0);
+        }
+        drop(plan);
+        self.apply_response(response);
+    }
+
+    fn apply_response(&mut self, response: PlanResponse) {
+        let (mut plan, source_plan) = (self.plan.lock(), response.plan.0);
+        match source_plan.attempt.cmp(&plan.attempt) {
+            Ordering::Less => return,
+            // The run was resumed without this host, whose slot clock is now wrong.
+            Ordering::Greater => return plan.release_hosts(),
+            Ordering::Equal if source_plan.revision > plan.revision => {
+                *plan = Plan { genesis_unix_nanos: plan.genesis_unix_nanos, ..source_plan }
+            }
+            Ordering::Equal => {}
+        }
         let estimate = response.genesis_unix_nanos.map(|genesis| genesis + estimate_offset(&self.samples));
-        plan.genesis_unix_nanos = match current.genesis_unix_nanos.zip(estimate) {
+        plan.genesis_unix_nanos = match plan.genesis_unix_nanos.zip(estimate) {
             Some((genesis, estimate)) if (estimate - genesis).abs() > self.correction_threshold => {
                 self.figures.max_correction = self.figures.max_correction.max((estimate - genesis).abs());
                 Some(estimate)
             }
-            _ => current.genesis_unix_nanos.or(estimate),
+            _ => plan.genesis_unix_nanos.or(estimate),
         };
-        if plan != current {
-            self.plan.lock().clone_from(&plan);
-            plan.write_clock(&self.layout)?;
-            plan.write(&self.layout)?;
-        }
-        Ok(())
     }
+}
+
+/// Tells the coordinator why this host exits. The host also prints `error`, so a failure to send it is ignored.
+pub fn report_failure(cluster: &ClusterSettings, host_index: usize, error: &anyhow::Error) {
+    let request = Request::Failure { host_index, cause: format!("{error:#}") };
+    let _ = Client::new(cluster.coordinator_address, cluster.key).send_request::<()>(&request);
 }
 
 /// Appends `sample`. A sample that contradicts earlier ones beyond their errors shows a clock step, and replaces them.

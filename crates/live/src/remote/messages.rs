@@ -1,4 +1,4 @@
-//! The requests of the services and their responses. No request changes a host or a node.
+//! The requests of the services and their responses. No request changes a node's data.
 
 use std::io;
 
@@ -25,6 +25,10 @@ pub enum Request {
     Holders { validators: Bitmap, payload: PayloadId, search: ShardSearch },
     /// Returns a `Vec<(NodeId, Fragment)>`.
     Shards { validators: Bitmap, payload: PayloadId },
+    /// Tells the coordinator why a host exits. Returns `()`.
+    Failure { host_index: usize, cause: String },
+    /// Makes a host stop its nodes and exit. Returns a [`PlanResponse`].
+    Release,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,6 +68,8 @@ pub struct HostReport {
     /// Every node of the host, with its pid if it is listening.
     pub pids: Vec<(NodeId, Option<i32>)>,
     pub sample: Option<ResourceSample>,
+    /// Where the previous attempt ended on this host, while it waits for the plan's `interrupted_at`.
+    pub last_active_time: Option<Nanos>,
 }
 
 /// Sends a type that already has a JSON form, because it is also a file.

@@ -6,8 +6,8 @@
 //!                 fleet ------------ reports, events and shards ------> data service
 //! ```
 //!
-//! Both services are read-only and refuse a peer without the run's service key. Every host also serves the plan and the
-//! time, so a host can rejoin without the coordinator.
+//! Both services refuse a peer without the run's service key. Every host also serves the plan and the time,
+//! so a host can rejoin without the coordinator.
 
 mod bundle;
 mod channel;
@@ -16,12 +16,16 @@ mod data_service;
 mod events;
 mod fleet;
 mod follower;
+mod launcher;
 mod messages;
+mod restart;
 
 pub use bundle::{Bundle, ClusterSettings, assign_addresses};
 pub use cluster::ClusterHosts;
 pub use data_service::{DataService, serve_plan};
 pub use events::RemoteEvents;
 pub use fleet::Fleet;
-pub use follower::{ClockFigures, Follower};
+pub use follower::{ClockFigures, Follower, report_failure};
+pub use launcher::Launcher;
 pub use messages::HostReport;
+pub use restart::{find_running_plan, release_hosts};

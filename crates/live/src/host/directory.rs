@@ -1,0 +1,89 @@
+//! The directory of one of several hosts, `host-<index>`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use slotsim_node::Genesis;
+use slotsim_types::Nanos;
+
+use crate::layout::{Layout, get_host_root, sync_path};
+use crate::plan::{HostState, Plan};
+use crate::remote::Bundle;
+use crate::setup::write_node_files;
+
+pub struct HostDirectory<'a> {
+    bundle: &'a Bundle,
+    host_index: usize,
+    /// It need not exist.
+    pub root: PathBuf,
+}
+
+impl<'a> HostDirectory<'a> {
+    pub fn new(bundle: &'a Bundle, parent: &Path, host_index: usize) -> HostDirectory<'a> {
+        HostDirectory { bundle, host_index, root: get_host_root(parent, host_index) }
+    }
+
+    /// Returns the plan of an earlier start in this run, and fails if the directory holds data of another run. A run
+    /// that never started has left none.
+    pub fn read_stored_plan(&self) -> Result<Option<Plan>> {
+        let Some(layout) = Layout::new(&self.root).ok().filter(|layout| layout.get_plan_path().exists()) else {
+            return Ok(None);
+        };
+        let (plan, genesis) = (Plan::read(&layout)?, Genesis::read_file(&layout.get_genesis_path())?);
+        let is_own = genesis.config.chain_id == self.bundle.genesis.config.chain_id;
+        ensure!(is_own || !plan.has_started(), "{} belongs to another run", layout.get_root().display());
+        Ok(is_own.then_some(plan))
+    }
+
+    /// Returns the time in the host's last stored report.
+    pub fn read_stored_time(&self) -> Result<Nanos> {
+        Layout::new(&self.root).map_or(Ok(0), |layout| Ok(HostState::read(&layout, self.host_index)?.time))
+    }
+
+    /// Fails unless the nodes can run `plan` from what the directory holds. It writes nothing.
+    pub fn check_data(&self, plan: &Plan) -> Result<()> {
+        let (stored_plan, index) = (self.read_stored_plan()?, self.host_index);
+        let root = std::path::absolute(&self.root)?;
+        if !plan.has_started() && stored_plan.as_ref().is_some_and(Plan::has_started) {
+            bail!("the run has started in {}, and the coordinator's directory predates that", root.display());
+        }
+        // Once the clock runs, a host may rejoin with an empty disk.
+        if plan.get_pending_restart().is_none_or(|restart| restart.lost_hosts.contains(&index)) {
+            return Ok(());
+        }
+        let remedy = format!(
+            "start the host where its data is, or pass --lost-hosts {index} to `slotsim resume` to continue without it"
+        );
+        ensure!(stored_plan.is_some(), "the host's data is absent from {}; {remedy}", root.display());
+        let (layout, config) = (Layout::new(&root)?, &self.bundle.genesis.config);
+        for node in plan.list_host_nodes(config, index) {
+            let arguments = layout.get_node_arguments(config, node);
+            for path in [arguments.secrets, arguments.event_log, arguments.data_directory] {
+                ensure!(path.exists(), "{} is absent; {remedy}", path.display());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn create_layout(&self) -> Result<Layout> {
+        fs::create_dir_all(&self.root).with_context(|| format!("cannot create {}", self.root.display()))?;
+        Layout::new(&self.root)
+    }
+
+    /// Writes the keys, the genesis file and `plan`, and keeps the node data of an earlier start in this run. The
+    /// caller holds the host's lock.
+    pub fn unpack_bundle(&self, layout: &Layout, plan: &Plan) -> Result<()> {
+        let Bundle { genesis, secrets, .. } = self.bundle;
+        if self.read_stored_plan()?.is_none() && layout.get_plan_path().exists() {
+            // These are of another run, which ended before its start.
+            fs::remove_dir_all(layout.get_nodes_directory())?;
+            fs::remove_file(layout.get_plan_path())?;
+            sync_path(layout.get_root())?;
+        }
+        let nodes = plan.list_host_nodes(&genesis.config, self.host_index);
+        write_node_files(layout, genesis, nodes.into_iter().map(|node| (node, &secrets[node.as_usize()])))?;
+        plan.write_clock(layout)?;
+        plan.write(layout)
+    }
+}
