@@ -2,8 +2,9 @@
 //!
 //! A builder that has fallen behind asks other builders for a snapshot, which it verifies against the pre-state root of
 //! a block. If none arrives within a slot, or no request is outstanding, it also executes the saved payloads from its
-//! own latest state on.
+//! own latest state on, or from a later coded snapshot that the validators hold (C6).
 
+use super::snapshots::{SnapshotSearch, SnapshotServer};
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use slotsim_types::{
@@ -15,6 +16,8 @@ use std::{collections::VecDeque, sync::Arc};
 const MAX_RECENT_STATES: usize = 8;
 const SNAPSHOT_INTERVAL_SLOTS: u64 = 64;
 const SNAPSHOT_SOURCE_COUNT: u64 = 2;
+/// Payloads before a coded snapshot have probably expired, so they are requested only after it has had this many slots.
+const CODED_SNAPSHOT_TIMEOUT_SLOTS: u32 = 4;
 const REPLAY_READ_LIMIT: u32 = 64;
 /// The payload cache holds this many besides the head's.
 const REPLAY_PREFETCH_COUNT: usize = 3;
@@ -40,6 +43,8 @@ pub struct Executor {
     /// Committed blocks to execute again. The pre-state of the first is `saved`.
     replay_blocks: VecDeque<Arc<Block>>,
     is_replay_read_blocked: bool,
+    pub snapshot_server: SnapshotServer,
+    pub snapshot_search: SnapshotSearch,
 }
 
 impl Executor {
@@ -121,9 +126,12 @@ impl Executor {
         self.lagging_slot_count += u32::from(self.snapshot_sources.take().is_some());
         self.requested_payloads.clear();
         self.is_replay_read_blocked = false;
+        self.snapshot_server.handle_deadline();
+        self.snapshot_search.handle_deadline();
     }
 
     pub fn advance(&mut self, context: &mut Context, follower: &mut Follower) {
+        self.update_served_snapshot(follower);
         let durable_tip = follower.chain.get_durable_tip();
         if self.saved.as_ref().is_some_and(|saved| saved.slot < durable_tip.slot)
             && let Some(state) = self.find_state(&durable_tip.pre_state)
@@ -135,10 +143,44 @@ impl Executor {
             self.lagging_slot_count = 0;
         } else if !follower.chain.is_syncing() {
             self.request_snapshot(context, follower);
+            self.snapshot_search.request_certificates(context);
             if self.lagging_slot_count > 0 || self.snapshot_sources.as_ref().is_some_and(Vec::is_empty) {
-                self.replay_saved_blocks(context, follower);
+                let is_pending = self.restore_coded_snapshot(context, follower);
+                if !is_pending || self.lagging_slot_count > CODED_SNAPSHOT_TIMEOUT_SLOTS {
+                    self.replay_saved_blocks(context, follower);
+                }
             }
         }
+    }
+
+    /// Keeps the pre-state of the latest snapshot block for the validators, if the builder has it now.
+    fn update_served_snapshot(&mut self, follower: &Follower) {
+        if let Some(block) = follower.chain.get_snapshot_block()
+            && !self.snapshot_server.has_state(&block.pre_state)
+            && let Some(state) = self.find_state(&block.pre_state).cloned()
+        {
+            self.snapshot_server.set_state(state);
+        }
+    }
+
+    /// Moves the saved state to a later coded snapshot. Returns whether one is still being retrieved.
+    fn restore_coded_snapshot(&mut self, context: &mut Context, follower: &mut Follower) -> bool {
+        let Some(saved) = &self.saved else { return false };
+        let mut is_pending = false;
+        for snapshot in self.snapshot_search.list_candidates(follower, saved.slot) {
+            let payload = follower.payloads.get_payload(&snapshot);
+            if let Some(state) = payload.and_then(|payload| context.backend.decode_coded_snapshot(&payload)) {
+                context.charge_work(Work::Hashing { byte_count: snapshot.length });
+                follower.payloads.evict_payload(&snapshot);
+                self.set_saved_state(context, Snapshot { slot: snapshot.slot, state });
+                self.replay_blocks.clear();
+                self.is_replay_read_blocked = false;
+                break;
+            }
+            self.request_payload(context, follower, snapshot, &[]);
+            is_pending = true;
+        }
+        is_pending
     }
 
     fn set_saved_state(&mut self, context: &mut Context, snapshot: Snapshot) {
@@ -223,6 +265,7 @@ impl Executor {
                 return self.prefetch_payloads(context, follower);
             }
             follower.payloads.evict_payload(&block.get_payload_id());
+            self.update_served_snapshot(follower);
             let Some(state) = self.find_state(&child.pre_state).cloned() else { return };
             self.set_saved_state(context, Snapshot { slot: child.slot, state });
             self.replay_blocks.pop_front();

@@ -5,6 +5,7 @@ mod executor;
 mod mempool;
 mod prefetch;
 mod publisher;
+mod snapshots;
 
 use crate::Protocol;
 use crate::chain::ChainChange;
@@ -62,6 +63,12 @@ impl Builder {
             }
             Message::SnapshotRequest(root) if context.config.is_builder(from) => {
                 return self.executor.serve_snapshot(context, from, &root);
+            }
+            Message::SnapshotRequest(root) => {
+                return self.executor.snapshot_server.serve_snapshot(context, from, &root);
+            }
+            Message::SnapshotCertificate(Some(certificate)) => {
+                self.executor.snapshot_search.add_certificate(context, from, &certificate)
             }
             Message::Snapshot(snapshot) => self.executor.import_snapshot(context, from, &snapshot),
             Message::Transfer(transfer) if context.config.is_builder(from) => {

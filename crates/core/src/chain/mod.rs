@@ -52,6 +52,8 @@ pub struct Chain {
     vote_certificate: Option<Arc<Aggregate>>,
     /// The highest committed block whose flush has completed.
     durable_tip: Arc<Block>,
+    /// The latest snapshot block (C1) that has become durable since the start.
+    snapshot_block: Option<Arc<Block>>,
     /// One list for each outstanding flush; the flag marks the last action of a list.
     flush_actions: VecDeque<(FlushAction, bool)>,
     orphans: Vec<Orphan>,
@@ -68,6 +70,7 @@ impl Chain {
             changes: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             vote_certificate: None,
             durable_tip: genesis.clone(),
+            snapshot_block: None,
             flush_actions: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             orphans: Vec::new(),
             early_proofs: Vec::new(),
@@ -108,6 +111,10 @@ impl Chain {
 
     pub fn get_durable_tip(&self) -> &Arc<Block> {
         &self.durable_tip
+    }
+
+    pub fn get_snapshot_block(&self) -> Option<&Arc<Block>> {
+        self.snapshot_block.as_ref()
     }
 
     pub fn get_buffered_item_count(&self) -> usize {
@@ -158,6 +165,9 @@ impl Chain {
             for slot in self.durable_tip.slot.0.max(1)..child.slot.0 {
                 let record = Record::derive(context.config, Slot(slot), &self.durable_tip, &child);
                 context.report(Event::Saved(Box::new(record)));
+            }
+            if context.config.is_snapshot_block(&child) {
+                self.snapshot_block = Some(child.clone());
             }
             self.durable_tip = child;
         }

@@ -1,6 +1,8 @@
 //! Static validity (B1, B2). Live import, catch-up and the proposer's choice of a bid all use these functions.
 
-use slotsim_types::{Aggregate, Bid, Block, Context, NodeId, Proof, SigningDomain, Slot, StatementKind};
+use slotsim_types::{
+    Aggregate, Bid, Block, Context, NodeId, Proof, SigningDomain, Slot, SnapshotCertificate, StatementKind,
+};
 
 /// Returns whether `certificate` is a prevote or vote certificate signed by a quorum.
 pub fn verify_certificate(context: &mut Context, certificate: &Aggregate) -> bool {
@@ -8,6 +10,12 @@ pub fn verify_certificate(context: &mut Context, certificate: &Aggregate) -> boo
         && certificate.signers.is_within(context.config.validator_count)
         && certificate.signers.len() >= context.config.get_quorum()
         && context.verify_aggregate(certificate)
+}
+
+/// C3: returns whether a quorum has signed that it holds shards of the snapshot that `certificate` names.
+pub fn verify_snapshot_certificate(context: &mut Context, certificate: &SnapshotCertificate) -> bool {
+    certificate.aggregate.statement == SnapshotCertificate::create_statement(&certificate.snapshot)
+        && verify_certificate(context, &certificate.aggregate)
 }
 
 /// B2: returns whether `proof` is about `block` and signed by its builder.

@@ -3,6 +3,7 @@
 mod false_proof;
 mod payload_release;
 mod proof_release;
+mod snapshot_release;
 
 use crate::{delay::DelayedOutputs, forgery};
 use payload_release::PayloadRelease;
@@ -69,7 +70,7 @@ impl BuilderWrapper {
     }
 
     fn needs_rewrite(&self, output: &Output) -> bool {
-        matches!(output, Output::Prove { .. } | Output::Send { message: Message::Bid(_), .. })
+        matches!(output, Output::Prove { .. } | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. })
             || classify_output(output).is_some_and(|(Publication::Payload(slot) | Publication::Proof(slot))| {
                 self.faulty_blocks.contains_key(&slot)
             })
@@ -91,6 +92,10 @@ impl BuilderWrapper {
             }
             (None, Output::Prove { block, cpu_time }) => self.start_block(context, block, cpu_time),
             (None, Output::Send { to, message: Message::Bid(bid) }) => self.rewrite_bid(context, to, bid),
+            (None, Output::Send { to, message: Message::Snapshot(snapshot) }) => {
+                let faults = self.get_faults(context, context.get_slot());
+                snapshot_release::send_snapshot(context, &faults, to, snapshot)
+            }
             (None, output) => context.outputs.push(output),
         }
     }

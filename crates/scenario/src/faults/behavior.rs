@@ -21,6 +21,10 @@ pub struct BuilderFaults {
     pub replay_proof: bool,
     /// The block drops its parent's proof and declares the parent a no-op.
     pub omit_proof: bool,
+    /// `withhold-snapshot`: the only nodes to which the builder sends a snapshot during the slot.
+    pub snapshot_recipients: Option<NodeSet>,
+    /// The snapshots that the builder sends during the slot are of another state.
+    pub false_snapshot: bool,
 }
 
 /// A payload or proof that only some validators get on schedule.

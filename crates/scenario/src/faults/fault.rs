@@ -80,6 +80,8 @@ pub(super) enum BuilderFault {
     InvalidProof,
     ReplayProof,
     OmitProof,
+    WithholdSnapshot { recipients: NodeSet },
+    FalseSnapshot,
 }
 
 impl Fault {
@@ -147,6 +149,10 @@ impl Resolver<'_> {
             InvalidProof => self.resolve_builder_fault(BuilderFault::InvalidProof),
             ReplayProof => self.resolve_builder_fault(BuilderFault::ReplayProof),
             OmitProof => self.resolve_builder_fault(BuilderFault::OmitProof),
+            WithholdSnapshot => self.resolve_builder_fault(BuilderFault::WithholdSnapshot {
+                recipients: self.select_recipients(Share::ZERO)?,
+            }),
+            FalseSnapshot => self.resolve_builder_fault(BuilderFault::FalseSnapshot),
             Equivocate | FalseObservation | FalseSync | InvalidSignature => {
                 self.require_key("validators", &settings.validators)?;
                 Ok(Effect::Validator { validators: self.select_nodes(self.timing.seed)? })

@@ -109,6 +109,8 @@ impl FaultSchedule {
                 BuilderFault::InvalidProof => result.invalid_proof = true,
                 BuilderFault::ReplayProof => result.replay_proof = true,
                 BuilderFault::OmitProof => result.omit_proof = true,
+                BuilderFault::WithholdSnapshot { recipients } => result.snapshot_recipients = Some(recipients.clone()),
+                BuilderFault::FalseSnapshot => result.false_snapshot = true,
             }
         }
         result
