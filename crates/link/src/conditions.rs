@@ -41,7 +41,7 @@ pub(crate) struct Impairment {
 
 impl NetworkRule {
     #[inline]
-    fn applies_to(&self, from: NodeId, to: NodeId) -> bool {
+    pub fn applies_to(&self, from: NodeId, to: NodeId) -> bool {
         self.node_groups.as_ref().is_none_or(|groups| {
             let (from_group, to_group) = (groups[from.as_usize()], groups[to.as_usize()]);
             if self.one_way { from_group < to_group } else { from_group != to_group }

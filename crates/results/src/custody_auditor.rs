@@ -8,7 +8,7 @@ use crate::{
     checker::{Checker, DiskLoss},
     evidence::{CustodyAudit, PayloadAudit},
 };
-use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, PayloadId, Slot};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl CustodyAuditor {
         let mut lost_payloads = Vec::new();
         if !losses.is_empty() {
             let damaged: Bitmap = losses.iter().map(|loss| loss.validator).collect();
-            self.cursors.values_mut().for_each(|validators| *validators = subtract_nodes(validators, &damaged));
+            self.cursors.values_mut().for_each(|validators| *validators = validators.subtract(&damaged));
             self.cursors.entry(Slot(1)).or_default().union_with(&damaged);
             lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
         }
@@ -67,7 +67,7 @@ impl CustodyAuditor {
         for payload in payloads.filter(is_endangered) {
             let has_lost_shard = |loss: &&DiskLoss| loss.first_absent_slot.is_some_and(|slot| slot <= payload.slot);
             let former_holders = losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect();
-            let holders = subtract_nodes(&audit.get_shard_holders(payload), &former_holders);
+            let holders = audit.get_shard_holders(payload).subtract(&former_holders);
             if holders.len() < checker.witness_threshold {
                 lost_payloads.push((payload.slot, holders));
             }
@@ -94,7 +94,7 @@ impl CustodyAuditor {
                 _ => validators.clone(),
             };
             if holders.len() < validators.len() {
-                self.cursors.insert(slot, subtract_nodes(&validators, &holders));
+                self.cursors.insert(slot, validators.subtract(&holders));
             }
             pending.entry(slot + 1).or_default().union_with(&holders);
         }
@@ -106,8 +106,4 @@ fn has_expired_on_disk(checker: &Checker, slot: Slot, audit: &mut dyn Audit) -> 
     checker.config.custody_retention_slots.is_some_and(|slot_count| {
         checker.config.iter_validators().any(|node| audit.read_chain(node, slot + slot_count, 1).is_some())
     })
-}
-
-fn subtract_nodes(nodes: &Bitmap, removed: &Bitmap) -> Bitmap {
-    nodes.iter().filter(|&node: &NodeId| !removed.contains(node)).collect()
 }

@@ -109,7 +109,7 @@ fn is_empty_table((key, value): (&String, &Value)) -> bool {
     key != "trace" && value.as_table().is_some_and(|table| table.iter().all(is_empty_table))
 }
 
-/// Removes whatever is scheduled beyond `settings.slots`.
+/// Removes whatever is scheduled beyond `settings.slots`, and lists the faults among that.
 fn drop_later_slots(settings: &mut Settings) {
     let slot_count = settings.slots;
     let truncate_slots =
@@ -118,8 +118,17 @@ fn drop_later_slots(settings: &mut Settings) {
     settings.prover.overrides.retain_mut(|entry| truncate_slots(&mut entry.slots));
     settings.trace.take_if(|trace| !trace.slots.as_mut().is_none_or(truncate_slots));
     settings.faults.retain_mut(|fault| {
+        let last_slot = fault.slots.as_ref().map(IndexRanges::get_last).max(fault.until);
         fault.until = fault.until.map(|until| until.min(slot_count));
-        fault.slots.as_mut().is_none_or(truncate_slots)
+        let is_kept = fault.slots.as_mut().is_none_or(truncate_slots);
+        match &fault.slots {
+            Some(slots) if !is_kept => settings.dropped_faults.push(format!("{} in slots {slots}", fault.kind)),
+            _ if last_slot > Some(slot_count) => {
+                settings.dropped_faults.push(format!("{} after slot {slot_count}", fault.kind))
+            }
+            _ => {}
+        }
+        is_kept
     });
 }
 

@@ -113,6 +113,11 @@ impl Scenario {
         ScenarioWorkload::new(self.settings.clone(), self.distributions.clone(), faults.clone())
     }
 
+    /// Returns `timing.clock_skew`, which bounds [`Scenario::get_clock_skew`].
+    pub fn get_max_clock_skew(&self) -> Nanos {
+        self.max_clock_skew
+    }
+
     /// Returns the constant by which the clock of `node` is ahead of true time. `clock-offset` faults add to it.
     pub fn get_clock_skew(&self, node: NodeId) -> Nanos {
         let value_count = 2 * self.max_clock_skew as usize + 1;

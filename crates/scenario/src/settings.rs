@@ -40,6 +40,9 @@ define_table! {
         slots: u64 = 50_000,
         /// Fault-free slots that follow, so that the last slot is saved and restarted nodes recover.
         extra_slots: u64 = 8,
+        /// The faults that `--slots` dropped or shortened. It is written for the run's summary, and changes nothing.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        dropped_faults: Vec<String> = Vec::new(),
         validators: ValidatorSettings = Default::default(),
         builders: BuilderSettings = Default::default(),
         timing: TimingSettings = Default::default(),

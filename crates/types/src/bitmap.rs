@@ -53,6 +53,11 @@ impl Bitmap {
         self.count_members();
     }
 
+    /// Returns the members that are not in `other`.
+    pub fn subtract(&self, other: &Bitmap) -> Bitmap {
+        self.iter().filter(|&node| !other.contains(node)).collect()
+    }
+
     /// Returns whether every member is below `validator_count` and no word lies wholly beyond it.
     pub fn is_within(&self, validator_count: u32) -> bool {
         let (full_word_count, remainder) = (validator_count as usize / 64, validator_count % 64);

@@ -123,6 +123,18 @@ fn fewer_slots_drop_later_faults_and_keep_earlier_draws() {
 }
 
 #[test]
+fn fewer_slots_list_the_faults_that_they_drop() {
+    let text = "slots = 100\n".to_owned()
+        + &["slots = '5'", "slots = '8-12'", "slots = '20-30'", "slots = '2'\nevery = 4\nuntil = 50", ""]
+            .map(|keys| format!("[[faults]]\nkind = 'omit-proof'\n{keys}\n"))
+            .concat();
+    let overrides = Overrides { slots: Some(10), ..Overrides::default() };
+    let scenario = Scenario::parse("test", &text, &overrides, &VOTING_RULES).unwrap();
+    let expected = ["omit-proof after slot 10", "omit-proof in slots 20-30", "omit-proof after slot 10"];
+    assert_eq!(parse_scenario(&scenario.to_toml()).get_settings().dropped_faults, expected);
+}
+
+#[test]
 fn shorter_slot_scales_every_timer() {
     let get_timers = |text| {
         let Config { timing, gossip, .. } = create_config(&parse_scenario(text));
