@@ -99,7 +99,10 @@ fn interrupted_live_run_continues_from_its_node_data() {
         let (_lock, workspace) = (lock_machine(), extract_run(version, "live-interrupted"));
         let earlier_rows = check_interrupted_run(&workspace, "out");
         let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
-        assert_eq!(rows[..earlier_rows.len()], earlier_rows);
+        for (row, earlier_row) in rows.iter().zip(earlier_rows) {
+            // These two columns are derived from the same evidence, but since 0.3.0 only.
+            assert_eq!(*row, SlotRow { proof_delay_ms: row.proof_delay_ms, loss_cause: row.loss_cause, ..earlier_row });
+        }
         assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
         workspace.assert_promises_hold(&workspace.execute("check out"));
     }

@@ -101,7 +101,13 @@ impl Collector {
                 frame.add_action(node, Action::Saved((**record).clone()), get_bin(record.slot + 1, time))
             }
             Event::ShardRepaired(_) => frame.add_count(frame.slot, CounterKind::RepairedShards, 1),
-            Event::EvidenceFormed { .. } | Event::BidReceived { .. } => {}
+            &Event::EvidenceFormed { slot, block, view } => {
+                frame.milestones.push(create_milestone(block, MilestoneKind::EvidenceFormed { slot, view }))
+            }
+            &Event::BidReceived { slot, parent, view } => {
+                frame.milestones.push(create_milestone(parent, MilestoneKind::BidReceived { slot, view }))
+            }
+            &Event::ProofOverdue(block) => frame.milestones.push(create_milestone(block, MilestoneKind::ProofOverdue)),
         }
     }
 
@@ -134,6 +140,17 @@ impl Collector {
             }
             Measurement::ProofHostDelay(delay) => frame.proof_delays.push(delay),
             Measurement::TimerHostDelay(delay) => frame.timer_delays.push(delay),
+            Measurement::PayloadHostDelay(delay) => {
+                frame.add_sample(frame.slot, SampleKind::PayloadHostDelay, self.scale.get_bin(delay))
+            }
+            Measurement::VoteHostDelay(delay) => {
+                frame.add_sample(frame.slot, SampleKind::VoteHostDelay, self.scale.get_bin(delay))
+            }
+            Measurement::WallTimeToSave { slot, duration } => {
+                frame.add_sample(slot, SampleKind::WallSaved, self.scale.get_bin(duration))
+            }
+            Measurement::ForcedRelease => frame.add_count(frame.slot, CounterKind::ForcedReleases, 1),
+            Measurement::InputAfterDeadline => frame.add_count(frame.slot, CounterKind::InputsAfterDeadline, 1),
             Measurement::ProverCpu { slot, cpu_time } => {
                 frame.add_count(slot, CounterKind::ProverCpu, cpu_time.max(0) as u64)
             }

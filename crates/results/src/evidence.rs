@@ -155,11 +155,23 @@ pub(crate) struct Milestone {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum MilestoneKind {
-    Proposed { builder: NodeId },
+    Proposed {
+        builder: NodeId,
+    },
     PayloadPublished,
     ProofPublished,
     PrevoteCertificate,
     VoteCertificate,
+    /// Like the next one, a step of a candidate for proposer of `slot`. The milestone's block is the parent.
+    EvidenceFormed {
+        slot: Slot,
+        view: View,
+    },
+    BidReceived {
+        slot: Slot,
+        view: View,
+    },
+    ProofOverdue,
 }
 
 /// A time measured from the start of the slot that it concerns; for `Saved`, from the start of the following slot.
@@ -170,10 +182,15 @@ pub(crate) enum SampleKind {
     ProofArrival,
     VoteSent,
     Saved,
+    /// `Saved` on the wall clock.
+    WallSaved,
+    /// Like the next one, a duration.
+    PayloadHostDelay,
+    VoteHostDelay,
 }
 
 impl SampleKind {
-    pub const COUNT: usize = 5;
+    pub const COUNT: usize = 8;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -187,10 +204,13 @@ pub(crate) enum CounterKind {
     QueueDrops,
     /// Those of them that requested or supplied the payload of the counter's slot.
     RetrievalQueueDrops,
+    /// Reports of forced releases of the protocol clock.
+    ForcedReleases,
+    InputsAfterDeadline,
 }
 
 impl CounterKind {
-    pub const COUNT: usize = 7;
+    pub const COUNT: usize = 9;
 }
 
 /// The delay that the host added during a slot.

@@ -29,6 +29,16 @@ pub enum Measurement {
     NodeUnobserved(NodeId),
     /// The full queue of the modelled link of `node` dropped messages with this [`slotsim_types::Message::get_retrieval_slot`].
     QueueDrops { node: NodeId, retrieval_slot: Option<Slot>, message_count: u64 },
+    /// One sample of the longest delay that hosts added to a node's chunks and shards of a slot.
+    PayloadHostDelay(Nanos),
+    /// The same for blocks, attestations and certificates.
+    VoteHostDelay(Nanos),
+    /// The protocol clock has stopped waiting for a node or a message. Any number of nodes may report one release.
+    ForcedRelease,
+    /// A node handled a message after a deadline that the message preceded.
+    InputAfterDeadline,
+    /// The wall time from the start of the slot after `slot` until a node saved the block of `slot`.
+    WallTimeToSave { slot: Slot, duration: Nanos },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -114,6 +124,9 @@ pub struct EngineReport {
     /// The faults that `--slots` dropped or shortened.
     #[serde(default)]
     pub dropped_faults: Vec<String>,
+    /// The mode of the live engine's clock.
+    #[serde(default)]
+    pub clock: Option<String>,
     /// Engine-specific figures, which become `engine_figures` in `summary.json`.
     pub figures: BTreeMap<String, serde_json::Value>,
 }

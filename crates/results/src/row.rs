@@ -21,7 +21,7 @@ pub enum RowOutcome {
 pub enum Reason {
     /// Proven, and at least Q validators were timely.
     Timely,
-    /// Proven or no-op, and between 1 and Q - 1 validators were timely.
+    /// Proven or no-op. Between 1 and Q - 1 validators were timely, and the others lacked mainly the proof.
     SplitView,
     /// Proven, although no honest validator was timely.
     LateProofAccepted,
@@ -52,9 +52,37 @@ pub enum Reason {
     Orphaned,
     #[default]
     Unsaved,
+    /// Empty: too many validators lacked the parent's proof at its full size (V6).
+    ParentProofMissing,
 }
 
 impl std::fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+/// The first step that failed in an empty slot; `docs/results.md` describes each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LossCause {
+    ProposerDown,
+    NoBid,
+    BidsRefused,
+    CompetingBlocks,
+    ValidatorsDown,
+    BlockLate,
+    BelowLock,
+    NoEvidence,
+    EvidenceLate,
+    BidLate,
+    ParentShardLate,
+    ParentProofLate,
+    PrevotesLate,
+    CertificateLate,
+}
+
+impl std::fmt::Display for LossCause {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         Serialize::serialize(self, formatter)
     }
@@ -142,9 +170,9 @@ define_row! {
     proof_p99_ms: Option<f64> => Float,
     prevote_certificate_ms: Option<f64> => Float,
     vote_certificate_ms: Option<f64> => Float,
-    /// From the payload's release to its 99th percentile arrival.
+    /// From the payload's first honest holder to its 99th percentile arrival.
     payload_delay_ms: Option<f64> => Float,
-    /// From the proof's release to its 99th percentile arrival.
+    /// The same for the proof.
     proof_delay_ms: Option<f64> => Float,
     /// From the Q-th vote to the vote certificate.
     vote_delay_ms: Option<f64> => Float,
@@ -159,4 +187,13 @@ define_row! {
     host_lateness_p99_ms: Option<f64> => Float,
     host_lateness_max_ms: Option<f64> => Float,
     proof_host_lateness_p99_ms: Option<f64> => Float,
+    /// From the previous slot's observation deadline until this slot's proposer had evidence.
+    evidence_delay_ms: Option<f64> => Float,
+    loss_cause: Option<LossCause> => Text,
+    /// The block that was proposed for an empty slot, and its builder's index.
+    victim_block_id: Option<Digest> => Text,
+    victim_builder: Option<u32> => Integer,
+    payload_host_lateness_p99_ms: Option<f64> => Float,
+    vote_host_lateness_p99_ms: Option<f64> => Float,
+    wall_time_to_save_p99_ms: Option<f64> => Float,
 }

@@ -2,13 +2,14 @@
 
 use crate::{
     BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotSet, SlotStatistics,
-    evidence::{Frame, SampleKind},
+    evidence::{CounterKind, Frame, SampleKind},
     histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds},
 };
 use slotsim_types::{Config, Digest, Nanos};
 use std::collections::BTreeMap;
 
-/// A slot is overloaded if the host's p99 added delay exceeds this percentage of the slot.
+/// A slot is overloaded if the host's p99 added delay exceeds this percentage of the slot, if the protocol clock
+/// was released by force, or if a message was handled after a later deadline.
 const MAX_HOST_DELAY_PERCENT: Nanos = 2;
 /// Timing is invalid if more than this percentage of slots is overloaded.
 const MAX_OVERLOADED_SLOT_PERCENT: u64 = 1;
@@ -24,6 +25,7 @@ pub(crate) struct Statistics {
     pub slots: SlotStatistics,
     pub digest: Digest,
     pub overloaded_slots: SlotSet,
+    pub forced_release_slots: SlotSet,
     /// `None` once a frame has no such count.
     pub queue_drop_count: Option<u64>,
 }
@@ -43,6 +45,7 @@ impl Statistics {
             slots,
             digest: Digest::default(),
             overloaded_slots: SlotSet::default(),
+            forced_release_slots: SlotSet::default(),
             queue_drop_count: Some(0),
         }
     }
@@ -58,12 +61,28 @@ impl Statistics {
         }
         if run_slots.contains(&frame.slot.0) {
             self.frame_count += 1;
-            if frame.host_delay.is_some_and(|delay| delay.p99 > self.slot_duration * MAX_HOST_DELAY_PERCENT / 100) {
+            let has_count = |kind| frame.counters.contains_key(&(frame.slot, kind));
+            let (is_released, has_late_input) =
+                (has_count(CounterKind::ForcedReleases), has_count(CounterKind::InputsAfterDeadline));
+            if is_released {
+                self.forced_release_slots.push(frame.slot.0);
+            }
+            if is_released
+                || has_late_input
+                || self.get_host_delay(frame) > Some(self.slot_duration * MAX_HOST_DELAY_PERCENT / 100)
+            {
                 self.overloaded_slots.push(frame.slot.0);
             }
         }
         self.queue_drop_count =
             self.queue_drop_count.zip(frame.get_queue_drop_count()).map(|(total, count)| total.saturating_add(count));
+    }
+
+    /// Returns the highest p99 of the added delay: that of proofs and deadline timers, of payloads, or of votes.
+    fn get_host_delay(&self, frame: &Frame) -> Option<Nanos> {
+        let get_p99 = |kind| frame.samples.get(&(frame.slot, kind))?.get_percentile(99);
+        let bin = get_p99(SampleKind::PayloadHostDelay).max(get_p99(SampleKind::VoteHostDelay));
+        bin.map(|bin| BinScale::new(self.slot_duration).get_time(bin)).max(frame.host_delay.map(|delay| delay.p99))
     }
 
     pub fn add_row(&mut self, row: &SlotRow) {
@@ -90,6 +109,7 @@ impl Statistics {
             }
             RowOutcome::Unsaved => slots.outcomes.unsaved += 1,
         }
+        row.loss_cause.into_iter().for_each(|cause| *slots.loss_causes.entry(cause).or_default() += 1);
         slots.late_proofs_accepted += u64::from(row.reason == Reason::LateProofAccepted);
         slots.timely_proofs_dropped += u64::from(row.reason == Reason::TimelyProofDropped);
         if row.fault.is_empty() {
@@ -99,8 +119,9 @@ impl Statistics {
                 u64::from(is_proven && row.saved_in_slot == Some(row.slot + 1));
         }
         let bound = &mut slots.delay_bound;
-        let excesses = [&mut bound.payload, &mut bound.proof, &mut bound.vote];
-        for (excess, delay) in excesses.into_iter().zip([row.payload_delay_ms, row.proof_delay_ms, row.vote_delay_ms]) {
+        let excesses = [&mut bound.payload, &mut bound.proof, &mut bound.vote, &mut bound.evidence];
+        let delays = [row.payload_delay_ms, row.proof_delay_ms, row.vote_delay_ms, row.evidence_delay_ms];
+        for (excess, delay) in excesses.into_iter().zip(delays) {
             let Some(delay) = delay else { continue };
             excess.max_ms = Some(excess.max_ms.map_or(delay, |max| max.max(delay)));
             if delay > bound.bound_ms {
@@ -139,12 +160,15 @@ impl Statistics {
         self.overloaded_slots.slot_count * 100 <= self.frame_count * MAX_OVERLOADED_SLOT_PERCENT
     }
 
-    pub fn get_histograms(&self) -> Histograms {
+    /// Iterates over the upper edge in milliseconds and the count of each non-empty bin.
+    pub fn iter_bins(&self, kind: SampleKind) -> impl Iterator<Item = (f64, u64)> + Clone {
         let scale = BinScale::new(self.slot_duration);
-        let list_bins = |kind: SampleKind| {
-            let bins = (0..=u16::MAX).zip(&self.bin_counts[kind as usize]).filter(|&(_, &count)| count > 0);
-            bins.map(|(bin, &count)| (to_milliseconds(scale.get_time(bin)), count)).collect()
-        };
+        let bins = (0..=u16::MAX).zip(&self.bin_counts[kind as usize]).filter(|&(_, &count)| count > 0);
+        bins.map(move |(bin, &count)| (to_milliseconds(scale.get_time(bin)), count))
+    }
+
+    pub fn get_histograms(&self) -> Histograms {
+        let list_bins = |kind| self.iter_bins(kind).collect();
         Histograms {
             block_arrival_ms: list_bins(SampleKind::BlockArrival),
             payload_arrival_ms: list_bins(SampleKind::PayloadArrival),

@@ -1,5 +1,6 @@
 //! The contents of `summary.json`; `docs/results.md` describes every field.
 
+use crate::LossCause;
 use crate::{ModelExcess, PromiseStatus, Promises, Reason, Stall};
 use serde::{Deserialize, Serialize};
 use slotsim_types::Digest;
@@ -41,7 +42,7 @@ pub struct Summary {
     pub wall_seconds: f64,
     pub cpu_seconds_per_slot: f64,
     pub timing_valid: bool,
-    /// Slots in which the host's p99 added delay exceeded 2% of the slot.
+    /// Slots whose timings the host has distorted.
     pub host_overloaded_slots: SlotSet,
     /// Runs of two or more slots during which no block was saved.
     pub finality_stalls: SlotSet,
@@ -51,6 +52,14 @@ pub struct Summary {
     /// Messages that the full queues of modelled links dropped; `None` if some evidence has version 1.
     pub queue_drop_count: Option<u64>,
     pub time_to_save_ms: Option<Percentiles>,
+    /// The mode of the live engine's clock. All times without `wall` in their name are on that clock.
+    #[serde(default)]
+    pub clock: Option<String>,
+    #[serde(default)]
+    pub wall_time_to_save_ms: Option<Percentiles>,
+    /// Slots in which the protocol clock stopped waiting for a node or a message.
+    #[serde(default)]
+    pub forced_release_slots: SlotSet,
     #[serde(flatten)]
     pub slots: SlotStatistics,
     pub recovery_slots: RecoveryTimes,
@@ -80,6 +89,8 @@ pub struct SlotStatistics {
     pub outcomes: Outcomes,
     pub noop_reasons: BTreeMap<Reason, u64>,
     pub empty_reasons: BTreeMap<Reason, u64>,
+    #[serde(default)]
+    pub loss_causes: BTreeMap<LossCause, u64>,
     pub fault_free: FaultFreeSlots,
     pub late_proofs_accepted: u64,
     pub timely_proofs_dropped: u64,
@@ -122,6 +133,8 @@ pub struct DelayBound {
     pub payload: DelayExcess,
     pub proof: DelayExcess,
     pub vote: DelayExcess,
+    #[serde(default)]
+    pub evidence: DelayExcess,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The human-readable form of a summary.
 
-use crate::{PromiseResult, PromiseStatus, Reason, SlotSet, Stall, Summary};
+use crate::{PromiseResult, PromiseStatus, SlotSet, Stall, Summary};
 use std::{collections::BTreeMap, fmt};
 
 const MAX_PRINTED_RANGE_COUNT: usize = 4;
@@ -26,19 +26,21 @@ impl Summary {
         for (label, reasons) in [("no-ops", &slots.noop_reasons), ("empty slots", &slots.empty_reasons)] {
             lines.extend((!reasons.is_empty()).then(|| (label, describe_reasons(reasons))));
         }
+        lines.extend((!slots.loss_causes.is_empty()).then(|| ("their causes", describe_reasons(&slots.loss_causes))));
         let (total, saved) = (slots.fault_free.slot_count, slots.fault_free.proven_and_saved_in_next_slot_count);
         if total > 0 {
             let percent = 100.0 * saved as f64 / total as f64;
             lines.push(("fault-free", format!("{saved} of {total} ({percent:.2}%) proven and saved in the next slot")));
         }
-        if let Some(time) = self.time_to_save_ms {
-            lines.push((
-                "time to save",
-                format!("p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms", time.p50, time.p99, time.max),
-            ));
+        for (label, times) in [("time to save", self.time_to_save_ms), ("  wall clock", self.wall_time_to_save_ms)] {
+            lines.extend(times.map(|time| {
+                (label, format!("p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms", time.p50, time.p99, time.max))
+            }));
         }
         let bound = &slots.delay_bound;
-        for (name, excess) in [("payload", &bound.payload), ("proof", &bound.proof), ("vote", &bound.vote)] {
+        for (name, excess) in
+            [("payload", &bound.payload), ("proof", &bound.proof), ("vote", &bound.vote), ("evidence", &bound.evidence)]
+        {
             if let Some(max) = excess.max_ms.filter(|_| excess.slots.slot_count > 0) {
                 let (limit, slots) = (bound.bound_ms, describe_slots(&excess.slots));
                 lines.push(("delay bound", format!("{name} delay exceeded {limit} ms in {slots}; max {max:.0} ms")));
@@ -73,7 +75,11 @@ impl Summary {
         lines.extend(self.notes.iter().map(|note| ("note", note.clone())));
         if self.host_overloaded_slots.slot_count > 0 {
             let slots = describe_slots(&self.host_overloaded_slots);
-            lines.push(("host", format!("p99 added delay exceeded 2% of the slot in {slots}")));
+            lines.push(("host", format!("added delay distorted the timings of {slots}")));
+        }
+        if self.forced_release_slots.slot_count > 0 {
+            let slots = describe_slots(&self.forced_release_slots);
+            lines.push(("clock", format!("stopped waiting for a node or a message in {slots}")));
         }
         lines.extend(self.failures.iter().map(|failure| ("failure", failure.clone())));
         lines.extend((!self.modelled.is_empty()).then(|| ("modelled", self.modelled.join(", "))));
@@ -114,7 +120,7 @@ fn describe_promise(promise: &PromiseResult) -> String {
     }
 }
 
-fn describe_reasons(reasons: &BTreeMap<Reason, u64>) -> String {
+fn describe_reasons(reasons: &BTreeMap<impl fmt::Display, u64>) -> String {
     reasons.iter().map(|(reason, count)| format!("{count} {reason}")).collect::<Vec<_>>().join(", ")
 }
 

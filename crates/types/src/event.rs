@@ -63,6 +63,8 @@ pub enum Event {
         parent: BlockRef,
         view: View,
     },
+    /// A builder's prover was still running at the observation deadline of its block.
+    ProofOverdue(BlockRef),
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

@@ -2,7 +2,7 @@
 
 use super::Checker;
 use crate::{
-    evidence::{Action, CounterKind, Frame, HostDelay, MilestoneKind, PayloadAudit, SampleKind},
+    evidence::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
     histogram::Histogram,
 };
 use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Slot, StatementKind, View};
@@ -14,7 +14,14 @@ pub(super) struct SlotActivity {
     pub absent_candidates: Vec<NodeId>,
     /// The candidates that were down when the previous slot began, and so sent no heartbeat (S3).
     pub silent_candidates: Vec<NodeId>,
+    pub paused_candidates: Vec<NodeId>,
     pub down_validator_count: u32,
+    /// Validators that were down or paused.
+    pub absent_validator_count: usize,
+    /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
+    /// stands. Both are in order of time.
+    pub evidence_times: Vec<(View, Nanos)>,
+    pub bid_times: Vec<(View, Nanos)>,
     pub host_delay: Option<HostDelay>,
     /// The slot during which an honest node first saved this one.
     pub saved_in_slot: Option<Slot>,
@@ -25,9 +32,17 @@ pub(super) struct SlotActivity {
     pub audit: Option<PayloadAudit>,
 }
 
+impl SlotActivity {
+    pub fn has_fault(&self, kinds: &[&str]) -> bool {
+        self.fault_label.split('+').any(|kind| kinds.contains(&kind))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct BlockActivity {
     pub id: Digest,
+    /// The builder, and the time of the proposal.
+    pub proposal: Option<(NodeId, Nanos)>,
     pub prevoters: Bitmap,
     pub voters: Bitmap,
     /// Validators that froze any view.
@@ -46,6 +61,19 @@ pub(super) struct BlockActivity {
 }
 
 impl BlockActivity {
+    pub fn is_certified(&self) -> bool {
+        self.get_milestone_time(MilestoneKind::PrevoteCertificate).is_some() || !self.voters.is_empty()
+    }
+
+    pub fn count_refusals(&self) -> usize {
+        self.refusals.iter().map(|&(_, count)| count).sum()
+    }
+
+    /// Returns the most frequent refusal, with its count.
+    pub fn find_main_refusal(&self) -> Option<(PrevoteRefusal, usize)> {
+        self.refusals.iter().copied().max_by_key(|&(_, count)| count)
+    }
+
     /// Returns the earliest true time of a milestone.
     pub fn get_milestone_time(&self, kind: MilestoneKind) -> Option<Nanos> {
         self.milestones.iter().find(|(known, _)| *known == kind).map(|&(_, time)| time)
@@ -84,13 +112,23 @@ impl Checker {
             }
         }
         for milestone in &frame.milestones {
-            if let Some(block) = self.get_block_activity(milestone.block) {
-                block.milestones.push((milestone.kind, milestone.time));
-            }
+            self.add_milestone(milestone);
         }
         for (action, nodes) in frame.actions.iter().zip(reporters) {
             self.add_action(action, nodes);
         }
+    }
+
+    fn add_milestone(&mut self, &Milestone { time, block, kind }: &Milestone) -> Option<()> {
+        match kind {
+            MilestoneKind::EvidenceFormed { slot, view } => self.get_activity(slot)?.evidence_times.push((view, time)),
+            MilestoneKind::BidReceived { slot, view } => self.get_activity(slot)?.bid_times.push((view, time)),
+            MilestoneKind::Proposed { builder } => {
+                _ = self.get_block_activity(block)?.proposal.get_or_insert((builder, time))
+            }
+            _ => self.get_block_activity(block)?.milestones.push((kind, time)),
+        }
+        Some(())
     }
 
     fn add_action(&mut self, action: &Action, nodes: &Bitmap) -> Option<()> {

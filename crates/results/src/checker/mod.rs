@@ -7,8 +7,10 @@ mod activity;
 mod availability;
 mod chain;
 mod custody;
+mod delays;
 mod fault_model;
 mod nodes;
+mod reasons;
 mod recovery;
 mod rows;
 mod signing;
@@ -17,7 +19,7 @@ mod validity;
 
 use crate::{
     EngineReport, FORMAT_VERSION, ModelExcess, Outcomes, PromiseStatus, Promises, SlotRow, Summary,
-    evidence::{Action, Entry, Frame, SlotConditions},
+    evidence::{Action, Entry, Frame, SampleKind, SlotConditions},
     histogram::to_milliseconds,
     statistics::{Statistics, compute_percentiles},
 };
@@ -210,6 +212,9 @@ impl Checker {
             stalls: self.stalls.listed.clone(),
             queue_drop_count: statistics.queue_drop_count,
             time_to_save_ms: compute_percentiles(histograms.time_to_save_ms.iter().copied()),
+            clock: report.clock,
+            wall_time_to_save_ms: compute_percentiles(statistics.iter_bins(SampleKind::WallSaved)),
+            forced_release_slots: statistics.forced_release_slots.clone(),
             slots: statistics.slots.clone(),
             recovery_slots: self.recovery_counts.get_times(),
             modelled: report.modelled,
@@ -253,7 +258,12 @@ impl Checker {
 
         let down_validator_count = self.count_validators(|_, state| state.is_down) as u32;
         absent_candidates.extend(self.list_candidates(frame.slot, |state| state.is_down));
+        let paused = &self.conditions.paused;
+        let absent_validator_count = self.count_validators(|node, state| state.is_down || paused.contains(node));
+        let paused_candidates =
+            self.config.iter_proposer_candidates(frame.slot).filter(|&node| paused.contains(node)).collect();
         if let Some(activity) = self.get_activity(frame.slot) {
+            (activity.paused_candidates, activity.absent_validator_count) = (paused_candidates, absent_validator_count);
             activity.absent_candidates = absent_candidates;
             activity.down_validator_count = down_validator_count;
         }

@@ -3,13 +3,14 @@
 use super::{
     Checker,
     activity::{BlockActivity, SlotActivity},
+    reasons::{explain_noop, explain_split},
 };
 use crate::{
     Reason, RowOutcome, SlotRow,
     evidence::{CounterKind, MilestoneKind, SampleKind},
     histogram::{BinScale, to_milliseconds},
 };
-use slotsim_types::{Nanos, NodeId, Outcome, PrevoteRefusal, Slot};
+use slotsim_types::{Nanos, NodeId, Outcome, Slot};
 
 impl Checker {
     /// Makes the rows of the verified slots final that were saved during `saved_in_slot` or before.
@@ -46,13 +47,16 @@ impl Checker {
                 let reason = match self.check_proven_slot(record, activity, block) {
                     false => Reason::LateProofAccepted,
                     true if block.timely.len() >= self.quorum => Reason::Timely,
-                    true => Reason::SplitView,
+                    true => explain_split(block),
                 };
                 (RowOutcome::Proven, reason)
             }
             Some((Outcome::Noop, _)) => {
                 let is_dropped = self.check_noop_slot(slot, block);
-                (RowOutcome::Noop, if is_dropped { Reason::TimelyProofDropped } else { explain_noop(activity, block) })
+                (
+                    RowOutcome::Noop,
+                    if is_dropped { Reason::TimelyProofDropped } else { explain_noop(&self.config, activity, block) },
+                )
             }
             Some((Outcome::Empty, _)) => (RowOutcome::Empty, self.explain_empty_slot(slot, activity, block)),
             None => (RowOutcome::Unsaved, Reason::Unsaved),
@@ -60,7 +64,9 @@ impl Checker {
         if slot.0 > self.slot_count {
             return;
         }
-        let row = SlotRow {
+        let is_lost = outcome == RowOutcome::Empty;
+        let victim = block.proposal.filter(|_| is_lost);
+        let mut row = SlotRow {
             block_id,
             builder: record.as_ref().and_then(|record| record.builder),
             outcome,
@@ -72,8 +78,12 @@ impl Checker {
             bid_value: terms.map(|terms| terms.bid_value),
             block_value: terms.map(|_| slotsim_scenario::draw_block_value(self.config.seed, slot)),
             saved_in_slot: record.and(activity.saved_in_slot).map(|slot| slot.0),
+            loss_cause: is_lost.then(|| self.find_loss_cause(slot, activity, block)),
+            victim_block_id: victim.map(|_| block.id),
+            victim_builder: victim.map(|(builder, _)| builder.0.saturating_sub(self.config.validator_count)),
             ..self.measure_slot(slot, activity, block)
         };
+        self.measure_delays(&mut row, activity, block);
         self.statistics.add_row(&row);
         self.rows.push(row);
     }
@@ -86,10 +96,7 @@ impl Checker {
         let get_time = |kind, percent| get_samples(kind).get_percentile(percent).map(|bin| scale.get_time(bin));
         let get_milliseconds = |kind, percent| get_time(kind, percent).map(to_milliseconds);
         let get_offset = |kind| block.get_milestone_time(kind).map(|time| time - self.config.get_slot_start(slot));
-        let get_delay =
-            |start: Option<Nanos>, end: Option<Nanos>| Some(to_milliseconds(end?.saturating_sub(start?).max(0)));
         let get_count = |kind: CounterKind| activity.counters[kind as usize];
-        let quorum_vote_time = get_samples(VoteSent).get_bin_at_rank(self.quorum as u64).map(|bin| scale.get_time(bin));
         let prover_cpu_time = get_count(CounterKind::ProverCpu) as Nanos;
         SlotRow {
             slot: slot.0,
@@ -116,9 +123,6 @@ impl Checker {
             proof_p99_ms: get_milliseconds(ProofArrival, 99),
             prevote_certificate_ms: get_offset(PrevoteCertificate).map(to_milliseconds),
             vote_certificate_ms: get_offset(VoteCertificate).map(to_milliseconds),
-            payload_delay_ms: get_delay(get_offset(PayloadPublished), get_time(PayloadArrival, 99)),
-            proof_delay_ms: get_delay(get_offset(ProofPublished), get_time(ProofArrival, 99)),
-            vote_delay_ms: get_delay(quorum_vote_time, get_offset(VoteCertificate)),
             time_to_save_p50_ms: get_milliseconds(Saved, 50),
             time_to_save_p99_ms: get_milliseconds(Saved, 99),
             time_to_save_max_ms: get_milliseconds(Saved, 100),
@@ -129,55 +133,21 @@ impl Checker {
             host_lateness_p99_ms: activity.host_delay.map(|delay| to_milliseconds(delay.p99)),
             host_lateness_max_ms: activity.host_delay.map(|delay| to_milliseconds(delay.max)),
             proof_host_lateness_p99_ms: activity.host_delay.and_then(|delay| delay.proof_p99).map(to_milliseconds),
+            payload_host_lateness_p99_ms: get_milliseconds(PayloadHostDelay, 99),
+            vote_host_lateness_p99_ms: get_milliseconds(VoteHostDelay, 99),
+            wall_time_to_save_p99_ms: get_milliseconds(WallSaved, 99),
             ..SlotRow::default()
         }
     }
 
-    fn get_proposer(&self, slot: Slot, activity: &SlotActivity) -> NodeId {
+    pub(super) fn get_proposer(&self, slot: Slot, activity: &SlotActivity) -> NodeId {
         let mut candidates = self.config.iter_proposer_candidates(slot);
         (self.chain.find_proposer(&self.config, slot))
             .or_else(|| candidates.find(|candidate| !activity.silent_candidates.contains(candidate)))
             .unwrap_or_else(|| self.config.get_scheduled_proposer(slot))
     }
 
-    fn is_proposer_down(&self, slot: Slot, activity: &SlotActivity) -> bool {
+    pub(super) fn is_proposer_down(&self, slot: Slot, activity: &SlotActivity) -> bool {
         activity.absent_candidates.contains(&self.get_proposer(slot, activity))
-    }
-
-    fn explain_empty_slot(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
-        if activity.blocks.is_empty() {
-            return if self.is_proposer_down(slot, activity) { Reason::ProposerDown } else { Reason::NoBlock };
-        }
-        if block.get_milestone_time(MilestoneKind::PrevoteCertificate).is_some() || !block.voters.is_empty() {
-            return Reason::Orphaned;
-        }
-        // Refusals are the cause only if the block would have had a quorum without them.
-        let refusal_count: usize = block.refusals.iter().map(|&(_, count)| count).sum();
-        let prevote_count = block.prevoters.len();
-        let is_refused = prevote_count < self.quorum && prevote_count + refusal_count >= self.quorum;
-        match block.refusals.iter().max_by_key(|&&(_, count)| count).filter(|_| is_refused) {
-            Some((PrevoteRefusal::OutcomeRejected, _)) => Reason::OutcomeRejected,
-            Some((PrevoteRefusal::ShardMissing, _)) => Reason::ShardMissing,
-            Some((PrevoteRefusal::BelowLock, _)) => Reason::BelowLock,
-            Some((PrevoteRefusal::DeadlinePassed, _)) => Reason::BlockLate,
-            Some((PrevoteRefusal::Recovering, _)) => Reason::ValidatorsRecovering,
-            _ => Reason::NoQuorum,
-        }
-    }
-}
-
-/// Names what most validators lacked at the deadline. A missing payload outranks a missing proof.
-fn explain_noop(activity: &SlotActivity, block: &BlockActivity) -> Reason {
-    let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
-    if !block.timely.is_empty() {
-        Reason::SplitView
-    } else if block.payload_on_time_count <= block.proof_on_time_count {
-        if has_arrived(SampleKind::PayloadArrival) { Reason::PayloadLate } else { Reason::PayloadMissing }
-    } else if has_arrived(SampleKind::ProofArrival) {
-        Reason::ProofLate
-    } else if block.invalid_proof_count > 0 {
-        Reason::ProofInvalid
-    } else {
-        Reason::ProofMissing
     }
 }
