@@ -13,7 +13,7 @@ use procfs::sys::{fs as kernel_files, kernel};
 use procfs::{Current, LoadAverage};
 use serde::Serialize;
 use slotsim_node::BUFFERED_PAYLOAD_COUNT;
-use slotsim_scenario::Scenario;
+use slotsim_scenario::{Scenario, remove_workload_tables};
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
 use sysinfo::System;
 
@@ -30,6 +30,8 @@ const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
 const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
 const VALIDATOR_MEMORY_BYTES: f64 = 6e6;
 const BUILDER_MEMORY_BYTES: f64 = 60e6;
+/// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
+const MEMORY_BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
 const SUPERVISOR_MEMORY_BYTES: f64 = 200e6;
 const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
 const THREADS_PER_NODE: f64 = 7.0;
@@ -110,9 +112,13 @@ impl Preflight {
             + builder_count * payload_bytes * BUILDER_CPU_SECONDS_PER_BYTE
             + builder_count.min(1.0) * proving_seconds;
         let cores = cpu_seconds_per_slot * SECOND as f64 / config.timing.slot_duration as f64;
+        let scenario_text = scenario.to_toml();
+        let parsed_bytes = validator_count * remove_workload_tables(&scenario_text).len() as f64
+            + builder_count * scenario_text.len() as f64;
         let memory_bytes = SUPERVISOR_MEMORY_BYTES
             + validator_count * VALIDATOR_MEMORY_BYTES
             + builder_count * BUILDER_MEMORY_BYTES
+            + parsed_bytes * MEMORY_BYTES_PER_SCENARIO_BYTE
             + receiver_count * BUFFERED_PAYLOAD_COUNT as f64 * f64::from(config.max_payload_bytes);
         let estimate_store =
             |&node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32);

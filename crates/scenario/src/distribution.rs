@@ -92,44 +92,73 @@ impl Distribution<SlotTime> {
     }
 }
 
-impl<T: Quantity> Distribution<T> {
-    /// Returns the value, in bytes or nanoseconds, that `random_bits` selects. The distribution must be validated.
-    pub(crate) fn draw_value(&self, random_bits: u64) -> f64 {
+/// A validated distribution of bytes or nanoseconds, prepared for draws.
+#[derive(Debug)]
+pub(crate) enum Sampler {
+    Fixed(f64),
+    Uniform {
+        lowest: f64,
+        highest: f64,
+    },
+    Lognormal {
+        median: f64,
+        sigma: f64,
+    },
+    /// Each component with the sum of the weights up to and including its own.
+    Mixture(Vec<(f64, Sampler)>),
+}
+
+impl Sampler {
+    /// Returns the value that `random_bits` selects.
+    pub fn draw_value(&self, random_bits: u64) -> f64 {
         let uniform = convert_to_uniform(random_bits);
         match self {
-            Distribution::Fixed(value) => value.as_f64(),
-            Distribution::Random(RandomDistribution::Uniform(bounds)) => {
-                bounds[0].as_f64() + uniform * (bounds[1].as_f64() - bounds[0].as_f64())
-            }
-            Distribution::Random(RandomDistribution::Lognormal { median, sigma }) => {
-                median.as_f64() * convert_to_lognormal(random_bits, *sigma)
-            }
-            Distribution::Random(RandomDistribution::Mixture(components)) => {
-                let mut remainder = uniform * components.iter().map(|component| component.weight).sum::<f64>();
-                let index = components.iter().position(|component| {
-                    remainder -= component.weight;
-                    remainder < 0.0
-                });
-                components[index.unwrap_or(components.len() - 1)].value.draw_value(mix_bits(random_bits))
+            Sampler::Fixed(value) => *value,
+            Sampler::Uniform { lowest, highest } => lowest + uniform * (highest - lowest),
+            Sampler::Lognormal { median, sigma } => median * convert_to_lognormal(random_bits, *sigma),
+            Sampler::Mixture(components) => {
+                let last_index = components.len() - 1;
+                let threshold = uniform * components[last_index].0;
+                let index = components[..last_index].partition_point(|(weight_sum, _)| *weight_sum <= threshold);
+                components[index].1.draw_value(mix_bits(random_bits))
             }
         }
     }
 
-    /// Returns the median, in bytes or nanoseconds. That of a mixture is an estimate that does not depend on the seed.
-    pub(crate) fn compute_median(&self) -> f64 {
+    /// Returns the median. That of a mixture is an estimate that does not depend on the seed.
+    pub fn compute_median(&self) -> f64 {
         match self {
-            Distribution::Fixed(median) | Distribution::Random(RandomDistribution::Lognormal { median, .. }) => {
-                median.as_f64()
-            }
-            Distribution::Random(RandomDistribution::Uniform(bounds)) => {
-                (bounds[0].as_f64() + bounds[1].as_f64()) / 2.0
-            }
-            Distribution::Random(RandomDistribution::Mixture(_)) => {
+            Sampler::Fixed(median) | Sampler::Lognormal { median, .. } => *median,
+            Sampler::Uniform { lowest, highest } => (lowest + highest) / 2.0,
+            Sampler::Mixture(_) => {
                 let mut draws: Vec<f64> = (0..MEDIAN_SAMPLE_COUNT)
                     .map(|index| self.draw_value(derive_random(0, "median", &[index])))
                     .collect();
                 draws.sort_by(f64::total_cmp);
                 draws[draws.len() / 2]
+            }
+        }
+    }
+}
+
+impl<T: Quantity> Distribution<T> {
+    /// The distribution must be validated.
+    pub(crate) fn create_sampler(&self) -> Sampler {
+        match self {
+            Distribution::Fixed(value) => Sampler::Fixed(value.as_f64()),
+            Distribution::Random(RandomDistribution::Uniform(bounds)) => {
+                Sampler::Uniform { lowest: bounds[0].as_f64(), highest: bounds[1].as_f64() }
+            }
+            &Distribution::Random(RandomDistribution::Lognormal { median, sigma }) => {
+                Sampler::Lognormal { median: median.as_f64(), sigma }
+            }
+            Distribution::Random(RandomDistribution::Mixture(components)) => {
+                let mut weight_sum = 0.0;
+                let create_entry = |component: &MixtureComponent<T>| {
+                    weight_sum += component.weight;
+                    (weight_sum, component.value.create_sampler())
+                };
+                Sampler::Mixture(components.iter().map(create_entry).collect())
             }
         }
     }

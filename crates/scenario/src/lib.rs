@@ -38,4 +38,4 @@ pub use load::Overrides;
 pub use scenario::{Scenario, TraceFilter};
 pub use selection::{IndexRanges, NodeGroup, NodeSelection, NodeSet, Recipients};
 pub use settings::{Settings, generate_json_schema};
-pub use workload::{ScenarioWorkload, draw_block_value};
+pub use workload::{ScenarioWorkload, draw_block_value, remove_workload_tables};

@@ -72,8 +72,9 @@ impl Scenario {
     ) -> Result<Scenario, ScenarioError> {
         let mut sources = Sources { file_name, text, options: Vec::new() };
         let table = text.parse::<Table>().map_err(|error| {
-            let message = format!("invalid TOML: {} ({QUOTING_HINT})", error.message());
-            sources.locate_offset(SettingError::new("", message), error.span().map(|span| span.start))
+            let offset = error.span().map(|span| span.start);
+            let message = format!("invalid TOML: {} ({})", error.message(), get_syntax_hint(text, offset.unwrap_or(0)));
+            sources.locate_offset(SettingError::new("", message), offset)
         })?;
         let mut settings: Settings = deserialize_value(table.into()).map_err(|error| sources.locate_error(error))?;
         let file_slot_count = settings.slots;
@@ -102,6 +103,25 @@ impl Scenario {
         }
         Scenario::resolve_settings(settings, voting_rules).map_err(|error| sources.locate_error(error))
     }
+}
+
+/// Returns the likely cause of a syntax error at byte `offset`.
+fn get_syntax_hint(text: &str, offset: usize) -> String {
+    let line = text.lines().nth(find_line_index(text, offset)).unwrap_or_default();
+    let is_invisible = |character: &char| {
+        !character.is_ascii()
+            && (character.is_whitespace() || matches!(character, '\u{200b}'..='\u{200f}' | '\u{feff}'))
+    };
+    line.chars().find(is_invisible).map_or(QUOTING_HINT.into(), |character| {
+        format!(
+            "the line contains the invisible character U+{:04X}; replace it with a plain space",
+            u32::from(character)
+        )
+    })
+}
+
+fn find_line_index(text: &str, offset: usize) -> usize {
+    text.bytes().take(offset).filter(|byte| *byte == b'\n').count()
 }
 
 /// Returns whether an entry is a table that sets nothing. An empty `[trace]` turns tracing on.
@@ -233,7 +253,7 @@ impl Sources<'_> {
 
     fn locate_offset(&self, error: SettingError, offset: Option<usize>) -> ScenarioError {
         let Some(offset) = offset else { return error.locate_at(self.file_name, None) };
-        let line_index = self.text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        let line_index = find_line_index(self.text, offset);
         let source_line = self.text.lines().nth(line_index).and_then(|line| line.trim().split('\r').next());
         error.locate_at(format!("{}:{}", self.file_name, line_index + 1), source_line)
     }

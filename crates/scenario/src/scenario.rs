@@ -110,7 +110,7 @@ impl Scenario {
 
     /// Returns the builders' draws. `faults` supplies the cost of `prover-killer` slots.
     pub fn create_workload(&self, faults: &SharedFaultSchedule) -> ScenarioWorkload {
-        ScenarioWorkload::new(self.settings.clone(), self.distributions.clone(), faults.clone())
+        ScenarioWorkload::new(&self.settings, self.distributions.clone(), faults.clone())
     }
 
     /// Returns `timing.clock_skew`, which bounds [`Scenario::get_clock_skew`].

@@ -1,6 +1,6 @@
 //! The builders' bids, payload sizes and proving costs. Every draw depends only on the seed and the slot.
 
-use crate::distribution::{convert_to_lognormal, convert_to_uniform};
+use crate::distribution::{Sampler, convert_to_lognormal, convert_to_uniform};
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::settings::Settings;
 use crate::units::{Duration, Share, Size, SlotTime};
@@ -31,38 +31,42 @@ pub fn draw_block_value(seed: u64, slot: Slot) -> u64 {
 /// The distributions from which each slot draws.
 #[derive(Debug)]
 pub(crate) struct SlotDistributions {
-    sizes: SlotMap<Distribution<Size>>,
-    costs: SlotMap<Distribution<Duration>>,
+    sizes: SamplerMap,
+    costs: SamplerMap,
 }
 
-/// A value for every slot. A lookup takes logarithmic time in the number of overrides.
+/// A sampler for every slot. A lookup takes logarithmic time in the number of overrides.
 #[derive(Debug)]
-struct SlotMap<T> {
+struct SamplerMap {
     /// The default, and then the overrides.
-    values: Vec<T>,
+    samplers: Vec<Sampler>,
     override_indices: RangeInclusiveMap<u64, usize>,
 }
 
-impl<T> SlotMap<T> {
-    fn new(default: T) -> SlotMap<T> {
-        SlotMap { values: vec![default], override_indices: RangeInclusiveMap::new() }
+impl SamplerMap {
+    fn new(default: Sampler) -> SamplerMap {
+        SamplerMap { samplers: vec![default], override_indices: RangeInclusiveMap::new() }
     }
 
-    /// Replaces the value of `slots`.
-    fn insert(&mut self, slots: &IndexRanges, value: T) {
-        self.override_indices.extend(slots.get_ranges().iter().map(|range| (range.clone(), self.values.len())));
-        self.values.push(value);
+    /// Replaces the sampler of `slots`.
+    fn insert(&mut self, slots: &IndexRanges, sampler: Sampler) {
+        self.override_indices.extend(slots.get_ranges().iter().map(|range| (range.clone(), self.samplers.len())));
+        self.samplers.push(sampler);
     }
 
-    fn get(&self, slot: u64) -> &T {
-        &self.values[self.override_indices.get(&slot).copied().unwrap_or(0)]
+    fn get(&self, slot: u64) -> &Sampler {
+        &self.samplers[self.override_indices.get(&slot).copied().unwrap_or(0)]
     }
 }
 
 /// The draws of a scenario. All builders of a slot offer the same size and cost, unless a fault selects some.
 #[derive(Clone, Debug)]
 pub struct ScenarioWorkload {
-    settings: Arc<Settings>,
+    seed: u64,
+    validator_count: u32,
+    max_payload_size: Size,
+    /// Indexed by builder, up to the last one that has a speed.
+    speeds: Vec<f64>,
     distributions: Arc<SlotDistributions>,
     /// Indexed by builder. They sum to 1.
     win_shares: Vec<f64>,
@@ -72,46 +76,54 @@ pub struct ScenarioWorkload {
 impl ScenarioWorkload {
     /// `distributions` is the result of [`resolve_workload`] for `settings`.
     pub(crate) fn new(
-        settings: Arc<Settings>,
+        settings: &Settings,
         distributions: Arc<SlotDistributions>,
         faults: SharedFaultSchedule,
     ) -> ScenarioWorkload {
-        let mut win_shares: Vec<f64> = get_win_shares(&settings).into_iter().map(Share::as_f64).collect();
+        let mut win_shares: Vec<f64> = get_win_shares(settings).into_iter().map(Share::as_f64).collect();
         let unlisted_count = settings.builders.count as usize - win_shares.len();
         let remainder = (1.0 - win_shares.iter().sum::<f64>()).max(0.0);
         win_shares.extend(std::iter::repeat_n(remainder / unlisted_count as f64, unlisted_count));
         let total: f64 = win_shares.iter().sum();
         win_shares.iter_mut().for_each(|share| *share /= total);
-        ScenarioWorkload { settings, distributions, win_shares, faults }
+        ScenarioWorkload {
+            seed: settings.seed,
+            validator_count: settings.validators.count,
+            max_payload_size: settings.payload.max_size,
+            speeds: settings.builders.speeds.clone(),
+            distributions,
+            win_shares,
+            faults,
+        }
     }
 
     /// Returns [`draw_block_value`] for the scenario's seed.
     pub fn get_block_value(&self, slot: Slot) -> u64 {
-        draw_block_value(self.settings.seed, slot)
+        draw_block_value(self.seed, slot)
     }
 
     pub fn get_payload_bytes(&self, slot: Slot) -> u32 {
         let size = self.distributions.sizes.get(slot.0);
-        let byte_count = size.draw_value(derive_random(self.settings.seed, "payload-size", &[slot.0]));
-        (byte_count as u64).min(self.settings.payload.max_size.0) as u32
+        let byte_count = size.draw_value(derive_random(self.seed, "payload-size", &[slot.0]));
+        (byte_count as u64).min(self.max_payload_size.0) as u32
     }
 
     /// Returns the declared cost of `slot` without any `prover-killer` fault.
     fn get_proving_cost(&self, slot: Slot) -> Nanos {
         let cost = self.distributions.costs.get(slot.0);
-        (cost.draw_value(derive_random(self.settings.seed, "proving-cost", &[slot.0])) as Nanos).min(COST_RANGE.end().0)
+        (cost.draw_value(derive_random(self.seed, "proving-cost", &[slot.0])) as Nanos).min(COST_RANGE.end().0)
     }
 
     /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So a builder
     /// bids highest with exactly its share, and the others keep their proportions while it is down.
     fn get_bid_value(&self, slot: Slot, builder_index: usize) -> u64 {
-        let uniform = convert_to_uniform(derive_random(self.settings.seed, "bid", &[slot.0, builder_index as u64]));
+        let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
         (self.get_block_value(slot) as f64 * (MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw))) as u64
     }
 
     fn get_builder_index(&self, builder: NodeId) -> usize {
-        (builder.0 - self.settings.validators.count) as usize
+        (builder.0 - self.validator_count) as usize
     }
 }
 
@@ -126,9 +138,23 @@ impl Workload for ScenarioWorkload {
     }
 
     fn get_proving_time(&self, builder: NodeId, proving_cost: Nanos) -> Nanos {
-        let speed = self.settings.builders.speeds.get(self.get_builder_index(builder)).unwrap_or(&1.0);
+        let speed = self.speeds.get(self.get_builder_index(builder)).unwrap_or(&1.0);
         (proving_cost as f64 / speed) as Nanos
     }
+}
+
+/// Returns a text of [`crate::Scenario::to_toml`] without the tables under `payload` and `prover`: the distributions
+/// and their overrides. They can be megabytes long, and a validator's process, which draws nothing, need not parse them.
+pub fn remove_workload_tables(resolved_text: &str) -> String {
+    let mut is_kept = true;
+    let keep_line = |line: &&str| {
+        if line.starts_with('[') {
+            let table_name = line.trim_start_matches('[');
+            is_kept = !table_name.starts_with("payload.") && !table_name.starts_with("prover.");
+        }
+        is_kept
+    };
+    resolved_text.split_inclusive('\n').filter(keep_line).collect()
 }
 
 /// Returns `builders.win_shares`, or its default for the builder count.
@@ -173,21 +199,21 @@ pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistrib
 
     let size_range = Size(0)..=settings.payload.max_size;
     let resolve_size = |key: &str, size: &Distribution<Size>| {
-        size.validate(key, &size_range).map(|()| size.clone()).map_err(|mut error| {
+        size.validate(key, &size_range).map(|()| size.create_sampler()).map_err(|mut error| {
             error.message += &format!(" (payload.max_size is {})", size_range.end());
             error
         })
     };
-    let mut sizes = SlotMap::new(resolve_size("payload.size", &get_size_distribution(settings))?);
+    let mut sizes = SamplerMap::new(resolve_size("payload.size", &get_size_distribution(settings))?);
     for (index, entry) in settings.payload.overrides.iter().enumerate() {
         let size = entry.slots.check_slots(settings.slots).and(resolve_size("size", &entry.size));
         sizes.insert(&entry.slots, size.map_err(|error| error.prefix_key(format!("payload.overrides.{index}")))?);
     }
     let resolve_cost = |key: &str, cost: &Distribution<SlotTime>| {
         let cost = cost.to_durations(settings.timing.slot.0);
-        cost.validate(key, &COST_RANGE).map(|()| cost)
+        cost.validate(key, &COST_RANGE).map(|()| cost.create_sampler())
     };
-    let mut costs = SlotMap::new(resolve_cost("prover.cost", &settings.prover.cost)?);
+    let mut costs = SamplerMap::new(resolve_cost("prover.cost", &settings.prover.cost)?);
     for (index, entry) in settings.prover.overrides.iter().enumerate() {
         let cost = entry.slots.check_slots(settings.slots).and(resolve_cost("cost", &entry.cost));
         costs.insert(&entry.slots, cost.map_err(|error| error.prefix_key(format!("prover.overrides.{index}")))?);

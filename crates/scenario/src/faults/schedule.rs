@@ -28,7 +28,8 @@ pub struct FaultSchedule {
 impl FaultSchedule {
     pub(crate) fn new(settings: &Settings, config: Arc<Config>) -> SettingResult<FaultSchedule> {
         check_fault_count(settings.faults.len())?;
-        let median_cost = settings.prover.cost.to_durations(config.timing.slot_duration).compute_median();
+        let median_cost =
+            settings.prover.cost.to_durations(config.timing.slot_duration).create_sampler().compute_median();
         let mut schedule = FaultSchedule {
             context: FaultContext { config, slot_count: settings.slots, median_cost },
             faults: Vec::with_capacity(settings.faults.len()),

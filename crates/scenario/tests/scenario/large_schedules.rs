@@ -1,7 +1,7 @@
 //! Faults and overrides are resolved slot by slot, with the results that a plain enumeration gives.
 
 use crate::*;
-use slotsim_scenario::{DiskMode, FaultSchedule, LocalFaults};
+use slotsim_scenario::{DiskMode, FaultSchedule, LocalFaults, remove_workload_tables};
 use slotsim_scenario::{FaultChange, FaultCommand, IntervalCache, NodeAction, NodeActionCursor};
 use slotsim_types::{MILLISECOND, Nanos, NodeId, SECOND, Slot, Workload, derive_index};
 use std::sync::Arc;
@@ -96,6 +96,19 @@ fn last_matching_override_applies() {
         let expected = index.map_or(SECOND, |index| index as Nanos * MILLISECOND);
         assert_eq!(workload.get_bid_plan(Slot(slot as u64), NodeId(10)).proving_cost, expected, "slot {slot}");
     }
+}
+
+#[test]
+fn validators_parse_everything_but_the_workload_tables() {
+    let kept = "payload.max_size = '1MB'\nprover.proof_wire_size = '1kB'\nnetwork.jitter = '3%'\n\
+                faults = [{ kind = 'partition', groups = [{ validators = '0-4' }] }]\n";
+    let scenario = parse_scenario(&format!(
+        "{kept}payload.overrides = [{{ slots = 3, size = {{ uniform = ['1kB', '2kB'] }} }}]
+         prover.overrides = [{{ slots = 4, cost = '1s' }}]
+         prover.cost.mixture = [{{ weight = 1, value = {{ lognormal = {{ median = '1ms', sigma = 1 }} }} }}]"
+    ));
+    let reduced = parse_scenario(&remove_workload_tables(&scenario.to_toml()));
+    assert_eq!(reduced.get_settings(), parse_scenario(kept).get_settings());
 }
 
 #[test]

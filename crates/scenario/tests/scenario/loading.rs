@@ -1,6 +1,6 @@
 use crate::*;
 use slotsim_scenario::{BUILTIN_SCENARIOS, Settings, generate_json_schema};
-use slotsim_types::{Availability, MILLISECOND, NodeId, Slot, TransportModel};
+use slotsim_types::{Availability, MILLISECOND, NodeId, Slot, TransportModel, Workload};
 
 const MANUAL: &str = include_str!("../../../../docs/scenarios.md");
 const NETWORK_MANUAL: &str = include_str!("../../../../docs/network-model.md");
@@ -199,4 +199,35 @@ fn packet_loss_needs_tcp_and_has_a_limit() {
         let error = try_parse_scenario("network.packet_loss = '1%'", &[assignment]).map(|_| ()).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+/// Returns the time scale of links, the work time factor, and the proving cost and the highest clock skew in ms.
+fn get_scaled_values(scenario: &Scenario) -> (f64, f64, i64, i64) {
+    let settings = scenario.get_settings();
+    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+    let cost = workload.get_bid_plan(Slot(1), NodeId(1000)).proving_cost;
+    let skew = (0..1040).map(|node| scenario.get_clock_skew(NodeId(node))).max().unwrap();
+    let round_time = |time| (time + MILLISECOND / 2) / MILLISECOND;
+    (settings.get_network_time_scale(), settings.get_work_time_factor(), round_time(cost), round_time(skew))
+}
+
+#[test]
+fn defaults_follow_the_slot_also_in_a_recorded_scenario() {
+    let scenario = try_parse_scenario("", &["prover.cost.lognormal.sigma=0"]).unwrap();
+    assert_eq!(get_scaled_values(&scenario), (10.0, 0.1, 172, 2));
+    let scenario = try_parse_scenario(&scenario.to_toml(), &["timing.slot=12s"]).unwrap();
+    assert_eq!(get_scaled_values(&scenario), (1.0, 1.0, 1720, 20));
+}
+
+#[test]
+fn explicit_keys_do_not_follow_the_slot() {
+    // Version 0.2.0 recorded these four keys in every run directory.
+    let text = "timing.clock_skew = '2ms'\nprover.cost = { lognormal = { median = '172ms', sigma = 0.0 } }
+                network.time_scale = 10.0\nvirtual.work_time_factor = 1.0";
+    for slot in ["timing.slot=500ms", "timing.slot=12s"] {
+        assert_eq!(get_scaled_values(&try_parse_scenario(text, &[slot]).unwrap()), (10.0, 1.0, 172, 2));
+    }
+    let scenario = try_parse_scenario("network.time_scale = 3", &["prover.cost.lognormal.sigma=0"]).unwrap();
+    assert_eq!(get_scaled_values(&scenario), (3.0, 0.1, 172, 2));
+    assert!(try_parse_scenario("prover.cost = '1s/0s'", &[]).unwrap_err().to_string().contains("a positive slot"));
 }

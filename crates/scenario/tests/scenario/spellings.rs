@@ -125,6 +125,12 @@ fn ambiguous_shares_are_refused() {
 }
 
 #[test]
+fn pasted_invisible_characters_are_named() {
+    assert_error("seed = 1\nslots =\u{a0}6", &[], &["study.toml:2:", "U+00A0"]);
+    assert_error("\u{200b}slots = 6", &[], &["study.toml:1:", "U+200B"]);
+}
+
+#[test]
 fn file_without_a_key_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("study.toml");
