@@ -35,7 +35,7 @@ pub enum RetrievalResult {
     Shard(Fragment),
     /// The payload can be taken with [`Payloads::get_payload`].
     Payload,
-    Failed(PayloadId),
+    Failed,
 }
 
 enum Stage {
@@ -196,11 +196,11 @@ impl Payloads {
         match requester {
             Requester::Local(PayloadPart::Shard) => {
                 let shard = self.derive_shard(context, &id, context.node);
-                self.results.push_back(shard.map_or(RetrievalResult::Failed(id), RetrievalResult::Shard));
+                self.results.push_back(shard.map_or(RetrievalResult::Failed, RetrievalResult::Shard));
             }
             Requester::Local(PayloadPart::Whole) => self
                 .results
-                .push_back(self.get_payload(&id).map_or(RetrievalResult::Failed(id), |_| RetrievalResult::Payload)),
+                .push_back(self.get_payload(&id).map_or(RetrievalResult::Failed, |_| RetrievalResult::Payload)),
             Requester::Client => context.outputs.push(Output::PayloadRetrieved { id, payload: self.get_payload(&id) }),
             Requester::Peer(peer, PayloadPart::Shard) => {
                 if let Some(shard) = self.derive_shard(context, &id, peer) {

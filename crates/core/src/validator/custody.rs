@@ -1,17 +1,15 @@
-//! A validator's own shards: receiving, serving (P3) and repairing them (P4).
+//! A validator's own shards: receiving and serving them (P3), and noting which need repair.
 
+use super::repair::Repair;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
 use slotsim_types::{
-    Aggregate, BlockRef, Context, Event, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
-    ReadPurpose, StatementKind, StoredState, View, Write, derive_index,
+    Aggregate, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
+    StatementKind, StoredState, View, Write, derive_index,
 };
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// Below the capacity of the rebuilder's cache, and low enough that repair leaves the links to the slot path.
-const MAX_CONCURRENT_REPAIRS: usize = 3;
 const MAX_WAITING_SAMPLERS: usize = 256;
 
 struct HeldShard {
@@ -21,17 +19,13 @@ struct HeldShard {
 
 #[derive(Default)]
 pub struct Custody {
+    pub repair: Repair,
     /// Written shards of blocks whose outcome is not yet saved.
     shards: Vec<HeldShard>,
     /// Verified shards that precede their block: the latest of each builder.
     early_shards: Vec<(NodeId, HeldShard)>,
     /// Peers that requested a shard of the current slot before it arrived.
     waiting_peers: Vec<(PayloadId, NodeId)>,
-    /// The proven payloads whose shard this validator lacks.
-    missing: BTreeSet<PayloadId>,
-    /// Those of `missing` that are yet to be requested in this pass, oldest first.
-    repair_queue: VecDeque<PayloadId>,
-    active_repairs: Vec<PayloadId>,
     /// Unverified `timely` observations of a block, kept until that block is the head.
     timely_observations: Option<Arc<Aggregate>>,
 }
@@ -44,15 +38,11 @@ impl Custody {
     pub fn restore(&mut self, stored: StoredState) {
         let shards = stored.working_set.shards.into_iter();
         self.shards = shards.map(|shard| HeldShard { shard, received_at: Nanos::MAX }).collect();
-        self.missing = stored.missing_shards.into_iter().collect();
-    }
-
-    pub fn get_missing_shard_count(&self) -> usize {
-        self.missing.len()
+        stored.missing_shards.into_iter().for_each(|payload| self.repair.add_missing_shard(payload));
     }
 
     pub fn get_buffered_item_count(&self) -> usize {
-        self.shards.len() + self.early_shards.len() + self.waiting_peers.len()
+        self.shards.len() + self.early_shards.len() + self.waiting_peers.len() + self.repair.get_buffered_item_count()
     }
 
     #[inline]
@@ -116,11 +106,10 @@ impl Custody {
 
     pub fn store_retrieved_shard(&mut self, context: &mut Context, follower: &Follower, shard: Fragment) {
         let payload = shard.payload;
-        self.active_repairs.retain(|active| *active != payload);
-        if self.missing.remove(&payload) {
-            context.write(Write::Shard(shard));
-            context.report(Event::ShardRepaired(payload));
-        } else if !self.has_shard(&payload) && follower.chain.tree.find_payload_entry(&payload).is_some() {
+        if !self.repair.add_shard(context, follower, &shard)
+            && !self.has_shard(&payload)
+            && follower.chain.tree.find_payload_entry(&payload).is_some()
+        {
             self.store_shard(context, HeldShard { shard, received_at: context.now });
         }
     }
@@ -170,8 +159,9 @@ impl Custody {
     }
 
     pub fn serve_shard(&mut self, context: &mut Context, follower: &Follower, peer: NodeId, payload: PayloadId) {
-        if let Some(held) = self.find_shard(&payload) {
-            context.send(peer, Message::Shard(held.shard.clone()));
+        let held_shard = self.find_shard(&payload).map(|held| &held.shard);
+        if let Some(shard) = held_shard.or_else(|| self.repair.find_unstored_shard(&payload)) {
+            context.send(peer, Message::Shard(shard.clone()));
         } else if payload.slot < follower.chain.get_tip_slot() {
             context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read: Read::Shard(payload) });
         } else if self.waiting_peers.len() < MAX_WAITING_SAMPLERS && !self.waiting_peers.contains(&(payload, peer)) {
@@ -187,43 +177,16 @@ impl Custody {
                     self.store_shard(context, held);
                 }
             }
-            ChainChange::Proven(payload) if !self.has_shard(&payload) => _ = self.missing.insert(payload),
+            ChainChange::Proven(payload) if !self.has_shard(&payload) => self.repair.add_missing_shard(payload),
             ChainChange::Proven(payload) | ChainChange::Discarded(payload) => {
                 self.shards.retain(|held| held.shard.payload != payload)
             }
         }
     }
 
-    /// Notes a shard that the disk has lost. The next pass repairs it.
-    pub fn defer_lost_shard(&mut self, payload: PayloadId) {
-        self.missing.insert(payload);
-    }
-
-    /// Notes a failed retrieval. The next pass tries again.
-    pub fn defer_repair(&mut self, payload: PayloadId) {
-        self.active_repairs.retain(|active| *active != payload);
-    }
-
-    /// Starts a new pass over the missing shards if the previous one has ended, and forgets what has expired.
-    pub fn handle_deadline(&mut self, context: &Context) {
+    pub fn handle_deadline(&mut self, context: &mut Context, follower: &Follower) {
         self.waiting_peers.clear();
         self.early_shards.retain(|(_, held)| held.shard.payload.slot.0.abs_diff(context.get_slot().0) <= 1);
-        if self.repair_queue.is_empty() {
-            self.repair_queue.extend(self.missing.iter().filter(|payload| !self.active_repairs.contains(payload)));
-        }
-    }
-
-    pub fn start_repairs(&mut self, context: &mut Context, follower: &mut Follower) {
-        while self.active_repairs.len() < MAX_CONCURRENT_REPAIRS
-            && let Some(payload) = self.repair_queue.pop_front()
-        {
-            let retention = context.config.custody_retention_slots;
-            if retention.is_some_and(|slot_count| payload.slot + slot_count < follower.chain.get_tip_slot()) {
-                self.missing.remove(&payload);
-            } else if self.missing.contains(&payload) {
-                self.active_repairs.push(payload);
-                follower.payloads.retrieve_shard_in_background(context, payload, &[]);
-            }
-        }
+        self.repair.handle_deadline(context, follower);
     }
 }

@@ -5,6 +5,7 @@ mod outcome;
 mod proposer;
 mod recovery;
 mod relay;
+mod repair;
 mod sampling;
 mod voter;
 
@@ -44,7 +45,9 @@ impl Validator {
         match message {
             Message::Gossip(message) => {
                 let completion = follower.payloads.gossip.handle_message(context, from, received_at, message);
-                follower.handle_completion(context, completion);
+                if follower.handle_completion(context, completion) {
+                    self.custody.repair.advance(context, follower);
+                }
                 if follower.payloads.results.is_empty() && !self.proposer.is_active() {
                     return;
                 }
@@ -76,6 +79,7 @@ impl Validator {
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
             Message::Heartbeat(slot) => return self.proposer.takeover.handle_heartbeat(context, from, slot),
+            Message::Repair(message) => return self.custody.repair.handle_message(context, follower, from, message),
             Message::ShardRequest(payload) => return self.custody.serve_shard(context, follower, from, payload),
             Message::Shard(shard) => {
                 follower.payloads.handle_shard(context, from, &shard);
@@ -118,6 +122,8 @@ impl Validator {
             Timer::Broadcast(id) => return self.proposer.handle_broadcast_timer(context, &self.follower, id),
             Timer::ObservationCollection(slot) => self.proposer.request_observations(context, &self.follower, slot),
             Timer::Sampling(slot) => return self.sampler.handle_timer(context, slot),
+            Timer::Repair => self.custody.repair.handle_request_timer(context),
+            Timer::RepairCollection(id) => return self.custody.repair.handle_collection_timer(context, id),
             Timer::SlotStart(_) => {}
             timer => self.follower.handle_input(context, Input::Timer(timer)),
         }
@@ -135,7 +141,7 @@ impl Validator {
         self.voter.correct_first_slot(context);
         self.relay.prune(context.get_slot());
         self.sampler.prune(context.get_slot());
-        self.custody.handle_deadline(context);
+        self.custody.handle_deadline(context, &self.follower);
         self.proposer.prune(context.get_slot());
     }
 
@@ -161,20 +167,17 @@ impl Validator {
             self.custody.handle_change(context, change);
         }
         self.custody.prefetch_head_shard(context, follower);
-        self.custody.start_repairs(context, follower);
         while let Some(result) = follower.payloads.results.pop_front() {
-            match result {
-                RetrievalResult::Shard(shard) => self.custody.store_retrieved_shard(context, follower, shard),
-                RetrievalResult::Failed(payload) => self.custody.defer_repair(payload),
-                RetrievalResult::Payload => {}
+            if let RetrievalResult::Shard(shard) = result {
+                self.custody.store_retrieved_shard(context, follower, shard);
             }
-            self.custody.start_repairs(context, follower);
         }
         self.sampler.advance(context, &mut follower.chain.tree, &self.custody);
         self.voter.advance(context, follower, &mut self.custody);
         if self.proposer.is_active() {
             self.proposer.advance(context, follower, self.voter.get_first_slot());
         }
+        self.custody.repair.advance(context, follower);
     }
 }
 
@@ -197,7 +200,11 @@ impl Node for Validator {
                     self.custody.restore(*stored);
                 }
             }
-            Input::ShardLost(payload) => self.custody.defer_lost_shard(payload),
+            Input::ShardLost(payload) => self.custody.repair.add_missing_shard(payload),
+            Input::ShardFound(payload) => self.custody.repair.remove_missing_shard(context, &payload),
+            Input::BackgroundCompleted(result) => {
+                self.custody.repair.handle_background_result(context, &self.follower, result)
+            }
             input => self.follower.handle_input(context, input),
         }
     }
@@ -227,8 +234,8 @@ impl Node for Validator {
     fn get_status(&self) -> Status {
         let status = self.follower.get_status();
         let buffered_item_count = status.buffered_item_count + self.custody.get_buffered_item_count();
-        let missing_shard_count = self.custody.get_missing_shard_count();
-        let is_ready = status.is_ready && missing_shard_count == 0;
+        let missing_shard_count = self.custody.repair.get_missing_shard_count();
+        let is_ready = status.is_ready && self.custody.repair.is_complete();
         Status { is_ready, missing_shard_count, buffered_item_count, ..status }
     }
 }

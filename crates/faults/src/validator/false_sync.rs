@@ -1,9 +1,9 @@
-//! `false-sync`: wrong responses to requests for history, proofs, shards and chunks.
+//! `false-sync`: wrong responses to requests for history, proofs, shards, chunks and repair.
 
 use crate::forgery::{self, alter_digest, replace_statement};
 use slotsim_types::{
-    Announcement, Blob, Block, ChainSegment, Context, Fragment, Header, Message, Output, Signature, SigningDomain,
-    Statement,
+    Announcement, Blob, Block, ChainSegment, Context, Fragment, Header, Message, Output, RebuildStatus, RepairMessage,
+    SegmentState, Signature, SigningDomain, Statement,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -33,6 +33,7 @@ impl FalseSync {
             _ if *to == context.node => {}
             Message::SyncResponse(segment) => *segment = self.falsify_segment(context, segment),
             Message::Shard(fragment) | Message::PayloadChunk(fragment) => corrupt_fragment(fragment),
+            Message::Repair(message) => falsify_repair_message(message),
             Message::Announcement(Announcement::Proof(proof)) if is_proof_request => {
                 *proof = forgery::alter_post_state(proof)
             }
@@ -103,4 +104,16 @@ fn corrupt_fragment(fragment: &mut Fragment) {
     let last_byte = data.pop().unwrap_or_default();
     data.push(last_byte ^ 1);
     fragment.data = Blob(data.into());
+}
+
+/// Alternates between claiming every shard and denying every shard. A rebuild yields corrupt shards or a false loss.
+fn falsify_repair_message(message: &mut RepairMessage) {
+    match message {
+        RepairMessage::Shard(shard) => corrupt_fragment(shard),
+        RepairMessage::Inventory { query, segments } => {
+            segments.fill(if query.id.is_multiple_of(2) { SegmentState::Incomplete } else { SegmentState::Complete })
+        }
+        RepairMessage::Status { slot, status } if slot.0 % 16 >= 8 => *status = RebuildStatus::Lost,
+        _ => {}
+    }
 }

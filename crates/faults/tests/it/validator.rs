@@ -3,7 +3,7 @@
 use crate::{Fixture, VALIDATOR_COUNT};
 use slotsim_core::testing::Disk;
 use slotsim_scenario::{FaultChange, FaultCommand};
-use slotsim_types::{Aggregate, Event, Input, Message, NodeId, Slot, Statement, StatementKind, View};
+use slotsim_types::{Aggregate, Event, Input, Message, NodeId, RepairMessage, Slot, Statement, StatementKind, View};
 use std::collections::HashSet;
 
 const FAULTY_COUNT: u32 = 3;
@@ -151,6 +151,12 @@ fn wiped_validator_recovers_records_and_shards_despite_false_sync() {
         // With the wiped validator, a third is faulty. The block of slot 3 is valid and never certified.
         let faults = "{ kind = 'false-sync', validators = '0-1' }, { kind = 'omit-proof', slots = '3' }";
         let mut fixture = Fixture::with_options(faults, &[&format!("seed={seed}")], seed == 1);
+        // A rebuilder asks the holders in the order of their answers, so it asks the faulty ones first.
+        let mut record_message = std::mem::replace(&mut fixture.cluster.filter, Box::new(|_, _, _, _| None));
+        fixture.cluster.filter = Box::new(move |now, from, to, message| {
+            let is_delayed = from.0 >= 2 && matches!(message, Message::Repair(RepairMessage::Inventory { .. }));
+            record_message(now, from, to, message).map(|delay| delay + i64::from(is_delayed))
+        });
         let wiped = NodeId(VALIDATOR_COUNT - 1);
         for slot in [6, 12, 18] {
             fixture.cluster.run_until_slot(slot);
@@ -169,7 +175,9 @@ fn wiped_validator_recovers_records_and_shards_despite_false_sync() {
         let mut stored_shards = fixture.cluster.hosts[wiped.as_usize()].disk.shards.values().flatten();
         assert!(stored_shards.all(|shard| fixture.backend.verify_shard(shard)));
         let validity = fixture.select_messages(|sent| match &sent.message {
-            Message::Shard(shard) if sent.from.0 < 2 => Some(fixture.backend.verify_shard(shard)),
+            Message::Shard(shard) | Message::Repair(RepairMessage::Shard(shard)) if sent.from.0 < 2 => {
+                Some(fixture.backend.verify_shard(shard))
+            }
             _ => None,
         });
         assert!(!validity.is_empty() && !validity.contains(&true));

@@ -1,0 +1,75 @@
+//! P5: finding the payloads that are lost. A requester counts the answers itself, because a rebuilder may lie.
+
+use super::{Batch, backlog::MAX_SEGMENT_COUNT, is_loss, send_message};
+use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, Slot};
+
+/// Every validator may run a survey at once, so each asks only this many others in a slot.
+const WAVE_SIZE: u32 = 256;
+/// How often a silent validator is asked. Answers never outlive their survey: a validator may repair its shard
+/// afterwards, and old answers would add up to a loss that never existed.
+const PASS_COUNT: u32 = 3;
+
+/// The inventories of all validators, for [`MAX_SEGMENT_COUNT`] single slots.
+pub struct LossSurvey {
+    query: InventoryQuery,
+    /// Validators visited so far, over all passes.
+    visit_count: u32,
+    respondents: Bitmap,
+    /// For each slot, the respondents that lack its shard.
+    lacking_counts: Vec<u32>,
+}
+
+impl LossSurvey {
+    /// Starts a survey of slots that include `batch`.
+    pub fn start(context: &mut Context, batch: Batch) -> LossSurvey {
+        let slot = batch.get_slots().start;
+        let query = InventoryQuery {
+            id: context.config.get_time_counter(context.now),
+            first_slot: slot - slot.0 % u64::from(MAX_SEGMENT_COUNT),
+            segment_slot_count: 1,
+            segment_count: MAX_SEGMENT_COUNT,
+        };
+        let lacking_counts = vec![0; MAX_SEGMENT_COUNT as usize];
+        let mut survey = LossSurvey { query, visit_count: 0, respondents: Bitmap::default(), lacking_counts };
+        survey.send_wave(context);
+        survey
+    }
+
+    /// Asks the next validators. Returns false if the survey has ended.
+    pub fn send_wave(&mut self, context: &mut Context) -> bool {
+        let validator_count = context.config.validator_count;
+        if self.visit_count >= PASS_COUNT * validator_count || self.respondents.len() == validator_count as usize {
+            return false;
+        }
+        let wave_end = self.visit_count + WAVE_SIZE.min(validator_count);
+        for visit in std::mem::replace(&mut self.visit_count, wave_end)..wave_end {
+            let validator = NodeId((context.node.0 + visit) % validator_count);
+            if !self.respondents.contains(validator) {
+                send_message(context, validator, RepairMessage::InventoryRequest(self.query));
+            }
+        }
+        true
+    }
+
+    /// Returns the slots whose payloads this answer shows to be lost.
+    pub fn add_inventory(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        query: &InventoryQuery,
+        segments: &[SegmentState],
+    ) -> Vec<Slot> {
+        let mut lost_slots = Vec::new();
+        if *query == self.query && self.respondents.insert(from) {
+            for ((count, &state), offset) in self.lacking_counts.iter_mut().zip(segments).zip(0..) {
+                if state == SegmentState::Incomplete {
+                    *count += 1;
+                    if is_loss(context, *count as usize) && !is_loss(context, *count as usize - 1) {
+                        lost_slots.push(query.first_slot + offset);
+                    }
+                }
+            }
+        }
+        lost_slots
+    }
+}

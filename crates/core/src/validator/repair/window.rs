@@ -1,0 +1,96 @@
+//! The limit on a requester's outstanding shards, which follows the capacity that the slot path leaves.
+
+use slotsim_types::{Config, Nanos, PayloadId};
+
+/// The limits count shards. One above this size counts in proportion, which bounds the bytes in flight at 128 MiB.
+const UNIT_BYTES: u32 = 128 << 10;
+const MIN_SIZE: usize = 32;
+const INITIAL_SIZE: usize = 128;
+const MAX_SIZE: usize = 1024;
+
+/// The bytes of a full window of large shards.
+pub const MAX_WINDOW_BYTES: usize = MAX_SIZE * UNIT_BYTES as usize;
+
+/// Returns the part of the window that a request for `payloads` occupies.
+pub fn compute_cost(config: &Config, payloads: &[PayloadId]) -> usize {
+    payloads.iter().map(|payload| config.get_shard_length(payload.length).div_ceil(UNIT_BYTES) as usize).sum()
+}
+
+pub struct Window {
+    size: usize,
+    /// The latencies of the requests that completed since the last adjustment.
+    latencies: Vec<Nanos>,
+    /// Their median at the last adjustment.
+    latency: Nanos,
+    /// The lowest median, which estimates the latency without queueing.
+    base_latency: Nanos,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        Window { size: INITIAL_SIZE, latencies: Vec::new(), latency: 0, base_latency: Nanos::MAX }
+    }
+}
+
+impl Window {
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    pub fn get_latency(&self) -> Nanos {
+        self.latency
+    }
+
+    pub fn record_latency(&mut self, latency: Nanos) {
+        self.latencies.push(latency.max(1));
+    }
+
+    pub fn halve(&mut self) {
+        self.size = (self.size / 2).max(MIN_SIZE);
+    }
+
+    /// Resizes the window after a round that filled it, so that a round takes half a slot. Where a single request
+    /// takes longer than that, queueing may add a half to its latency.
+    pub fn adjust_size(&mut self, slot_duration: Nanos) {
+        if self.latencies.is_empty() {
+            return self.halve();
+        }
+        let median_index = self.latencies.len() / 2;
+        self.latency = *self.latencies.select_nth_unstable(median_index).1;
+        self.latencies.clear();
+        // The smallest window causes no queueing, so it also detects that the network has become slower.
+        self.base_latency = if self.size == MIN_SIZE { self.latency } else { self.base_latency.min(self.latency) };
+        let target_latency = (slot_duration / 2).max(self.base_latency * 3 / 2);
+        let size = (self.size as Nanos).saturating_mul(target_latency) / self.latency;
+        self.size = (size as usize).clamp(self.size / 2, self.size * 2).clamp(MIN_SIZE, MAX_SIZE);
+    }
+
+    pub fn discard_latencies(&mut self) {
+        self.latencies.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the size after rounds of 1,200 ns slots whose latency is `get_latency(size)`.
+    fn get_final_size(get_latency: impl Fn(Nanos) -> Nanos) -> usize {
+        let mut window = Window::default();
+        for _ in 0..20 {
+            window.record_latency(get_latency(window.size as Nanos));
+            window.adjust_size(1200);
+        }
+        window.size
+    }
+
+    #[test]
+    fn converges_to_the_capacity_of_half_a_slot() {
+        assert_eq!(get_final_size(|size| 2 * size), 300);
+    }
+
+    #[test]
+    fn grows_to_the_maximum_if_latency_does_not_depend_on_size() {
+        assert_eq!([300, 2000].map(|latency| get_final_size(|_| latency)), [MAX_SIZE; 2]);
+    }
+}
