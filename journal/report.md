@@ -64,3 +64,28 @@ The figures in `docs/studies.md` are from commit 3787939.
 
 A wrong guess: that a deadline after the bid cutoff (90%) would lose many slots. Builders bid again when evidence arrives,
 and no slot is lost up to 95%.
+
+## Identity, size and resubmission of a sweep
+
+- A sweep compared program versions, so after an edit and a rebuild it printed the old figures. A build is now the BLAKE3 hash
+  of `/proc/self/exe`. A hash of the sources from a build script would miss the compiler, its flags and the dependencies,
+  and a commit would miss uncommitted edits. Each run's manifest has the hash too, because `resume` by another build can
+  finish a run inside a sweep.
+- SIZES
+- The disk estimate comes from runs of `standard` with 10, 140 and 1,040 nodes. Their evidence took 1.1, 1.7 and 2.4 kB a slot,
+  the two tables 0.8 kB and the report 0.1 kB; the summary stays below 50 kB.
+- Slurm tells a task the count, the lowest and highest id and the step of its array, so `--array=3,5` looks like a new array of
+  two. The sweep now records the first array. Letting every task take any unlocked run would need no record, but it would rest on
+  `flock` between machines for every run, and a task's exit status would no longer describe a known set of runs.
+
+## Runs that have not ended
+
+The page read only `summary.json` and `slots.csv`. A killed run has no summary, a stalled run writes no rows, and a row is final
+three slots after its first save. All three gaps are in the evidence, which is flushed every slot.
+
+- For a killed run the report replays the evidence through the checker.
+- The live page could do the same, but a page opened late would verify every signature again, on the host whose delay decides
+  the run's validity. It gets a copy of the running checker's findings instead, and reads only the new frames for the faults
+  and the times to save.
+- A page could miss the final result for two reasons. A hidden tab's timers are slowed far below the three seconds for which the
+  server waits, so the server now paces the polls. And a response that arrived during a drag was dropped; it is now drawn later.

@@ -68,8 +68,8 @@ pub fn drive_live(
         Notification::Listening { node_count, duration } => {
             display.print_line(&format!("{node_count} nodes are listening after {duration:.1?}"))
         }
-        Notification::Progress { slot, final_slot, results } => {
-            server.set_violation(results.has_violation);
+        Notification::Progress { slot, final_slot, results, findings } => {
+            server.set_progress(results.saved_slot, *findings);
             display.show_slot(slot, final_slot, &results)
         }
         Notification::Warning(message) => display.print_line(&format!("warning: {message}")),

@@ -11,7 +11,8 @@ use slotsim_live::{Deployment, Notification, PreparedRun, lock_directory};
 use slotsim_results::{RunDirectory, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_sweep::{
-    ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, METRICS, Run, Runner, Share, SweepDirectory, SweepResults,
+    ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, METRICS, Run, RunResult, Runner, Share, SweepDirectory,
+    SweepResults,
 };
 
 use crate::engine::{Engine, INCOMPLETE, register_interrupt};
@@ -172,8 +173,7 @@ fn format_means(directory: &SweepDirectory, results: &SweepResults) -> String {
     for point in &results.points {
         let estimates = point.estimates[..PRINTED_METRIC_COUNT].iter();
         let cells = estimates.map(|estimate| estimate.map_or("-".into(), |estimate| estimate.to_string()));
-        let status = slotsim_sweep::combine_exit_statuses(point.runs.iter().map(|run| Some(run.exit_status)));
-        lines.push(point.labels.iter().cloned().chain(cells).chain([describe_exit_status(status).into()]).collect());
+        lines.push(point.labels.iter().cloned().chain(cells).chain([describe_promises(&point.runs)]).collect());
     }
     let get_width = |index: usize| lines.iter().map(|cells| cells[index].chars().count()).max().unwrap_or(0);
     let widths: Vec<usize> = (0..lines[0].len()).map(get_width).collect();
@@ -182,6 +182,17 @@ fn format_means(directory: &SweepDirectory, results: &SweepResults) -> String {
         format!("{}\n", line.trim_end())
     };
     lines.iter().map(format_line).collect()
+}
+
+/// Returns the verdict of the runs of one point, with the promises that none of them exercised.
+fn describe_promises(runs: &[RunResult]) -> String {
+    let status = slotsim_sweep::combine_exit_statuses(runs.iter().map(|run| Some(run.exit_status)));
+    let mut names = runs.first().map_or(Vec::new(), |run| run.unexercised_promises.clone());
+    names.retain(|name| runs.iter().all(|run| run.unexercised_promises.contains(name)));
+    match status {
+        0 if !names.is_empty() => format!("hold; not exercised: {}", names.join(", ")),
+        _ => describe_exit_status(status).into(),
+    }
 }
 
 fn describe_exit_status(status: u8) -> &'static str {

@@ -6,7 +6,8 @@ use anyhow::Result;
 use slotsim_backend::RealBackend;
 use slotsim_node::Genesis;
 use slotsim_results::{
-    Collector, EngineReport, Measurement, Progress, Recorder, RecorderOptions, RetrievalResult, RunDirectory, Summary,
+    Collector, EngineReport, Findings, Measurement, Progress, Recorder, RecorderOptions, RetrievalResult, RunDirectory,
+    Summary,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, NodeId, Slot};
@@ -83,6 +84,10 @@ impl StreamingCheck {
 
     pub fn get_progress(&self) -> Progress {
         self.recorder.get_progress()
+    }
+
+    pub fn get_findings(&self) -> Findings {
+        self.recorder.get_findings()
     }
 
     /// Prepares for running beside the nodes: audits on one thread, and samples payloads over HTTP.

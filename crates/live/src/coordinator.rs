@@ -181,7 +181,8 @@ impl Coordinator<'_> {
             self.check.check_open_slot()?;
             let results = self.check.get_progress();
             let has_ended = slot_end >= end_time || (slot >= final_slot && results.is_settled);
-            (self.options.on_notification)(Notification::Progress { slot, final_slot, results });
+            let findings = Box::new(self.check.get_findings());
+            (self.options.on_notification)(Notification::Progress { slot, final_slot, results, findings });
             if has_ended {
                 return Ok(true);
             }

@@ -35,9 +35,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use slotsim_node::Genesis;
-use slotsim_results::{Audit, Progress, RunDirectory, Summary};
+use slotsim_results::{Audit, Findings, Progress, RunDirectory, Summary};
 use slotsim_scenario::Scenario;
-use slotsim_types::Slot;
+use slotsim_types::{Backend, Slot};
 
 use crate::audit::{LocalStores, StoreAudit};
 use crate::checking::{StreamingCheck, create_backend};
@@ -71,6 +71,7 @@ pub enum Notification {
         slot: Slot,
         final_slot: Slot,
         results: Progress,
+        findings: Box<Findings>,
     },
     Warning(String),
     Stopping,
@@ -183,6 +184,11 @@ impl PreparedRun {
         Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, fleet, options, started_at }
             .run_plan(plan, launcher.as_ref())
     }
+}
+
+/// Returns the backend that verifies the evidence of the run in `directory`.
+pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> {
+    create_backend(&Genesis::read_file(&Layout::new(directory.get_path())?.get_genesis_path())?)
 }
 
 /// Checks the five promises again from the recorded evidence, and rebuilds and executes every proven payload from the

@@ -3,11 +3,12 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 import { chromium } from "playwright-core";
 
@@ -32,22 +33,67 @@ function runSlotsim(expectedStatus, command, ...moreArguments) {
   assert.equal(result.status, expectedStatus, result.stdout + result.stderr);
 }
 
+function writeScenario(name, ...lines) {
+  writeFileSync(join(directory, name), ["validators.count = 9", "builders.count = 2", ...lines].join("\n"));
+}
+
+/** Starts slotsim with the words of `command`, calls `inspect` with the process, and ends it. */
+async function inspectProcess(command, inspect) {
+  const child = spawn(process.env.SLOTSIM, command.split(" "), { cwd: directory, stdio: ["ignore", "ignore", "pipe"] });
+  const exit = once(child, "exit");
+  try {
+    await inspect(child, exit);
+  } finally {
+    child.kill("SIGTERM");
+    await exit;
+  }
+}
+
+function readLiveUrl(child) {
+  return new Promise((resolve, reject) => {
+    const lines = [];
+    const reader = createInterface(child.stderr).on("close", () => reject(new Error(lines.join("\n"))));
+    reader.on("line", (line) => (line.startsWith("live report: ") ? resolve(line.split(" ")[2]) : lines.push(line)));
+  });
+}
+
+/** Runs `scenario` on the virtual engine, and sends `signal` once it has written 150 rows. */
+function stopVirtualRun(scenario, output, signal) {
+  return inspectProcess(`run ${scenario} --engine virtual --output ${output}`, async (child, exit) => {
+    const path = join(output, "slots.csv");
+    while (!existsSync(join(directory, path)) || readText(path).split("\n").length < 152) {
+      assert.equal(child.exitCode, null);
+      await setTimeout(10);
+    }
+    child.kill(signal);
+    await exit;
+  });
+}
+
+const listLanes = (page) => page.locator('#timeline [aria-label="y-axis tick label"] text').allTextContents();
+const waitForVerdict = (page, pattern) => page.locator(".verdict", { hasText: pattern }).waitFor();
 const readText = (path) => readFileSync(join(directory, path), "utf8");
 const getReportUrl = (output) => pathToFileURL(join(directory, output, "report.html")).href;
 
-/** Calls `inspect` with the page at `url`. Fails on any error or warning, and on any request beyond `url`. */
-async function inspectPage(url, inspect) {
+/**
+ * Calls `inspect` with the page at `url`. Fails on any error or warning, and on any request beyond `url`, unless its
+ * text matches `expectedProblem`. Saves a screenshot into the directory SCREENSHOTS, if that is set.
+ */
+async function inspectPage(url, inspect, expectedProblem = /^$/) {
   const [page, problems] = [await browser.newPage({ viewport: { width: 1280, height: 1600 } }), []];
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => problems.push(error.stack));
-  page.on("console", (message) => problems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
+  const addProblem = (text) => expectedProblem.test(text) || problems.push(text);
+  page.on("console", (message) => addProblem(message.text()));
+  page.on("request", (request) => request.url().startsWith(url) || addProblem(request.url()));
   await page.goto(url);
   await page.waitForSelector("h1, #notice:not([hidden])");
   assert.deepEqual(problems, []);
   await inspect(page);
   assert.doesNotMatch(await page.innerHTML("main"), /NaN|undefined|<img/);
   assert.deepEqual(problems, []);
+  const screenshotName = `${url.split("/").at(-2)}.png`;
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, screenshotName) });
   await page.close();
 }
 
@@ -88,8 +134,8 @@ test("a run's report shows the verdicts and every plot, explains a clicked slot,
     await page.mouse.click(...(await getSlotPosition(page, 1)));
     assert.match(await page.innerText("#explanation"), /^Slot 1: proven .*7 of 7 validators were timely/s);
     for (let slot = 1; slot <= 22; slot++) {
-      await page.fill("input", String(slot));
-      await page.press("input", "Enter");
+      await page.getByRole("spinbutton").fill(String(slot));
+      await page.getByRole("spinbutton").press("Enter");
       assert.match(await page.innerText("#explanation h3"), new RegExp(`^Slot ${slot}:`));
       assert.doesNotMatch(await page.innerText("#explanation"), /NaN|undefined|null|false/);
     }
@@ -150,7 +196,7 @@ test("a violation links to its slot, and the scenario's name stays text", async 
     await page.click("#promise-validity button");
     assert.match(
       await page.innerText("#explanation"),
-      /^Slot 4: proven \(late-proof-accepted\).*First violation of validity/s,
+      /^Slot 4: proven \(late-proof-accepted\).*Violation of validity/s,
     );
   });
 });
@@ -172,40 +218,171 @@ test("a sweep's report plots the means of its table against the chosen key", asy
     await page.getByRole("combobox", { name: "Series" }).selectOption("none");
     assert.equal(await figure.locator('[aria-label="dot"] :is(circle, path)').count(), 6);
     const link = await page.locator("#runs a").first().getAttribute("href");
-    assert.match(readText(join("grid", link)), /^<!doctype html>/);
+    const inspectRun = async (page) => assert.match(await page.innerText(".verdict"), /All five promises hold/);
+    await inspectPage(pathToFileURL(join(directory, "grid", link)).href, inspectRun, /\/grid\/report\.js$/);
+
+    const readSaveTime = async () => Number((await downloadLines(page, "time_to_save_p50_ms"))[1].split(",").at(-3));
+    const saveTime = await readSaveTime();
+    await page.getByLabel("12 s terms").check();
+    assert.ok(Math.abs((await readSaveTime()) / saveTime - 10) < 1e-3);
+    assert.equal(await page.getByRole("combobox", { name: "Series" }).inputValue(), "-1");
   });
 });
 
-test("the page of a live run updates until the verdict", async () => {
-  const command = "run quickstart --set prover.cost=100ms --set timing.slot=600ms --slots 1000 --output live";
-  const child = spawn(process.env.SLOTSIM, command.split(" "), { cwd: directory, stdio: ["ignore", "ignore", "pipe"] });
-  const exit = once(child, "exit");
-  try {
-    const url = await new Promise((resolve, reject) => {
-      const lines = [];
-      const reader = createInterface(child.stderr).on("close", () => reject(new Error(lines.join("\n"))));
-      reader.on("line", (line) => (line.startsWith("live report: ") ? resolve(line.split(" ")[2]) : lines.push(line)));
-    });
-    await inspectPage(url, async (page) => {
+test("an unfinished sweep says that its points have different seeds, and keeps every digit of a seed", async () => {
+  const seed = "9007199254740993";
+  runSlotsim(0, `sweep quickstart --vary prover.cost=100ms,1s --seeds 2 --seed ${seed} --share 0/3 --output part`);
+  runSlotsim(0, "report part");
+  await inspectPage(getReportUrl("part"), async (page) => {
+    assert.match(await page.innerText("main"), /finished different seeds \(1 run each\)/);
+    assert.doesNotMatch(await page.innerText("main"), /the same/);
+    assert.deepEqual(await page.locator("#runs td:nth-child(2)").allInnerTexts(), [seed, "9007199254740994"]);
+    assert.equal((await downloadLines(page, "runs"))[1].split(",")[1], seed);
+    // One seed without an event still has an interval.
+    assert.equal(await page.locator('#late_proof_accepted_percent [aria-label="rule"] line').count(), 2);
+  });
+  runSlotsim(0, `report part/runs/point-000-seed-${seed}`);
+  await inspectPage(getReportUrl(`part/runs/point-000-seed-${seed}`), async (page) =>
+    assert.match(await page.innerText("main header"), new RegExp(`seed ${seed}`)),
+  );
+});
+
+test("a killed run shows the violations in its evidence", async () => {
+  const fault = 'faults = [{ kind = "split-view", recipients = 0, slots = "1-130" }]';
+  writeScenario("killed.toml", "slots = 1000000", 'protocol.voting_rule = "view-merge-unsigned"', fault);
+  await stopVirtualRun("killed.toml", "killed", "SIGKILL");
+  runSlotsim(0, "report killed");
+  await inspectPage(getReportUrl("killed"), async (page) => {
+    assert.match(await page.innerText(".verdict"), /^Violated: validity\..*was killed/s);
+    assert.match(await page.innerText("#promise-validity"), /Violated 130 times/);
+    assert.match(await page.innerText("#promise-order"), /Incomplete/);
+    assert.match(await page.locator(".card", { hasText: /^Proven/ }).innerText(), /130 with a late proof/);
+    assert.ok((await listLanes(page)).includes("violation: validity"));
+    await page.locator("#violations").getByRole("button", { name: "Slot 130" }).click();
+    assert.match(await page.innerText("#explanation"), /^Slot 130: .*Violation of validity/s);
+  });
+});
+
+test("the shares of an interrupted run are of the slots that ran", async () => {
+  writeScenario("stopped.toml", "slots = 1000000", 'faults = [{ kind = "withhold-proof", probability = "20%" }]');
+  await stopVirtualRun("stopped.toml", "stopped", "SIGINT");
+  const rows = readText("stopped/slots.csv").trim().split("\n").slice(1);
+  const expectedPercent = (100 * rows.filter((row) => row.includes(",noop,")).length) / rows.length;
+  await inspectPage(getReportUrl("stopped"), async (page) => {
+    assert.match(await page.innerText(".verdict"), /^The result is incomplete/);
+    const percent = parseFloat(
+      await page
+        .locator(".card", { hasText: /^No-op/ })
+        .locator(".value")
+        .innerText(),
+    );
+    assert.ok(expectedPercent > 10 && Math.abs(percent - expectedPercent) < 0.01, `${percent}, ${expectedPercent}`);
+    assert.equal(await page.locator(".card", { hasText: /^Unsaved|^Not saved/ }).count(), 0);
+  });
+});
+
+test("late saves and stalls are shown in full, in either terms, and an untested promise says so", async () => {
+  const partitions = [
+    '{ kind = "partition", slots = "10-23", groups = [{ validators = "0-2" }] }',
+    '{ kind = "partition", slots = "40-49", groups = [{ validators = "0-3" }] }',
+  ];
+  writeScenario("split.toml", "slots = 70", `faults = [${partitions.join()}]`);
+  runSlotsim(0, "run split.toml --engine virtual --output split");
+  const { stalls, time_to_save_ms } = JSON.parse(readText("split/summary.json"));
+  await inspectPage(getReportUrl("split"), async (page) => {
+    assert.match(await page.innerText(".verdict"), /Not exercised: recovery\..*stalled.*was partitioned/s);
+    assert.match(await page.innerText("#promise-recovery"), /Not exercised/);
+    const readSaveTimes = async (series) =>
+      (await downloadLines(page, "time-to-save-by-slot"))
+        .map((line) => line.split(","))
+        .filter(([name]) => name === series)
+        .map(([, slot, , time]) => [Number(slot), Number(time)]);
+    // The three validators that were cut off save slots 10 to 12 after slot 23.
+    assert.ok((await readSaveTimes("p99")).some(([slot, time]) => slot >= 10 && slot <= 12 && time > 13_000));
+    const readLongestTime = async () => Math.max(...(await readSaveTimes("maximum")).map(([, time]) => time));
+    assert.equal(await readLongestTime(), time_to_save_ms.max);
+
+    const { first_slot, last_slot } = stalls.at(-1);
+    const lines = await downloadLines(page, "timeline");
+    assert.ok(last_slot - first_slot >= 8 && lines.includes(`${last_slot},${last_slot},finality stalled,1`));
+    assert.ok(lines.some((line) => /^1[0-2],1[0-2],slow save/.test(line)));
+    await page.locator("#stalls td button").last().click();
+    assert.match(await page.innerText("#explanation"), new RegExp(`^Slot ${first_slot}:.*Finality stalled`, "s"));
+
+    await page.getByLabel("12 s terms").check();
+    assert.ok(Math.abs((await readLongestTime()) - 10 * time_to_save_ms.max) < 0.01);
+    assert.match(await page.innerText("#explanation"), /deadline of 9,000 ms|was the proposer/);
+    assert.match(await page.innerText("#delay-bound"), /bound of 3,000 ms/);
+    assert.match(String(await downloadFile(page, "arrival-cdf", "SVG")), /12 s terms/);
+    assert.match(await page.innerText("main header"), /70 slots of 1,200 ms/);
+  });
+});
+
+test("lost payloads name the excess of the fault model", async () => {
+  const fault = '{ kind = "crash", slots = "10", validators = "all", disk = "empty" }';
+  writeScenario("lost.toml", "slots = 30", `faults = [${fault}]`);
+  runSlotsim(1, "run lost.toml --engine virtual --output lost");
+  const { lost_payload_count, fault_model_excesses } = JSON.parse(readText("lost/summary.json"));
+  await inspectPage(getReportUrl("lost"), async (page) => {
+    const verdict = await page.innerText(".verdict");
+    assert.match(verdict, new RegExp(`Lost: ${lost_payload_count} proven payloads.*exceeded: Slot 10`, "s"));
+    assert.ok(verdict.toLowerCase().includes(fault_model_excesses[0].message.toLowerCase()), verdict);
+    const lanes = await listLanes(page);
+    assert.ok(lanes.includes("violation: availability") && lanes.includes("fault model exceeded"), String(lanes));
+  });
+});
+
+const LIVE_OPTIONS = "--set prover.cost=100ms --set timing.slot=600ms --slots 1000 --allow-overload";
+
+test("the page of a live run updates until the verdict, also with the timers of a hidden tab", async () => {
+  await inspectProcess(`run quickstart ${LIVE_OPTIONS} --output live`, async (child, exit) => {
+    await inspectPage(await readLiveUrl(child), async (page) => {
       const waitForRowCount = (count) =>
         page.waitForFunction((count) => parseInt(document.querySelector(".verdict p").innerText) >= count, count);
       await waitForRowCount(2);
-      await page.fill("input", "1");
-      await page.press("input", "Enter");
+      await page.getByRole("spinbutton").fill("1");
+      await page.getByRole("spinbutton").press("Enter");
       await waitForRowCount(parseInt(await page.locator(".verdict p").first().innerText()) + 2);
       assert.match(await page.innerText(".verdict"), /in progress/);
       assert.match(await page.innerText("#explanation"), /^Slot 1:/);
       assert.equal(await page.locator("#host-lateness > svg").count(), 1);
+      await page.evaluate(() => void (window.setTimeout = () => 0));
+      await waitForRowCount(parseInt(await page.locator(".verdict p").first().innerText()) + 4);
       child.kill("SIGINT");
       await page.getByText("The run has ended").waitFor();
-      assert.match(await page.innerText(".verdict"), /incomplete/);
+      assert.match(await page.innerText(".verdict"), /^The result is incomplete/);
     });
     assert.deepEqual(await exit, [3, null]);
     await inspectPage(getReportUrl("live"), async (page) =>
-      assert.match(await page.innerText(".verdict"), /incomplete/),
+      assert.match(await page.innerText(".verdict"), /^The result is incomplete/),
     );
-  } finally {
-    child.kill("SIGTERM");
-    await exit;
-  }
+  });
+});
+
+test("a live page follows a partition without a quorum, and does not outlast its run", async () => {
+  writeScenario("cut.toml", 'faults = [{ kind = "partition", slots = "4-900", groups = [{ validators = "0-3" }] }]');
+  await inspectProcess(`run cut.toml ${LIVE_OPTIONS} --output cut`, async (child) => {
+    const inspect = async (page) => {
+      await waitForVerdict(page, /Injected faults: partition.*Finality is stalled.*was partitioned/s);
+      const slot = Number(/Current slot: (\d+)/.exec(await page.innerText(".verdict"))[1]);
+      await page.waitForFunction(
+        (slot) => /Current slot: (\d+)/.exec(document.querySelector(".verdict").innerText)[1] > slot + 2,
+        slot,
+      );
+      const lanes = await listLanes(page);
+      assert.ok(
+        ["unsaved", "finality stalled", "fault: partition"].every((lane) => lanes.includes(lane)),
+        String(lanes),
+      );
+      child.kill("SIGKILL");
+      await waitForVerdict(page, /does not answer, so its result is unknown/);
+      assert.doesNotMatch(await page.innerText(".verdict"), /in progress|is stalled/);
+    };
+    await inspectPage(await readLiveUrl(child), inspect, /^Failed to load resource/);
+  });
+  runSlotsim(0, "report cut");
+  await inspectPage(getReportUrl("cut"), async (page) => {
+    assert.match(await page.innerText(".verdict"), /^The result is incomplete.*was killed.*was partitioned/s);
+    assert.equal(await page.locator(".card", { hasText: /^Not saved/ }).count(), 1);
+  });
 });

@@ -5,6 +5,8 @@ const OUTCOMES = {
   noop: { label: "no-op", color: COLORS.vermillion, symbol: d3.symbolSquare },
   empty: { label: "empty", color: COLORS.black, symbol: d3.symbolTriangle },
   unsaved: { label: "unsaved", color: COLORS.gray, symbol: d3.symbolDiamond },
+  // Of a live run: the slot is saved, and its row follows.
+  pending: { label: "awaiting its result", color: COLORS.skyBlue, symbol: d3.symbolCross },
 };
 
 /** One sentence for each value of the `reason` column. */
@@ -70,29 +72,42 @@ function describeEffect(row) {
   return row.outcome === "noop" && `The state stayed ${row.pre_state}. The builder paid ${bid} and earned nothing.`;
 }
 
+function describeSaves(row, { validator_count, builder_count }) {
+  if (row.saved_in_slot === null) return [];
+  const missingCount = validator_count + builder_count - row.save_count;
+  const [median, maximum] = [row.time_to_save_p50_ms, row.time_to_save_max_ms].map(formatMilliseconds);
+  return [
+    `The slot was first saved during slot ${formatNumber(row.saved_in_slot)}.`,
+    row.save_count > 0 &&
+      `Time to save at ${formatCount(row.save_count, "node")}: ${median} for half, and ${maximum} for the last.`,
+    row.save_count > 0 &&
+      missingCount > 0 &&
+      `Nodes without a time, which restarted first or have not saved it: ${formatNumber(missingCount)}.`,
+  ];
+}
+
 function describeConditions(row) {
   return [
-    row.saved_in_slot !== null && `The slot was saved during slot ${formatNumber(row.saved_in_slot)}.`,
     row.down_validator_count > 0 && `Validators down: ${formatNumber(row.down_validator_count)}.`,
     row.fault ? `Injected faults: ${row.fault.replaceAll("+", ", ")}.` : "No fault was injected in this slot.",
   ];
 }
 
-function listSlotFindings(slot, summary) {
-  return Object.entries(summary?.promises ?? {})
-    .filter(([, promise]) => promise.first_violation?.slot === slot)
-    .map(([name, promise]) => `First violation of ${name}: ${promise.first_violation.message}`);
-}
-
 /** Returns the elements that explain `slot`. */
-function explainSlot({ columns, parameters, summary }, slot) {
-  const findings = listSlotFindings(slot, summary);
+function explainSlot({ columns, parameters, findings: runFindings, row_count }, slot) {
+  const findings = describeSlotFindings(runFindings, slot);
   const createParagraphs = (paragraphs) =>
     paragraphs.map((sentences) => createElement("p", {}, sentences.filter(Boolean).join(" ")));
   if (slot < 1 || slot > columns.slot.length) {
     return createParagraphs([[`This report has no row for slot ${formatNumber(slot)}.`], findings]);
   }
   const row = getRow(columns, slot);
+  if (slot > row_count) {
+    const text =
+      row.outcome === "pending" ? "Its row follows three slots after the save." : "No honest node has saved it.";
+    const title = createElement("h3", {}, `Slot ${formatNumber(slot)}: ${OUTCOMES[row.outcome].label}`);
+    return [title, ...createParagraphs([[text, ...findings], describeConditions(row)])];
+  }
   const hasBlock = row.builder !== null || row.prevote_count > 0;
   const createEntry = ([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, String(value ?? "–")));
@@ -102,7 +117,7 @@ function explainSlot({ columns, parameters, summary }, slot) {
       [REASONS[row.reason], ...findings],
       [describeBlock(row), ...(hasBlock ? [describeDelivery(row, "payload"), describeDelivery(row, "proof")] : [])],
       [hasBlock && describeVotes(row, parameters)],
-      [describeEffect(row), ...describeConditions(row)],
+      [describeEffect(row), ...describeSaves(row, parameters), ...describeConditions(row)],
     ]),
     createElement(
       "details",

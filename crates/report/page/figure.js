@@ -56,7 +56,7 @@ function drawLegend(svg, entries) {
 }
 
 /** Draws Observable Plot `options` with the report's defaults. `legend` has `{ label, color, dash or symbol }`. */
-function drawPlot({ title, legend = [], isWide }, options) {
+function drawPlot({ title, legend = [], isWide, hasProtocolTimes }, options) {
   const width = isWide ? WIDE_FIGURE_WIDTH : FIGURE_WIDTH;
   const entries = layOutLegend(legend, options.marginLeft ?? MARGIN_LEFT, width);
   const legendHeight = entries.length > 0 ? entries.at(-1).y + LEGEND_LINE_HEIGHT / 2 : 0;
@@ -77,6 +77,10 @@ function drawPlot({ title, legend = [], isWide }, options) {
   selection.attr("color", COLORS.black).attr("role", "img");
   selection.insert("rect", ":first-child").attr("width", "100%").attr("height", "100%").attr("fill", "white");
   drawLegend(svg, entries);
+  if (hasProtocolTimes && isInRealTerms) {
+    const label = selection.append("text").text(REAL_TERMS_LABEL).attr("text-anchor", "end").attr("font-size", 11);
+    label.attr("x", width - 4).attr("y", svg.getAttribute("height") - 6);
+  }
   return svg;
 }
 

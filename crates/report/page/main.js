@@ -1,6 +1,11 @@
 // Loads the embedded data, or polls for it during a live run.
 
-const POLL_INTERVAL_MS = 1000;
+const RETRY_INTERVAL_MS = 1000;
+/** A server that is stopped, or behind a broken tunnel, accepts a request and never answers. */
+const POLL_TIMEOUT_MS = 20_000;
+const DRAG_CHECK_INTERVAL_MS = 50;
+
+const waitForDuration = (duration) => new Promise((resolve) => setTimeout(resolve, duration));
 
 /** Decodes JSON in gzip in base64. */
 async function decodeData(encoded) {
@@ -12,21 +17,38 @@ function showNotice(text) {
   Object.assign(document.getElementById("notice"), { textContent: text, hidden: !text });
 }
 
-/** Polls until the run has a summary. A redraw waits while a mouse button is down, so that it does not end a drag. */
+/** Returns the response's text, or null after any failure. */
+async function fetchText(path) {
+  try {
+    const response = await fetch(path, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
+    return response.ok ? await response.text() : null;
+  } catch {
+    return null;
+  }
+}
+
+/** Polls until the run has ended. A redraw waits while a mouse button is down, so that it does not end a drag. */
 async function followLiveRun(main) {
-  const showRun = createRunPage(main, true);
-  let shownData = null;
+  const showRun = createRunPage(main);
+  let [run, previousData, isDrawPending] = [null, null, false];
+  const drawAfterDrag = async () => {
+    isDrawPending = true;
+    while (main.matches(":active")) await waitForDuration(DRAG_CHECK_INTERVAL_MS);
+    isDrawPending = false;
+    showRun(run);
+  };
   for (;;) {
-    const response = await fetch("data").catch(() => null);
-    const encoded = response?.ok ? await response.text().catch(() => null) : null;
-    showNotice(encoded ? "" : "The run does not answer. If it has ended, open report.html in its directory.");
-    if (encoded && encoded !== shownData && !main.matches(":active")) {
-      const run = await decodeData(encoded);
-      showRun(run);
-      shownData = encoded;
-      if (run.summary) return showNotice("The run has ended. This page is saved as report.html in its directory.");
+    const encoded = await fetchText(previousData ? "next-data" : "data");
+    if (encoded !== previousData) {
+      run = encoded ? await decodeData(encoded) : { ...run, state: "disconnected" };
+      previousData = encoded;
+      if (!isDrawPending) drawAfterDrag().catch(showError);
     }
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    if (encoded && run.state !== "live") {
+      return showNotice("The run has ended. This page is saved as report.html in its directory.");
+    }
+    showNotice(encoded ? "" : "The run does not answer. If it has ended, open report.html in its directory.");
+    if (!encoded) await waitForDuration(RETRY_INTERVAL_MS);
   }
 }
 
@@ -35,10 +57,12 @@ async function showReport() {
   if (!encoded) return followLiveRun(main);
   const data = await decodeData(encoded);
   if (data.kind === "sweep") showSweepPage(main, data);
-  else createRunPage(main, false)(data);
+  else createRunPage(main)(data);
 }
 
-showReport().catch((error) => {
+function showError(error) {
   showNotice(`The report cannot be shown: ${error.message}`);
   throw error;
-});
+}
+
+showReport().catch(showError);

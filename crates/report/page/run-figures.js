@@ -35,32 +35,35 @@ function createCdfFigure(run, { histograms, axisLabel, thresholds, ...options })
   });
   const legend = createLineLegend(Object.keys(histograms));
   const caption = `${options.caption} ${run.summary ? "All nodes and slots are pooled." : "Until the run ends, each slot counts once, with its median."}`;
-  return createFigure({ ...options, caption, rows, legend: legend.length > 1 ? legend : [] }, () => {
-    const tails = legend.map(({ label }) =>
-      rows.find((row) => row.series === label && row.cumulative_share >= CDF_AXIS_QUANTILE),
-    );
-    const end = 1.15 * d3.max([...tails.map((row) => row?.time_ms), ...thresholds.map(([time]) => time), 1]);
-    const createLine = ({ label, color, dash }) => {
-      const points = rows.filter((row) => row.series === label && row.time_ms <= end);
-      if (points.length === 0) return null;
-      const steps = [
-        { time_ms: points[0].time_ms, cumulative_share: 0 },
-        ...points,
-        { ...points.at(-1), time_ms: end },
-      ];
-      const style = { curve: "step-after", stroke: color, strokeDasharray: dash, strokeWidth: 2 };
-      return Plot.line(steps, { x: "time_ms", y: "cumulative_share", ...style });
-    };
-    return {
-      x: { label: axisLabel, domain: [0, end], ticks: 6 },
-      y: { label: "Cumulative share (%)", domain: [0, 100], percent: true, ticks: 5 },
-      marks: [
-        Plot.ruleY([0]),
-        thresholds.map((threshold) => createThresholdMarks("x", ...threshold)),
-        legend.map(createLine),
-      ],
-    };
-  });
+  return createFigure(
+    { ...options, caption, rows, hasProtocolTimes: true, legend: legend.length > 1 ? legend : [] },
+    () => {
+      const tails = legend.map(({ label }) =>
+        rows.find((row) => row.series === label && row.cumulative_share >= CDF_AXIS_QUANTILE),
+      );
+      const end = 1.15 * d3.max([...tails.map((row) => row?.time_ms), ...thresholds.map(([time]) => time), 1]);
+      const createLine = ({ label, color, dash }) => {
+        const points = rows.filter((row) => row.series === label && row.time_ms <= end);
+        if (points.length === 0) return null;
+        const steps = [
+          { time_ms: points[0].time_ms, cumulative_share: 0 },
+          ...points,
+          { ...points.at(-1), time_ms: end },
+        ];
+        const style = { curve: "step-after", stroke: color, strokeDasharray: dash, strokeWidth: 2 };
+        return Plot.line(steps, { x: "time_ms", y: "cumulative_share", ...style });
+      };
+      return {
+        x: { label: axisLabel, domain: [0, end], ticks: 6 },
+        y: { label: "Cumulative share (%)", domain: [0, 100], percent: true, ticks: 5 },
+        marks: [
+          Plot.ruleY([0]),
+          thresholds.map((threshold) => createThresholdMarks("x", ...threshold)),
+          legend.map(createLine),
+        ],
+      };
+    },
+  );
 }
 
 function createArrivalFigure(run) {
@@ -115,15 +118,18 @@ function createTimelyShareFigures({ columns, parameters }) {
         fillOpacity: 0.6,
         r: 2.5,
       });
-    return createFigure({ ...options, rows, legend: outcomes.map(([, outcome]) => outcome) }, () => ({
-      x: { label: "Proof release (ms into the slot)", domain, ticks: 6 },
-      y: { label: "Timely validators (%)", domain: [0, 100], percent: true, ticks: 5, inset: 6 },
-      marks: [
-        Plot.ruleY([parameters.quorum / parameters.validator_count], { stroke: COLORS.gray }),
-        createThresholdMarks("x", deadline, "observation deadline"),
-        outcomes.map(createDots),
-      ],
-    }));
+    return createFigure(
+      { ...options, rows, hasProtocolTimes: true, legend: outcomes.map(([, outcome]) => outcome) },
+      () => ({
+        x: { label: "Proof release (ms into the slot)", domain, ticks: 6 },
+        y: { label: "Timely validators (%)", domain: [0, 100], percent: true, ticks: 5, inset: 6 },
+        marks: [
+          Plot.ruleY([parameters.quorum / parameters.validator_count], { stroke: COLORS.gray }),
+          createThresholdMarks("x", deadline, "observation deadline"),
+          outcomes.map(createDots),
+        ],
+      }),
+    );
   };
   const end = d3.max([parameters.slot_ms, d3.max(releases, (row) => row.proof_release_ms)]);
   return [
@@ -268,15 +274,14 @@ function createDelayTable({ statistics: { delay_bound } }) {
     })),
     columns: [
       defineTextColumn("Message", "kind"),
-      defineNumberColumn("Highest delay (ms)", "max_ms"),
+      defineNumberColumn(`Highest delay (${getTimeUnit()})`, "max_ms"),
       defineNumberColumn("Slots above the bound", "slot_count"),
     ],
   });
 }
 
-function createTrafficTable({ statistics: { traffic }, parameters, columns, omitted_row_count }) {
-  const nodeSlotCount =
-    (parameters.validator_count + parameters.builder_count) * (columns.slot.length + omitted_row_count);
+function createTrafficTable({ statistics: { traffic }, parameters, row_count }) {
+  const nodeSlotCount = (parameters.validator_count + parameters.builder_count) * row_count;
   const defineColumn = (title, key) => ({
     title,
     getValue: (row) => (row.quantity === "messages" ? row[key] : formatBytes(row[key])),

@@ -1,80 +1,82 @@
 // The page of one run.
 
-const PROMISES = {
-  agreement: "Every honest node reports the same state for a saved block.",
-  validity: "No state is accepted without a valid, on-time proof and an available payload.",
-  availability: "Proven payloads stay retrievable with a third of the nodes down.",
-  order: "Clients see states in slot order, with no gap and no rollback.",
-  recovery: "A restarted node catches up to the same states.",
-};
-const STATUS_LABELS = { holds: "✓ Holds", violated: "✗ Violated", incomplete: "? Incomplete" };
-
-function createRunVerdict({ summary, has_violation, omitted_row_count, columns, parameters }, isLive) {
-  const rowCount = columns.slot.length + omitted_row_count;
-  const omission =
-    omitted_row_count > 0 &&
-    `Plots with a point for each slot cover the first ${formatCount(columns.slot.length, "slot")}.`;
-  if (!summary) {
-    const progress = `${formatNumber(rowCount)} of ${formatCount(parameters.slot_count, "slot")} have results.`;
-    if (has_violation)
-      return createVerdict("violated", "A promise is violated.", [progress, "The details follow when the run ends."]);
-    if (isLive)
-      return createVerdict("incomplete", "The run is in progress, and no violation has been found.", [
-        progress,
-        omission,
-      ]);
-    return createVerdict("incomplete", "The run has not finished, so there is no verdict.", [progress, omission]);
+/** Returns the status and the headline of the verdict. */
+function judgeRun({ state, summary, findings }) {
+  const listPromises = (isListed) => Object.keys(PROMISES).filter((name) => isListed(findings.promises[name] ?? {}));
+  const violated = listPromises(({ status }) => status === "violated");
+  if (violated.length > 0) return ["violated", `Violated: ${violated.join(", ")}.`];
+  if (state === "live") return ["incomplete", "The run is in progress, and no violation has been found."];
+  if (state === "disconnected") return ["incomplete", "The run does not answer, so its result is unknown."];
+  if (!summary?.complete || listPromises(({ status }) => status === "incomplete").length > 0) {
+    return ["incomplete", "The result is incomplete. No violation was found in the recorded data."];
   }
-  const listPromises = (status) => Object.keys(PROMISES).filter((name) => summary.promises[name].status === status);
-  const [violated, unchecked] = [listPromises("violated"), listPromises("incomplete")];
-  const { finality_stalls: stalls, fault_model_exceeded_in_slot: exceededSlot } = summary;
-  const details = [
-    !summary.complete && "The run was interrupted, a node failed, or a slot was never saved.",
-    ...summary.failures,
-    !summary.timing_valid &&
-      `Timing is invalid: the host was overloaded in ${formatCount(summary.host_overloaded_slots.slot_count, "slot")}.`,
-    exceededSlot !== null &&
-      `From slot ${formatNumber(exceededSlot)} on, a third or more of the validators were faulty, which is outside the fault model.`,
-    stalls.slot_count > 0 &&
-      `Finality stalled ${formatCount(stalls.range_count, "time")}, for at most ${formatCount(stalls.longest_range_slots, "slot")}.`,
-    summary.delay_bound.exceeded &&
-      `Measured delay exceeded the bound of ${formatMilliseconds(summary.delay_bound.bound_ms)} in some slots.`,
-    omission,
-  ];
-  if (violated.length > 0) return createVerdict("violated", `Violated: ${violated.join(", ")}.`, details);
-  if (unchecked.length > 0 || !summary.complete)
-    return createVerdict("incomplete", "The result is incomplete.", details);
-  if (!summary.timing_valid)
-    return createVerdict("incomplete", "All five promises hold, but the timing is invalid.", details);
-  return createVerdict("holds", "All five promises hold.", details);
+  if (!summary.timing_valid) return ["incomplete", "No promise is violated, but the timing is invalid."];
+  const unexercised = listPromises(({ is_exercised }) => !is_exercised);
+  if (unexercised.length === 0) return ["holds", "All five promises hold."];
+  return ["holds", `All five promises hold as far as tested. Not exercised: ${unexercised.join(", ")}.`];
 }
 
-function createPromiseCard(name, result, showSlot) {
+/** Returns sentences on how far a run that is not complete has come. */
+function describeProgress({ state, summary, parameters, row_count, ended_slot, saved_slot, pending_faults }) {
+  if (summary?.complete) return [];
+  const faults = pending_faults.at(-1)?.replaceAll("+", ", ");
+  const position = ended_slot === null ? "No slot has ended." : `Slot ${formatNumber(ended_slot)} has ended.`;
+  const sentences = {
+    live: `Current slot: ${formatNumber((ended_slot ?? -1) + 1)}. Last saved slot: ${formatNumber(saved_slot)}. Injected faults: ${faults || "none"}.`,
+    disconnected: `This page shows the last update that arrived. ${position} The result is in report.html in the run's directory.`,
+    replayed: `The run was killed, or is still running. This page shows its evidence so far. ${position}`,
+    ended: "The run was interrupted, a node failed, or a slot was never saved.",
+    "not-started": "The run has recorded nothing.",
+  };
+  const total = formatCount(parameters.slot_count, "slot");
+  return [`${formatNumber(row_count)} of ${total} have results, and every share is of those.`, sentences[state]];
+}
+
+function createRunVerdict(run, showSlot) {
+  const { summary, statistics, omitted_row_count, row_count } = run;
+  const overloadedSlots = summary && formatCount(summary.host_overloaded_slots.slot_count, "slot");
+  return createVerdict(...judgeRun(run), [
+    ...describeProgress(run),
+    ...(summary?.failures ?? []),
+    summary?.timing_valid === false &&
+      `${summary.complete ? "Timing is invalid: the" : "The"} host was overloaded in ${overloadedSlots}.`,
+    ...describeFindings(run, showSlot),
+    statistics.delay_bound.exceeded &&
+      `Measured delay exceeded the bound of ${formatMilliseconds(statistics.delay_bound.bound_ms)} in some slots.`,
+    ...(summary?.dropped_faults ?? []).map((fault) => `Dropped by --slots: ${fault}`),
+    omitted_row_count > 0 &&
+      `Plots with a point for each slot cover the first ${formatCount(row_count - omitted_row_count, "slot")}.`,
+  ]);
+}
+
+/** Returns the class and the text of a promise's status. Until the run has ended, only a violation is final. */
+function describePromiseStatus(result, hasSummary) {
+  if (result?.status === "violated") return ["violated", `✗ Violated ${formatCount(result.violation_count, "time")}`];
+  if (!hasSummary) return ["incomplete", "No verdict yet"];
+  if (result.status === "incomplete") return ["incomplete", "? Incomplete"];
+  return result.is_exercised ? ["holds", "✓ Holds"] : ["unexercised", "– Not exercised"];
+}
+
+function createPromiseCard({ findings, summary }, name, showSlot) {
+  const result = findings.promises[name];
   const finding = result?.first_violation ?? result?.first_missing_data;
-  const count = result?.violation_count > 0 ? ` ${formatCount(result.violation_count, "time")}` : "";
+  const [status, statusText] = describePromiseStatus(result, Boolean(summary));
   const examined = Object.entries(result?.examined ?? {}).map(([kind, total]) =>
     createMutedText(`${formatNumber(total)} ${kind.replaceAll("_", " ")}`),
   );
   return createElement(
     "div",
-    { id: `promise-${name}`, className: `card ${result?.status ?? "incomplete"}` },
+    { id: `promise-${name}`, className: `card ${status}` },
     createElement("h3", {}, capitalizeText(name)),
-    createElement("p", { className: "status" }, result ? STATUS_LABELS[result.status] + count : "No verdict yet"),
+    createElement("p", { className: "status" }, statusText),
     createMutedText(PROMISES[name]),
-    finding &&
-      createElement(
-        "p",
-        {},
-        createButton(`Slot ${formatNumber(finding.slot)}`, () => showSlot(finding.slot)),
-        " ",
-        finding.message,
-      ),
+    finding && createElement("p", {}, createSlotLink(finding.slot, showSlot), " ", finding.message),
     examined.length > 0 &&
       createElement("details", { className: "muted" }, createElement("summary", {}, "Examined"), examined),
   );
 }
 
-function createFigureCards({ statistics: { outcomes }, summary }) {
+function createFigureCards({ statistics: { outcomes, late_proofs_accepted }, summary, state, row_count, columns }) {
   const createCard = (title, value, note) =>
     createElement(
       "div",
@@ -83,12 +85,17 @@ function createFigureCards({ statistics: { outcomes }, summary }) {
       createElement("div", { className: "value" }, value),
       createMutedText(note),
     );
-  const total = d3.sum(Object.values(outcomes));
-  const cards = Object.entries(OUTCOMES)
-    .filter(([name]) => name !== "unsaved" || outcomes.unsaved > 0)
-    .map(([name, { label }]) =>
-      createCard(capitalizeText(label), formatShare(outcomes[name], total), formatCount(outcomes[name], "slot")),
-    );
+  const createOutcomeCard = (name) => {
+    const note =
+      name === "proven" && late_proofs_accepted > 0 ? `; ${formatNumber(late_proofs_accepted)} with a late proof` : "";
+    const count = `${formatNumber(outcomes[name])} of ${formatCount(row_count, "slot")}`;
+    return createCard(capitalizeText(OUTCOMES[name].label), formatShare(outcomes[name], row_count), count + note);
+  };
+  const cards = ["proven", "noop", "empty", ...(outcomes.unsaved > 0 ? ["unsaved"] : [])].map(createOutcomeCard);
+  // The latest slot is never saved yet, because that takes a vote on its successor.
+  const unsavedCount = columns.outcome.slice(row_count).filter((outcome) => outcome === "unsaved").length;
+  if (unsavedCount > 1)
+    cards.push(createCard("Not saved", formatNumber(unsavedCount), "slots that ran and have no result"));
   if (summary?.time_to_save_ms) {
     const { p50, p99, max } = summary.time_to_save_ms;
     cards.push(
@@ -99,7 +106,7 @@ function createFigureCards({ statistics: { outcomes }, summary }) {
       ),
     );
   }
-  if (summary) {
+  if (state === "ended") {
     cards.push(
       createCard(
         "Wall time",
@@ -111,29 +118,47 @@ function createFigureCards({ statistics: { outcomes }, summary }) {
   return createCardGrid(cards);
 }
 
-function createRunHeader({ manifest, parameters }) {
-  return createPageHeader(manifest.scenario, [
-    `${manifest.engine} engine`,
-    formatCount(parameters.validator_count, "validator"),
-    formatCount(parameters.builder_count, "builder"),
-    `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(parameters.slot_ms)}`,
-    parameters.voting_rule,
-    `seed ${parameters.seed}`,
-  ]);
+function createRunHeader({ manifest, parameters, recorded_slot_ms }, redraw) {
+  return createPageHeader(
+    manifest.scenario,
+    [
+      `${manifest.engine} engine`,
+      formatCount(parameters.validator_count, "validator"),
+      formatCount(parameters.builder_count, "builder"),
+      `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(recorded_slot_ms)}`,
+      parameters.voting_rule,
+      `seed ${parameters.seed}`,
+    ],
+    createTimeScaleControl([recorded_slot_ms], redraw),
+  );
 }
 
-function createProvenance({ manifest: { program_version, host }, summary }) {
+function createProvenance({ manifest, summary }) {
+  const { host, resume_build_ids } = manifest;
   return [
     createMutedText(
-      `slotsim ${program_version} on ${host.os} ${host.architecture} with ${formatCount(host.core_count, "core")}.`,
+      `${describeBuild(manifest)} on ${host.os} ${host.architecture} with ${formatCount(host.core_count, "core")}.`,
     ),
+    resume_build_ids.length > 0 &&
+      createMutedText(`Other builds continued the run: ${resume_build_ids.map((id) => id.slice(0, 8)).join(", ")}.`),
     summary?.modelled.length > 0 && createMutedText(`Modelled: ${summary.modelled.join("; ")}.`),
     summary && createMutedText(`Digest: ${summary.digest}`),
   ].filter(Boolean);
 }
 
+/** Returns `run` with its `row_count`, and with an outcome and faults for the slots that have ended and have no row. */
+function addPendingSlots(run) {
+  const { columns, pending_faults, saved_slot = 0 } = run;
+  const slots = pending_faults.map((_, index) => columns.slot.length + 1 + index);
+  const outcome = slots.map((slot) => (slot <= saved_slot ? "pending" : "unsaved"));
+  const additions = { slot: slots, outcome, fault: pending_faults };
+  const extendColumn = ([name, values]) => [name, values.concat(additions[name] ?? slots.map(() => null))];
+  const row_count = columns.slot.length + run.omitted_row_count;
+  return { ...run, row_count, columns: Object.fromEntries(Object.entries(columns).map(extendColumn)) };
+}
+
 /** Lays out the page in `main`, and returns a function that shows a run in it. */
-function createRunPage(main, isLive) {
+function createRunPage(main) {
   const timeline = new Timeline();
   const [overview, results, provenance] = d3.range(3).map(() => createElement("div"));
   const scenario = createElement("pre");
@@ -143,18 +168,17 @@ function createRunPage(main, isLive) {
     timeline.selectSlot(slot);
     timeline.element.scrollIntoView();
   };
-  return (run) => {
-    const promiseCards = Object.keys(PROMISES).map((name) =>
-      createPromiseCard(name, run.summary?.promises[name], showSlot),
-    );
+  return function showRun(recordedRun) {
+    const run = { ...addPendingSlots(scaleRunTimes(recordedRun)), findings: collectFindings(recordedRun) };
     overview.replaceChildren(
-      createRunHeader(run),
-      createRunVerdict(run, isLive),
-      createCardGrid(promiseCards),
+      createRunHeader(run, () => showRun(recordedRun)),
+      createRunVerdict(run, showSlot),
+      createCardGrid(Object.keys(PROMISES).map((name) => createPromiseCard(run, name, showSlot))),
       createFigureCards(run),
     );
     timeline.setRun(run);
     results.replaceChildren(
+      ...createFindingSections(run.findings, showSlot),
       createSection(
         "Timing",
         createFigureGrid(createArrivalFigure(run), createTimeToSaveFigure(run), createTimelyShareFigures(run)),

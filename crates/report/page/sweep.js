@@ -267,7 +267,16 @@ function createSweepVerdict(runs, unfinishedCount) {
     );
   if (details.some(Boolean))
     return createVerdict("incomplete", "No violation was found, but some results are incomplete.", details);
-  return createVerdict("holds", `All five promises hold in ${total}.`, []);
+  const describeUnexercised = (name) => {
+    const count = runs.filter((run) => run.unexercised_promises.includes(name)).length;
+    return count > 0 && `${capitalizeText(name)} was not exercised in ${formatNumber(count)} of them.`;
+  };
+  const notes = Object.keys(PROMISES).map(describeUnexercised);
+  return createVerdict(
+    "holds",
+    `All five promises hold in ${total}${notes.some(Boolean) ? ", as far as tested" : ""}.`,
+    notes,
+  );
 }
 
 /** Returns `sweep` with its times in the terms that the page shows. Points may differ in their slot length. */

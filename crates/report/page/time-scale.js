@@ -7,10 +7,37 @@ let isInRealTerms = false;
 
 /** Returns the factor by which the page multiplies the protocol times of a run with slots of `slotMs`. */
 const getTimeFactor = (slotMs) => (isInRealTerms ? REAL_SLOT_MS / slotMs : 1);
-/** The unit of a protocol time on an axis or in a table, so that a downloaded figure states its terms. */
-const getTimeUnit = () => (isInRealTerms ? "ms in 12 s terms" : "ms");
+const REAL_TERMS_LABEL = "12 s terms";
+/** The unit of a protocol time in a table, or on an axis that has room for it. */
+const getTimeUnit = () => (isInRealTerms ? `ms, ${REAL_TERMS_LABEL}` : "ms");
 /** Rounds to a microsecond, so that a product has no binary remainder. */
 const scaleTime = (time, factor) => (time === null || factor === 1 ? time : Math.round(time * factor * 1000) / 1000);
+
+/** Fields that end in `_ms` are protocol times, except those that were measured on the host's clock. */
+const isProtocolTime = (name) => name.endsWith("_ms") && !/host_lateness|wall_/.test(name);
+
+/** Returns a copy of `value` in which the protocol times are scaled. `isTime` says that `value` holds such times. */
+function scaleTimeFields(value, factor, isTime = false) {
+  if (value === null || typeof value !== "object") return isTime ? scaleTime(value, factor) : value;
+  if (Array.isArray(value)) {
+    // A histogram has pairs of a time and a count.
+    const isBin = (item) => isTime && Array.isArray(item);
+    return value.map((item) =>
+      isBin(item) ? [scaleTime(item[0], factor), item[1]] : scaleTimeFields(item, factor, isTime),
+    );
+  }
+  const scaleEntry = ([name, item]) => [
+    name,
+    scaleTimeFields(item, factor, isProtocolTime(name) || (isTime && name !== "count")),
+  ];
+  return Object.fromEntries(Object.entries(value).map(scaleEntry));
+}
+
+/** Returns `run` with its times in the terms that the page shows, and its `recorded_slot_ms`. */
+function scaleRunTimes(run) {
+  const { slot_ms } = run.parameters;
+  return { ...(isInRealTerms ? scaleTimeFields(run, getTimeFactor(slot_ms)) : run), recorded_slot_ms: slot_ms };
+}
 
 /** Returns a checkbox that calls `redraw` after a change, or false if every one of `slotDurations` is 12 s. */
 function createTimeScaleControl(slotDurations, redraw) {

@@ -17,16 +17,31 @@ function listBins([first, last]) {
 /** Converts the share of a bin's slots to an opacity at which a single slot is still visible. */
 const getOpacity = d3.scaleSqrt([0, 1], [0.15, 1]);
 const sliceBin = (column, [first, last]) => column.slice(first - 1, last);
-const listFaultLanes = (faults) => (faults ? faults.split("+").map((kind) => `fault: ${kind}`) : []);
-const listSlotLanes = (columns, slot) => [
-  OUTCOMES[columns.outcome[slot - 1]].label,
-  ...listFaultLanes(columns.fault[slot - 1]),
-];
+const SLOW_SAVE_LANE = "slow save at some nodes";
 
-function listLanes(columns) {
-  const outcomes = Object.entries(OUTCOMES).filter(([name]) => name !== "unsaved" || columns.outcome.includes(name));
-  const faultLanes = d3.sort(new Set([...new Set(columns.fault)].flatMap(listFaultLanes)));
-  return [...outcomes.map(([, outcome]) => outcome), ...faultLanes.map((label) => ({ label, color: COLORS.purple }))];
+const listFaultLanes = (faults) => (faults ? faults.split("+").map((kind) => `fault: ${kind}`) : []);
+
+function listSlotLanes({ columns, parameters, findings }, slot) {
+  const saveCount = columns.next_slot_save_count?.[slot - 1] ?? Infinity;
+  return [
+    OUTCOMES[columns.outcome[slot - 1]].label,
+    ...(findings.slotLanes.get(slot) ?? []),
+    ...(saveCount < parameters.validator_count + parameters.builder_count ? [SLOW_SAVE_LANE] : []),
+    ...listFaultLanes(columns.fault[slot - 1]),
+  ];
+}
+
+/** Returns the lanes that any slot of the run is in, and always those of the three saved outcomes. */
+function listLanes(run) {
+  const labels = new Set(["proven", "noop", "empty"].map((name) => OUTCOMES[name].label));
+  for (const slot of run.columns.slot) listSlotLanes(run, slot).forEach((label) => labels.add(label));
+  const faultLanes = d3.sort([...labels].filter((label) => label.startsWith("fault: ")));
+  return [
+    ...Object.values(OUTCOMES),
+    ...FINDING_LANES,
+    { label: SLOW_SAVE_LANE, color: COLORS.skyBlue },
+    ...faultLanes.map((label) => ({ label, color: COLORS.purple })),
+  ].filter(({ label }) => labels.has(label));
 }
 
 function createSlotAxis([first, last], tickCount) {
@@ -38,10 +53,10 @@ function createSlotAxis([first, last], tickCount) {
   };
 }
 
-function createLaneFigure(columns, range, selectedSlot) {
-  const [lanes, bins] = [listLanes(columns), listBins(range)];
+function createLaneFigure(run, lanes, range, selectedSlot) {
+  const bins = listBins(range);
   const rows = bins.flatMap(([first_slot, last_slot]) => {
-    const slotLanes = d3.range(first_slot, last_slot + 1).flatMap((slot) => listSlotLanes(columns, slot));
+    const slotLanes = d3.range(first_slot, last_slot + 1).flatMap((slot) => listSlotLanes(run, slot));
     const counts = d3.rollups(
       slotLanes,
       (group) => group.length,
@@ -52,11 +67,14 @@ function createLaneFigure(columns, range, selectedSlot) {
   const binLength = bins.length > 0 ? bins[0][1] - bins[0][0] + 1 : 1;
   const caption =
     (binLength > 1 ? `A cell covers ${formatCount(binLength, "slot")}, and is darker the more of them match. ` : "") +
+    (lanes.some(({ label }) => label === SLOW_SAVE_LANE)
+      ? "A save is slow unless it happens in the following slot. "
+      : "") +
     "Drag to zoom. Click a slot for its explanation.";
-  const options = { id: "timeline", title: "Outcomes and injected faults", caption, rows, isWide: true };
+  const options = { id: "timeline", title: "Outcomes, findings and injected faults", caption, rows, isWide: true };
   const colors = new Map(lanes.map(({ label, color }) => [label, color]));
   const isSelectionVisible = selectedSlot !== null && selectedSlot >= range[0] && selectedSlot <= range[1];
-  return createFigure({ ...options, placeholder: "No slot has been saved." }, () => ({
+  return createFigure({ ...options, placeholder: "No slot has ended." }, () => ({
     height: lanes.length * LANE_HEIGHT + 64,
     marginLeft: d3.max(lanes, ({ label }) => measureText(label)) + 16,
     x: createSlotAxis(range, 10),
@@ -112,12 +130,13 @@ function createSeriesFigure(columns, range, { series, axisLabel, divisor = 1, th
   }));
 }
 
-function createRangeFigures({ columns, parameters, manifest }, range) {
+function createRangeFigures({ columns, parameters, manifest, recorded_slot_ms }, range) {
   const defineSeries = (label, column, reduce) => ({ label, column, reduce });
   const definitions = [
     {
       id: "arrival-by-slot",
       title: "Arrival by slot",
+      hasProtocolTimes: true,
       axisLabel: "p99 arrival (ms into the slot)",
       series: ["block", "payload", "proof"].map((kind) => defineSeries(kind, `${kind}_p99_ms`, d3.median)),
       threshold: [parameters.observation_deadline_ms, "observation deadline"],
@@ -125,13 +144,15 @@ function createRangeFigures({ columns, parameters, manifest }, range) {
     },
     {
       id: "time-to-save-by-slot",
-      title: "Time to save by slot",
+      title: columns.save_count ? "Time to save by slot" : "Time to save by slot, without nodes over three slots late",
+      hasProtocolTimes: true,
       axisLabel: "Time to save (ms)",
       series: [
         defineSeries("p50", "time_to_save_p50_ms", d3.median),
         defineSeries("p99", "time_to_save_p99_ms", d3.max),
+        defineSeries("maximum", "time_to_save_max_ms", d3.max),
       ],
-      caption: "Each point is the median p50, or the highest p99, of several slots.",
+      caption: "Each point is the median p50, or the highest p99 or maximum, of several slots.",
     },
     {
       id: "bytes-by-slot",
@@ -152,7 +173,7 @@ function createRangeFigures({ columns, parameters, manifest }, range) {
         defineSeries("p99", "host_lateness_p99_ms", d3.max),
         defineSeries("maximum", "host_lateness_max_ms", d3.max),
       ],
-      threshold: [parameters.slot_ms * 0.02, "limit for p99: 2% of the slot"],
+      threshold: [recorded_slot_ms * 0.02, "limit for p99: 2% of the slot"],
       caption: "Each point is the highest value of several slots.",
       placeholder: manifest.engine === "virtual" ? "The virtual engine has no host delay." : undefined,
     },
@@ -163,6 +184,7 @@ function createRangeFigures({ columns, parameters, manifest }, range) {
 /** Keeps the zoom and the selected slot while a live run replaces the data. */
 class Timeline {
   #run = null;
+  #lanes = [];
   /** The first and last visible slot; null shows every slot, also those still to come. */
   #range = null;
   #selectedSlot = null;
@@ -195,10 +217,10 @@ class Timeline {
   );
 
   setRun(run) {
-    const hasRow = this.#run !== null && this.#selectedSlot <= this.#getSlotCount();
     this.#run = run;
+    this.#lanes = listLanes(run);
     this.#drawFigures();
-    if (!hasRow) this.#drawExplanation();
+    this.#drawExplanation();
   }
 
   /** Explains `slot`, and scrolls the timeline to it. */
@@ -248,9 +270,7 @@ class Timeline {
     const [first, last] = this.#getRange();
     const slot = Math.max(first, Math.min(last, Math.round(position)));
     const [binFirst, binLast] = listBins([first, last]).find((bin) => slot <= bin[1]);
-    const matches = d3
-      .range(binFirst, binLast + 1)
-      .filter((other) => listSlotLanes(this.#run.columns, other).includes(lane));
+    const matches = d3.range(binFirst, binLast + 1).filter((other) => listSlotLanes(this.#run, other).includes(lane));
     this.selectSlot(d3.least(matches, (other) => Math.abs(other - position)) ?? slot);
   }
 
@@ -275,7 +295,7 @@ class Timeline {
   }
 
   #drawFigures() {
-    const figure = createLaneFigure(this.#run.columns, this.#getRange(), this.#selectedSlot);
+    const figure = createLaneFigure(this.#run, this.#lanes, this.#getRange(), this.#selectedSlot);
     this.#laneContainer.replaceChildren(figure);
     figure.querySelectorAll(":scope > svg").forEach((svg) => this.#attachBrush(svg));
     this.#rangeFigures.replaceChildren(...createRangeFigures(this.#run, this.#getRange()));
@@ -283,8 +303,10 @@ class Timeline {
 
   #drawExplanation() {
     const hint = createMutedText("Click the timeline, or enter a slot number, to see why a slot has its outcome.");
-    this.#explanation.replaceChildren(
-      ...(this.#selectedSlot === null ? [hint] : explainSlot(this.#run, this.#selectedSlot)),
-    );
+    const content = this.#selectedSlot === null ? [hint] : explainSlot(this.#run, this.#selectedSlot);
+    // An update of a live run that changes nothing here keeps the open details and the selected text.
+    if (content.map((element) => element.textContent).join("") !== this.#explanation.textContent) {
+      this.#explanation.replaceChildren(...content);
+    }
   }
 }

@@ -1,13 +1,14 @@
 //! What the page of a run shows, read from the run directory.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Serialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use slotsim_results::{
-    Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, SlotRow, SlotStatistics, Summary,
+    EVIDENCE_FILE, Findings, FrameFollower, Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE,
+    SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Digest, MILLISECOND, Nanos};
+use slotsim_types::{Digest, MILLISECOND, Nanos, Slot};
 use std::collections::BTreeMap;
 
 /// The page holds the rows of this many slots. Its totals and distributions cover every slot.
@@ -22,19 +23,42 @@ pub struct RunData {
     manifest: Manifest,
     scenario_text: String,
     parameters: Parameters,
-    /// `None` during a run, and after one that was killed.
-    pub summary: Option<Summary>,
-    /// Whether the checker of a run in progress has found a violation.
-    pub has_violation: bool,
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// Of the rows, so that slots which never ran count in no total.
     statistics: SlotStatistics,
     /// The rows of `slots.csv` by column, which compresses better and parses faster than by row.
     columns: BTreeMap<&'static str, Vec<Value>>,
     omitted_row_count: usize,
+    /// The `fault` column of the slots that have ended and have no row.
+    pending_faults: Vec<String>,
+    /// The last slot that has ended; `None` without evidence.
+    ended_slot: Option<usize>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "state", rename_all = "kebab-case")]
+enum Verdict {
+    /// From `summary.json`.
+    Ended { summary: Summary },
+    /// From the evidence of a run without that file: it was killed, or another process is running it.
+    Replayed { summary: Summary },
+    /// From the checker of the run that this process is following.
+    Live(LiveProgress),
+    /// The run was killed before it recorded anything.
+    NotStarted,
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct LiveProgress {
+    pub saved_slot: Slot,
+    pub findings: Findings,
 }
 
 #[derive(Serialize)]
 struct Parameters {
-    seed: u64,
+    /// As text, because JavaScript rounds integers above 2^53.
+    seed: String,
     slot_count: u64,
     validator_count: u32,
     builder_count: u32,
@@ -47,22 +71,50 @@ struct Parameters {
 
 impl RunData {
     pub fn read(directory: &RunDirectory) -> Result<RunData> {
+        RunData::read_update(directory, &mut FrameFollower::default(), None)
+    }
+
+    /// `follower` keeps the frames of earlier calls. `progress` is `None` unless the run is in progress in this process.
+    pub fn read_update(
+        directory: &RunDirectory,
+        follower: &mut FrameFollower,
+        progress: Option<LiveProgress>,
+    ) -> Result<RunData> {
         let path = directory.get_path();
         let scenario_text = directory.read_scenario_text()?;
         let (file_name, voting_rules) = (path.join(SCENARIO_FILE), slotsim_core::voting::list_rule_names());
         let scenario =
             Scenario::parse(&file_name.to_string_lossy(), &scenario_text, &Overrides::default(), &voting_rules)?;
         let config = scenario.create_config(Digest::default());
-        // The summary is read first, because the rows are whole once it exists.
-        let summary = path.join(SUMMARY_FILE).exists().then(|| directory.read_summary()).transpose()?;
-        let has_rows = summary.is_some() || path.join(SLOTS_CSV_FILE).exists();
-        let rows = if has_rows { directory.read_rows()? } else { Vec::new() };
+        // A run creates its table once the header of its evidence is whole.
+        let has_table = path.join(SLOTS_CSV_FILE).exists();
+        let (verdict, rows) = match progress {
+            Some(progress) => (Verdict::Live(progress), if has_table { directory.read_rows()? } else { Vec::new() }),
+            // The summary is read first, because the rows are whole once it exists.
+            None if path.join(SUMMARY_FILE).exists() => {
+                (Verdict::Ended { summary: directory.read_summary()? }, directory.read_rows()?)
+            }
+            None if has_table => {
+                let (summary, rows) = replay_evidence(directory)?;
+                (Verdict::Replayed { summary }, rows)
+            }
+            None => (Verdict::NotStarted, Vec::new()),
+        };
+        if has_table && path.join(EVIDENCE_FILE).exists() {
+            follower.read_frames(directory)?;
+        }
+        let fault_labels = follower.get_fault_labels();
+        let pending_faults = fault_labels.iter().take(MAX_ROW_COUNT.min(scenario.get_slot_count() as usize) + 1);
+        let mut columns = transpose_rows(&rows[..rows.len().min(MAX_ROW_COUNT)])?;
+        if !fault_labels.is_empty() {
+            replace_save_times(&mut columns, follower);
+        }
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
             manifest: directory.read_manifest()?,
             scenario_text,
             parameters: Parameters {
-                seed: config.seed,
+                seed: config.seed.to_string(),
                 slot_count: scenario.get_slot_count(),
                 validator_count: config.validator_count,
                 builder_count: config.builder_count,
@@ -72,16 +124,36 @@ impl RunData {
                 prevote_deadline_ms: convert_to_milliseconds(config.timing.prevote_deadline),
                 observation_deadline_ms: convert_to_milliseconds(config.timing.observation_deadline),
             },
-            statistics: match &summary {
-                Some(summary) => summary.slots.clone(),
-                None => SlotStatistics::from_rows(&config, &rows),
-            },
-            summary,
-            has_violation: false,
-            columns: transpose_rows(&rows[..rows.len().min(MAX_ROW_COUNT)])?,
+            verdict,
+            statistics: SlotStatistics::from_rows(&config, &rows),
+            columns,
+            pending_faults: pending_faults.skip(rows.len() + 1).cloned().collect(),
+            ended_slot: fault_labels.len().checked_sub(1),
             omitted_row_count: rows.len().saturating_sub(MAX_ROW_COUNT),
         })
     }
+}
+
+fn replay_evidence(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> {
+    let backend = match &*directory.read_manifest()?.engine {
+        slotsim_live::ENGINE_NAME => slotsim_live::create_run_backend(directory)?,
+        slotsim_virtual::ENGINE_NAME => slotsim_virtual::create_run_backend(directory)?,
+        name => bail!("manifest.json names the unknown engine `{name}`"),
+    };
+    Ok(slotsim_results::replay_evidence(directory, backend)?)
+}
+
+/// A row is final three slots after its first save, so its times leave out the nodes that saved later.
+fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, follower: &FrameFollower) {
+    let save_times: Vec<_> = (1..=columns["slot"].len() as u64).map(|slot| follower.get_save_times(slot)).collect();
+    let mut set_column = |name, get_value: fn(SaveTimes) -> Value| {
+        columns.insert(name, save_times.iter().map(|times| times.map_or(Value::Null, get_value)).collect());
+    };
+    set_column("time_to_save_p50_ms", |times| json!(times.percentiles.p50));
+    set_column("time_to_save_p99_ms", |times| json!(times.percentiles.p99));
+    set_column("time_to_save_max_ms", |times| json!(times.percentiles.max));
+    set_column("save_count", |times| json!(times.percentiles.count));
+    set_column("next_slot_save_count", |times| json!(times.next_slot_count));
 }
 
 fn transpose_rows(rows: &[SlotRow]) -> Result<BTreeMap<&'static str, Vec<Value>>> {

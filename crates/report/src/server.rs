@@ -1,9 +1,14 @@
 //! Serves the page of a run in progress on loopback.
 //!
-//! `GET /` is the page without data, and `GET /data` the encoded data, which the page polls. One thread answers every
-//! request and reads only the run's files, so it cannot affect the check.
+//! `GET /` is the page without data, and `GET /data` the encoded data, and `GET /next-data` the same after a delay. The
+//! server paces the polls because browsers slow the timers of a hidden tab to one a minute, which would miss the end of
+//! the run. One thread answers every request, from the run's files and a copy of the findings, so it cannot affect the
+//! check.
 
-use crate::{page, run_data::RunData};
+use crate::{
+    page,
+    run_data::{LiveProgress, RunData},
+};
 use anyhow::{Context, Result};
 use axum::{
     Router,
@@ -14,13 +19,11 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::get,
 };
-use slotsim_results::RunDirectory;
+use slotsim_results::{Findings, FrameFollower, RunDirectory};
+use slotsim_types::Slot;
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     thread,
     time::{Duration, Instant},
 };
@@ -28,7 +31,8 @@ use tokio::sync::oneshot;
 
 /// The data is reused for this multiple of the time that it took to build, which limits the server to 5% of a core.
 const CACHE_LIFETIME_FACTOR: u32 = 20;
-/// A page polls every second. One that has polled within this time gets as long to fetch the final results.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A page that has polled within this time gets as long to fetch the final results.
 const FINAL_POLL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lets the last response leave before the connections close.
 const FINAL_RESPONSE_DELAY: Duration = Duration::from_millis(200);
@@ -42,15 +46,22 @@ pub struct LiveServer {
 
 struct ServerState {
     directory: RunDirectory,
-    has_violation: AtomicBool,
-    cache: Mutex<Option<CachedData>>,
+    /// `None` once the run has ended.
+    progress: Mutex<Option<LiveProgress>>,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    follower: FrameFollower,
+    data: Option<CachedData>,
 }
 
 struct CachedData {
     encoded: Bytes,
-    has_summary: bool,
+    is_final: bool,
     expires_at: Instant,
-    requested_at: Instant,
+    served_at: Instant,
 }
 
 impl LiveServer {
@@ -59,11 +70,15 @@ impl LiveServer {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot listen on 127.0.0.1")?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let state =
-            Arc::new(ServerState { directory: directory.clone(), has_violation: false.into(), cache: None.into() });
+        let state = Arc::new(ServerState {
+            directory: directory.clone(),
+            progress: Some(LiveProgress::default()).into(),
+            cache: Mutex::default(),
+        });
         let router = Router::new()
             .route("/", get(async || Html(page::render_page("", page::ScriptLocation::Embedded))))
             .route("/data", get(serve_data))
+            .route("/next-data", get(serve_next_data))
             .layer(middleware::from_fn(check_host))
             .with_state(state.clone());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -81,48 +96,49 @@ impl LiveServer {
         format!("http://{}/", self.address)
     }
 
-    pub fn set_violation(&self, has_violation: bool) {
-        self.state.has_violation.store(has_violation, Ordering::Relaxed);
+    pub fn set_progress(&self, saved_slot: Slot, findings: Findings) {
+        *lock_mutex(&self.state.progress) = Some(LiveProgress { saved_slot, findings });
     }
 
     /// Stops serving after the run has ended. If a page is open, first waits for it to fetch the final results.
     pub fn finish(self) {
-        let started_at = Instant::now();
-        match &mut *self.state.lock_cache() {
-            Some(cache) if cache.requested_at.elapsed() < FINAL_POLL_TIMEOUT => cache.expires_at = started_at,
+        *lock_mutex(&self.state.progress) = None;
+        match &mut lock_mutex(&self.state.cache).data {
+            Some(data) if data.served_at.elapsed() < FINAL_POLL_TIMEOUT => data.expires_at = data.served_at,
             _ => return,
         }
-        let mut is_fetched = false;
+        let (started_at, mut is_fetched) = (Instant::now(), false);
         while !is_fetched && started_at.elapsed() < FINAL_POLL_TIMEOUT {
-            is_fetched = self.state.lock_cache().as_ref().is_some_and(|cache| cache.has_summary);
+            is_fetched = lock_mutex(&self.state.cache).data.as_ref().is_some_and(|data| data.is_final);
             thread::sleep(FINAL_RESPONSE_DELAY);
         }
     }
 }
 
-impl ServerState {
-    fn lock_cache(&self) -> std::sync::MutexGuard<'_, Option<CachedData>> {
-        self.cache.lock().expect("no thread panics while it holds the cache")
-    }
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds a lock of the server")
+}
 
+impl ServerState {
     fn get_encoded_data(&self) -> Result<Bytes> {
-        let (mut cache, requested_at) = (self.lock_cache(), Instant::now());
-        if let Some(cache) = cache.as_mut().filter(|cache| requested_at < cache.expires_at) {
-            cache.requested_at = requested_at;
-            return Ok(cache.encoded.clone());
+        let (mut cache, requested_at) = (lock_mutex(&self.cache), Instant::now());
+        if let Some(data) = cache.data.as_mut().filter(|data| requested_at < data.expires_at) {
+            data.served_at = requested_at;
+            return Ok(data.encoded.clone());
         }
-        let mut data = RunData::read(&self.directory)?;
-        data.has_violation = self.has_violation.load(Ordering::Relaxed);
+        let progress = lock_mutex(&self.progress).clone();
+        let is_final = progress.is_none();
+        let data = RunData::read_update(&self.directory, &mut cache.follower, progress)?;
         let encoded = Bytes::from(page::encode_data(&data)?);
         let expires_at = requested_at + requested_at.elapsed() * CACHE_LIFETIME_FACTOR;
-        *cache = Some(CachedData {
-            encoded: encoded.clone(),
-            has_summary: data.summary.is_some(),
-            expires_at,
-            requested_at,
-        });
+        cache.data = Some(CachedData { encoded: encoded.clone(), is_final, expires_at, served_at: Instant::now() });
         Ok(encoded)
     }
+}
+
+async fn serve_next_data(state: State<Arc<ServerState>>) -> Response {
+    tokio::time::sleep(POLL_INTERVAL).await;
+    serve_data(state).await
 }
 
 async fn serve_data(State(state): State<Arc<ServerState>>) -> Response {

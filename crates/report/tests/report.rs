@@ -3,7 +3,7 @@
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::{Value, json};
 use slotsim_report::{LiveServer, write_report};
-use slotsim_results::{RunDirectory, SLOTS_CSV_FILE, SUMMARY_FILE};
+use slotsim_results::{Findings, RunDirectory, SLOTS_CSV_FILE, SUMMARY_FILE};
 use slotsim_scenario::{Overrides, Scenario};
 use std::{fs, path::Path};
 
@@ -40,8 +40,16 @@ fn page_holds_the_rows_and_totals_with_or_without_a_summary() {
     let csv_path = output.path().join(SLOTS_CSV_FILE);
     fs::write(&csv_path, fs::read_to_string(&csv_path).unwrap() + "23,ab").unwrap();
     let killed_data = write_and_decode_report(output.path());
-    assert_eq!(killed_data["summary"], Value::Null);
+    assert_eq!((&data["state"], &killed_data["state"]), (&json!("ended"), &json!("replayed")));
+    assert_eq!(killed_data["summary"]["promises"], data["summary"]["promises"]);
     assert_eq!((&killed_data["statistics"], &killed_data["columns"]), (&data["statistics"], &data["columns"]));
+}
+
+#[test]
+fn run_that_recorded_nothing_has_a_page() {
+    let output = tempfile::tempdir().unwrap();
+    create_directory(output.path());
+    assert_eq!(write_and_decode_report(output.path())["state"], "not-started");
 }
 
 #[test]
@@ -65,11 +73,13 @@ fn server_follows_the_run_and_refuses_other_host_names() {
     assert!(matches!(agent.get(&url).header("Host", "name.invalid").call(), Err(ureq::Error::StatusCode(403))));
 
     slotsim_virtual::run(&scenario, &directory, Default::default()).unwrap();
-    server.set_violation(true);
-    let mut responses = (0..1200).map(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(50));
-        decode_data(&fetch_text("data").unwrap())
-    });
-    let data = responses.find(|data| data["summary"].is_object()).expect("the cache expires within a minute");
-    assert_eq!((&data["columns"]["slot"][21], &data["has_violation"]), (&json!(22), &json!(true)));
+    server.set_progress(slotsim_types::Slot(22), Findings { lost_payload_count: 3, ..Default::default() });
+    let wait_for_data = |is_expected: fn(&Value) -> bool| {
+        let mut responses = (0..60).map(|_| decode_data(&fetch_text("next-data").unwrap()));
+        responses.find(is_expected).expect("the cache expires within a minute")
+    };
+    // A summary does not end the page, because a resumed run starts with that of its earlier attempt.
+    let data = wait_for_data(|data| data["saved_slot"] == 22);
+    assert_eq!((&data["state"], &data["findings"]["lost_payload_count"]), (&json!("live"), &json!(3)));
+    assert_eq!((&data["columns"]["slot"][21], &data["columns"]["save_count"][0]), (&json!(22), &json!(9)));
 }

@@ -97,7 +97,6 @@ impl EvidenceReader {
     }
 
     /// Continues at `offset`, which is an earlier value of [`EvidenceReader::offset`].
-    #[expect(dead_code)]
     pub fn seek(&mut self, offset: u64) -> Result<()> {
         self.offset = self.file.seek(SeekFrom::Start(offset)).with_path(&self.path)?;
         Ok(())

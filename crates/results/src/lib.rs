@@ -34,15 +34,15 @@ mod trace;
 mod verdict;
 
 pub use build_id::get_build_id;
-pub use checker::Progress;
+pub use checker::{Findings, Progress};
 pub use collector::Collector;
 pub use directory::*;
 pub use error::{Error, Result};
 pub use input::*;
-pub use recheck::check_run;
+pub use recheck::{check_run, replay_evidence};
 pub use recorder::{Recorder, RecorderOptions};
 pub use row::*;
-pub use save_times::read_save_times;
+pub use save_times::{FrameFollower, SaveTimes, read_save_times};
 pub use slotsim_scenario::TraceFilter;
 pub use statistics::compute_percentiles;
 pub use summary::*;

@@ -4,19 +4,21 @@
 //! decided by the seal that the run left in its evidence, so that no version needs the rules of an earlier one.
 
 mod difference;
+mod replay;
 pub(crate) mod seal;
 mod stores;
 mod tables;
 mod unsealed;
 
 use crate::{
-    CheckSources, EVIDENCE_FILE, EngineReport, MANIFEST_FILE, PromiseResult, Result, RunDirectory, RunState,
-    SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, Summary, checker::Checker, error::WithPath, evidence::Entry,
-    evidence_file::EvidenceReader,
+    CheckSources, EVIDENCE_FILE, MANIFEST_FILE, PromiseResult, Result, RunDirectory, RunState, SCENARIO_FILE,
+    SLOTS_CSV_FILE, SUMMARY_FILE, Summary, error::WithPath,
 };
+use replay::Replay;
+pub use replay::replay_evidence;
 use seal::{Seal, SealedFile};
-use slotsim_types::{Backend, Bitmap, Slot};
-use std::{collections::BTreeMap, sync::Arc};
+use slotsim_types::{Backend, Slot};
+use std::sync::Arc;
 
 /// The first version of the evidence in which every run that ends is sealed.
 const FIRST_SEALED_VERSION: u32 = 3;
@@ -31,29 +33,13 @@ pub fn check_run<'a>(
     sources: impl Into<CheckSources<'a>>,
 ) -> Result<Summary> {
     let sources = sources.into();
-    let path = directory.get_path().join(EVIDENCE_FILE);
-    let (mut reader, header) = EvidenceReader::open(&path)?;
-    let node_count = header.config.get_node_count();
-    let mut checker = Checker::new(Arc::new(header.config), backend.clone(), header.slot_count);
+    let Replay { reader, mut checker, report, seal: recorded_seal, holdings } =
+        Replay::read(directory, backend.clone())?;
     let mut seal = Seal::new();
     if let Some(text) = sources.scenario_text {
         seal.insert(SCENARIO_FILE.into(), SealedFile::from_toml(text).with_path(SCENARIO_FILE.as_ref())?);
     }
-    let mut report: Option<EngineReport> = None;
-    let mut holdings: BTreeMap<Slot, Bitmap> = BTreeMap::new();
-    while let Some(entry) = reader.read_entry()? {
-        if matches!(&entry, Entry::Frame(frame) if !frame.is_well_formed(node_count)) {
-            let message = format!("the frame of slot {} names an unknown node or action", checker.next_frame_slot);
-            return Err(message).with_path(&path);
-        }
-        checker.apply_entry(&entry);
-        match entry {
-            Entry::End(text) => report = Some(serde_json::from_str(&text).with_path(&path)?),
-            Entry::Seal(files) => seal.extend(files),
-            Entry::Holdings(batch) => holdings.extend(batch),
-            _ => {}
-        }
-    }
+    seal.extend(recorded_seal);
     let (has_ended, is_complete) = (report.is_some(), report.as_ref().is_some_and(|report| report.is_complete));
     let mut summary = checker.finish(report.unwrap_or_default());
 

@@ -1,8 +1,8 @@
 //! Drives the checker during a run: seals frames, audits disks and writes the results.
 
 use crate::{
-    Audit, Collector, EVIDENCE_FILE, EngineReport, Error, Progress, Result, RunDirectory, SCENARIO_FILE, SlotRow,
-    Summary, TraceFilter,
+    Audit, Collector, EVIDENCE_FILE, EngineReport, Error, Findings, Progress, Result, RunDirectory, SCENARIO_FILE,
+    SlotRow, Summary, TraceFilter,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
     custody_auditor::CustodyAuditor,
@@ -119,6 +119,10 @@ impl Recorder {
 
     pub fn get_progress(&self) -> Progress {
         self.checker.get_progress()
+    }
+
+    pub fn get_findings(&self) -> Findings {
+        self.checker.get_findings()
     }
 
     /// Empties `collectors`, and checks every slot that ended by `watermark`.

@@ -1,28 +1,75 @@
-//! Reads the time to save of each slot from the evidence, so that percentiles can be pooled over any set of slots.
+//! Reads from the evidence what the rows lack: every node's time to save, and the slots that have no row yet.
 
 use crate::{
-    EVIDENCE_FILE, Result, RunDirectory,
+    EVIDENCE_FILE, Percentiles, Result, RunDirectory, compute_percentiles,
     evidence::{Entry, SampleKind},
     evidence_file::EvidenceReader,
     histogram::{BinScale, Histogram, to_milliseconds},
 };
+use slotsim_types::Nanos;
 use std::collections::BTreeMap;
+
+/// Follows the frames of a run, which may be in progress.
+#[derive(Default)]
+pub struct FrameFollower {
+    /// The offset in the evidence that follows the last frame read.
+    offset: Option<u64>,
+    slot_duration: Nanos,
+    save_times: BTreeMap<u64, Histogram>,
+    fault_labels: Vec<String>,
+}
+
+/// When the nodes saved one block, however late. A node that restarted meanwhile does not count.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SaveTimes {
+    pub percentiles: Percentiles,
+    /// The nodes that saved it during the following slot.
+    pub next_slot_count: u64,
+}
+
+impl FrameFollower {
+    /// Reads the frames that were appended since the last call.
+    pub fn read_frames(&mut self, directory: &RunDirectory) -> Result<()> {
+        let (mut reader, header) = EvidenceReader::open(&directory.get_path().join(EVIDENCE_FILE))?;
+        self.slot_duration = header.config.timing.slot_duration;
+        self.offset.map_or(Ok(()), |offset| reader.seek(offset))?;
+        while let Some(entry) = reader.read_entry()? {
+            let Entry::Frame(frame) = entry else { continue };
+            // `resume` removes entries that follow the last frame, and never a frame.
+            self.offset = Some(reader.offset);
+            for (&(slot, kind), histogram) in &frame.samples {
+                if kind == SampleKind::Saved && slot.0 <= header.slot_count {
+                    self.save_times.entry(slot.0).or_default().merge(histogram);
+                }
+            }
+            self.fault_labels.push(frame.faults.label);
+        }
+        Ok(())
+    }
+
+    /// Returns the `fault` column of every slot that has ended, from slot 0 on.
+    pub fn get_fault_labels(&self) -> &[String] {
+        &self.fault_labels
+    }
+
+    pub fn get_save_times(&self, slot: u64) -> Option<SaveTimes> {
+        let bins = self.iter_bins(self.save_times.get(&slot)?).map(|(time, count)| (time, u64::from(count)));
+        let next_slot_bins = bins.clone().filter(|&(time, _)| time <= to_milliseconds(self.slot_duration));
+        let next_slot_count = next_slot_bins.map(|(_, count)| count).sum();
+        Some(SaveTimes { percentiles: compute_percentiles(bins)?, next_slot_count })
+    }
+
+    fn iter_bins<'a>(&self, histogram: &'a Histogram) -> impl Iterator<Item = (f64, u32)> + Clone + use<'a> {
+        let scale = BinScale::new(self.slot_duration);
+        histogram.0.iter().map(move |&(bin, count)| (to_milliseconds(scale.get_time(bin)), count))
+    }
+}
 
 /// Returns the histogram of each slot that has a saved block, as `(upper edge in ms, node count)` in increasing order.
 ///
 /// The histograms add up to `histograms.time_to_save_ms` of `summary.json`.
 pub fn read_save_times(directory: &RunDirectory) -> Result<BTreeMap<u64, Vec<(f64, u32)>>> {
-    let (mut reader, header) = EvidenceReader::open(&directory.get_path().join(EVIDENCE_FILE))?;
-    let mut histograms: BTreeMap<u64, Histogram> = BTreeMap::new();
-    while let Some(entry) = reader.read_entry()? {
-        let Entry::Frame(frame) = entry else { continue };
-        for (&(slot, kind), histogram) in &frame.samples {
-            if kind == SampleKind::Saved && slot.0 <= header.slot_count {
-                histograms.entry(slot.0).or_default().merge(histogram);
-            }
-        }
-    }
-    let scale = BinScale::new(header.config.timing.slot_duration);
-    let convert_bin = |(bin, count)| (to_milliseconds(scale.get_time(bin)), count);
-    Ok(histograms.into_iter().map(|(slot, bins)| (slot, bins.0.into_iter().map(convert_bin).collect())).collect())
+    let mut follower = FrameFollower::default();
+    follower.read_frames(directory)?;
+    Ok(follower.save_times.iter().map(|(&slot, histogram)| (slot, follower.iter_bins(histogram).collect())).collect())
 }

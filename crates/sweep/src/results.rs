@@ -36,6 +36,7 @@ pub struct RunResult {
     pub is_complete: bool,
     pub slot_ms: f64,
     pub promises: Vec<(&'static str, PromiseStatus)>,
+    pub unexercised_promises: Vec<&'static str>,
     /// For each of [`METRICS`].
     pub values: Vec<Option<f64>>,
     pub digest: Digest,
@@ -96,6 +97,9 @@ impl RunResult {
             is_complete: summary.complete,
             slot_ms: summary.slot_ms,
             promises: summary.promises.iter().map(|(name, promise)| (name, promise.status)).collect(),
+            unexercised_promises: (summary.promises.iter())
+                .filter_map(|(name, promise)| (!promise.is_exercised).then_some(name))
+                .collect(),
             values: samples.iter().map(|sample| sample.map(Sample::get_value)).collect(),
             digest: summary.digest,
             samples,

@@ -34,7 +34,7 @@ pub use setup::NodeWrapper;
 use setup::Setup;
 use slotsim_results::{CheckSources, Recorder, RunDirectory, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Slot, Status};
+use slotsim_types::{Backend, Slot, Status};
 use std::sync::{Arc, atomic::AtomicBool};
 
 /// The engine's name in `manifest.json`.
@@ -85,9 +85,14 @@ pub fn run_in_memory(scenario: &Scenario, mut options: RunOptions) -> Result<Run
     simulation::simulate(&setup, Recorder::new_in_memory(setup.create_recorder_options()), options)
 }
 
+/// Returns the backend that verifies the evidence of the run in `directory`.
+pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> {
+    setup::create_backend(&read_scenario(directory)?, Arc::new(directory.read_config()?))
+}
+
 /// Checks the five promises again from the evidence in `directory`.
 pub fn check(directory: &RunDirectory) -> Result<Summary> {
-    let backend = setup::create_backend(&read_scenario(directory)?, Arc::new(directory.read_config()?))?;
+    let backend = create_run_backend(directory)?;
     let stores = Err("the virtual engine's disks end with its process; the run's own audit is in the evidence".into());
     Ok(slotsim_results::check_run(directory, backend, CheckSources { stores, scenario_text: None })?)
 }

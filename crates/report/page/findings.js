@@ -1,0 +1,148 @@
+// Violations, stalls and excesses of the fault model: their lanes, sentences and tables.
+
+const PROMISES = {
+  agreement: "Every honest node reports the same state for a saved block.",
+  validity: "No state is accepted without a valid, on-time proof and an available payload.",
+  availability: "Proven payloads stay retrievable with a third of the nodes down.",
+  order: "Clients see states in slot order, with no gap and no rollback.",
+  recovery: "A restarted node catches up to the same states.",
+};
+
+const VIOLATION_COLOR = "#a63d00";
+const STALL_LANE = "finality stalled";
+const EXCESS_LANE = "fault model exceeded";
+const getViolationLane = (promise) => `violation: ${promise}`;
+const FINDING_LANES = [
+  ...Object.keys(PROMISES).map((promise) => ({ label: getViolationLane(promise), color: VIOLATION_COLOR })),
+  { label: STALL_LANE, color: COLORS.orange },
+  { label: EXCESS_LANE, color: COLORS.green },
+];
+
+/** A summary of format version 1 lists only the first violation, and no cause of a stall or an excess. */
+function listFindings({ promises, stalls, finality_stalls, fault_model_excesses, fault_model_exceeded_in_slot }) {
+  const listViolations = ([promise, { violations, first_violation }]) =>
+    (violations.length > 0 ? violations : [first_violation ?? []].flat()).map((found) => ({ ...found, promise }));
+  const createStall = ([first_slot, last_slot], index) => {
+    const { cause = null, message = "the cause was not recorded", faults = "" } = stalls[index] ?? {};
+    return { first_slot, last_slot, slot_count: last_slot - first_slot + 1, cause, message, faults };
+  };
+  const first_slot = fault_model_exceeded_in_slot ?? null;
+  const message = "a third or more of the validators were faulty";
+  const firstExcess =
+    first_slot === null ? [] : [{ first_slot, message, slots: { ranges: [[first_slot, first_slot]] } }];
+  return {
+    violations: d3.sort(Object.entries(promises).flatMap(listViolations), ({ slot }) => slot),
+    stalls: finality_stalls.ranges.map(createStall),
+    excesses: fault_model_excesses.length > 0 ? fault_model_excesses : firstExcess,
+  };
+}
+
+/** Returns what the checker has found, from the summary or during a live run, with the lanes of each slot. */
+function collectFindings({ summary, findings, columns, parameters }) {
+  const source = summary ?? findings;
+  const lists = source ? listFindings(source) : { violations: [], stalls: [], excesses: [] };
+  const slotLanes = new Map();
+  const addRange = (lane, first, last = first) => {
+    for (let slot = first; slot <= Math.min(last, parameters.slot_count); slot++) {
+      slotLanes.set(slot, (slotLanes.get(slot) ?? new Set()).add(lane));
+    }
+  };
+  lists.violations.forEach(({ promise, slot }) => addRange(getViolationLane(promise), slot));
+  // The list of violations is bounded, and the rows are not.
+  columns.reason.forEach(
+    (reason, index) => reason === "late-proof-accepted" && addRange(getViolationLane("validity"), index + 1),
+  );
+  lists.stalls.forEach((stall) => addRange(STALL_LANE, stall.first_slot, stall.last_slot));
+  lists.excesses.flatMap(({ slots }) => slots.ranges).forEach((range) => addRange(EXCESS_LANE, ...range));
+  return { promises: {}, ...source, ...lists, slotLanes };
+}
+
+function createSlotLink(slot, showSlot, lastSlot = slot) {
+  const text =
+    lastSlot > slot ? `Slots ${formatNumber(slot)} to ${formatNumber(lastSlot)}` : `Slot ${formatNumber(slot)}`;
+  return createButton(text, () => showSlot(slot));
+}
+
+function describeStalls({ findings: { finality_stalls: totals, stalls }, state, ended_slot }, showSlot) {
+  if (stalls.length === 0) return [];
+  const createStallText = (text, { first_slot, last_slot, message }) => [
+    text,
+    createSlotLink(first_slot, showSlot, last_slot),
+    ` ${capitalizeText(message)}.`,
+  ];
+  const [latest, longest] = [stalls.at(-1), d3.greatest(stalls, (stall) => stall.slot_count)];
+  // The findings can be one slot behind the evidence.
+  const isOpen = state === "live" && latest.last_slot >= ended_slot - 1;
+  const total = `Finality stalled ${formatCount(totals.range_count, "time")}, for at most ${formatCount(totals.longest_range_slots, "slot")}: `;
+  return [
+    isOpen && createStallText(`Finality is stalled, for ${formatCount(latest.slot_count, "slot")} so far: `, latest),
+    (!isOpen || stalls.length > 1) && createStallText(total, longest),
+  ];
+}
+
+/** Returns the verdict's paragraphs on lost payloads, the fault model and stalls. */
+function describeFindings(run, showSlot) {
+  const { lost_payload_count, excesses } = run.findings;
+  return [
+    lost_payload_count > 0 &&
+      `Lost: ${formatCount(lost_payload_count, "proven payload")}, which the remaining shards could not rebuild.`,
+    ...excesses.map(({ first_slot, message }) => [
+      "The fault model was exceeded: ",
+      createSlotLink(first_slot, showSlot),
+      ` ${capitalizeText(message)}.`,
+    ]),
+    ...describeStalls(run, showSlot),
+  ];
+}
+
+function describeSlotFindings({ violations, stalls, excesses }, slot) {
+  const isInRange = ([first, last]) => slot >= first && slot <= last;
+  const describeStall = ({ first_slot, last_slot, message }) =>
+    `Finality stalled from slot ${formatNumber(first_slot)} to ${formatNumber(last_slot)}: ${message}.`;
+  return [
+    ...violations
+      .filter((found) => found.slot === slot)
+      .map(({ promise, message }) => `Violation of ${promise}: ${message}.`),
+    ...stalls.filter((stall) => isInRange([stall.first_slot, stall.last_slot])).map(describeStall),
+    ...excesses
+      .filter(({ slots }) => slots.ranges.some(isInRange))
+      .map(
+        ({ first_slot, message }) =>
+          `The fault model was exceeded, first in slot ${formatNumber(first_slot)}: ${message}.`,
+      ),
+  ];
+}
+
+/** Returns a section with a table of violations and one of stalls, or nothing if the run has neither. */
+function createFindingSections({ promises, violations, stalls, finality_stalls }, showSlot) {
+  const violationCount = d3.sum(Object.values(promises), (promise) => promise.violation_count);
+  const tables = [
+    {
+      id: "violations",
+      title: "Violations",
+      caption: `${formatCount(violationCount, "violation")} in total. The table has the first of each slot, for up to 1,000 slots of each promise.`,
+      rows: violations,
+      columns: [
+        { title: "Slot", getValue: ({ slot }) => createSlotLink(slot, showSlot) },
+        defineTextColumn("Promise", "promise"),
+        defineTextColumn("Finding", "message"),
+      ],
+    },
+    {
+      id: "stalls",
+      title: "Finality stalls",
+      caption:
+        finality_stalls?.range_count > stalls.length &&
+        `The table and the lane have the first ${stalls.length} of ${formatCount(finality_stalls.range_count, "stall")}.`,
+      rows: stalls,
+      columns: [
+        { title: "Slots", getValue: (stall) => createSlotLink(stall.first_slot, showSlot, stall.last_slot) },
+        defineNumberColumn("Length", "slot_count"),
+        defineTextColumn("Cause", "message"),
+        defineTextColumn("Injected faults", "faults"),
+      ],
+    },
+  ].filter(({ rows }) => rows.length > 0);
+  const figures = tables.map((table) => createTable({ ...table, isWide: true }));
+  return figures.length > 0 ? [createSection("Findings", createFigureGrid(figures))] : [];
+}

@@ -1,0 +1,27 @@
+//! The verdicts of a run in progress.
+
+use super::Checker;
+use crate::{ModelExcess, Promises, SlotSet, Stall};
+use serde::Serialize;
+
+/// What the checker has found so far. The fields mean what those of [`crate::Summary`] do.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Findings {
+    pub promises: Promises,
+    pub fault_model_excesses: Vec<ModelExcess>,
+    pub lost_payload_count: u64,
+    pub finality_stalls: SlotSet,
+    pub stalls: Vec<Stall>,
+}
+
+impl Checker {
+    pub fn get_findings(&self) -> Findings {
+        Findings {
+            promises: self.promises.clone(),
+            fault_model_excesses: self.excesses.clone(),
+            lost_payload_count: self.custody.lost_slots.len() as u64,
+            finality_stalls: self.stalls.slots.clone(),
+            stalls: self.stalls.listed.clone(),
+        }
+    }
+}

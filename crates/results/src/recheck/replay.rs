@@ -1,0 +1,48 @@
+//! Applies a run's evidence to a new checker.
+
+use super::seal::Seal;
+use crate::{
+    EVIDENCE_FILE, EngineReport, Result, RunDirectory, SlotRow, Summary, checker::Checker, error::WithPath,
+    evidence::Entry, evidence_file::EvidenceReader,
+};
+use slotsim_types::{Backend, Bitmap, Slot};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub(super) struct Replay {
+    pub reader: EvidenceReader,
+    pub checker: Checker,
+    /// `None` if the evidence is cut short.
+    pub report: Option<EngineReport>,
+    pub seal: Seal,
+    pub holdings: BTreeMap<Slot, Bitmap>,
+}
+
+impl Replay {
+    pub fn read(directory: &RunDirectory, backend: Arc<dyn Backend>) -> Result<Replay> {
+        let path = directory.get_path().join(EVIDENCE_FILE);
+        let (mut reader, header) = EvidenceReader::open(&path)?;
+        let node_count = header.config.get_node_count();
+        let mut checker = Checker::new(Arc::new(header.config), backend, header.slot_count);
+        let (mut report, mut seal, mut holdings) = (None, Seal::new(), BTreeMap::new());
+        while let Some(entry) = reader.read_entry()? {
+            if matches!(&entry, Entry::Frame(frame) if !frame.is_well_formed(node_count)) {
+                let message = format!("the frame of slot {} names an unknown node or action", checker.next_frame_slot);
+                return Err(message).with_path(&path);
+            }
+            checker.apply_entry(&entry);
+            match entry {
+                Entry::End(text) => report = Some(serde_json::from_str(&text).with_path(&path)?),
+                Entry::Seal(files) => seal.extend(files),
+                Entry::Holdings(batch) => holdings.extend(batch),
+                _ => {}
+            }
+        }
+        Ok(Replay { reader, checker, report, seal, holdings })
+    }
+}
+
+/// Returns the summary and the rows that follow from the evidence alone, also that of a run that was killed.
+pub fn replay_evidence(directory: &RunDirectory, backend: Arc<dyn Backend>) -> Result<(Summary, Vec<SlotRow>)> {
+    let Replay { mut checker, report, .. } = Replay::read(directory, backend)?;
+    Ok((checker.finish(report.unwrap_or_default()), checker.rows))
+}
