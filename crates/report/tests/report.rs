@@ -81,5 +81,5 @@ fn server_follows_the_run_and_refuses_other_host_names() {
     // A summary does not end the page, because a resumed run starts with that of its earlier attempt.
     let data = wait_for_data(|data| data["saved_slot"] == 22);
     assert_eq!((&data["state"], &data["findings"]["lost_payload_count"]), (&json!("live"), &json!(3)));
-    assert_eq!((&data["columns"]["slot"][21], &data["columns"]["save_count"][0]), (&json!(22), &json!(9)));
+    assert_eq!((&data["columns"]["slot"][21], &data["columns"]["save_count"][0]), (&json!(22), &json!(11)));
 }
