@@ -76,14 +76,16 @@ pub(crate) async fn get_payload(State(shared): State<Arc<Shared>>, Path(slot): P
     let slot_duration = Duration::from_nanos(shared.options.config.timing.slot_duration.unsigned_abs());
     let timeout = MIN_TIMEOUT.max(TIMEOUT_SLOTS * slot_duration);
     let result = tokio::time::timeout(timeout, retrieval.get_or_init(|| retrieve_payload(&shared, id))).await;
-    let result = result.map_err(|_| create_unavailable_error(id, &format!("it took more than {timeout:?}")))?;
-    let buffer = result.clone()?;
+    let create_timeout_error = |_| create_unavailable_error(id, &format!("it took more than {timeout:?}"));
+    // A retry cannot help if the payload has expired during the retrieval.
+    let buffer = (result.map_err(create_timeout_error).and_then(Clone::clone))
+        .or_else(|error| check_custody(&shared, id.slot).and(Err(error)))?;
     shared.payloads.mark_used(&retrieval);
     Ok(buffer.create_response(retrieval))
 }
 
 fn find_payload_id(shared: &Shared, slot: Slot) -> ApiResult<PayloadId> {
-    let (saved, config) = (shared.read_saved_slot(slot)?, &shared.options.config);
+    let saved = shared.read_saved_slot(slot)?;
     let Some(block) = saved.block else {
         return Err(ApiError::new(ErrorCode::EmptySlot, format!("slot {slot} is empty, so it has no payload")));
     };
@@ -93,12 +95,18 @@ fn find_payload_id(shared: &Shared, slot: Slot) -> ApiResult<PayloadId> {
             format!("slot {slot} is a no-op, so no node keeps its payload"),
         ));
     }
+    check_custody(shared, slot)?;
+    Ok(block.get_payload_id())
+}
+
+fn check_custody(shared: &Shared, slot: Slot) -> ApiResult<()> {
+    let config = &shared.options.config;
     if is_custody_expired(config, slot, shared.get_progress().status.saved_slot) {
         let retention_slots = config.custody_retention_slots.unwrap_or_default();
         let message = format!("the payload of slot {slot} has expired: custody lasts {retention_slots} slots");
         return Err(ApiError::new(ErrorCode::PayloadExpired, message));
     }
-    Ok(block.get_payload_id())
+    Ok(())
 }
 
 async fn retrieve_payload(shared: &Shared, id: PayloadId) -> ApiResult<Arc<Buffer>> {

@@ -82,6 +82,9 @@ pub struct Driver<'process> {
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
     modelled_finish: Nanos,
+    /// The clock offset of the latest handler, and the time of the next step that is in the queue.
+    clock_offset: Option<Nanos>,
+    clock_step_time: Option<Nanos>,
     stopwatch: HandlerStopwatch,
     unrequested_flush_count: usize,
     retrievals: Vec<(PayloadId, Option<Payload>)>,
@@ -119,6 +122,8 @@ impl<'process> Driver<'process> {
             proof_delays: ProofDelays::default(),
             outputs: Vec::new(),
             modelled_finish: Nanos::MIN,
+            clock_offset: None,
+            clock_step_time: None,
             stopwatch: HandlerStopwatch::default(),
             unrequested_flush_count: 0,
             retrievals: Vec::new(),
@@ -149,6 +154,20 @@ impl<'process> Driver<'process> {
             _ => Urgency::Prompt,
         };
         self.queue.push(due, urgency, Item::Input(input));
+    }
+
+    /// Queues [`Input::ClockStepped`] for the next scheduled step, and for a past one that a fault command has added.
+    fn queue_clock_steps(&mut self, input: &Input, clock_offset: Nanos) {
+        let has_stepped = self.clock_offset.replace(clock_offset).is_some_and(|previous| previous != clock_offset);
+        if has_stepped && !matches!(input, Input::ClockStepped) {
+            self.queue_input(self.now, Input::ClockStepped);
+        }
+        if matches!(input, Input::Start(_) | Input::ClockStepped | Input::Timer(Timer::Deadline(_)))
+            && let Some(time) = self.process.environment.find_clock_step(self.now)
+            && self.clock_step_time.replace(time) != Some(time)
+        {
+            self.queue_input(time, Input::ClockStepped);
+        }
     }
 
     /// Queues what the workers have finished and what clients have submitted.
@@ -274,6 +293,7 @@ impl<'process> Driver<'process> {
         let modelled_start = self.modelled_finish.max(due);
         self.now = self.clock.select_time(modelled_start, || self.clock.get_time());
         let (now, clock_offset) = (self.now, self.process.environment.get_clock_offset(self.now));
+        self.queue_clock_steps(&input, clock_offset);
         // Within its window the protocol clock lets an input follow one with a later timestamp.
         self.latest_due = self.latest_due.max(due);
         let order_delay = self.clock.select_time(self.latest_due - due, || 0);

@@ -71,6 +71,13 @@ impl Environment {
         self.clock_skew + self.get_local_faults(time).clock_offset
     }
 
+    /// Returns the first time within two slots after `time` at which the node's clock steps.
+    pub fn find_clock_step(&self, time: Nanos) -> Option<Nanos> {
+        let get_offset = |time| self.schedule.get_local_faults(self.node, time).clock_offset;
+        let (offset, end_time) = (get_offset(time), time + 2 * self.protocol.config.timing.slot_duration);
+        self.schedule.iter_change_times(time..end_time).find(|&change_time| get_offset(change_time) != offset)
+    }
+
     pub fn is_disk_full(&mut self, time: Nanos) -> bool {
         self.get_local_faults(time).is_disk_full
     }

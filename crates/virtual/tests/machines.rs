@@ -49,6 +49,25 @@ fn find_attestation_time(reports: &[(Nanos, Event)], is_kind: fn(StatementKind) 
 }
 
 #[test]
+fn clock_step_before_a_proposal_loses_no_slot() {
+    let proposer = create_scenario(1, 10, "").create_config(Default::default()).get_scheduled_proposer(Slot(10));
+    let steps = [
+        ("9-14", "offset = \"1000ms\"\namount = \"-3ms\""),
+        // The clock lags until 100 ms before slot 10.
+        ("9", "offset = \"1000ms\"\nduration = \"100ms\"\namount = \"-500ms\""),
+        ("8-9", "duration = \"2100ms\"\namount = \"-500ms\""),
+    ];
+    for (slots, parameters) in steps {
+        for nodes in [format!("validators = \"{proposer}\""), "builders = \"all\"".into()] {
+            let fault = format_fault("clock-offset", slots, &format!("{nodes}\n{parameters}"));
+            let reports = observe_first_validator(&create_scenario(1, 10, &fault));
+            let is_proven = |event: &Event| matches!(event, Event::Saved(record) if record.slot == Slot(10) && record.outcome == slotsim_types::Outcome::Proven);
+            assert!(reports.iter().any(|(_, event)| is_proven(event)), "{fault}");
+        }
+    }
+}
+
+#[test]
 fn restart_finds_what_the_disk_mode_leaves() {
     for (disk_mode, saved_slots) in
         [("keep", 18..19), ("drop-unsynced", 18..19), ("stale", 0..18), ("corrupt", 0..19), ("empty", 0..1)]

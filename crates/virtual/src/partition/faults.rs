@@ -60,7 +60,9 @@ impl Partition<'_> {
             NodeAction::Pause => (machine.is_paused, machine.cold.paused_at) = (true, self.now),
             NodeAction::Resume => self.resume_node(node_index),
             NodeAction::SetClockOffset(offset) => {
-                machine.clock_offset = self.setup.scenario.get_clock_skew(machine.id) + offset
+                machine.clock_offset = self.setup.scenario.get_clock_skew(machine.id) + offset;
+                // A step at time 0 may precede the node's start, so this is an event of a later class.
+                self.schedule_completion(node_index, self.now, Input::ClockStepped);
             }
             NodeAction::SetDiskFull(is_disk_full) => {
                 machine.is_disk_full = is_disk_full;
