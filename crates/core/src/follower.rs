@@ -14,6 +14,8 @@ pub struct Follower {
     pub protocol: Arc<Protocol>,
     pub chain: Chain,
     pub payloads: Payloads,
+    /// The slot of the highest snapshot that a validator knows to be certified (C3).
+    pub certified_snapshot_slot: Slot,
     /// R1: the slot r, until the node has a durable vote certificate above it.
     restart_slot: Option<Slot>,
     /// The highest slot prevoted on disk at the restart, which is the lower bound of r.
@@ -28,6 +30,7 @@ impl Follower {
             protocol: protocol.clone(),
             chain: Chain::new(&protocol.genesis),
             payloads: Payloads::new(PayloadGossip::new(protocol.overlay.clone(), &protocol.config, node)),
+            certified_snapshot_slot: Slot::GENESIS,
             restart_slot: None,
             stored_prevoted_slot: Slot::GENESIS,
             deadline_slot: Slot::GENESIS,
@@ -47,6 +50,11 @@ impl Follower {
 
     fn compute_restart_slot(&self, context: &Context) -> Slot {
         self.stored_prevoted_slot.max(context.get_slot() + 1)
+    }
+
+    /// Returns the lowest slot whose shard a validator must hold and repair (C4).
+    pub fn get_custody_start(&self, config: &slotsim_types::Config) -> Slot {
+        config.get_custody_start(self.chain.get_tip_slot(), self.certified_snapshot_slot)
     }
 
     pub fn get_restart_slot(&self) -> Option<Slot> {

@@ -223,7 +223,7 @@ impl Payloads {
         part: PayloadPart,
     ) {
         let config = context.config;
-        if payload.length > config.max_payload_bytes || (part == PayloadPart::Shard && !config.is_validator(peer)) {
+        if payload.length > config.get_max_coded_bytes() || (part == PayloadPart::Shard && !config.is_validator(peer)) {
             return;
         }
         let is_held = self.get_payload(&payload).is_some();

@@ -45,12 +45,6 @@ fn send_message(context: &mut Context, to: NodeId, message: RepairMessage) {
     context.send(to, Message::Repair(message));
 }
 
-/// Returns the lowest slot whose shard has not expired.
-fn get_custody_start(context: &Context, follower: &Follower) -> Slot {
-    let tip_slot = follower.chain.get_tip_slot();
-    context.config.custody_retention_slots.map_or(Slot::GENESIS, |slot_count| tip_slot - slot_count)
-}
-
 /// Returns whether `payloads` are within the size limit, and in increasing slots of one batch.
 fn is_valid_batch(context: &Context, payloads: &[PayloadId]) -> bool {
     let get_batch = |payload: &PayloadId| Batch::from_slot(payload.slot);
@@ -130,7 +124,7 @@ impl Repair {
             }
             RepairMessage::Request(_) | RepairMessage::ShardRequest(_) => {}
             RepairMessage::InventoryRequest(query) => {
-                let known_slots = get_custody_start(context, follower)..follower.chain.get_durable_tip().slot;
+                let known_slots = follower.get_custody_start(context.config)..follower.chain.get_durable_tip().slot;
                 if let Some(segments) = backlog::list_segment_states(self.get_backlog(), known_slots, &query) {
                     send_message(context, from, RepairMessage::Inventory { query, segments });
                 }

@@ -7,7 +7,7 @@ use super::backlog::Backlog;
 use super::loss::LossSurvey;
 use super::priority::PrioritySurvey;
 use super::window::{MAX_WINDOW_BYTES, Window, compute_cost};
-use super::{Batch, get_custody_start, send_message};
+use super::{Batch, send_message};
 use crate::follower::Follower;
 use slotsim_types::{
     Context, Fragment, InventoryQuery, Nanos, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Slot,
@@ -173,7 +173,7 @@ impl Requester {
     fn start_round(&mut self, context: &mut Context, follower: &Follower) {
         let slot = context.get_slot();
         self.round_slot = Some(slot);
-        self.remove_expired(get_custody_start(context, follower));
+        self.remove_expired(follower.get_custody_start(context.config));
         if is_vote_outstanding(follower, slot) {
             self.window.halve();
         } else if self.is_window_full {
