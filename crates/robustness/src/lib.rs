@@ -3,10 +3,12 @@
 mod cases;
 mod evaluation;
 mod live;
+mod successors;
 
 pub use cases::{CASES, Case};
 pub use evaluation::{Evaluation, evaluate_run};
 pub use live::{LiveOptions, run_live};
+pub use successors::{FAMILIES, Family, GridResult, GridRun};
 
 use anyhow::Result;
 use slotsim_scenario::Overrides;
