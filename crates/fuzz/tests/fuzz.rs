@@ -34,6 +34,15 @@ fn regression_cases_pass() {
     );
 }
 
+/// Other seeds move the proposers and the nodes that each fault selects.
+#[test]
+fn recovery_completes_beside_uncertified_views_under_any_seed() {
+    let text = include_str!("../regressions/recovery-observations.toml");
+    assert!(text.contains("seed = 732002349"));
+    let create_case = |seed| (format!("seed {seed}"), text.replace("seed = 732002349", &format!("seed = {seed}")));
+    assert_cases_pass((0..60).into_par_iter().map(create_case));
+}
+
 #[test]
 fn seed_reproduces_its_digest() {
     let compute_digest = |seed| check_case(&generate_case(seed)).unwrap().digest;
@@ -70,6 +79,19 @@ fn faulty_builders_excuse_noops_but_no_stall() {
     let fault = "kind = \"pause\"\nbuilders = \"all\"\nslots = \"13-17\"";
     let result = check_small_case("[], has_faulty_builders = true", fault);
     assert!(matches!(result, Err(Failure::Stall { slot_count: 3, .. })), "{result:?}");
+}
+
+#[test]
+fn first_seeds_include_attacks_that_may_cost_no_slot() {
+    let is_strict = |text: &String| text.contains("grace_slots = 0, has_faulty_builders = true");
+    let cases: Vec<_> = (0..SEED_COUNT).map(generate_case).filter(is_strict).collect();
+    assert!(cases.len() >= 100, "{} cases", cases.len());
+    // Without evidence a split view does cost the next slot.
+    let is_lost = |text: &String| {
+        let text = text.replace("[protocol]", "[protocol]\nvoting_rule = \"frozen-only\"");
+        matches!(check_case(&text), Err(Failure::Stall { slot_count: 1, .. }))
+    };
+    assert!(cases.iter().any(is_lost));
 }
 
 #[test]

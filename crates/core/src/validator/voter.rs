@@ -98,9 +98,11 @@ impl Voter {
                 self.refusals.clear();
                 return self.flush_decision(context, follower, [FlushAction::Attest(Statement::new_prevote(block))]);
             };
+            // Only missing data replaces a reason: the deadline or a commit merely ends the wait for what was missing.
+            let is_data_missing = matches!(refusal, PrevoteRefusal::ShardMissing | PrevoteRefusal::ProofMissing);
             match self.refusals.iter_mut().find(|(refused, _)| *refused == block) {
-                Some((_, earlier)) if *earlier == refusal || refusal == PrevoteRefusal::DeadlinePassed => continue,
-                Some((_, earlier)) => *earlier = refusal,
+                Some((_, earlier)) if is_data_missing && *earlier != refusal => *earlier = refusal,
+                Some(_) => continue,
                 None => self.refusals.push((block, refusal)),
             }
             if refusal == PrevoteRefusal::ShardMissing {

@@ -38,19 +38,6 @@ fn create_attacked_cluster(availability: Availability) -> (Cluster, [NodeId; 4])
     (Cluster::with_nodes(protocol, backend, Box::new(slotsim_core::create_node)), validators)
 }
 
-fn is_proof_of(message: &Message, slot: u64) -> bool {
-    message.get_proof().is_some_and(|proof| proof.claim.block.slot == Slot(slot))
-}
-
-fn is_payload_data_of(message: &Message, slot: u64) -> bool {
-    let payload = match message {
-        Message::Gossip(message) => message.get_payload_id(),
-        Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(&fragment.payload),
-        _ => None,
-    };
-    payload.is_some_and(|payload| payload.slot == Slot(slot))
-}
-
 fn is_vote_certificate(message: &Message) -> bool {
     matches!(message.get_announcement(), Some(Announcement::VoteCertificate(_)))
 }

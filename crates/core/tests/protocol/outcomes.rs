@@ -36,11 +36,7 @@ fn run_split_view(rule: &str, timely_count: u32) -> String {
     let mut cluster = create_configured_cluster(config);
     drop_messages(&mut cluster, |slot, _, to, message| slot == 3 && to.0 < 10 && message.get_proof().is_some());
     cluster.run_until(deadline - MILLISECOND);
-    let proof = cluster.hosts.iter().flat_map(|host| &host.events).find_map(|event| match event {
-        slotsim_types::Event::ProofPublished(proof) if proof.claim.block.slot == Slot(3) => Some(proof.clone()),
-        _ => None,
-    });
-    let message = Message::Announcement(Announcement::Proof(proof.unwrap()));
+    let message = Message::Announcement(Announcement::Proof(find_published_proof(&cluster, 3)));
     for node in (0..10).map(NodeId) {
         let received_at = if node.0 < timely_count { deadline } else { deadline + 5 * MILLISECOND };
         cluster.deliver_input(node, Input::Message { from: NodeId(11), received_at, message: message.clone() });

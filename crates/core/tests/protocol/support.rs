@@ -2,7 +2,7 @@
 
 use slotsim_backend::{ModelledBackend, RealBackend};
 use slotsim_core::testing::Cluster;
-use slotsim_types::{Config, Event, Message, Nanos, NodeId, Outcome, Slot, Statement};
+use slotsim_types::{Config, Event, Message, Nanos, NodeId, Outcome, Proof, Slot, Statement};
 use std::sync::Arc;
 
 pub fn create_cluster(validator_count: u32, builder_count: u32) -> Cluster {
@@ -62,6 +62,35 @@ pub fn assert_agreement(cluster: &Cluster, nodes: &[NodeId], slot: usize) -> Str
 pub fn predict_outcomes(cluster: &Cluster, slots: std::ops::RangeInclusive<u64>, down: &[NodeId]) -> String {
     slots
         .map(|slot| if down.contains(&cluster.protocol.config.get_scheduled_proposer(Slot(slot))) { '-' } else { 'P' })
+        .collect()
+}
+
+pub fn is_proof_of(message: &Message, slot: u64) -> bool {
+    message.get_proof().is_some_and(|proof| proof.claim.block.slot == Slot(slot))
+}
+
+pub fn is_payload_data_of(message: &Message, slot: u64) -> bool {
+    let payload = match message {
+        Message::Gossip(message) => message.get_payload_id(),
+        Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(&fragment.payload),
+        _ => None,
+    };
+    payload.is_some_and(|payload| payload.slot == Slot(slot))
+}
+
+pub fn find_published_proof(cluster: &Cluster, slot: u64) -> Arc<Proof> {
+    let proof = cluster.hosts.iter().flat_map(|host| &host.events).find_map(|event| match event {
+        Event::ProofPublished(proof) if proof.claim.block.slot == Slot(slot) => Some(proof.clone()),
+        _ => None,
+    });
+    proof.expect("the proof is published")
+}
+
+pub fn list_non_proposers(cluster: &Cluster, slots: std::ops::RangeInclusive<u64>) -> Vec<NodeId> {
+    let config = &cluster.protocol.config;
+    config
+        .iter_validators()
+        .filter(|&node| !slots.clone().any(|slot| config.is_proposer_candidate(Slot(slot), node)))
         .collect()
 }
 

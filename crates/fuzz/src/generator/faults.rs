@@ -62,9 +62,37 @@ pub fn draw_builder_attack(
 ) -> String {
     let mut writer = EpochWriter { random, settings, slots, epoch: Epoch::default() };
     writer.repeat_fault(100, 3, |writer| {
-        let (kind, keys) = writer.draw_builder_fault();
+        let (kind, keys) = writer.draw_builder_fault(0);
         writer.epoch.tables += &format_fault(kind, writer.slots.clone(), &(keys + &format_nodes("builders", builders)));
     });
+    writer.epoch.tables
+}
+
+/// Returns a delay of `hop_delay` thousandths of a slot on every hop, and up to three builder faults in most of
+/// `slots`. Every builder may misbehave with its own block, and all but one with its bid.
+pub fn draw_successor_attacks(
+    random: &mut Random,
+    settings: &Settings,
+    slots: RangeInclusive<u64>,
+    hop_delay: u64,
+) -> String {
+    let omitting_builders = random.choose_subset(&settings.builders, settings.builders.len() - 1);
+    let mut writer = EpochWriter { random, settings, slots: slots.clone(), epoch: Epoch::default() };
+    let amount = format!("amount = {}\n", settings.format_time(hop_delay as i64));
+    writer.epoch.tables += &format_fault("delay", slots.clone(), &amount);
+    for slot in slots {
+        writer.repeat_fault(80, 3, |writer| {
+            let lead = hop_delay * writer.random.draw_integer(0..=5);
+            let (kind, mut keys) = writer.draw_builder_fault(lead);
+            if kind == "omit-proof" {
+                if omitting_builders.is_empty() {
+                    return;
+                }
+                keys += &format_nodes("builders", &omitting_builders);
+            }
+            writer.epoch.tables += &format_fault(kind, slot..=slot, &keys);
+        });
+    }
     writer.epoch.tables
 }
 
@@ -121,9 +149,9 @@ impl EpochWriter<'_> {
         self.epoch.tables += &format_fault(kind, slots, &keys);
     }
 
-    /// Returns the kind and the keys of a builder fault.
-    fn draw_builder_fault(&mut self) -> (&'static str, String) {
-        let (kind, deadline) = (self.random.choose_item(&BUILDER_KINDS), self.settings.observation_percent * 10);
+    /// Returns the kind and the keys of a builder fault, which aims `lead` thousandths of a slot before the deadline.
+    fn draw_builder_fault(&mut self, lead: u64) -> (&'static str, String) {
+        let (kind, deadline) = (self.random.choose_item(&BUILDER_KINDS), self.settings.observation_percent * 10 - lead);
         let mut keys = match kind {
             "slow-builder" => format!("factor = {}\n", self.random.draw_integer(2..=12)),
             "prover-killer" => format!("cost = {}\nspread = \"3%\"\n", self.draw_time(deadline - 60..=deadline)),
@@ -132,7 +160,7 @@ impl EpochWriter<'_> {
                 let release = self.random.choose_item(&[deadline - 60..=deadline + 20, 0..=2500]);
                 format!("release_at = {}\n", self.draw_time(release))
             }
-            "split-view" => format!("margin = {}\n", self.draw_time(0..=60)),
+            "split-view" => format!("margin = {}\n", self.draw_time(lead..=lead + 60)),
             _ => String::new(),
         };
         if matches!(kind, "withhold-payload" | "withhold-proof" | "split-view") && self.random.draw_boolean(80) {
@@ -142,7 +170,7 @@ impl EpochWriter<'_> {
     }
 
     fn add_builder_fault(&mut self) {
-        let (kind, mut keys) = self.draw_builder_fault();
+        let (kind, mut keys) = self.draw_builder_fault(0);
         if self.random.draw_boolean(30) {
             keys += &format_nodes("builders", &self.random.choose_nonempty_subset(&self.settings.builders));
         }

@@ -21,7 +21,9 @@ pub fn generate_case(seed: u64) -> String {
     let settings = Settings::draw(&mut random);
     let mut schedule =
         Schedule { random, settings: &settings, last_slot: 0, comments: String::new(), tables: String::new() };
-    if schedule.random.draw_boolean(12) {
+    if schedule.random.fork("successors").draw_boolean(20) {
+        schedule.add_successor_attacks();
+    } else if schedule.random.draw_boolean(12) {
         schedule.add_third_down();
     } else {
         schedule.add_epochs();
@@ -80,6 +82,19 @@ impl Schedule<'_> {
         let slots = self.append_slots(slot_count + GRACE_SLOTS);
         self.require_progress(slots, &down, 0, false);
         self.add_fault_free_interval(0);
+    }
+
+    /// Only builders misbehave, every hop is delayed within the bound, and no slot may be lost.
+    fn add_successor_attacks(&mut self) {
+        let max_delay = self.settings.get_max_hop_delay();
+        let any_delay = self.random.draw_integer(0..=max_delay);
+        let hop_delay = self.random.choose_item(&[max_delay, any_delay]);
+        let slot_count = self.random.draw_integer(20..=60);
+        let slots = self.append_slots(slot_count);
+        self.tables += &faults::draw_successor_attacks(&mut self.random, self.settings, slots, hop_delay);
+        // The last attack's successor is the first slot without faults.
+        self.require_progress(1..=self.last_slot + 1, &[], 0, true);
+        self.add_fault_free_interval(GRACE_SLOTS);
     }
 
     fn add_epochs(&mut self) {

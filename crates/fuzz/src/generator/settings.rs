@@ -8,6 +8,7 @@ pub struct Settings {
     pub validators: Vec<u32>,
     pub builders: Vec<u32>,
     pub slot_ms: u64,
+    pub prevote_percent: u64,
     pub observation_percent: u64,
     /// The TOML tables of these and all other settings.
     pub tables: String,
@@ -92,7 +93,7 @@ work_time_factor = {work_time_factor:?}
         );
         let list_indices = |count| (0..count as u32).collect();
         let (validators, builders) = (list_indices(validator_count), list_indices(builder_count));
-        Settings { validators, builders, slot_ms, observation_percent, tables }
+        Settings { validators, builders, slot_ms, prevote_percent, observation_percent, tables }
     }
 
     /// Returns W - 1, the most validators that may be Byzantine or have lost their disks.
@@ -103,6 +104,12 @@ work_time_factor = {work_time_factor:?}
     /// Returns N - Q, the most validators that may be absent while the others make progress.
     pub fn get_max_down_count(&self) -> usize {
         self.validators.len() / 3
+    }
+
+    /// Returns the most delay on each hop, in thousandths of a slot, at which no builder may cost its successor: a third
+    /// of the delay bound, or of the prevote deadline if that is shorter, because a block must reach its voters too.
+    pub fn get_max_hop_delay(&self) -> u64 {
+        (100 - self.observation_percent).min(self.prevote_percent) * 10 / 3
     }
 
     /// Formats `permille` of a slot as a TOML duration.

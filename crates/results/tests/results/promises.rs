@@ -190,6 +190,20 @@ fn late_view_never_becomes_timely() {
 }
 
 #[test]
+fn uncertified_view_repeats_the_frozen_view_in_its_own_slot() {
+    let create_run = |slot, view| {
+        let mut run = Run::new(OUTCOMES);
+        let statement =
+            Statement { kind: StatementKind::UncertifiedView(view), slot, block: run.disks.blocks[3].get_ref() };
+        run.add_event(get_time(4, 906), 4, Event::Attested(statement));
+        run
+    };
+    assert_holds(create_run(Slot(4), View::Timely));
+    assert_violation(create_run(Slot(4), View::Late), "agreement", 4, "from Timely to Late");
+    assert_violation(create_run(Slot(5), View::Timely), "agreement", 5, "uncertified view");
+}
+
+#[test]
 fn validity_requires_one_honest_timely_view() {
     let create_run = |settings| {
         let mut run = create_run_with_settings(settings);

@@ -118,9 +118,9 @@ fn list_proof_releases(&Parameters { delay_ms, .. }: &Parameters) -> Vec<Attack>
     alternate_omissions(releases.map(|release_ms| Attack::new("withhold-proof", 0, &format_release(release_ms))))
 }
 
-/// Steps of 15 ms over the time in which the payload's hops can end near the deadline, and some later releases.
+/// Steps of 6 ms over the time in which the payload's hops can end near the deadline, and some later releases.
 fn list_payload_releases(&Parameters { config, delay_ms }: &Parameters) -> Vec<Attack> {
-    let releases = (DEADLINE_MS - 6 * delay_ms - 225..=DEADLINE_MS - delay_ms).step_by(15).chain([950, 1100, 1250]);
+    let releases = (DEADLINE_MS - 6 * delay_ms - 225..=DEADLINE_MS - delay_ms).step_by(6).chain([950, 1100, 1250]);
     let unserved = releases.map(|release_ms| Attack::new("withhold-payload", 0, &format_release(release_ms)));
     let served = [1, config.get_witness_threshold(), config.get_quorum()]
         .map(|count| Attack::new("withhold-payload", count, ""));

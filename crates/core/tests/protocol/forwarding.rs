@@ -1,0 +1,133 @@
+//! The spreading of the proof of slot 3 (F1 to F4), and what a large one requires (V6, A5).
+
+use crate::support::*;
+use slotsim_core::testing::Cluster;
+use slotsim_types::{Announcement, Config, Event, Input, MILLISECOND, Message, NodeId, PrevoteRefusal, Slot, View};
+use std::{cell::RefCell, rc::Rc};
+
+/// Six groups, so that no group passes a proof to every other.
+const VALIDATOR_COUNT: u32 = 36;
+/// The builder of slot 3, of three.
+const PROVER: NodeId = NodeId(VALIDATOR_COUNT);
+const LARGE_PROOF_BYTES: u32 = 300_000;
+
+fn create_cluster_with_proof_size(validator_count: u32, proof_wire_bytes: u32) -> Cluster {
+    create_configured_cluster(Config { proof_wire_bytes, ..Config::new_uniform(validator_count, 3) })
+}
+
+fn count_events(cluster: &Cluster, is_counted: impl Fn(&Event) -> bool) -> usize {
+    cluster.hosts.iter().flat_map(|host| &host.events).filter(|event| is_counted(event)).count()
+}
+
+fn count_timely_views(cluster: &Cluster) -> usize {
+    count_events(
+        cluster,
+        |event| matches!(event, Event::ViewFrozen(frozen) if (frozen.block.slot, frozen.view) == (Slot(3), View::Timely)),
+    )
+}
+
+/// Runs until the proof is computed, and gives it to `holders` in the name of `from`.
+fn deliver_proof(cluster: &mut Cluster, from: NodeId, holders: &[NodeId]) {
+    cluster.run_until(cluster.protocol.config.get_slot_start(Slot(3)) + 200 * MILLISECOND);
+    let message = Message::Announcement(Announcement::Proof(find_published_proof(cluster, 3)));
+    for &holder in holders {
+        cluster.deliver_input(holder, Input::Message { from, received_at: cluster.now, message: message.clone() });
+    }
+}
+
+#[test]
+fn proof_that_one_relay_gets_reaches_every_group() {
+    let mut cluster = create_cluster(VALIDATOR_COUNT, 3);
+    let mut is_sent = false;
+    cluster.filter = Box::new(move |_, from, _, message| {
+        (from != PROVER || !is_proof_of(message, 3) || !std::mem::replace(&mut is_sent, true)).then_some(0)
+    });
+    cluster.run_until_slot(5);
+    assert_eq!(count_timely_views(&cluster), VALIDATOR_COUNT as usize);
+}
+
+#[test]
+fn proof_that_any_one_node_gets_directly_reaches_every_validator() {
+    for proof_wire_bytes in [256, LARGE_PROOF_BYTES] {
+        for holder in (0..VALIDATOR_COUNT + 3).map(NodeId).filter(|&holder| holder != PROVER) {
+            let mut cluster = create_cluster_with_proof_size(VALIDATOR_COUNT, proof_wire_bytes);
+            drop_messages(&mut cluster, |_, from, _, message| from == PROVER && is_proof_of(message, 3));
+            deliver_proof(&mut cluster, PROVER, &[holder]);
+            cluster.run_until_slot(4);
+            assert_eq!(count_timely_views(&cluster), VALIDATOR_COUNT as usize, "{holder}, {proof_wire_bytes} bytes");
+        }
+    }
+}
+
+/// A copy from its own group tells the holder that the group has the proof, so it forwards nothing.
+#[test]
+fn proof_that_a_faulty_relay_gives_to_one_member_reaches_every_validator() {
+    let mut cluster = create_cluster(VALIDATOR_COUNT, 3);
+    let group = cluster.protocol.config.list_validator_groups().remove(0);
+    drop_messages(&mut cluster, |_, from, _, message| from == PROVER && is_proof_of(message, 3));
+    // Builders would otherwise ask the holder, and pass the proof on.
+    (VALIDATOR_COUNT + 1..VALIDATOR_COUNT + 3).for_each(|builder| cluster.crash_node(NodeId(builder)));
+    deliver_proof(&mut cluster, group[0], &[group[5]]);
+    cluster.run_until_slot(5);
+    let late_count = count_events(
+        &cluster,
+        |event| matches!(event, Event::LateProofReceived { block, .. } if block.slot == Slot(3)),
+    );
+    assert_eq!((count_timely_views(&cluster), late_count), (1, VALIDATOR_COUNT as usize - 1));
+}
+
+#[test]
+fn large_proof_is_not_sent_once_for_each_holder() {
+    let mut cluster = create_cluster_with_proof_size(VALIDATOR_COUNT, LARGE_PROOF_BYTES);
+    let copy_counts = Rc::new(RefCell::new([0; VALIDATOR_COUNT as usize + 3]));
+    let recorder = copy_counts.clone();
+    drop_messages(&mut cluster, move |_, from, to, message| {
+        recorder.borrow_mut()[to.as_usize()] += usize::from(from != PROVER && is_proof_of(message, 3));
+        from == PROVER && is_proof_of(message, 3)
+    });
+    deliver_proof(&mut cluster, PROVER, &(0..VALIDATOR_COUNT / 2).map(NodeId).collect::<Vec<_>>());
+    cluster.run_until_slot(5);
+    assert_eq!(count_timely_views(&cluster), VALIDATOR_COUNT as usize);
+    assert_eq!(copy_counts.borrow()[..VALIDATOR_COUNT as usize].iter().max(), Some(&2), "one copy from each relay");
+}
+
+#[test]
+fn validator_prevotes_proven_only_with_the_whole_proof() {
+    for (proof_wire_bytes, expected_refusal_count) in [(256, 0), (LARGE_PROOF_BYTES, 3)] {
+        let mut cluster = create_cluster_with_proof_size(10, proof_wire_bytes);
+        drop_messages(&mut cluster, |_, _, to, message| to.0 < 3 && is_proof_of(message, 3));
+        cluster.run_until_slot(8);
+        assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 6), "PPPPPP");
+        let refusal_count = count_events(&cluster, |event| {
+            matches!(event, Event::PrevoteWithheld { reason: PrevoteRefusal::ProofMissing, .. })
+        });
+        assert_eq!(refusal_count, expected_refusal_count, "{proof_wire_bytes} bytes");
+    }
+}
+
+#[test]
+fn block_is_charged_for_the_small_proof_inside_it() {
+    let get_block_size = |proof_wire_bytes| {
+        let mut cluster = create_cluster_with_proof_size(4, proof_wire_bytes);
+        cluster.run_until_slot(5);
+        let block = cluster.hosts[0].disk.iter_blocks().nth(2).unwrap().clone();
+        Announcement::Block(block).get_wire_size(&cluster.protocol.config)
+    };
+    assert_eq!(get_block_size(8000) - get_block_size(1000), 7000);
+}
+
+/// Seven validators are timely, three late and two down, so only `proven` has evidence and it needs a late one.
+#[test]
+fn proposer_sends_a_large_proof_that_the_quorum_needs() {
+    let mut cluster = create_cluster_with_proof_size(12, LARGE_PROOF_BYTES);
+    let others = list_non_proposers(&cluster, 1..=6);
+    let (down, late) = (others[..2].to_vec(), others[2..5].to_vec());
+    down.iter().for_each(|&node| cluster.crash_node(node));
+    drop_messages(&mut cluster, move |slot, from, to, message| match message {
+        Message::ProofOffer(_) | Message::ProofQuery(_) => late.contains(&to) || late.contains(&from),
+        _ => slot == 3 && late.contains(&to) && is_proof_of(message, 3),
+    });
+    cluster.run_until_slot(7);
+    assert_eq!(count_timely_views(&cluster), 7);
+    assert_eq!(assert_agreement(&cluster, &[NodeId(12)], 5), "PPPPP");
+}
