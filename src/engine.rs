@@ -62,7 +62,8 @@ pub fn drive_live(
             display.print_line(&format!("starting the hosts with: {command}"))
         }
         Notification::StartingHosts { launcher: None } => display.print_line(&format!(
-            "Copy {}/bundle.json to each host, and run there: slotsim host bundle.json --index N --directory DIR",
+            "waiting for the hosts, as there is no --launcher. Copy {}/bundle.json to each, and run there: \
+             slotsim host bundle.json --index N --directory DIR",
             directory.get_path().display()
         )),
         Notification::Listening { node_count, duration } => {

@@ -106,9 +106,13 @@ impl Workspace {
 
     /// Starts `slotsim` with `arguments`, which are separated by spaces.
     pub fn spawn(&self, arguments: &str) -> Process {
+        Process(Some(self.create_command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
+    }
+
+    pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_slotsim"));
         command.args(arguments.split_whitespace()).current_dir(self.0.path());
-        Process(Some(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
+        command
     }
 
     pub fn execute(&self, arguments: &str) -> Output {

@@ -73,6 +73,10 @@ fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machin
     assert_run_continues(&workspace, &output, &records);
     assert!(workspace.read_endpoints()[0].url.starts_with("http://127.0.0.6:"));
     assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["restarts"], 18);
+
+    assert!(get_text(&workspace.execute("check out")).contains("payloads read again"));
+    fs::remove_dir_all(workspace.get_path("out/host-data/host-2")).unwrap();
+    assert_output(&workspace.execute("check out"), 3, "the stores of host 2 are not in the run directory");
 }
 
 #[test]
@@ -99,11 +103,15 @@ fn resume_refuses_absent_foreign_and_old_host_data_and_continues_without_a_lost_
         copy_directory(&workspace, source, "disks/host-4");
         assert_output(&workspace.execute("resume out"), 2, expected_text);
     }
-    fs::remove_dir_all(&host_path).unwrap();
+    fs::create_dir(workspace.get_path("out/host-data")).unwrap();
+    fs::rename(&host_path, workspace.get_path("out/host-data/host-4")).unwrap();
+    assert_output(&workspace.execute("check out"), 3, "host-4 belongs to another run");
+    fs::remove_dir_all(workspace.get_path("out/host-data")).unwrap();
     assert_output(&workspace.execute("resume out"), 2, "host 4 (127.0.0.5) cannot start: the host's data is absent");
     assert!(!host_path.exists());
     assert_interrupted_without_violation(&workspace);
     assert_run_continues(&workspace, &workspace.execute("resume out --lost-hosts 4"), &records);
+    assert!(get_text(&workspace.execute("check out")).contains("payloads were not audited again"));
 }
 
 #[test]

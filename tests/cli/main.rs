@@ -11,5 +11,6 @@ mod host_interruption;
 mod hosts;
 mod input;
 mod interruption;
+mod locking;
 mod run;
 mod sweep;

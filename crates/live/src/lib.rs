@@ -22,6 +22,7 @@ mod plan;
 mod preflight;
 mod probe;
 mod process;
+mod recheck;
 mod remote;
 mod resources;
 mod resume;
@@ -35,19 +36,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use slotsim_node::Genesis;
-use slotsim_results::{Audit, Findings, Progress, RunDirectory, Summary};
+use slotsim_results::{Findings, Progress, RunDirectory, Summary};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Backend, Slot};
 
-use crate::audit::{LocalStores, StoreAudit};
 use crate::checking::{StreamingCheck, create_backend};
 use crate::coordinator::Coordinator;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
 pub use crate::layout::lock_directory;
-use crate::layout::{Durability, Layout, get_host_root, iter_nodes, write_json};
+use crate::layout::{Durability, Layout, iter_nodes, write_json};
 use crate::plan::Plan;
 use crate::preflight::Preflight;
+pub use crate::recheck::check;
 use crate::remote::{Bundle, ClusterSettings, Fleet, Launcher, assign_addresses};
 pub use crate::resume::{DeploymentChanges, resume};
 use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
@@ -189,22 +190,4 @@ impl PreparedRun {
 /// Returns the backend that verifies the evidence of the run in `directory`.
 pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> {
     create_backend(&Genesis::read_file(&Layout::new(directory.get_path())?.get_genesis_path())?)
-}
-
-/// Checks the five promises again from the recorded evidence, and rebuilds and executes every proven payload from the
-/// nodes' stores. Those of several hosts are read only if they are all in the run directory.
-pub fn check(directory: &RunDirectory) -> Result<Summary> {
-    let layout = Layout::new(directory.get_path())?;
-    let genesis = Genesis::read_file(&layout.get_genesis_path())?;
-    let open_host = |index| Layout::new(&get_host_root(&layout.get_host_data_directory(), index)).ok();
-    let layouts: Option<Vec<_>> = match Plan::read(&layout).map_or(0, |plan| plan.hosts.len()) {
-        0 => Some(vec![layout.clone()]),
-        host_count => (0..host_count).map(open_host).collect(),
-    };
-    let mut audit = layouts.map(|layouts| {
-        let stores = LocalStores::open(&genesis.config, |node| &layouts[node.as_usize() % layouts.len()]);
-        StoreAudit::new(&genesis.config, Arc::new(stores))
-    });
-    let audit = audit.as_mut().map(|audit| audit as &mut dyn Audit);
-    Ok(slotsim_results::check_run(directory, create_backend(&genesis)?, audit)?)
 }

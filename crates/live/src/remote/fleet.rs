@@ -168,3 +168,36 @@ impl Stores for Fleet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::remote::channel::{ServiceKey, serve_requests};
+
+    /// Returns a fleet of two hosts that fail every request. Each was last polled the given seconds after its last answer.
+    fn create_fleet(silent_seconds: [u64; 2], is_interrupted: bool) -> Arc<Fleet> {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        serve_requests(listener, key, |_: Request| anyhow::bail!("the host is exiting"));
+        let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] };
+        let fleet = Fleet::new(cluster, Duration::from_secs(10), Arc::new(is_interrupted.into())).unwrap();
+        for (index, seconds) in silent_seconds.into_iter().enumerate() {
+            let mut contact = fleet.get_contact(index);
+            contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));
+        }
+        fleet
+    }
+
+    #[test]
+    fn unanswered_read_counts_as_absent_data_only_for_a_lost_host_beside_running_ones() {
+        for (silent_seconds, is_interrupted, is_recorded) in
+            [([11, 0], false, true), ([11, 0], true, true), ([11, 9], false, false), ([1, 0], true, false)]
+        {
+            let fleet = create_fleet(silent_seconds, is_interrupted);
+            assert!(fleet.read_chain(NodeId(0), Slot(0), 1).is_none());
+            assert_eq!(fleet.check_access().is_ok(), is_recorded, "{silent_seconds:?}, {is_interrupted}");
+        }
+    }
+}
