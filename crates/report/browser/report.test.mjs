@@ -3,13 +3,13 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { pathToFileURL } from "node:url";
+import { fileURLToPath, pathToFileURL } from "node:url";
 import { chromium } from "playwright-core";
 
 const TIMEOUT_MS = 120_000;
@@ -92,8 +92,9 @@ async function inspectPage(url, inspect, expectedProblem = /^$/) {
   await inspect(page);
   assert.doesNotMatch(await page.innerHTML("main"), /NaN|undefined|<img/);
   assert.deepEqual(problems, []);
-  const screenshotName = `${url.split("/").at(-2)}.png`;
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, screenshotName) });
+  if (process.env.SCREENSHOTS) {
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${url.split("/").at(-2)}.png`), fullPage: true });
+  }
   await page.close();
 }
 
@@ -121,15 +122,16 @@ test("a run's report shows the verdicts and every plot, explains a clicked slot,
   runSlotsim(0, "run quickstart --engine virtual --output quick");
   await inspectPage(getReportUrl("quick"), async (page) => {
     assert.match(await page.innerText(".verdict"), /All five promises hold/);
-    assert.equal(await page.locator(".card.holds").count(), 5);
+    assert.equal(await page.locator(".card.holds").count(), 4);
+    assert.equal(await page.locator("#promise-recovery.unexercised").count(), 1);
     const emptyFigures = await page.locator("figure:has(.placeholder)").evaluateAll((all) => all.map(({ id }) => id));
     assert.deepEqual(emptyFigures, ["host-lateness"]);
-    assert.equal(await page.locator("figure > svg").count(), 11);
+    assert.equal(await page.locator("figure > svg").count(), 12);
 
     await page.mouse.click(...(await getSlotPosition(page, 11)));
     assert.match(
       await page.innerText("#explanation"),
-      /^Slot 11: no-op .*No proof reached.*earned nothing.*withhold-proof/s,
+      /^Slot 11: no-op .*sent no proof.*earned nothing.*withhold-proof/s,
     );
     await page.mouse.click(...(await getSlotPosition(page, 1)));
     assert.match(await page.innerText("#explanation"), /^Slot 1: proven .*7 of 7 validators were timely/s);
@@ -150,21 +152,19 @@ test("a run's report shows the verdicts and every plot, explains a clicked slot,
   });
 });
 
-test("every reason has an explanation", () => {
+test("every reason and every loss cause has an explanation", () => {
   const readSource = (path) => readFileSync(new URL(path, import.meta.url), "utf8");
-  const variants = /pub enum Reason \{(.*?)\n\}/s
-    .exec(readSource("../../results/src/row.rs"))[1]
-    .match(/^ {4}\w+(?=,)/gm);
-  assert.ok(variants.length >= 18);
-  for (const variant of variants) {
-    const reason = variant
-      .trim()
-      .replace(/\B[A-Z]/g, "-$&")
-      .toLowerCase();
-    assert.ok(
-      new RegExp(`^  "?${reason}"?:`, "m").test(readSource("../page/explanation.js")),
-      `page/explanation.js lacks ${reason}`,
-    );
+  for (const [type, table] of [
+    ["Reason", "REASONS"],
+    ["LossCause", "LOSS_CAUSES"],
+  ]) {
+    const source = new RegExp(`pub enum ${type} \\{(.*?)\\n\\}`, "s").exec(readSource("../../results/src/row.rs"))[1];
+    const entries = new RegExp(`const ${table} = \\{(.*?)\\n\\}`, "s").exec(readSource("../page/explanation.js"))[1];
+    const variants = source.match(/(?<=^ {4})\w+(?=,)/gm);
+    assert.ok(variants.length >= 14);
+    for (const name of variants.map((variant) => variant.replace(/\B[A-Z]/g, "-$&").toLowerCase())) {
+      assert.match(entries, new RegExp(`^  "?${name}"?:`, "m"), `${table} of page/explanation.js lacks ${name}`);
+    }
   }
 });
 
@@ -224,7 +224,7 @@ test("a sweep's report plots the means of its table against the chosen key", asy
     const readSaveTime = async () => Number((await downloadLines(page, "time_to_save_p50_ms"))[1].split(",").at(-3));
     const saveTime = await readSaveTime();
     await page.getByLabel("12 s terms").check();
-    assert.ok(Math.abs((await readSaveTime()) / saveTime - 10) < 1e-3);
+    assert.ok(Math.abs((await readSaveTime()) / saveTime - 12 / 1.8) < 1e-3);
     assert.equal(await page.getByRole("combobox", { name: "Series" }).inputValue(), "-1");
   });
 });
@@ -309,13 +309,30 @@ test("late saves and stalls are shown in full, in either terms, and an untested 
     await page.locator("#stalls td button").last().click();
     assert.match(await page.innerText("#explanation"), new RegExp(`^Slot ${first_slot}:.*Finality stalled`, "s"));
 
+    await page.mouse.click(...(await getSlotPosition(page, 60)));
     await page.getByLabel("12 s terms").check();
     assert.ok(Math.abs((await readLongestTime()) - 10 * time_to_save_ms.max) < 0.01);
-    assert.match(await page.innerText("#explanation"), /deadline of 9,000 ms|was the proposer/);
+    assert.match(await page.innerText("#explanation"), /deadline of 9,000 ms/);
     assert.match(await page.innerText("#delay-bound"), /bound of 3,000 ms/);
     assert.match(String(await downloadFile(page, "arrival-cdf", "SVG")), /12 s terms/);
     assert.match(await page.innerText("main header"), /70 slots of 1,200 ms/);
   });
+});
+
+test("a run and a sweep of version 0.2.0 have a report", async () => {
+  for (const name of ["live-interrupted", "virtual-finished", "sweep"]) {
+    const archive = fileURLToPath(new URL(`../../../tests/fixtures/0.2.0/${name}.tar.xz`, import.meta.url));
+    mkdirSync(join(directory, name));
+    assert.equal(
+      spawnSync("tar", ["--extract", "--no-same-owner", "--file", archive, "-C", join(directory, name)]).status,
+      0,
+    );
+    runSlotsim(0, `report ${name}/out`);
+    await inspectPage(getReportUrl(`${name}/out`), async (page) => {
+      await page.getByLabel("12 s terms").check();
+      assert.match(await page.innerText(".verdict"), name === "live-interrupted" ? /incomplete/ : /^All five promises/);
+    });
+  }
 });
 
 test("lost payloads name the excess of the fault model", async () => {
@@ -325,8 +342,9 @@ test("lost payloads name the excess of the fault model", async () => {
   const { lost_payload_count, fault_model_excesses } = JSON.parse(readText("lost/summary.json"));
   await inspectPage(getReportUrl("lost"), async (page) => {
     const verdict = await page.innerText(".verdict");
-    assert.match(verdict, new RegExp(`Lost: ${lost_payload_count} proven payloads.*exceeded: Slot 10`, "s"));
-    assert.ok(verdict.toLowerCase().includes(fault_model_excesses[0].message.toLowerCase()), verdict);
+    const [{ message, first_slot }] = fault_model_excesses;
+    assert.ok(verdict.includes(`Lost: ${lost_payload_count} proven payloads`), verdict);
+    assert.ok(verdict.includes(`The fault model was exceeded: ${message}. Slot ${first_slot}`), verdict);
     const lanes = await listLanes(page);
     assert.ok(lanes.includes("violation: availability") && lanes.includes("fault model exceeded"), String(lanes));
   });

@@ -13,20 +13,20 @@ const OUTCOMES = {
 const REASONS = {
   timely: "A quorum of validators had the payload and a valid proof by the observation deadline.",
   "split-view":
-    "Some validators had the payload and the proof by the observation deadline, but fewer than a quorum, " +
-    "so the next block decided the outcome.",
+    "Fewer than a quorum of validators were timely, mainly for lack of the proof, so the next block decided the outcome.",
   "late-proof-accepted":
     "The next block carried the proof although no honest validator had it on time. This violates validity.",
   "timely-proof-dropped": "The next block dropped the proof although a quorum of non-faulty validators had it on time.",
   "payload-missing": "The payload reached no validator.",
-  "payload-late": "No validator had both payload and proof by the observation deadline, because the payload was late.",
-  "proof-missing": "No proof reached any validator.",
-  "proof-late": "A valid proof arrived, but only after the observation deadline.",
+  "payload-late": "Fewer than a quorum of validators were timely, mainly because the payload was late.",
+  "proof-missing": "The builder sent no proof.",
+  "proof-late": "The proof was on its way, or still being computed, at the observation deadline.",
   "proof-invalid": "The only proof that arrived did not verify.",
   "proposer-down": "The proposer was down or still recovering, and proposed no block.",
   "no-block": "The proposer was up but proposed no block, for example because it had no acceptable bid.",
   "outcome-rejected": "Too many validators refused the outcome that the block claimed for its parent (rule V2).",
   "shard-missing": "Too many validators lacked their shard of the parent's payload (rule V3).",
+  "parent-proof-missing": "Too many validators lacked the parent's proof at its full size (rule V6).",
   "below-lock": "Too many validators were locked on a later block than this block's parent (rule V1).",
   "block-late": "Too many validators received the block after the prevote deadline (rule V1).",
   "validators-recovering": "Too many validators were still recovering from a restart (rule R1).",
@@ -35,10 +35,31 @@ const REASONS = {
   unsaved: "The run ended before any honest node had saved this slot.",
 };
 
+/** The first step that failed, for each value of the `loss_cause` column. */
+const LOSS_CAUSES = {
+  "proposer-down": "the proposer was down, paused or recovering",
+  "no-bid": "no bid reached the proposer by the prevote deadline",
+  "bids-refused": "the proposer had bids, and could take none of them",
+  "competing-blocks": "several blocks were signed for the slot",
+  "validators-down": "too many validators were down, paused or recovering",
+  "block-late": "the block reached too few validators by the prevote deadline",
+  "below-lock": "validators were locked above the block's parent, or had prevoted in a later slot",
+  "no-evidence": "validators refused the parent's outcome, for which the proposer never had evidence",
+  "evidence-late": "validators refused the parent's outcome, and the proposer had evidence only after it had proposed",
+  "bid-late": "the proposer had evidence in time, and no bid for that outcome",
+  "parent-shard-late": "validators lacked their shard of the parent",
+  "parent-proof-late": "validators lacked the parent's proof",
+  "prevotes-late": "a quorum prevoted, and the proposer did not get the prevotes in time",
+  "certificate-late": "the block was certified, and the next proposer did not build on it",
+};
+
 const getRow = (columns, slot) =>
   Object.fromEntries(Object.entries(columns).map(([name, values]) => [name, values[slot - 1]]));
 
 function describeBlock(row) {
+  if (row.victim_builder !== null) {
+    return `Validator ${row.proposer} proposed block ${row.victim_block_id} of builder ${row.victim_builder}, and both lost the slot.`;
+  }
   if (row.builder === null) return `Validator ${row.proposer} was the proposer.`;
   return (
     `Validator ${row.proposer} proposed the block of builder ${row.builder}, with a payload of ` +
@@ -114,7 +135,11 @@ function explainSlot({ columns, parameters, findings: runFindings, row_count }, 
   return [
     createElement("h3", {}, `Slot ${formatNumber(slot)}: ${OUTCOMES[row.outcome].label} (${row.reason})`),
     ...createParagraphs([
-      [REASONS[row.reason], ...findings],
+      [
+        REASONS[row.reason],
+        row.loss_cause && `Cause (${row.loss_cause}): ${LOSS_CAUSES[row.loss_cause]}.`,
+        ...findings,
+      ],
       [describeBlock(row), ...(hasBlock ? [describeDelivery(row, "payload"), describeDelivery(row, "proof")] : [])],
       [hasBlock && describeVotes(row, parameters)],
       [describeEffect(row), ...describeSaves(row, parameters), ...describeConditions(row)],

@@ -22,7 +22,7 @@ const FIGURE_WIDTH = 560;
 const WIDE_FIGURE_WIDTH = 1152;
 const LEGEND_LINE_HEIGHT = 20;
 const LEGEND_SWATCH_WIDTH = 28;
-const MARGIN_LEFT = 68;
+const MARGIN_LEFT = 78;
 /** 2,240 pixels across, which is above 300 dpi at the width of a page. */
 const PNG_SCALE = 4;
 

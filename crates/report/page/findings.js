@@ -66,9 +66,8 @@ function createSlotLink(slot, showSlot, lastSlot = slot) {
 function describeStalls({ findings: { finality_stalls: totals, stalls }, state, ended_slot }, showSlot) {
   if (stalls.length === 0) return [];
   const createStallText = (text, { first_slot, last_slot, message }) => [
-    text,
+    `${text}${message}. `,
     createSlotLink(first_slot, showSlot, last_slot),
-    ` ${capitalizeText(message)}.`,
   ];
   const [latest, longest] = [stalls.at(-1), d3.greatest(stalls, (stall) => stall.slot_count)];
   // The findings can be one slot behind the evidence.
@@ -87,9 +86,8 @@ function describeFindings(run, showSlot) {
     lost_payload_count > 0 &&
       `Lost: ${formatCount(lost_payload_count, "proven payload")}, which the remaining shards could not rebuild.`,
     ...excesses.map(({ first_slot, message }) => [
-      "The fault model was exceeded: ",
+      `The fault model was exceeded: ${message}. `,
       createSlotLink(first_slot, showSlot),
-      ` ${capitalizeText(message)}.`,
     ]),
     ...describeStalls(run, showSlot),
   ];

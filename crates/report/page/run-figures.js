@@ -198,6 +198,15 @@ function createReasonFigure({ statistics }) {
   return createFigure({ ...options, caption, rows }, () => createBarOptions(rows.map(createBar), "Slots"));
 }
 
+function createLossCauseFigure({ statistics }) {
+  const counts = d3.sort(Object.entries(statistics.loss_causes), ([, count]) => -count);
+  const rows = counts.map(([loss_cause, slot_count]) => ({ loss_cause, slot_count }));
+  const bars = counts.map(([label, value]) => ({ label, value, color: OUTCOMES.empty.color }));
+  const options = { id: "loss-causes", title: "Causes of lost slots", caption: "The first step that failed.", rows };
+  const placeholder = statistics.outcomes.empty > 0 ? "This run did not record the causes." : "No slot is empty.";
+  return createFigure({ ...options, placeholder }, () => createBarOptions(bars, "Slots"));
+}
+
 function createRunLengthFigure({ statistics }) {
   const rows = statistics.noop_run_lengths;
   const options = { id: "noop-run-lengths", title: "Lengths of no-op runs", placeholder: "No block is a no-op." };
@@ -266,8 +275,9 @@ function createDelayTable({ statistics: { delay_bound } }) {
     id: "delay-bound",
     title: `Delay against the bound of ${formatMilliseconds(delay_bound.bound_ms)}`,
     caption:
-      "Payloads and proofs: from the release to the p99 arrival. Votes: from the last vote of a quorum to the certificate.",
-    rows: ["payload", "proof", "vote"].map((kind) => ({
+      "Payloads and proofs: from the first honest holder to the p99 arrival. Votes: from the last vote of a quorum to the " +
+      "certificate. Evidence: from the observation deadline until the next proposer has it.",
+    rows: ["payload", "proof", "vote", "evidence"].map((kind) => ({
       kind,
       max_ms: delay_bound[kind].max_ms,
       slot_count: delay_bound[kind].slot_count,

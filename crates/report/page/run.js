@@ -96,16 +96,10 @@ function createFigureCards({ statistics: { outcomes, late_proofs_accepted }, sum
   const unsavedCount = columns.outcome.slice(row_count).filter((outcome) => outcome === "unsaved").length;
   if (unsavedCount > 1)
     cards.push(createCard("Not saved", formatNumber(unsavedCount), "slots that ran and have no result"));
-  if (summary?.time_to_save_ms) {
-    const { p50, p99, max } = summary.time_to_save_ms;
-    cards.push(
-      createCard(
-        "Time to save, p99",
-        formatMilliseconds(p99),
-        `p50 ${formatMilliseconds(p50)}, max ${formatMilliseconds(max)}`,
-      ),
-    );
-  }
+  const createTimeCard = (title, { p50, p99, max }) =>
+    createCard(title, formatMilliseconds(p99), `p50 ${formatMilliseconds(p50)}, max ${formatMilliseconds(max)}`);
+  if (summary?.time_to_save_ms) cards.push(createTimeCard("Time to save, p99", summary.time_to_save_ms));
+  if (summary?.wall_time_to_save_ms) cards.push(createTimeCard("On the wall clock, p99", summary.wall_time_to_save_ms));
   if (state === "ended") {
     cards.push(
       createCard(
@@ -118,11 +112,11 @@ function createFigureCards({ statistics: { outcomes, late_proofs_accepted }, sum
   return createCardGrid(cards);
 }
 
-function createRunHeader({ manifest, parameters, recorded_slot_ms }, redraw) {
+function createRunHeader({ manifest, parameters, summary, recorded_slot_ms }, redraw) {
   return createPageHeader(
     manifest.scenario,
     [
-      `${manifest.engine} engine`,
+      `${manifest.engine} engine${summary?.clock ? `, ${summary.clock} clock` : ""}`,
       formatCount(parameters.validator_count, "validator"),
       formatCount(parameters.builder_count, "builder"),
       `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(recorded_slot_ms)}`,
@@ -183,7 +177,10 @@ function createRunPage(main) {
         "Timing",
         createFigureGrid(createArrivalFigure(run), createTimeToSaveFigure(run), createTimelyShareFigures(run)),
       ),
-      createSection("No-ops", createFigureGrid(createReasonFigure(run), createRunLengthFigure(run))),
+      createSection(
+        "No-ops and lost slots",
+        createFigureGrid(createReasonFigure(run), createRunLengthFigure(run), createLossCauseFigure(run)),
+      ),
       createSection("Network", createFigureGrid(createDelayTable(run), createTrafficTable(run))),
       createSection("Builders", createFigureGrid(createBuilderFigures(run))),
     );

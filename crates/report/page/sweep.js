@@ -43,10 +43,11 @@ function createMeanRow({ manifest, metrics }, point, metricIndex) {
   };
 }
 
-/** Returns `mean [low, high]` with enough digits to tell the limits apart. */
+/** Returns `mean [low, high]` with two significant digits of the distance to the nearer limit. */
 function formatEstimate({ mean, ci_low, ci_high }) {
   if (ci_low === null) return formatNumber(mean);
-  const format = d3.format(`,.${Math.max(0, Math.min(12, 1 - Math.floor(Math.log10(ci_high - ci_low))))}f`);
+  const distance = d3.min([mean - ci_low, ci_high - mean].filter((value) => value > 0)) ?? 1;
+  const format = d3.format(`,.${Math.max(0, Math.min(12, 1 - Math.floor(Math.log10(distance))))}f`);
   return `${format(mean)} [${format(ci_low)}, ${format(ci_high)}]`;
 }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 /// The page holds the rows of this many slots. Its totals and distributions cover every slot.
 const MAX_ROW_COUNT: usize = 250_000;
 /// Whole hashes do not compress, and would double the size of the page.
-const HASH_COLUMNS: [&str; 3] = ["block_id", "pre_state", "post_state"];
+const HASH_COLUMNS: [&str; 4] = ["block_id", "victim_block_id", "pre_state", "post_state"];
 const HASH_PREFIX_LENGTH: usize = 8;
 
 #[derive(Serialize)]

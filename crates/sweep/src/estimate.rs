@@ -115,11 +115,12 @@ fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64) -> f64 {
         .map_or(1.0, |distribution| distribution.inverse_cdf(UPPER_QUANTILE))
 }
 
-/// Prints `mean [low, high]`, with enough decimals for two significant digits of the interval's width.
+/// Prints `mean [low, high]`, with at least two significant digits of the distance to the nearer limit.
 impl fmt::Display for Estimate {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Some((low, high)) = self.interval else { return write!(formatter, "{:.2}", self.mean) };
-        let precision = (1.0 - (high - low).log10().floor()).clamp(2.0, 12.0) as usize;
+        let distance = [self.mean - low, high - self.mean].into_iter().filter(|&value| value > 0.0).fold(1.0, f64::min);
+        let precision = (1.0 - distance.log10().floor()).clamp(2.0, 12.0) as usize;
         write!(formatter, "{:.precision$} [{low:.precision$}, {high:.precision$}]", self.mean)
     }
 }

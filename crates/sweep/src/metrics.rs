@@ -136,6 +136,9 @@ pub const METRICS: &[Metric] = &[
         &run.slots.delay_bound.proof.slots
     }),
     define_set_rate("vote_over_bound_percent", "Vote delay above the bound", |run| &run.slots.delay_bound.vote.slots),
+    define_set_rate("evidence_over_bound_percent", "Evidence delay above the bound", |run| {
+        &run.slots.delay_bound.evidence.slots
+    }),
     define_metric("block_p99_ms", "Block arrival, p99", "ms", |run| {
         Some(get_percentiles(&run.histograms.block_arrival_ms)?.p99)
     }),

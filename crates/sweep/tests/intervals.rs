@@ -127,4 +127,6 @@ fn other_metrics_use_student_quantile_within_their_range() {
     assert_eq!(estimate_values(&[]), None);
     let narrow = Estimate { run_count: 1, mean: 0.0, interval: Some((0.0, 0.001_234)) };
     assert_eq!(narrow.to_string(), "0.0000 [0.0000, 0.0012]");
+    let rare = Estimate { run_count: 1, mean: 0.002, interval: Some((0.000_05, 0.3)) };
+    assert_eq!(rare.to_string(), "0.0020 [0.0001, 0.3000]");
 }
