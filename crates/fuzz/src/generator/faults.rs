@@ -49,6 +49,10 @@ impl Epoch {
             writer.repeat_fault(60, 2, |writer| writer.add_clock_step(4000));
             writer.repeat_fault(50, 1, EpochWriter::add_long_clock_step);
         }
+        if settings.has_retention {
+            writer.repeat_fault(50, 2, EpochWriter::add_snapshot_fault);
+            writer.repeat_fault(80, 2, EpochWriter::add_state_loss);
+        }
         writer.epoch
     }
 }
@@ -269,6 +273,24 @@ impl EpochWriter<'_> {
             keys += &format_nodes("builders", &self.random.choose_nonempty_subset(&self.settings.builders));
         }
         self.add_timed_fault("crash", &keys);
+    }
+
+    fn add_snapshot_fault(&mut self) {
+        let kind = self.random.choose_item(&["withhold-snapshot", "withhold-snapshot", "false-snapshot"]);
+        let mut keys = String::new();
+        if kind == "withhold-snapshot" && self.random.draw_boolean(80) {
+            keys += &format!("recipients = {}\n", self.draw_validator_count());
+        }
+        if self.random.draw_boolean(50) {
+            keys += &format_nodes("builders", &self.random.choose_nonempty_subset(&self.settings.builders));
+        }
+        self.add_slot_fault(kind, &keys);
+    }
+
+    /// Restarts every builder, so that none has the current state.
+    fn add_state_loss(&mut self) {
+        let disk = self.random.choose_item(&["keep", "stale", "corrupt", "empty", "empty"]);
+        self.add_timed_fault("crash", &format!("builders = \"all\"\ndisk = \"{disk}\"\n"));
     }
 
     fn add_clock_step(&mut self, max_permille: u64) {

@@ -10,6 +10,7 @@ pub struct Settings {
     pub slot_ms: u64,
     pub prevote_percent: u64,
     pub observation_percent: u64,
+    pub has_retention: bool,
     /// The TOML tables of these and all other settings.
     pub tables: String,
 }
@@ -50,6 +51,11 @@ impl Settings {
         // Real cryptography and execution take about a hundred times as long.
         let is_real = validator_count <= 7 && max_kb <= 20 && random.draw_boolean(1) && random.draw_boolean(25);
         let proposer_selection = random.fork("proposer selection").choose_item(&["scheduled", "skip-absent"]);
+        let mut retention_random = random.fork("retention");
+        let has_retention = retention_random.draw_boolean(40);
+        let retention_slots = retention_random.choose_item(&[1, 1, 1, 2, 8, 20, 50]);
+        let retention =
+            if has_retention { format!("custody_retention_slots = {retention_slots}\n") } else { "".into() };
         let tables = format!(
             r#"
 [validators]
@@ -72,7 +78,7 @@ proposer_selection = "{proposer_selection}"
 availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}
-
+{retention}
 [payload]
 size = {size}
 
@@ -93,7 +99,7 @@ work_time_factor = {work_time_factor:?}
         );
         let list_indices = |count| (0..count as u32).collect();
         let (validators, builders) = (list_indices(validator_count), list_indices(builder_count));
-        Settings { validators, builders, slot_ms, prevote_percent, observation_percent, tables }
+        Settings { validators, builders, slot_ms, prevote_percent, observation_percent, has_retention, tables }
     }
 
     /// Returns W - 1, the most validators that may be Byzantine or have lost their disks.
