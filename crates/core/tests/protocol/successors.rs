@@ -50,11 +50,13 @@ fn get_split_outcomes(timely_count: u32) -> &'static str {
     if timely_count >= 4 { "PPPPP" } else { "PPNPP" }
 }
 
+/// A1 and A2. No evidence reaches a builder: with more validators than these, it would be too late for a second bid.
 #[test]
 fn no_split_costs_the_successor() {
     for timely_count in 0..=VALIDATOR_COUNT {
         let cluster = create_delayed_cluster(Availability::Full, move |now, _, to, message| {
-            Some(split_views(timely_count, now, to, message))
+            let is_evidence = matches!(message, Message::Announcement(Announcement::Observations(_)));
+            (!is_evidence || to.0 < VALIDATOR_COUNT).then(|| split_views(timely_count, now, to, message))
         });
         assert_eq!(run_slots(cluster), get_split_outcomes(timely_count), "{timely_count} timely");
     }
