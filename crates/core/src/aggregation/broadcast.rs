@@ -124,6 +124,7 @@ impl Broadcast {
                 .filter(|&&node| attested.is_none_or(|attested| !attested.contains(node)))
                 .peekable();
             if (progress.is_finished && !is_stalled) || unanswered.peek().is_none() {
+                progress.is_finished = true;
                 continue;
             }
             let is_direct = progress.tried_count + progress.next_relay_count >= group.members.len();
