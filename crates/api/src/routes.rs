@@ -12,6 +12,7 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
+use serde_json::Value;
 use std::sync::Arc;
 use utoipa::{
     OpenApi,
@@ -40,7 +41,9 @@ pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(metrics::get_metrics))
         .split_for_parts();
     add_common_responses(&mut description);
-    let description = Bytes::from(description.to_json().expect("the description is valid JSON"));
+    let mut description = serde_json::to_value(description).expect("the description is valid JSON");
+    add_integer_bounds(&mut description);
+    let description = Bytes::from(description.to_string());
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .fallback(async |uri: Uri| {
@@ -66,5 +69,17 @@ fn add_common_responses(description: &mut openapi::OpenApi) {
                 operation.responses.responses.entry(status.into()).or_insert(response.build().into());
             }
         }
+    }
+}
+
+/// States the maximum of every `uint64`, because validators need not know that format.
+fn add_integer_bounds(value: &mut Value) {
+    match value {
+        Value::Object(schema) if schema.get("format").is_some_and(|format| format == "uint64") => {
+            schema.entry("maximum").or_insert(u64::MAX.into());
+        }
+        Value::Object(object) => object.values_mut().for_each(add_integer_bounds),
+        Value::Array(array) => array.iter_mut().for_each(add_integer_bounds),
+        _ => {}
     }
 }

@@ -249,6 +249,7 @@ fn openapi_document_has_the_statuses_media_types_and_bounds_of_the_server() {
             assert!(operation["responses"][status]["content"][media_type].is_object(), "{path}: {head:?}");
         }
     }
+    assert_eq!(paths["/v1/slots"]["get"]["parameters"][0]["schema"]["maximum"], u64::MAX);
     let limit_schema = &paths["/v1/slots"]["get"]["parameters"][1]["schema"];
     let [minimum, maximum] = ["minimum", "maximum"].map(|key| limit_schema[key].as_u64().unwrap());
     let get_status = |limit| node.get_json(&format!("/v1/slots?limit={limit}")).0;
