@@ -1,7 +1,7 @@
 //! Runs one case and judges its outcome.
 
 use crate::requirement::Requirement;
-use slotsim_results::{RowOutcome, SlotRow, Summary};
+use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::Status;
 use slotsim_virtual::{RunOptions, run_in_memory};
@@ -11,6 +11,8 @@ const MAX_BUFFERED_ITEMS: usize = 32;
 
 /// The latest block is saved in the following slot, so the last saved slot of a run precedes its final slot by this.
 const SAVE_DELAY_SLOTS: u64 = 1;
+
+const SLOW_CLOCK_VIOLATION: &str = "late proof accepted: it was on time only for";
 
 /// Why a case failed.
 #[derive(Debug, thiserror::Error)]
@@ -53,13 +55,26 @@ fn reject_case(error: impl std::fmt::Display) -> Failure {
     Failure::InvalidCase(error.to_string())
 }
 
+/// Validity alone needs clocks that are not behind, so only a late proof may follow from W such clocks.
 fn check_promises(summary: &Summary) -> Result<(), Failure> {
     for (promise, result) in summary.promises.iter() {
-        if let Some(finding) = &result.first_violation {
+        let unexpected = result.violations.iter().find(|finding| !is_due_to_slow_clocks(summary, finding));
+        // Only the first violation of a slot is listed.
+        let repeated = result.violations.first().filter(|_| result.violation_count > result.violations.len() as u64);
+        if let Some(finding) = unexpected.or(repeated) {
             return Err(Failure::Violation { promise, slot: finding.slot, message: finding.message.clone() });
         }
     }
     Ok(())
+}
+
+fn is_due_to_slow_clocks(summary: &Summary, finding: &Finding) -> bool {
+    let mut excesses = summary.fault_model_excesses.iter();
+    finding.message.starts_with(SLOW_CLOCK_VIOLATION)
+        && excesses.any(|excess| {
+            excess.cause == ExcessCause::SlowClocks
+                && excess.slots.last_range.is_some_and(|(_, slot)| slot >= finding.slot)
+        })
 }
 
 fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: u32) -> Result<(), Failure> {
@@ -102,10 +117,10 @@ fn check_statuses(statuses: &[Option<Status>], final_slot: u64) -> Result<(), Fa
 }
 
 fn check_completeness(summary: &Summary) -> Result<(), Failure> {
-    if let Some(slot) = summary.fault_model_exceeded_in_slot {
-        return Err(Failure::FaultModelExceeded(slot));
+    if let Some(excess) = summary.fault_model_excesses.iter().find(|excess| excess.cause != ExcessCause::SlowClocks) {
+        return Err(Failure::FaultModelExceeded(excess.first_slot));
     }
-    if summary.get_exit_status() == 0 {
+    if summary.complete && summary.promises.iter().all(|(_, result)| result.first_missing_data.is_none()) {
         return Ok(());
     }
     let findings = summary.promises.iter().filter_map(|(_, result)| result.first_missing_data.as_ref());

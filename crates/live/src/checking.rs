@@ -6,19 +6,20 @@ use anyhow::Result;
 use slotsim_backend::RealBackend;
 use slotsim_node::Genesis;
 use slotsim_results::{
-    Collector, EngineReport, Findings, Measurement, Progress, Recorder, RecorderOptions, RetrievalResult, RunDirectory,
-    Summary,
+    Collector, DISRUPTED_RETRIEVAL_COUNT, EngineReport, Findings, Measurement, Progress, Recorder, RecorderOptions,
+    RetrievalResult, RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, NodeId, Slot};
 
 use crate::audit::{LocalStores, StoreAudit, Stores};
 use crate::layout::{Layout, iter_nodes};
+use crate::plan::Plan;
 use crate::probe::RetrievalProbe;
 use crate::remote::{Fleet, RemoteEvents};
 use crate::tail::{EventSource, LogTail};
 
-/// A rebuild costs as much CPU time as a few percent of a slot, so one is requested only this often.
+/// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
 const PROBE_INTERVAL_SLOTS: u64 = 5;
 
 /// Returns a backend that verifies and cannot sign.
@@ -29,6 +30,7 @@ pub fn create_backend(genesis: &Genesis) -> Result<Arc<dyn Backend>> {
 pub struct StreamingCheck {
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
+    faults: SharedFaultSchedule,
     recorder: Recorder,
     collector: Collector,
     tail: Box<dyn EventSource>,
@@ -50,10 +52,11 @@ impl StreamingCheck {
         let (layout, config) = (Layout::new(directory.get_path())?, genesis.config.clone());
         let backend = create_backend(genesis)?;
         let options = RecorderOptions {
+            scenario: scenario.clone(),
             config: config.clone(),
             backend: backend.clone(),
             slot_count: scenario.get_slot_count(),
-            faults,
+            faults: faults.clone(),
             trace: scenario.get_trace_filter().cloned(),
         };
         let recorder =
@@ -73,6 +76,7 @@ impl StreamingCheck {
             probe: None,
             config,
             backend,
+            faults,
             recorder,
         })
     }
@@ -91,12 +95,12 @@ impl StreamingCheck {
     }
 
     /// Prepares for running beside the nodes: audits on one thread, and samples payloads over HTTP.
-    pub fn start_following(&mut self, genesis: Arc<Genesis>) {
+    pub fn start_following(&mut self, genesis: Arc<Genesis>, plan: Plan) {
         self.audit.stores.set_parallel(false);
-        self.probe = Some(RetrievalProbe::start(genesis, self.backend.clone(), self.audit.clone()));
+        self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), self.audit.clone()));
     }
 
-    /// Discards the retrieval in progress, which the shutdown of the nodes would make fail.
+    /// Discards the retrievals in progress, which the shutdown of the nodes would make fail.
     pub fn stop_following(&mut self) {
         self.audit.stores.set_parallel(true);
         self.probe = None;
@@ -111,19 +115,28 @@ impl StreamingCheck {
         let slot = self.get_open_slot();
         let slot_end = self.config.get_slot_start(slot + 1);
         self.tail.feed_until(slot_end, &mut self.collector)?;
-        if let Some(probe) = &self.probe {
-            let is_excused = |result: &Measurement| {
-                matches!(result, Measurement::Retrieval { result: RetrievalResult::Failed, .. })
-                    && self.tail.has_recent_outage()
-            };
-            for result in probe.take_results().filter(|result| !is_excused(result)) {
-                self.collector.record_measurement(slot_end - 1, result);
-            }
-            if slot.0.is_multiple_of(PROBE_INTERVAL_SLOTS) {
-                probe.request_retrieval(self.get_progress().saved_slot);
-            }
-        }
+        self.sample_retrievals(slot);
         Ok(self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?)
+    }
+
+    /// Records the retrievals that ended by the end of `slot`, and requests the next ones.
+    fn sample_retrievals(&mut self, slot: Slot) {
+        let Some(probe) = &mut self.probe else { return };
+        for (time, result) in probe.take_results(self.config.get_slot_start(slot + 1)) {
+            if matches!(result, Measurement::Retrieval { result: RetrievalResult::Failed, .. }) {
+                for node in self.tail.list_unreachable_nodes() {
+                    self.collector.record_measurement(time, Measurement::NodeUnreachable(node));
+                }
+            }
+            self.collector.record_measurement(time, result);
+        }
+        // The check of a slot takes place during the next one.
+        let progress = self.recorder.get_progress();
+        let request_count = match progress.has_down_node || is_disrupted(&self.faults.load(), slot + 1) {
+            true => DISRUPTED_RETRIEVAL_COUNT,
+            false => slot.0.is_multiple_of(PROBE_INTERVAL_SLOTS).into(),
+        };
+        (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
     }
 
     /// Reads the logs of stopped nodes to their end, and returns the latest time that they cover. The slot that

@@ -158,7 +158,7 @@ impl Coordinator<'_> {
         let quiet_offset = config.timing.observation_deadline + config.timing.slot_duration / 20;
         let lag = quiet_offset.max(MIN_CHECK_LAG);
         if plan.get_time() < Some(end_time) {
-            self.check.start_following(self.genesis.clone());
+            self.check.start_following(self.genesis.clone(), plan.clone());
         }
         while !self.is_interrupted() {
             let slot = self.check.get_open_slot();

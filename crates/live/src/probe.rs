@@ -6,57 +6,88 @@ use std::time::Duration;
 
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
-use slotsim_types::{Backend, NodeId, PayloadId, Slot, derive_index};
+use slotsim_types::{Backend, Nanos, NodeId, PayloadId, Slot, derive_index};
 
 use crate::audit::StoreAudit;
+use crate::plan::Plan;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Requests time out after both of these, which is after the API has given up by itself.
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
+const REQUEST_TIMEOUT_SLOTS: u32 = 9;
+/// A paused node holds a client until that timeout, so several are needed to keep sampling.
+const CLIENT_COUNT: usize = 8;
+/// Nodes that are drawn for one retrieval, until one is up and has the record.
+const ATTEMPT_COUNT: u64 = 8;
 /// Blocks that are searched for a proven one, from the drawn slot on.
 const SEARCHED_BLOCK_COUNT: u32 = 8;
+const MAX_ERROR_BYTES: u64 = 4096;
+/// The API's errors that say that the node has no such payload to promise.
+const UNPROMISED_ERRORS: [&str; 3] = ["not_saved", "not_ready", "payload_expired"];
 
-/// Runs one retrieval at a time on a thread of its own.
+/// Runs retrievals on threads of its own.
 pub struct RetrievalProbe {
-    requests: SyncSender<Slot>,
-    results: Receiver<Measurement>,
+    /// A request is the highest saved slot and a number that is unique to it.
+    clients: Vec<SyncSender<(Slot, u64)>>,
+    request_count: u64,
+    receiver: Receiver<(Nanos, Measurement)>,
+    results: Vec<(Nanos, Measurement)>,
 }
 
 impl RetrievalProbe {
-    pub fn start(genesis: Arc<Genesis>, backend: Arc<dyn Backend>, audit: StoreAudit) -> RetrievalProbe {
-        let (requests, request_receiver) = mpsc::sync_channel(0);
-        let (result_sender, results) = mpsc::channel();
-        let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(REQUEST_TIMEOUT)).build().into();
-        let mut client = Client { genesis, backend, audit, agent };
-        std::thread::spawn(move || {
-            let mut results = request_receiver.iter().filter_map(|saved_slot| client.retrieve_payload(saved_slot));
-            results.try_for_each(|result| result_sender.send(result))
-        });
-        RetrievalProbe { requests, results }
+    pub fn start(genesis: Arc<Genesis>, plan: Plan, backend: Arc<dyn Backend>, audit: StoreAudit) -> RetrievalProbe {
+        let (result_sender, receiver) = mpsc::channel();
+        let slot_duration = Duration::from_nanos(genesis.config.timing.slot_duration as u64);
+        let timeout = MIN_REQUEST_TIMEOUT.max(REQUEST_TIMEOUT_SLOTS * slot_duration);
+        let config =
+            ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(timeout));
+        let agent = config.build().new_agent();
+        let start_client = |_| {
+            let ((sender, requests), result_sender) = (mpsc::sync_channel(0), result_sender.clone());
+            let (genesis, backend, audit, agent) = (genesis.clone(), backend.clone(), audit.clone(), agent.clone());
+            let mut client = Client { genesis, plan: plan.clone(), backend, audit, agent };
+            std::thread::spawn(move || {
+                let mut results = requests.iter().filter_map(|(saved_slot, number)| {
+                    (0..ATTEMPT_COUNT).find_map(|attempt| client.retrieve_payload(saved_slot, [number, attempt]))
+                });
+                results.try_for_each(|result| result_sender.send(result))
+            });
+            sender
+        };
+        RetrievalProbe {
+            clients: (0..CLIENT_COUNT).map(start_client).collect(),
+            request_count: 0,
+            receiver,
+            results: Vec::new(),
+        }
     }
 
-    /// Starts the retrieval of a payload at or below `saved_slot`, unless one is in progress.
-    pub fn request_retrieval(&self, saved_slot: Slot) {
-        let _ = self.requests.try_send(saved_slot);
+    /// Starts the retrieval of a payload at or below `saved_slot`, unless every client is busy.
+    pub fn request_retrieval(&mut self, saved_slot: Slot) {
+        self.request_count += 1;
+        _ = self.clients.iter().any(|client| client.try_send((saved_slot, self.request_count)).is_ok());
     }
 
-    pub fn take_results(&self) -> impl Iterator<Item = Measurement> {
-        self.results.try_iter()
+    /// Returns the retrievals that ended before `time`, each with its end.
+    pub fn take_results(&mut self, time: Nanos) -> Vec<(Nanos, Measurement)> {
+        self.results.extend(self.receiver.try_iter());
+        self.results.extract_if(.., |(ended_at, _)| *ended_at < time).collect()
     }
 }
 
 struct Client {
     genesis: Arc<Genesis>,
+    plan: Plan,
     backend: Arc<dyn Backend>,
     audit: StoreAudit,
     agent: ureq::Agent,
 }
 
 impl Client {
-    /// Returns `None` if the drawn node is down or recovering, or has no proven block near the drawn slot.
-    fn retrieve_payload(&mut self, saved_slot: Slot) -> Option<Measurement> {
+    /// Returns `None` if the node that `counters` draw is down, or has no proven block near the drawn slot.
+    fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<(Nanos, Measurement)> {
         let config = self.genesis.config.clone();
-        let draw_index =
-            |purpose, count: u64| derive_index(config.seed, purpose, &[saved_slot.0], count as usize) as u64;
-        let node = NodeId(draw_index("probe-node", config.validator_count.into()) as u32);
+        let draw_index = |purpose, count: u64| derive_index(config.seed, purpose, &counters, count as usize) as u64;
+        let node = NodeId(draw_index("probe-node", config.get_node_count() as u64) as u32);
         let window = config.custody_retention_slots.map_or(saved_slot.0, |count| saved_slot.0.min(count / 2)).max(1);
         let after_slot = saved_slot - 1 - draw_index("probe-slot", window);
         let blocks = self.audit.read_chain(node, after_slot, SEARCHED_BLOCK_COUNT)?.blocks;
@@ -64,17 +95,21 @@ impl Client {
         let payload = proven[0].get_payload_id();
 
         let url = format!("http://{}/v1/slots/{}/payload", self.genesis.addresses[node.as_usize()].api, payload.slot);
-        let size_limit = u64::from(config.max_payload_bytes) + 1;
-        let response = self.agent.get(url).call();
-        let result = match response
-            .and_then(|response| response.into_body().into_with_config().limit(size_limit).read_to_vec())
-        {
-            Ok(bytes) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
-            Ok(_) | Err(ureq::Error::BodyExceedsLimit(_)) => RetrievalResult::Wrong,
+        let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
+        let requested_at = self.plan.get_time()?;
+        let response = self.agent.get(url).call().and_then(|response| {
+            let is_success = response.status().is_success();
+            Ok((is_success, response.into_body().into_with_config().limit(size_limit).read_to_vec()?))
+        });
+        let ended_at = self.plan.get_time()?;
+        let result = match response {
+            Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
+            Ok((true, _)) | Err(ureq::Error::BodyExceedsLimit(_)) => RetrievalResult::Wrong,
+            Ok((false, body)) if is_unpromised(&body) => return None,
             Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed) => return None,
-            Err(_) => RetrievalResult::Failed,
+            _ => RetrievalResult::Failed,
         };
-        Some(Measurement::Retrieval { node, slot: payload.slot, result })
+        Some((ended_at, Measurement::Retrieval { node, slot: payload.slot, result, requested_at }))
     }
 
     fn rebuild_payload(&mut self, payload: PayloadId) -> Option<Vec<u8>> {
@@ -86,4 +121,9 @@ impl Client {
             .collect();
         Some(self.backend.get_payload_bytes(&self.backend.rebuild_payload(payload, &shards)?.get_payload()))
     }
+}
+
+fn is_unpromised(error_body: &[u8]) -> bool {
+    let error: serde_json::Value = serde_json::from_slice(error_body).unwrap_or_default();
+    UNPROMISED_ERRORS.iter().any(|code| error["error"] == *code)
 }

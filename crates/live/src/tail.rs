@@ -44,8 +44,8 @@ pub trait EventSource {
     /// Returns the highest timestamp that was recorded.
     fn get_latest_time(&self) -> Nanos;
 
-    /// Returns whether a host has recently failed to answer, which no fault schedule shows.
-    fn has_recent_outage(&self) -> bool;
+    /// Returns the nodes whose host has recently failed to answer, which no fault schedule shows.
+    fn list_unreachable_nodes(&self) -> Vec<NodeId>;
 }
 
 pub fn record_entry(collector: &mut Collector, node: NodeId, LogEntry { time, item }: LogEntry) {
@@ -104,7 +104,7 @@ impl EventSource for LogTail {
         self.latest_time
     }
 
-    fn has_recent_outage(&self) -> bool {
-        false
+    fn list_unreachable_nodes(&self) -> Vec<NodeId> {
+        Vec::new()
     }
 }

@@ -1,12 +1,12 @@
 //! The hot path: sorts events and measurements into the frames of their slots.
 
 use crate::{
-    Measurement, TraceFilter,
+    Measurement, RetrievalResult, TraceFilter,
     evidence::{Action, CounterKind, Milestone, MilestoneKind, SampleKind, ViewReport},
     histogram::BinScale,
     open_frame::OpenFrame,
 };
-use slotsim_types::{Availability, BlockRef, Config, Event, FrozenView, Nanos, NodeId, Slot, StatementKind};
+use slotsim_types::{Availability, BlockRef, Config, Event, FrozenView, Nanos, NodeId, Slot, StatementKind, View};
 use std::sync::Arc;
 
 /// Accumulates inputs for [`crate::Recorder::advance`]. An engine may use one for each thread.
@@ -79,6 +79,7 @@ impl Collector {
                 if let Some(time) = view.payload_received_at.filter(|_| config.availability != Availability::Full) {
                     frame.add_sample(slot, SampleKind::PayloadArrival, get_bin(slot, time));
                 }
+                frame.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
                 frame.add_action(node, Action::ViewFrozen(compare_with_deadline(config, view)), 0);
             }
             &Event::LateProofReceived { block, received_at } => {
@@ -154,7 +155,16 @@ impl Collector {
             Measurement::ProverCpu { slot, cpu_time } => {
                 frame.add_count(slot, CounterKind::ProverCpu, cpu_time.max(0) as u64)
             }
-            Measurement::Retrieval { node, slot, result } => frame.retrievals.push((node, slot, result)),
+            Measurement::Retrieval { node, slot, result, requested_at } => {
+                frame.retrievals.push((node, slot, result));
+                frame.failed_retrievals.extend((result == RetrievalResult::Failed).then_some((
+                    node,
+                    slot,
+                    requested_at,
+                    time,
+                )));
+            }
+            Measurement::NodeUnreachable(node) => frame.add_action(node, Action::Unreachable, 0),
             Measurement::NodeDown(node) => frame.add_action(node, Action::Down, 0),
             Measurement::DiskLost(node) => frame.add_action(node, Action::DiskLost, 0),
             Measurement::NodeUnobserved(node) => frame.add_action(node, Action::Unobserved, 0),

@@ -27,6 +27,8 @@ pub(crate) enum Entry {
     Conditions(Box<SlotConditions>),
     /// At the start, at each `resume` and after `End`.
     Seal(Seal),
+    /// One for each failed retrieval of the preceding frame.
+    Retrieval(RetrievalAudit),
 }
 
 /// Everything that happened during one slot of true time. Events in it may concern other slots.
@@ -87,6 +89,8 @@ pub(crate) struct SlotConditions {
     pub paused: Bitmap,
     /// Validators whose clock was behind by more than `clock_skew`.
     pub slow_clocks: Bitmap,
+    /// The validators that froze a `timely` view of each block, although in true time an arrival was late.
+    pub late_views: BTreeMap<BlockRef, Bitmap>,
 }
 
 /// An event without its node and time.
@@ -111,6 +115,7 @@ pub(crate) enum Action {
     Unobserved,
     /// A queue of the node's modelled link dropped at least one message during the frame.
     QueueFull,
+    Unreachable,
 }
 
 impl Action {
@@ -118,7 +123,9 @@ impl Action {
     pub fn get_slot(&self) -> Slot {
         match self {
             Action::Started { saved_slot: slot, .. } | Action::Recovered { first_slot: slot } => *slot,
-            Action::Down | Action::DiskLost | Action::Unobserved | Action::QueueFull => Slot::GENESIS,
+            Action::Down | Action::DiskLost | Action::Unobserved | Action::QueueFull | Action::Unreachable => {
+                Slot::GENESIS
+            }
             Action::Attested(statement) => statement.slot,
             Action::PrevoteWithheld { block, .. } | Action::ViewFrozen(ViewReport { block, .. }) => block.slot,
             Action::Saved(record) => record.slot,
@@ -229,6 +236,17 @@ pub(crate) struct CustodyAudit {
     pub unrepaired: Bitmap,
     /// The payloads that the frame's losses left with fewer than W holders, and those holders.
     pub lost_payloads: Vec<(Slot, Bitmap)>,
+}
+
+/// The circumstances in which `node` failed to retrieve the payload of `slot`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RetrievalAudit {
+    pub node: NodeId,
+    pub slot: Slot,
+    /// The first slot whose faults can have affected the retrieval.
+    pub first_slot: Slot,
+    /// Each holder of a shard, with the probability that the injected faults let it answer one request.
+    pub holders: Vec<(NodeId, f64)>,
 }
 
 /// What the audit found on the disks for a proven payload.

@@ -18,8 +18,8 @@ pub enum Measurement {
     TimerHostDelay(Nanos),
     /// The CPU time that a prover used for the block of `slot`.
     ProverCpu { slot: Slot, cpu_time: Nanos },
-    /// A client requested the proven payload of `slot` from `node`.
-    Retrieval { node: NodeId, slot: Slot, result: RetrievalResult },
+    /// A client's request to `node` for the proven payload of `slot` ended. No event log holds this variant.
+    Retrieval { node: NodeId, slot: Slot, result: RetrievalResult, requested_at: Nanos },
     /// The node stopped: it crashed, was killed or failed a write. Its next `Event::Started` ends the outage.
     NodeDown(NodeId),
     /// The node's disk lost durable data (`empty`, `stale` or `corrupt`). It must precede the next `Event::Started`.
@@ -39,6 +39,8 @@ pub enum Measurement {
     InputAfterDeadline,
     /// The wall time from the start of the slot after `slot` until a node saved the block of `slot`.
     WallTimeToSave { slot: Slot, duration: Nanos },
+    /// The node's host has recently failed to answer the coordinator, so other hosts may not have reached it either.
+    NodeUnreachable(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -100,15 +102,6 @@ pub struct CheckSources<'a> {
     pub scenario_text: Option<&'a str>,
 }
 
-impl<'a> From<Option<&'a mut dyn Audit>> for CheckSources<'a> {
-    fn from(stores: Option<&'a mut dyn Audit>) -> Self {
-        CheckSources {
-            stores: stores.ok_or("the hosts' stores are not in the run directory".into()),
-            scenario_text: None,
-        }
-    }
-}
-
 /// What the engine reports about a run when it ends.
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct EngineReport {
@@ -121,7 +114,7 @@ pub struct EngineReport {
     pub modelled: Vec<String>,
     /// Failures that no injected fault explains, such as a node that panicked. They make the run incomplete.
     pub failures: Vec<String>,
-    /// The faults that `--slots` dropped or shortened.
+    /// The faults that `--slots` dropped or shortened. The recorder sets it.
     #[serde(default)]
     pub dropped_faults: Vec<String>,
     /// The mode of the live engine's clock.

@@ -11,6 +11,7 @@
 mod auditor;
 mod build_id;
 mod checker;
+mod clocks;
 mod collector;
 mod custody_auditor;
 mod directory;
@@ -43,6 +44,7 @@ pub use recheck::{check_run, replay_evidence};
 pub use recorder::{Recorder, RecorderOptions};
 pub use row::*;
 pub use save_times::{FrameFollower, SaveTimes, read_save_times};
+pub use schedule::{DISRUPTED_RETRIEVAL_COUNT, is_disrupted};
 pub use slotsim_scenario::TraceFilter;
 pub use statistics::compute_percentiles;
 pub use summary::*;

@@ -5,7 +5,7 @@ use crate::{
     evidence::{Action, CounterKind, Frame, History, HostDelay, Milestone, SampleKind},
     histogram::{Histogram, get_percentile_rank},
 };
-use slotsim_types::{Bitmap, Event, Nanos, NodeId, Outcome, Slot};
+use slotsim_types::{Bitmap, Event, FrozenView, Nanos, NodeId, Outcome, Slot};
 use std::collections::{BTreeMap, HashMap};
 
 /// Up to this many distinct actions are searched linearly. Only catch-up and the end of a stall produce more.
@@ -32,6 +32,9 @@ pub(crate) struct OpenFrame {
     counters: Vec<((Slot, CounterKind), u64)>,
     pub milestones: Vec<Milestone>,
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
+    /// The asked node, the payload's slot, and the times of the request and of its failure.
+    pub failed_retrievals: Vec<(NodeId, Slot, Nanos, Nanos)>,
+    pub timely_views: Vec<(NodeId, FrozenView)>,
     pub full_queue_nodes: Bitmap,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
@@ -77,6 +80,8 @@ impl OpenFrame {
         self.late_samples.extend(other.late_samples);
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
+        self.failed_retrievals.extend(other.failed_retrievals);
+        self.timely_views.extend(other.timely_views);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
         self.proof_delays.extend(other.proof_delays);
         self.timer_delays.extend(other.timer_delays);

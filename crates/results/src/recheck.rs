@@ -27,12 +27,7 @@ const FIRST_SEALED_VERSION: u32 = 3;
 ///
 /// Certificates and proofs are verified again. With stores, every payload is also rebuilt from the disks as they are
 /// now and executed again; without them, the recorded results of those steps are used. It changes no file.
-pub fn check_run<'a>(
-    directory: &RunDirectory,
-    backend: Arc<dyn Backend>,
-    sources: impl Into<CheckSources<'a>>,
-) -> Result<Summary> {
-    let sources = sources.into();
+pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: CheckSources) -> Result<Summary> {
     let Replay { reader, mut checker, report, seal: recorded_seal, holdings } =
         Replay::read(directory, backend.clone())?;
     let mut seal = Seal::new();

@@ -7,15 +7,16 @@ use crate::{
     checker::Checker,
     custody_auditor::CustodyAuditor,
     error::WithPath,
-    evidence::Entry,
+    evidence::{Entry, RetrievalAudit, SlotConditions},
     evidence_file::{EvidenceReader, EvidenceWriter, Header},
     files::RunFiles,
     recheck::seal::create_seal,
     schedule::ScheduleReader,
 };
-use slotsim_scenario::SharedFaultSchedule;
+use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, NodeId, Slot};
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -27,6 +28,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct RecorderOptions {
+    pub scenario: Scenario,
     pub config: Arc<Config>,
     /// Needs no secret keys.
     pub backend: Arc<dyn Backend>,
@@ -61,7 +63,7 @@ impl Recorder {
             checker: Checker::new(options.config.clone(), options.backend.clone(), options.slot_count),
             auditor: Auditor::new(options.backend.clone()),
             custody_auditor: CustodyAuditor::default(),
-            schedule: ScheduleReader::new(options.faults.clone()),
+            schedule: ScheduleReader::new(&options),
             files: None,
             checkpoint_time: Instant::now(),
             options,
@@ -166,6 +168,8 @@ impl Recorder {
         audit: &mut dyn Audit,
         report: EngineReport,
     ) -> Result<(Summary, Vec<SlotRow>)> {
+        let report =
+            EngineReport { dropped_faults: self.options.scenario.get_settings().dropped_faults.clone(), ..report };
         let has_ended = report.is_complete;
         if has_ended {
             collectors.into_iter().for_each(|collector| self.pending.absorb(collector));
@@ -195,8 +199,15 @@ impl Recorder {
         if let Some(trace) = self.files.as_mut().and_then(|files| files.trace.as_mut()) {
             trace.write_events(std::mem::take(&mut open_frame.traced))?;
         }
+        let timely_views = std::mem::take(&mut open_frame.timely_views);
+        let mut failed_retrievals = std::mem::take(&mut open_frame.failed_retrievals);
+        failed_retrievals.sort();
         let mut frame = open_frame.seal(self.checker.list_start_slots());
-        frame.faults = self.schedule.describe_faults(&self.options.config, &frame);
+        frame.faults = self.schedule.describe_faults(&frame);
+        let conditions = self.schedule.describe_conditions(&frame, &timely_views);
+        if conditions != SlotConditions::default() {
+            self.add_entry(Entry::Conditions(Box::new(conditions)))?;
+        }
         let saved_slot = self.checker.saved_slot;
         self.add_audit_entry(Entry::Frame(Box::new(frame)), audit)?;
         self.audit_chain(audit)?;
@@ -207,7 +218,22 @@ impl Recorder {
         if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
             self.add_audit_entry(Entry::Custody(custody), audit)?;
         }
+        for (node, slot, requested_at, failed_at) in failed_retrievals {
+            self.audit_retrieval(node, slot, requested_at..failed_at + 1, audit)?;
+        }
         Ok(())
+    }
+
+    /// Records the holders that `node` could reach during the `times` in which it failed to retrieve the payload of
+    /// `slot`. A request can join a retrieval that is under way, so the faults of one slot before it count too.
+    fn audit_retrieval(&mut self, node: NodeId, slot: Slot, times: Range<Nanos>, audit: &mut dyn Audit) -> Result<()> {
+        let Some(payload) = self.checker.chain.get_proven_payload(slot) else { return Ok(()) };
+        let start = (times.start - self.options.config.timing.slot_duration).max(0);
+        let probabilities = self.schedule.list_answer_probabilities(node, start..times.end);
+        let holders =
+            audit.get_shard_holders(payload).iter().map(|holder| (holder, probabilities[holder.as_usize()])).collect();
+        let first_slot = self.options.config.get_slot_at(start);
+        self.add_audit_entry(Entry::Retrieval(RetrievalAudit { node, slot, first_slot, holders }), audit)
     }
 
     /// Extends the verified chain to the reported slots, from the disks of nodes that reported them.

@@ -1,26 +1,60 @@
 //! What the checker takes from the fault schedule: labels and the limits of the fault model, and never an outcome.
 
-use crate::evidence::{Frame, MilestoneKind, SlotFaults};
-use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, SharedFaultSchedule};
-use slotsim_types::Config;
-use std::sync::Arc;
+use crate::{
+    RecorderOptions,
+    clocks::ClockHistory,
+    evidence::{Frame, MilestoneKind, SlotConditions, SlotFaults},
+};
+use slotsim_link::{NetworkEffect, NetworkRule};
+use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, SharedFaultSchedule, ValidatorFaults};
+use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+/// The retrievals that an engine's client requests in each slot that [`is_disrupted`].
+pub const DISRUPTED_RETRIEVAL_COUNT: u64 = 2;
+/// Nodes that return from a fault need about this long to catch up.
+const DISRUPTION_AFTERMATH_SLOTS: u64 = 2;
+
+/// Returns whether a fault that can hinder retrievals is active in `slot`, or has just ended.
+pub fn is_disrupted(schedule: &FaultSchedule, slot: Slot) -> bool {
+    use FaultKind::*;
+    let slots = ((slot - DISRUPTION_AFTERMATH_SLOTS).0..=slot.0).map(Slot);
+    let mut kinds = slots.flat_map(|slot| schedule.list_slot_faults(slot, None));
+    kinds.any(|kind| matches!(kind, Crash | Pause | DiskFull | Partition | Delay | Loss | FalseSync))
+}
 
 pub(crate) struct ScheduleReader {
+    config: Arc<Config>,
     faults: SharedFaultSchedule,
     /// The schedule whose Byzantine validators an earlier frame already lists.
     described_schedule: Option<Arc<FaultSchedule>>,
     node_actions: NodeActionCursor,
+    clocks: ClockHistory,
+    /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
+    pause_ends: BTreeMap<NodeId, Nanos>,
+    /// The Byzantine validators that have not misbehaved yet, and those that have.
+    dormant_byzantine: Bitmap,
+    active_byzantine: Bitmap,
 }
 
 impl ScheduleReader {
-    pub fn new(faults: SharedFaultSchedule) -> ScheduleReader {
-        let node_actions = NodeActionCursor::new(faults.load().clone());
-        ScheduleReader { faults, described_schedule: None, node_actions }
+    pub fn new(options: &RecorderOptions) -> ScheduleReader {
+        ScheduleReader {
+            config: options.config.clone(),
+            faults: options.faults.clone(),
+            described_schedule: None,
+            node_actions: NodeActionCursor::new(options.faults.load().clone()),
+            clocks: ClockHistory::new(options.scenario.clone()),
+            pause_ends: BTreeMap::new(),
+            dormant_byzantine: Bitmap::default(),
+            active_byzantine: Bitmap::default(),
+        }
     }
 
-    pub fn describe_faults(&mut self, config: &Config, frame: &Frame) -> SlotFaults {
+    /// Reads the schedule up to the end of `frame`.
+    pub fn describe_faults(&mut self, frame: &Frame) -> SlotFaults {
         use FaultKind::*;
-        let schedule = self.faults.load();
+        let (schedule, config) = (self.faults.load(), self.config.clone());
         let builder = frame.milestones.iter().find_map(|milestone| match milestone.kind {
             MilestoneKind::Proposed { builder } if milestone.block.slot == frame.slot => Some(builder),
             _ => None,
@@ -36,14 +70,83 @@ impl ScheduleReader {
         if !self.described_schedule.as_ref().is_some_and(|described| Arc::ptr_eq(described, &schedule)) {
             self.described_schedule = Some(Arc::clone(&schedule));
             faults.byzantine = config.iter_validators().filter(|&node| schedule.is_byzantine_validator(node)).collect();
+            self.dormant_byzantine = faults.byzantine.clone();
             self.node_actions.replace_schedule(Arc::clone(&schedule));
         }
-        // Two clocks that are each within half a slot of true time are within one slot of each other.
-        let max_offset = config.timing.slot_duration / 2;
-        let is_large_offset =
-            |action| matches!(action, NodeAction::SetClockOffset(offset) if offset.abs() > max_offset);
-        let actions = self.node_actions.take_actions(config.get_slot_start(frame.slot + 1));
-        faults.clock_offset = actions.filter(|timed| is_large_offset(timed.action)).map(|timed| timed.node).collect();
+        let is_active = |&node: &NodeId| schedule.get_validator_faults(frame.slot, node) != ValidatorFaults::default();
+        self.active_byzantine.union_with(&self.dormant_byzantine.iter().filter(is_active).collect());
+        self.dormant_byzantine = self.dormant_byzantine.subtract(&self.active_byzantine);
+        for timed in self.node_actions.take_actions(config.get_slot_start(frame.slot + 1) - 1) {
+            match timed.action {
+                NodeAction::SetClockOffset(offset) if config.is_validator(timed.node) => {
+                    self.clocks.set_offset(timed.node, timed.time, offset);
+                    // Two clocks that are each within half a slot of true time are within one slot of each other.
+                    if offset.abs() > config.timing.slot_duration / 2 {
+                        faults.clock_offset.insert(timed.node);
+                    }
+                }
+                NodeAction::Pause => _ = self.pause_ends.insert(timed.node, Nanos::MAX),
+                NodeAction::Resume | NodeAction::Crash => {
+                    self.pause_ends.entry(timed.node).and_modify(|end| *end = timed.time.min(*end));
+                }
+                _ => {}
+            }
+        }
         faults
+    }
+
+    /// Describes the frame of the latest call of `describe_faults`, in which validators froze `timely_views`.
+    pub fn describe_conditions(&mut self, frame: &Frame, timely_views: &[(NodeId, FrozenView)]) -> SlotConditions {
+        let start = self.config.get_slot_start(frame.slot);
+        self.clocks.add_releases(frame);
+        let mut late_views: BTreeMap<BlockRef, Bitmap> = BTreeMap::new();
+        for (validator, view) in
+            timely_views.iter().filter(|(node, view)| self.clocks.is_late(&self.config, *node, view))
+        {
+            late_views.entry(view.block).or_default().insert(*validator);
+        }
+        SlotConditions {
+            dormant_byzantine: self.dormant_byzantine.clone(),
+            paused: self.pause_ends.keys().copied().filter(|&node| self.was_paused_since(node, start)).collect(),
+            slow_clocks: self.clocks.list_slow_clocks(start),
+            late_views,
+        }
+    }
+
+    fn was_paused_since(&self, node: NodeId, time: Nanos) -> bool {
+        self.pause_ends.get(&node).is_some_and(|&end| end > time)
+    }
+
+    /// Returns, for each validator, the lowest probability during `times` that the injected faults let it answer a
+    /// request of `node`. An answer that they delay by more than the delay bound counts as none.
+    pub fn list_answer_probabilities(&self, node: NodeId, times: Range<Nanos>) -> Vec<f64> {
+        let schedule = self.faults.load();
+        let rule_sets: Vec<_> =
+            schedule.iter_change_times(times.clone()).map(|time| schedule.list_network_rules(time..time + 1)).collect();
+        let get_probability = |validator| {
+            if self.was_paused_since(node, times.start) || self.was_paused_since(validator, times.start) {
+                return 0.0;
+            }
+            let probabilities = rule_sets.iter().map(|rules| self.compute_answer_probability(rules, node, validator));
+            probabilities.filter(|_| validator != node).fold(1.0, f64::min)
+        };
+        self.config.iter_validators().map(get_probability).collect()
+    }
+
+    fn compute_answer_probability(&self, rules: &[NetworkRule], node: NodeId, validator: NodeId) -> f64 {
+        let (mut probability, mut delay) = (1.0, 0);
+        for (from, to) in [(node, validator), (validator, node)] {
+            for rule in rules.iter().filter(|rule| rule.applies_to(from, to)) {
+                match rule.effect {
+                    NetworkEffect::Partition => return 0.0,
+                    NetworkEffect::Delay(amount) => delay += amount,
+                    NetworkEffect::Loss { parts_per_billion } => {
+                        probability *= 1.0 - f64::from(parts_per_billion) / 1e9
+                    }
+                }
+            }
+        }
+        let timing = &self.config.timing;
+        if delay > timing.slot_duration - timing.observation_deadline { 0.0 } else { probability }
     }
 }

@@ -45,6 +45,7 @@ pub struct Partition<'a> {
     network_conditions: IntervalCache<NetworkConditions>,
     replicas: Replicas,
     chain: Arc<Mutex<SharedChain>>,
+    client_requests: Vec<client::ClientRequest>,
     pub collector: Collector,
     observer: Option<Observer<'a>>,
     /// The events until the next batch of prefetches.
@@ -77,6 +78,7 @@ impl<'a> Partition<'a> {
             network_conditions: IntervalCache::default(),
             replicas: Replicas::default(),
             chain: Arc::default(),
+            client_requests: Vec::new(),
             collector,
             observer,
             prefetch_countdown: 0,
@@ -122,7 +124,8 @@ impl<'a> Partition<'a> {
         };
         self.collector.record_measurement(self.setup.config.get_slot_start(slot), traffic);
         self.load_fault_actions(self.setup.config.get_slot_start(slot + 1));
-        self.schedule_client_request(slot + 1);
+        self.expire_client_requests(slot);
+        self.schedule_client_requests(slot + 1);
         image.chain = self.chain.clone();
         image.event_count = self.event_count;
         image.nodes.clear();

@@ -80,6 +80,7 @@ impl Setup {
 
     pub fn create_recorder_options(&self) -> RecorderOptions {
         RecorderOptions {
+            scenario: self.scenario.clone(),
             config: self.config.clone(),
             backend: self.backend.clone(),
             slot_count: self.slot_count,

@@ -158,10 +158,10 @@ impl EventSource for RemoteEvents {
         self.latest_time
     }
 
-    fn has_recent_outage(&self) -> bool {
-        (0..self.buffers.len()).any(|index| {
-            let has_failed = |(failed_at, _): &(Instant, _)| failed_at.elapsed() < OUTAGE_AFTERMATH;
-            !self.fleet.is_lost(index) && self.fleet.get_contact(index).failure.as_ref().is_some_and(has_failed)
-        })
+    fn list_unreachable_nodes(&self) -> Vec<NodeId> {
+        let has_failed = |(failed_at, _): &(Instant, _)| failed_at.elapsed() < OUTAGE_AFTERMATH;
+        let hosts = self.buffers.iter().enumerate();
+        let hosts = hosts.filter(|&(index, _)| self.fleet.get_contact(index).failure.as_ref().is_some_and(has_failed));
+        hosts.flat_map(|(_, buffer)| buffer.lock().queues.keys().copied().collect::<Vec<_>>()).collect()
     }
 }

@@ -1,14 +1,8 @@
 //! Promise 3: every proven payload stays retrievable while up to a third of the validators are down.
 
-use super::{Checker, describe_node};
-use crate::{
-    RetrievalResult,
-    evidence::{CounterKind, Frame, PayloadAudit},
-};
+use super::Checker;
+use crate::evidence::PayloadAudit;
 use slotsim_types::{Bitmap, Slot};
-
-/// A retrieval may take this many slots, so its failure is excused by a fault up to this long before.
-const RETRIEVAL_WINDOW_SLOTS: u64 = 16;
 
 const FINAL_HOLDINGS: &str = "final_holdings";
 
@@ -101,60 +95,5 @@ impl Checker {
             );
             self.promises.availability.add_violation(slot, message);
         }
-    }
-
-    /// Records the faults and queue drops of `frame` that can excuse a failed retrieval or a slow recovery.
-    pub(super) fn record_impairments(&mut self, frame: &Frame) {
-        if frame.faults.is_communication_impaired {
-            self.impaired_slot = Some(frame.slot);
-        }
-        if frame.get_queue_drop_count() > Some(0) {
-            self.queue_drop_slot = Some(frame.slot);
-        }
-        self.retrieval_drop_slots.retain(|_, drop_slot| *drop_slot + RETRIEVAL_WINDOW_SLOTS >= frame.slot);
-        for (&(slot, kind), &count) in &frame.counters {
-            if kind == CounterKind::RetrievalQueueDrops && count > 0 {
-                self.retrieval_drop_slots.insert(slot, frame.slot);
-            }
-        }
-    }
-
-    /// A wrong payload from an honest node is always a violation, and a failure is one within the fault model.
-    pub(super) fn check_retrievals(&mut self, frame: &Frame) {
-        for &(node, slot, result) in frame.retrievals.iter().filter(|(node, ..)| !self.byzantine.contains(*node)) {
-            self.promises.availability.add_examined("client_retrievals", 1);
-            let name = describe_node(&self.config, node);
-            let message = match result {
-                RetrievalResult::Wrong => format!("{name} returned a wrong payload to a client"),
-                RetrievalResult::Failed if self.is_retrieval_promised(node, slot) => {
-                    format!("{name} failed to return the payload in slot {}, with at most a third down", frame.slot)
-                }
-                RetrievalResult::Failed => {
-                    self.promises.availability.add_examined("excused_retrievals", 1);
-                    continue;
-                }
-                RetrievalResult::Correct => continue,
-            };
-            self.promises.availability.add_violation(slot, message);
-        }
-    }
-
-    fn is_retrieval_promised(&self, node: slotsim_types::NodeId, slot: Slot) -> bool {
-        let is_recent =
-            |slot: Option<Slot>| slot.is_some_and(|slot| slot + RETRIEVAL_WINDOW_SLOTS >= self.current_slot);
-        let was_down = |state: &super::NodeState| state.is_down || is_recent(state.restart_slot);
-        let down_count = self.count_validators(|node, state| {
-            was_down(state) || state.has_lost_disk_since(slot) || self.byzantine.contains(node)
-        });
-        // A full queue that accepts the node's requests or their responses still delays them beyond their timeouts.
-        let can_retrieve = |state: &super::NodeState| {
-            !was_down(state) && state.saved_slot >= slot && !is_recent(state.queue_drop_slot)
-        };
-        self.nodes.get(node.as_usize()).is_some_and(can_retrieve)
-            && self.chain.get_proven_payload(slot).is_some()
-            && self.is_retained(slot)
-            && !is_recent(self.impaired_slot)
-            && !self.retrieval_drop_slots.contains_key(&slot)
-            && down_count <= self.config.validator_count as usize / 3
     }
 }

@@ -13,6 +13,7 @@ mod findings;
 mod nodes;
 mod reasons;
 mod recovery;
+mod retrievals;
 mod rows;
 mod signing;
 mod stalls;
@@ -31,7 +32,8 @@ pub(crate) use custody::DiskLoss;
 pub use findings::Findings;
 use nodes::NodeState;
 use recovery::RecoveryCounts;
-use slotsim_types::{Backend, Bitmap, Config, NodeId, Slot};
+use retrievals::Retrievals;
+use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
 use stalls::Stalls;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -46,6 +48,7 @@ pub struct Progress {
     /// Of the rows written so far, which trail `saved_slot` by a few slots.
     pub outcomes: Outcomes,
     pub has_violation: bool,
+    pub has_down_node: bool,
     /// Every honest node that is up has saved the run's last slot and has finished recovering, so the run may end.
     pub is_settled: bool,
 }
@@ -78,8 +81,9 @@ pub(crate) struct Checker {
     impaired_slot: Option<Slot>,
     /// The last slot in which the full queue of a modelled link dropped any message.
     queue_drop_slot: Option<Slot>,
-    /// By a payload's slot, the last slot in which one dropped a message of its retrieval, if that is recent.
-    retrieval_drop_slots: BTreeMap<Slot, Slot>,
+    retrievals: Retrievals,
+    /// For the blocks whose rows are not final, the validators that were timely only on a clock that was behind.
+    late_views: BTreeMap<BlockRef, Bitmap>,
     /// Those of the latest frame, and those of the next one.
     conditions: SlotConditions,
     next_conditions: SlotConditions,
@@ -120,7 +124,8 @@ impl Checker {
             clock_offset: Bitmap::default(),
             impaired_slot: None,
             queue_drop_slot: None,
-            retrieval_drop_slots: BTreeMap::new(),
+            retrievals: Retrievals::default(),
+            late_views: BTreeMap::new(),
             conditions: SlotConditions::default(),
             next_conditions: SlotConditions::default(),
             excesses: Vec::new(),
@@ -149,6 +154,7 @@ impl Checker {
             Entry::Holdings(holdings) => {
                 holdings.iter().for_each(|(slot, holders)| self.check_final_holders(*slot, holders))
             }
+            Entry::Retrieval(audit) => self.check_failed_retrieval(audit),
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::Conditions(conditions) => self.next_conditions = (**conditions).clone(),
             Entry::End(_) | Entry::Seal(_) => {}
@@ -162,6 +168,7 @@ impl Checker {
             saved_slot: self.saved_slot,
             outcomes: self.statistics.slots.outcomes,
             has_violation: self.promises.iter().any(|(_, promise)| promise.status == PromiseStatus::Violated),
+            has_down_node: self.nodes.iter().any(|state| state.is_down),
             is_settled: self.saved_slot >= last_slot
                 && nodes.all(|(_, state)| state.saved_slot >= last_slot && !state.is_recovering),
         }
@@ -169,6 +176,7 @@ impl Checker {
 
     /// Makes the remaining rows final and runs the checks that concern the end of the run.
     pub fn finish(&mut self, report: EngineReport) -> Summary {
+        self.check_unaudited_retrievals();
         self.finalize_rows(Slot(u64::MAX));
         self.check_unverified_reports(report.is_complete);
         if report.is_complete {
@@ -226,12 +234,14 @@ impl Checker {
     }
 
     fn apply_frame(&mut self, frame: &Frame) {
+        self.check_unaudited_retrievals();
         if frame.slot != self.next_frame_slot {
             let message = format!("the evidence continues with slot {}", frame.slot);
             self.promises.agreement.add_missing_data(self.next_frame_slot, message);
         }
         (self.current_slot, self.next_frame_slot) = (frame.slot, frame.slot + 1);
         self.conditions = std::mem::take(&mut self.next_conditions);
+        self.record_slow_clocks();
         self.byzantine.union_with(&frame.faults.byzantine);
         self.clock_offset.union_with(&frame.faults.clock_offset);
         let mut absent_candidates = self.list_candidates(frame.slot, |state| state.is_absent(frame.slot));

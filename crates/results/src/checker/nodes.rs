@@ -20,11 +20,13 @@ pub(super) struct NodeState {
     /// The disk lost data since the node last started.
     has_pending_disk_loss: bool,
     pub restart_slot: Option<Slot>,
+    /// The last slot in which the validator's clock was behind by more than `clock_skew`.
+    pub slow_clock_slot: Option<Slot>,
     pub disk_loss_slot: Option<Slot>,
     /// When the node restarted after that loss, its disk had nothing of this slot or a later one.
     pub first_absent_slot: Option<Slot>,
-    /// The last slot in which a queue of the node's modelled link dropped a message.
-    pub queue_drop_slot: Option<Slot>,
+    /// The last slot in which a queue of the node's modelled link dropped a message, or its host was unreachable.
+    cut_off_slot: Option<Slot>,
     /// The first slot in which the validator signs after its latest restart.
     first_signing_slot: Slot,
     /// The highest slot of a block that the validator has signed for.
@@ -36,6 +38,14 @@ impl NodeState {
     /// Returns whether the node cannot propose in `slot` (R1).
     pub fn is_absent(&self, slot: Slot) -> bool {
         self.is_down || self.is_recovering || slot < self.first_signing_slot
+    }
+
+    pub fn was_down_since(&self, slot: Slot) -> bool {
+        self.is_down || self.restart_slot >= Some(slot)
+    }
+
+    pub fn was_cut_off_since(&self, slot: Slot) -> bool {
+        self.is_unobserved || self.cut_off_slot >= Some(slot)
     }
 
     pub fn has_lost_disk_since(&self, slot: Slot) -> bool {
@@ -106,8 +116,8 @@ impl Checker {
                         }
                         Action::ViewFrozen(report) if is_honest => state.signing.add_view(report.block, report.view),
                         Action::PrevoteWithheld { .. } => None,
-                        Action::QueueFull => {
-                            state.queue_drop_slot = Some(frame.slot);
+                        Action::QueueFull | Action::Unreachable => {
+                            state.cut_off_slot = Some(frame.slot);
                             None
                         }
                         _ => {

@@ -1,7 +1,7 @@
 //! Promise 5: every restarted honest node catches up to the same records.
 
 use super::{Checker, describe_node};
-use crate::{RecoveryTimes, statistics::compute_percentiles};
+use crate::{RecoveryTimes, evidence::Frame, statistics::compute_percentiles};
 use slotsim_types::Slot;
 use std::collections::BTreeMap;
 
@@ -25,6 +25,16 @@ impl RecoveryCounts {
 }
 
 impl Checker {
+    /// Records the faults and queue drops of `frame`, after which a node may need longer to recover.
+    pub(super) fn record_impairments(&mut self, frame: &Frame) {
+        if frame.faults.is_communication_impaired {
+            self.impaired_slot = Some(frame.slot);
+        }
+        if frame.get_queue_drop_count() > Some(0) {
+            self.queue_drop_slot = Some(frame.slot);
+        }
+    }
+
     /// Notes, at the end of a frame, which nodes have caught up.
     pub(super) fn update_recovery(&mut self) {
         for state in self.nodes.iter_mut().filter(|state| state.is_catching_up && !state.is_down) {

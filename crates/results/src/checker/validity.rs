@@ -4,9 +4,10 @@ use super::{
     Checker,
     activity::{BlockActivity, SlotActivity},
     describe_node,
+    fault_model::describe_validators,
 };
-use crate::evidence::ViewReport;
-use slotsim_types::{Bitmap, Block, Digest, ProofClaim, Record, SigningDomain, Slot, View};
+use crate::evidence::{MilestoneKind, ViewReport};
+use slotsim_types::{Bitmap, Block, BlockRef, Digest, ProofClaim, Record, SigningDomain, Slot, View};
 
 /// The only voting rule that promises never to drop a proof which Q non-faulty validators had on time.
 const VIEW_MERGE: &str = "view-merge";
@@ -69,19 +70,50 @@ impl Checker {
         activity: &SlotActivity,
         block: &BlockActivity,
     ) -> bool {
-        let is_on_time = self.count_honest(&block.confirmed_timely) > 0 || self.has_restored_view(record.slot, block);
-        let validity = &mut self.promises.validity;
+        let reference = BlockRef { slot: record.slot, id: block.id };
+        let is_on_time = self.count_honest(&self.list_timely_validators(reference, block)) > 0
+            || self.has_restored_view(record.slot, block);
         if !is_on_time {
-            validity.add_violation(record.slot, "late proof accepted: no honest validator was timely".into());
+            self.add_late_proof(record.slot, block);
         }
         match activity.audit.as_ref().and_then(|audit| audit.post_state) {
             Some(root) => self.check_post_state(record.slot, root, record.post_state),
             None => {
                 let message = "the payload was not executed, because it or an earlier one was not rebuilt";
-                validity.add_missing_data(record.slot, message.into());
+                self.promises.validity.add_missing_data(record.slot, message.into());
             }
         }
         is_on_time
+    }
+
+    /// Returns the validators that froze a `timely` view with arrival times to match, on their clocks and in true time.
+    fn list_timely_validators(&self, reference: BlockRef, block: &BlockActivity) -> Bitmap {
+        block.confirmed_timely.subtract(self.late_views.get(&reference).unwrap_or(&Bitmap::default()))
+    }
+
+    fn add_late_proof(&mut self, slot: Slot, block: &BlockActivity) {
+        let slow_clocks = self.list_validators(|node, state| {
+            (block.timely.contains(node) || block.timely_observers.contains(node))
+                && state.slow_clock_slot >= Some(slot)
+        });
+        let cause = match slow_clocks.is_empty() {
+            true => "no honest validator was timely".into(),
+            false => {
+                format!("it was on time only for {}", describe_validators(&slow_clocks, "whose clocks were behind"))
+            }
+        };
+        self.promises.validity.add_violation(slot, format!("late proof accepted: {cause}"));
+    }
+
+    /// Takes the slow clocks of the current frame, and the views that they made timely.
+    pub(super) fn record_slow_clocks(&mut self) {
+        for node in self.conditions.slow_clocks.iter() {
+            self.nodes[node.as_usize()].slow_clock_slot = Some(self.current_slot);
+        }
+        self.late_views.retain(|block, _| block.slot > self.final_slot);
+        for (&block, validators) in &self.conditions.late_views {
+            self.late_views.entry(block).or_default().union_with(validators);
+        }
     }
 
     pub(super) fn check_post_state(&mut self, slot: Slot, executed_root: Digest, saved_root: Digest) {
@@ -94,8 +126,9 @@ impl Checker {
 
     /// Checks a no-op slot, and returns whether Q non-faulty validators had its proof on time.
     pub(super) fn check_noop_slot(&mut self, slot: Slot, block: &BlockActivity) -> bool {
+        let timely = self.list_timely_validators(BlockRef { slot, id: block.id }, block);
         let timely_count = self.count_validators(|node, state| {
-            block.confirmed_timely.contains(node) && !self.byzantine.contains(node) && !state.has_lost_disk_since(slot)
+            timely.contains(node) && !self.byzantine.contains(node) && !state.has_lost_disk_since(slot)
         });
         let is_dropped = timely_count >= self.quorum;
         if is_dropped && self.config.voting_rule.name == VIEW_MERGE {
@@ -105,12 +138,16 @@ impl Checker {
         is_dropped
     }
 
-    /// A crash can fall between a view's write and its report. The view then shows only in later observations.
+    /// A crash can fall between a view's write and its report. The view then shows only in later observations, without
+    /// arrival times, so that of a slow clock counts only if the proof was released by the deadline.
     fn has_restored_view(&self, slot: Slot, block: &BlockActivity) -> bool {
+        let is_released_late =
+            block.get_milestone_time(MilestoneKind::ProofPublished) > Some(self.config.get_observation_deadline(slot));
         block.timely_observers.iter().any(|node| {
-            let has_restarted =
-                self.nodes[node.as_usize()].restart_slot.is_some_and(|restart_slot| restart_slot >= slot);
-            has_restarted && !block.viewers.contains(node) && !self.byzantine.contains(node)
+            let state = &self.nodes[node.as_usize()];
+            let is_trusted =
+                !(self.byzantine.contains(node) || is_released_late && state.slow_clock_slot >= Some(slot));
+            is_trusted && state.restart_slot >= Some(slot) && !block.viewers.contains(node)
         })
     }
 }

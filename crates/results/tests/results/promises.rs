@@ -322,37 +322,88 @@ fn payload_lost_outside_the_fault_model_is_a_violation() {
     assert_eq!(summary.fault_model_exceeded_in_slot, Some(5));
 }
 
-#[test]
-fn retrieval_may_fail_only_outside_the_fault_model_and_never_be_wrong() {
-    let create_run = |settings, result| {
-        let mut run = create_run_with_settings(settings);
-        run.add_measurement(get_time(8, 0), 0, Measurement::Retrieval { node: NodeId(0), slot: Slot(2), result });
+/// Node 0 requests the payload of slot 2 in slot 10, and the request ends in slot 11.
+fn add_retrieval(run: &mut Run, result: RetrievalResult) {
+    let retrieval = Measurement::Retrieval { node: NodeId(0), slot: Slot(2), result, requested_at: get_time(10, 0) };
+    run.add_measurement(get_time(11, 0), 0, retrieval);
+}
+
+/// Asserts that a wrong payload is a violation in the run of `create_run`, and a failure unless it `is_excused`.
+#[track_caller]
+fn assert_retrieval_verdicts(create_run: impl Fn() -> Run, is_excused: bool) {
+    let create_run = |result| {
+        let mut run = create_run();
+        add_retrieval(&mut run, result);
         run
     };
-    let partition = "[[faults]]\nkind = 'partition'\ngroups = [{ validators = '0' }]\nslots = '7'";
-    assert_holds(create_run("", RetrievalResult::Correct));
-    assert_holds(create_run(partition, RetrievalResult::Failed));
-    assert_violation(create_run("", RetrievalResult::Failed), "availability", 2, "failed to return");
-    assert_violation(create_run(partition, RetrievalResult::Wrong), "availability", 2, "wrong payload");
+    assert_holds(create_run(RetrievalResult::Correct));
+    assert_violation(create_run(RetrievalResult::Wrong), "availability", 2, "wrong payload");
+    match is_excused {
+        true => assert_holds(create_run(RetrievalResult::Failed)),
+        false => assert_violation(create_run(RetrievalResult::Failed), "availability", 2, "failed to return"),
+    }
 }
 
 #[test]
-fn retrieval_may_fail_only_after_a_queue_drop_of_its_node_or_payload() {
-    // Node 0 retrieves the payload of slot 2 in slot 20.
-    let create_run = |(node, retrieval_slot, drop_slot): (u32, Option<u64>, u64), result| {
-        let (mut run, retrieval_slot) = (Run::new(OUTCOMES), retrieval_slot.map(Slot));
-        let drops = Measurement::QueueDrops { node: NodeId(node), retrieval_slot, message_count: 1 };
-        run.add_measurement(get_time(drop_slot, 0), node, drops);
-        run.add_measurement(get_time(20, 0), 0, Measurement::Retrieval { node: NodeId(0), slot: Slot(2), result });
-        run
-    };
-    for drop in [(1, Some(2), 4), (1, Some(2), 20), (0, None, 4), (0, None, 20)] {
-        assert_holds(create_run(drop, RetrievalResult::Failed));
-        assert_violation(create_run(drop, RetrievalResult::Wrong), "availability", 2, "wrong payload");
+fn retrieval_may_fail_only_while_faults_leave_fewer_than_w_holders_reachable() {
+    assert_retrieval_verdicts(|| Run::new(OUTCOMES), false);
+    for (kind, slots, keys, is_excused) in [
+        ("partition", "10", "groups = [{ validators = '0-2' }]", true),
+        ("partition", "10", "groups = [{ validators = '0-3' }]", false),
+        ("partition", "10", "groups = [{ validators = '1-7' }]\none_way = true", true),
+        ("partition", "8", "groups = [{ validators = '0-2' }]", false),
+        ("partition", "12", "groups = [{ validators = '0-2' }]", false),
+        ("pause", "10", "validators = '0-0'", true),
+        ("pause", "10", "validators = '1-7'", true),
+        ("pause", "10", "validators = '1-6'", false),
+        ("pause", "8", "validators = 'all'", false),
+        ("delay", "10", "amount = '151ms'", true),
+        ("delay", "10", "amount = '150ms'", false),
+        ("loss", "10", "amount = '30%'", true),
+        ("loss", "10", "amount = '5%'", false),
+        ("false-sync", "1", "validators = '1-7'", true),
+        ("clock-offset", "10", "validators = 'all'\namount = '1s'", false),
+        ("slow-disk", "10", "validators = 'all'\namount = '1s'", false),
+    ] {
+        let settings = format!("[[faults]]\nkind = '{kind}'\nslots = '{slots}'\n{keys}");
+        assert_retrieval_verdicts(|| create_run_with_settings(&settings), is_excused);
     }
-    // More than 16 slots before the failure, after it, and on another node's link without that payload.
-    for drop in [(0, Some(2), 3), (0, Some(2), 21), (1, Some(3), 20), (1, None, 20)] {
-        assert_violation(create_run(drop, RetrievalResult::Failed), "availability", 2, "failed to return");
+}
+
+#[test]
+fn retrieval_needs_w_holders_that_are_up_and_whose_links_drop_nothing() {
+    let create_drops = |node| Measurement::QueueDrops { node, retrieval_slot: Some(Slot(2)), message_count: 1 };
+    let measurements: [fn(NodeId) -> Measurement; 2] = [create_drops, Measurement::NodeUnreachable];
+    // Validators 0 to 6 hold a shard.
+    let cases = [
+        (0..1, 10, true),
+        (1..5, 10, true),
+        (1..4, 10, false),
+        (4..10, 10, false),
+        (0..10, 8, false),
+        (0..10, 12, false),
+    ];
+    for (create_measurement, (nodes, slot, is_excused)) in
+        measurements.into_iter().flat_map(|it| cases.clone().map(|case| (it, case)))
+    {
+        let create_run = || {
+            let mut run = Run::new(OUTCOMES);
+            run.disks.holders.insert(Slot(2), create_bitmap(0..7));
+            nodes
+                .clone()
+                .for_each(|node| run.add_measurement(get_time(slot, 0), node, create_measurement(NodeId(node))));
+            run
+        };
+        assert_retrieval_verdicts(create_run, is_excused);
+    }
+    for (down_count, restart_slot, is_excused) in [(7, 10, true), (6, 10, false), (7, 8, false)] {
+        let create_run = || {
+            let mut run = Run::new(OUTCOMES);
+            (1..=down_count)
+                .for_each(|node| run.restart_node(node, restart_slot, restart_slot, restart_slot - 2, false));
+            run
+        };
+        assert_retrieval_verdicts(create_run, is_excused);
     }
 }
 
@@ -368,8 +419,7 @@ fn late_payload_does_not_excuse_a_failed_retrieval() {
         }
         true
     });
-    let result = RetrievalResult::Failed;
-    run.add_measurement(get_time(10, 0), 0, Measurement::Retrieval { node: NodeId(0), slot: Slot(2), result });
+    add_retrieval(&mut run, RetrievalResult::Failed);
     assert_violation(run, "availability", 2, "failed to return");
 }
 

@@ -87,6 +87,7 @@ impl Run {
             slot_count,
             faults: scenario.create_shared_fault_schedule(),
             trace: scenario.get_trace_filter().cloned(),
+            scenario,
         };
         let mut run = Run { options, inputs: Vec::new(), disks: Disks::default() };
         run.script_slots(&format!("{outcomes}{}", "p".repeat(EXTRA_SLOT_COUNT)), alter_header);

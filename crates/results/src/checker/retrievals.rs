@@ -1,0 +1,94 @@
+//! Judges clients' retrievals. Wrong bytes are always a violation, and so is a failure of a node that could reach W
+//! holders of the payload's shards.
+
+use super::{Checker, describe_node, nodes::NodeState};
+use crate::{
+    RetrievalResult,
+    evidence::{Frame, RetrievalAudit},
+};
+use slotsim_types::{NodeId, Slot};
+
+/// Under message loss, the answers to one round of requests must reach W at this many standard deviations below their mean.
+const ANSWER_DEVIATION_COUNT: f64 = 3.0;
+/// No retrieval takes longer.
+const MAX_RETRIEVAL_SLOTS: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Retrievals {
+    /// The asked node and the payload's slot, for each failure of the latest frame whose audit is yet to come.
+    pending_failures: Vec<(NodeId, Slot)>,
+    /// The last slot with a fault that drops or holds messages.
+    disruption_slot: Option<Slot>,
+}
+
+impl Checker {
+    pub(super) fn check_retrievals(&mut self, frame: &Frame) {
+        if frame.faults.iter_kinds().any(|kind| matches!(kind, "partition" | "delay" | "loss" | "pause")) {
+            self.retrievals.disruption_slot = Some(frame.slot);
+        }
+        for &(node, slot, result) in frame.retrievals.iter().filter(|(node, ..)| !self.byzantine.contains(*node)) {
+            self.promises.availability.add_examined("client_retrievals", 1);
+            match result {
+                RetrievalResult::Correct => {}
+                RetrievalResult::Failed => self.retrievals.pending_failures.push((node, slot)),
+                RetrievalResult::Wrong => {
+                    let message = format!("{} returned a wrong payload to a client", describe_node(&self.config, node));
+                    self.promises.availability.add_violation(slot, message);
+                }
+            }
+        }
+    }
+
+    pub(super) fn check_failed_retrieval(&mut self, audit: &RetrievalAudit) {
+        let failures = &mut self.retrievals.pending_failures;
+        let Some(index) = failures.iter().position(|&failure| failure == (audit.node, audit.slot)) else { return };
+        failures.remove(index);
+        let is_cut_off = |node: NodeId| self.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
+        let is_reachable = |&holder: &NodeId| {
+            holder == audit.node
+                || !(self.byzantine.contains(holder)
+                    || self.nodes[holder.as_usize()].was_down_since(audit.first_slot)
+                    || is_cut_off(holder)
+                    || is_cut_off(audit.node))
+        };
+        let probabilities =
+            audit.holders.iter().filter(|(holder, _)| is_reachable(holder)).map(|&(_, probability)| probability);
+        let mean: f64 = probabilities.clone().sum();
+        let variance: f64 = probabilities.map(|probability| probability * (1.0 - probability)).sum();
+        let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
+        let circumstance =
+            format!("although it could reach {reachable_count} holders and needed {}", self.witness_threshold);
+        self.add_failure(audit.node, audit.slot, (reachable_count >= self.witness_threshold).then_some(&circumstance));
+    }
+
+    /// Judges the failures that have no audit, as in evidence before version 3. Their holders, duration and links are
+    /// unknown, so each is a violation only if even the least favourable ones leave W holders.
+    pub(super) fn check_unaudited_retrievals(&mut self) {
+        let first_slot = self.current_slot - MAX_RETRIEVAL_SLOTS;
+        for (node, slot) in std::mem::take(&mut self.retrievals.pending_failures) {
+            let absent_count = self.count_validators(|validator, state| {
+                state.was_down_since(first_slot)
+                    || state.has_lost_disk_since(slot)
+                    || self.byzantine.contains(validator)
+            });
+            let could_answer = |state: &NodeState| !state.was_down_since(first_slot) && state.saved_slot >= slot;
+            let could_retrieve = self.nodes.get(node.as_usize()).is_some_and(could_answer)
+                && self.retrievals.disruption_slot.max(self.queue_drop_slot) < Some(first_slot)
+                && self.quorum >= absent_count + self.witness_threshold;
+            self.add_failure(node, slot, could_retrieve.then_some("with at most a third down"));
+        }
+    }
+
+    /// `circumstance` is `None` if the node could not reach W holders.
+    fn add_failure(&mut self, node: NodeId, slot: Slot, circumstance: Option<&str>) {
+        match circumstance.filter(|_| self.chain.get_proven_payload(slot).is_some() && self.is_retained(slot)) {
+            Some(circumstance) => {
+                let name = describe_node(&self.config, node);
+                let message =
+                    format!("{name} failed to return the payload in slot {}, {circumstance}", self.current_slot);
+                self.promises.availability.add_violation(slot, message);
+            }
+            None => self.promises.availability.add_examined("excused_retrievals", 1),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The checker reports what happened, also outside the fault model, and excuses only what a node could not do.
+
+mod common;
+
+use common::{create_scenario, format_fault};
+use slotsim_results::{ExcessCause, PromiseStatus, StallCause, Summary};
+use slotsim_types::{BackgroundJob, Context, Input, Message, Node, Output, Slot, Status};
+use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
+use std::sync::Arc;
+
+/// Runs 10 validators, of which W = 4 and Q = 7.
+fn run_faults(tables: &[String], node_wrapper: Option<NodeWrapper>) -> Summary {
+    let options = RunOptions { node_wrapper, ..Default::default() };
+    run_in_memory(&create_scenario(1, 10, &tables.concat()), options).unwrap().summary
+}
+
+fn format_disk_loss(validators: &str, slots: &str) -> String {
+    format_fault("crash", slots, &format!("validators = '{validators}'\ndisk = 'empty'"))
+}
+
+/// A node without the outputs for which `is_dropped` holds.
+struct FilteredNode {
+    node: Box<dyn Node>,
+    is_dropped: fn(Slot, &Output) -> bool,
+}
+
+impl Node for FilteredNode {
+    fn handle_input(&mut self, context: &mut Context, input: Input) {
+        self.node.handle_input(context, input);
+        let slot = context.get_slot();
+        context.outputs.retain(|output| !(self.is_dropped)(slot, output));
+    }
+
+    fn get_status(&self) -> Status {
+        self.node.get_status()
+    }
+}
+
+fn drop_outputs(is_dropped: fn(Slot, &Output) -> bool) -> Option<NodeWrapper> {
+    Some(Arc::new(move |_, node| Box::new(FilteredNode { node, is_dropped })))
+}
+
+fn is_shard_request(_: Slot, output: &Output) -> bool {
+    matches!(output, Output::Send { message: Message::ShardRequest(_), .. })
+}
+
+#[test]
+fn promise_without_a_subject_is_not_exercised() {
+    let list_unexercised = |summary: &Summary| -> Vec<_> {
+        summary.promises.iter().filter(|(_, promise)| !promise.is_exercised).map(|(name, _)| name).collect()
+    };
+    let summary = run_faults(&[], None);
+    assert_eq!((summary.get_exit_status(), list_unexercised(&summary)), (0, vec!["recovery"]));
+    assert!(summary.to_string().contains("recovery      not exercised"), "{summary}");
+    assert!(list_unexercised(&run_faults(&[format_fault("crash", "9", "validators = '0-0'")], None)).is_empty());
+
+    let summary = run_faults(&["[prover]\ncost = '1s'".into()], None);
+    assert_eq!(list_unexercised(&summary), ["validity", "availability", "recovery"]);
+}
+
+#[test]
+fn emptying_every_disk_loses_every_saved_payload() {
+    let summary = run_faults(&[format_disk_loss("all", "20")], None);
+    // Slot 18 was the last one saved. The disks are emptied at the restart.
+    assert_eq!((summary.get_exit_status(), summary.lost_payload_count), (1, 18), "{summary}");
+    assert_eq!(summary.fault_model_exceeded_in_slot, Some(21));
+    assert!(summary.fault_model_excesses[0].message.contains("validators 0-9"), "{summary}");
+    assert!(summary.promises.availability.violations.iter().map(|finding| finding.slot).take(18).eq(1..=18));
+}
+
+#[test]
+fn payload_that_is_lost_and_then_expires_still_counts() {
+    let summary =
+        run_faults(&["[protocol]\ncustody_retention_slots = 8\n".into(), format_disk_loss("0-6", "20")], None);
+    assert_eq!((summary.get_exit_status(), summary.lost_payload_count), (1, 7), "{summary}");
+}
+
+#[test]
+fn disk_loss_counts_until_its_shards_are_repaired() {
+    let losses = [format_disk_loss("0-2", "10"), format_disk_loss("3-5", "20"), format_disk_loss("6-8", "30")];
+    let summary = run_faults(&losses, None);
+    assert_eq!((summary.get_exit_status(), summary.fault_model_exceeded_in_slot), (0, None), "{summary}");
+
+    let is_repair = |_, output: &Output| matches!(output, Output::Background(BackgroundJob::StoreShards(_)));
+    let summary = run_faults(&losses, drop_outputs(is_repair));
+    assert_eq!((summary.get_exit_status(), summary.fault_model_exceeded_in_slot), (1, Some(21)), "{summary}");
+    assert!(summary.lost_payload_count >= 7, "{summary}");
+}
+
+#[test]
+fn byzantine_validators_exceed_the_model_from_their_first_fault() {
+    let summary = run_faults(&[format_fault("false-sync", "15-20", "validators = '0-3'")], None);
+    assert_eq!(summary.fault_model_exceeded_in_slot, Some(15));
+}
+
+/// The deadline is at 900 ms. The clocks step at `step_time`, and the proof is released at `release_time`.
+fn run_slow_clocks(validators: &str, amount: &str, step_time: &str, release_time: &str) -> Summary {
+    let keys = format!("validators = '{validators}'\namount = '{amount}'\noffset = '{step_time}'");
+    let release = format_fault("withhold-proof", "10", &format!("release_at = '{release_time}'"));
+    run_faults(&[format_fault("clock-offset", "10", &keys), release], None)
+}
+
+#[test]
+fn proof_that_only_slow_clocks_had_on_time_is_late() {
+    // After the second step, the clocks show the time of the proof's arrival for the second time.
+    for step_time in ["300ms", "890ms"] {
+        let summary = run_slow_clocks("0-3", "-200ms", step_time, "1000ms");
+        let violation = summary.promises.validity.first_violation.as_ref().expect("validity holds");
+        assert!(violation.slot == 10 && violation.message.contains("clocks were behind (validators 0-3)"), "{summary}");
+        let excess = &summary.fault_model_excesses[0];
+        assert_eq!(
+            (excess.cause, excess.first_slot, summary.slots.late_proofs_accepted),
+            (ExcessCause::SlowClocks, 10, 1)
+        );
+    }
+}
+
+#[test]
+fn slow_clocks_alone_violate_nothing() {
+    let summary = run_slow_clocks("0-2", "-200ms", "300ms", "1000ms");
+    assert_eq!((summary.get_exit_status(), summary.fault_model_exceeded_in_slot), (0, None), "{summary}");
+    assert_eq!(summary.slots.outcomes.noop, 1);
+    let summary = run_slow_clocks("all", "-200ms", "300ms", "700ms");
+    assert_eq!((summary.get_exit_status(), summary.fault_model_exceeded_in_slot), (0, Some(10)), "{summary}");
+    assert_eq!(summary.slots.outcomes.noop, 0);
+}
+
+#[test]
+fn small_faults_excuse_no_failed_retrieval() {
+    let faults = [
+        ("clock-offset", "validators = '0-0'\namount = '1ms'"),
+        ("slow-disk", "validators = 'all'\namount = '1ms'"),
+        ("delay", "amount = '10ms'"),
+        ("loss", "amount = '1%'"),
+        ("pause", "validators = '0-0'"),
+        ("partition", "groups = [{ validators = '0-0' }]"),
+        ("crash", "validators = '0-2'"),
+    ];
+    for (kind, keys) in faults {
+        let summary = run_faults(&[format_fault(kind, "1-40", keys)], drop_outputs(is_shard_request));
+        let violations = &summary.promises.availability.violations;
+        assert!(violations.iter().any(|finding| finding.message.contains("failed to return")), "{kind}: {summary}");
+    }
+}
+
+#[test]
+fn retrieval_may_fail_without_w_reachable_holders() {
+    let faults = [
+        ("crash", "validators = '0-6'"),
+        ("pause", "validators = '0-6'"),
+        ("partition", "groups = [{ validators = '0-2' }, { validators = '3-5' }, { validators = '6-8' }]"),
+        ("loss", "amount = '90%'"),
+    ];
+    for (kind, keys) in faults {
+        let summary = run_faults(&[format_fault(kind, "20-35", keys)], None);
+        assert_eq!(summary.promises.availability.status, PromiseStatus::Holds, "{kind}: {summary}");
+        assert!(summary.promises.availability.examined.contains_key("excused_retrievals"), "{kind}: {summary}");
+    }
+}
+
+#[test]
+fn samples_notice_failures_during_a_short_outage_and_requests_without_an_answer() {
+    let outage = [format_fault("crash", "29-31", "validators = '0-2'")];
+    let is_dropped = |slot: Slot, output: &Output| (29..=32).contains(&slot.0) && is_shard_request(slot, output);
+    assert_eq!(run_faults(&outage, drop_outputs(is_dropped)).promises.availability.status, PromiseStatus::Violated);
+    let is_answer = |_, output: &Output| matches!(output, Output::PayloadRetrieved { .. });
+    assert_eq!(run_faults(&[], drop_outputs(is_answer)).promises.availability.status, PromiseStatus::Violated);
+}
+
+#[test]
+fn stall_has_its_full_length_and_its_cause() {
+    let faults = [
+        ("clock-offset", "validators = 'all'\nbuilders = 'all'\namount = '4h'", StallCause::ClocksAhead, 40..=40),
+        ("clock-offset", "validators = 'all'\nbuilders = 'all'\namount = '24s'", StallCause::ClocksAhead, 40..=42),
+        ("pause", "validators = '0-3'", StallCause::ValidatorsDown, 20..=21),
+        ("crash", "builders = 'all'", StallCause::BuildersDown, 20..=22),
+        ("partition", "groups = [{ validators = '0-4' }]", StallCause::Partition, 20..=21),
+    ];
+    for (kind, keys, cause, last_slots) in faults {
+        let summary = run_faults(&[format_fault(kind, "10-20", keys)], None);
+        let stall = summary.stalls.iter().max_by_key(|stall| stall.last_slot - stall.first_slot).unwrap();
+        assert!(stall.cause == cause && last_slots.contains(&stall.last_slot), "{summary}");
+        assert!(summary.finality_stalls.slot_count + 2 >= summary.slots.outcomes.empty, "{summary}");
+    }
+}
