@@ -1,0 +1,69 @@
+//! Under the shortest custody retention, the chain survives whatever happens to the builders' states.
+
+#[expect(dead_code, reason = "this test builds its own scenario")]
+mod common;
+
+use common::format_fault;
+use slotsim_results::RowOutcome;
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
+
+fn run_faults(faults: &[String]) -> RunOutcome {
+    let text = format!(
+        "slots = 160\nvalidators.count = 10\nbuilders.count = 3\npayload.max_size = \"200kB\"\n\
+         protocol.custody_retention_slots = 1\n{}",
+        faults.concat()
+    );
+    let rule_names = slotsim_core::voting::list_rule_names();
+    run_in_memory(&Scenario::parse("test", &text, &Overrides::default(), &rule_names).unwrap(), RunOptions::default())
+        .unwrap()
+}
+
+/// Asserts that the promises hold, and that the last 20 slots are proven.
+fn assert_chain_survives(faults: &[String]) {
+    let RunOutcome { summary, rows, statuses, .. } = run_faults(faults);
+    assert_eq!(summary.get_exit_status(), 0, "{faults:?}\n{summary}");
+    assert!(rows[140..].iter().all(|row| row.outcome == RowOutcome::Proven), "{faults:?}\n{summary}");
+    assert!(statuses.iter().all(|status| status.is_some_and(|status| status.is_ready)), "{faults:?}");
+}
+
+fn crash_builders(slots: &str, disk: &str) -> String {
+    format_fault("crash", slots, &format!("builders = \"all\"\ndisk = \"{disk}\""))
+}
+
+#[test]
+fn builders_restart_once_repeatedly_and_after_a_long_outage() {
+    for disk in ["keep", "drop-unsynced", "stale", "corrupt", "empty"] {
+        assert_chain_survives(&[crash_builders("110", disk)]);
+        assert_chain_survives(&[crash_builders("40-120", disk)]);
+        for period in [5, 16, 17] {
+            assert_chain_survives(&[crash_builders("33", disk) + &format!("every = {period}\nuntil = 125\n")]);
+        }
+    }
+}
+
+#[test]
+fn builders_lose_their_disks_after_a_long_noop_run() {
+    assert_chain_survives(&[format_fault("withhold-proof", "40-120", ""), crash_builders("121", "empty")]);
+}
+
+#[test]
+fn builders_attack_snapshots_and_then_lose_their_disks() {
+    let recipients = [0, 4, 6, 7].map(|count| format!("recipients = {count}"));
+    let attacks = recipients.iter().map(|keys| ("withhold-snapshot", keys.as_str()));
+    for (kind, keys) in attacks.chain([("false-snapshot", ""), ("false-snapshot", "builders = \"0-1\"")]) {
+        assert_chain_survives(&[format_fault(kind, "30-160", keys), crash_builders("120", "empty")]);
+    }
+}
+
+#[test]
+fn validators_lose_their_disks_in_turn_while_no_builder_is_up() {
+    for disk in ["stale", "corrupt", "empty"] {
+        let crash_validators = |(slots, validators)| {
+            format_fault("crash", slots, &format!("validators = \"{validators}\"\ndisk = \"{disk}\""))
+        };
+        let mut faults = [("62", "0-2"), ("76", "3-5"), ("90", "6-8"), ("104", "9")].map(crash_validators).to_vec();
+        faults.push(crash_builders("60-120", "empty"));
+        assert_chain_survives(&faults);
+    }
+}
