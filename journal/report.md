@@ -71,7 +71,9 @@ and no slot is lost up to 95%.
   of `/proc/self/exe`. A hash of the sources from a build script would miss the compiler, its flags and the dependencies,
   and a commit would miss uncommitted edits. Each run's manifest has the hash too, because `resume` by another build can
   finish a run inside a sweep.
-- SIZES
+- A run of 10 slots took 619 kB, of which 566 kB were its report, nearly all of it the chart library. The reports of a sweep now
+  load one shared script, and such a run takes 71 kB: 0.71 GB for 10,000. Writing no report for each run would save 10 kB
+  more, and break the links of the sweep's page.
 - The disk estimate comes from runs of `standard` with 10, 140 and 1,040 nodes. Their evidence took 1.1, 1.7 and 2.4 kB a slot,
   the two tables 0.8 kB and the report 0.1 kB; the summary stays below 50 kB.
 - Slurm tells a task the count, the lowest and highest id and the step of its array, so `--array=3,5` looks like a new array of

@@ -256,7 +256,8 @@ test("a killed run shows the violations in its evidence", async () => {
     assert.match(await page.innerText(".verdict"), /^Violated: validity\..*was killed/s);
     assert.match(await page.innerText("#promise-validity"), /Violated 130 times/);
     assert.match(await page.innerText("#promise-order"), /Incomplete/);
-    assert.match(await page.locator(".card", { hasText: /^Proven/ }).innerText(), /130 with a late proof/);
+    assert.match(await page.locator(".card", { hasText: /^Late proof accepted/ }).innerText(), /\n130 of /);
+    assert.doesNotMatch(await page.locator(".card", { hasText: /^Proven/ }).innerText(), /100%/);
     assert.ok((await listLanes(page)).includes("violation: validity"));
     await page.locator("#violations").getByRole("button", { name: "Slot 130" }).click();
     assert.match(await page.innerText("#explanation"), /^Slot 130: .*Violation of validity/s);

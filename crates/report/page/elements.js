@@ -35,7 +35,12 @@ const formatBytes = (value) =>
   d3
     .format(".3~s")(value)
     .replace(/([a-zA-Z]?)$/, " $1B");
-const formatShare = (count, total) => (total > 0 ? d3.format(".2~%")(count / total) : "–");
+/** Adds decimals where two would round a rare event to 0%, or its complement to 100%. */
+function formatShare(count, total) {
+  if (total === 0) return "–";
+  return d3.format(Math.min(count, total - count) / total < 0.001 ? ".5~%" : ".2~%")(count / total);
+}
+
 const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 const describeBuild = ({ program_version, build_id }) =>
   `slotsim ${program_version}${build_id ? `, build ${build_id.slice(0, 8)}` : ""}`;

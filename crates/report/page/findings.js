@@ -11,6 +11,7 @@ const PROMISES = {
 const VIOLATION_COLOR = "#a63d00";
 const STALL_LANE = "finality stalled";
 const EXCESS_LANE = "fault model exceeded";
+const UNKNOWN_CAUSE = "the cause was not recorded";
 const getViolationLane = (promise) => `violation: ${promise}`;
 const FINDING_LANES = [
   ...Object.keys(PROMISES).map((promise) => ({ label: getViolationLane(promise), color: VIOLATION_COLOR })),
@@ -23,7 +24,7 @@ function listFindings({ promises, stalls, finality_stalls, fault_model_excesses,
   const listViolations = ([promise, { violations, first_violation }]) =>
     (violations.length > 0 ? violations : [first_violation ?? []].flat()).map((found) => ({ ...found, promise }));
   const createStall = ([first_slot, last_slot], index) => {
-    const { cause = null, message = "the cause was not recorded", faults = "" } = stalls[index] ?? {};
+    const { cause = null, message = UNKNOWN_CAUSE, faults = "" } = stalls[index] ?? {};
     return { first_slot, last_slot, slot_count: last_slot - first_slot + 1, cause, message, faults };
   };
   const first_slot = fault_model_exceeded_in_slot ?? null;
@@ -69,7 +70,10 @@ function describeStalls({ findings: { finality_stalls: totals, stalls }, state, 
     `${text}${message}. `,
     createSlotLink(first_slot, showSlot, last_slot),
   ];
-  const [latest, longest] = [stalls.at(-1), d3.greatest(stalls, (stall) => stall.slot_count)];
+  const [first_slot, last_slot] = totals.last_range;
+  const unlistedStall = { first_slot, last_slot, slot_count: last_slot - first_slot + 1, message: UNKNOWN_CAUSE };
+  const latest = totals.range_count > stalls.length ? unlistedStall : stalls.at(-1);
+  const longest = d3.greatest(stalls, (stall) => stall.slot_count);
   // The findings can be one slot behind the evidence.
   const isOpen = state === "live" && latest.last_slot >= ended_slot - 1;
   const total = `Finality stalled ${formatCount(totals.range_count, "time")}, for at most ${formatCount(totals.longest_range_slots, "slot")}: `;

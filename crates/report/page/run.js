@@ -23,7 +23,7 @@ function describeProgress({ state, summary, parameters, row_count, ended_slot, s
   const position = ended_slot === null ? "No slot has ended." : `Slot ${formatNumber(ended_slot)} has ended.`;
   const sentences = {
     live: `Current slot: ${formatNumber((ended_slot ?? -1) + 1)}. Last saved slot: ${formatNumber(saved_slot)}. Injected faults: ${faults || "none"}.`,
-    disconnected: `This page shows the last update that arrived. ${position} The result is in report.html in the run's directory.`,
+    disconnected: `This page shows the last update that arrived. ${position} For the result, run: slotsim report DIR`,
     replayed: `The run was killed, or is still running. This page shows its evidence so far. ${position}`,
     ended: "The run was interrupted, a node failed, or a slot was never saved.",
     "not-started": "The run has recorded nothing.",
@@ -85,13 +85,16 @@ function createFigureCards({ statistics: { outcomes, late_proofs_accepted }, sum
       createElement("div", { className: "value" }, value),
       createMutedText(note),
     );
-  const createOutcomeCard = (name) => {
-    const note =
-      name === "proven" && late_proofs_accepted > 0 ? `; ${formatNumber(late_proofs_accepted)} with a late proof` : "";
-    const count = `${formatNumber(outcomes[name])} of ${formatCount(row_count, "slot")}`;
-    return createCard(capitalizeText(OUTCOMES[name].label), formatShare(outcomes[name], row_count), count + note);
-  };
-  const cards = ["proven", "noop", "empty", ...(outcomes.unsaved > 0 ? ["unsaved"] : [])].map(createOutcomeCard);
+  const createShareCard = (title, count) =>
+    createCard(title, formatShare(count, row_count), `${formatNumber(count)} of ${formatCount(row_count, "slot")}`);
+  const lateProofCard = late_proofs_accepted > 0 && createShareCard("Late proof accepted", late_proofs_accepted);
+  const cards = [
+    createShareCard(lateProofCard ? "Proven on time" : "Proven", outcomes.proven - late_proofs_accepted),
+    lateProofCard,
+    createShareCard("No-op", outcomes.noop),
+    createShareCard("Empty", outcomes.empty),
+    outcomes.unsaved > 0 && createShareCard("Unsaved", outcomes.unsaved),
+  ];
   // The latest slot is never saved yet, because that takes a vote on its successor.
   const unsavedCount = columns.outcome.slice(row_count).filter((outcome) => outcome === "unsaved").length;
   if (unsavedCount > 1)
