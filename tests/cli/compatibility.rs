@@ -103,6 +103,8 @@ fn interrupted_live_run_continues_from_its_node_data() {
             // These two columns are derived from the same evidence, but since 0.3.0 only.
             assert_eq!(*row, SlotRow { proof_delay_ms: row.proof_delay_ms, loss_cause: row.loss_cause, ..earlier_row });
         }
+        let manifest = workspace.open_run().read_manifest().unwrap();
+        assert_eq!((manifest.build_id, manifest.resume_build_ids.len()), (None, 1));
         assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
         workspace.assert_promises_hold(&workspace.execute("check out"));
     }
