@@ -94,7 +94,7 @@ those runs the asked node's link had dropped other messages. Excusing by any dro
 have hundreds of drops while every slot is proven, and would be exempt throughout.
 
 Recovery uses any drop, because a node's catch-up depends on the links of its peers, and there the excuse only turns a violation
-into an incomplete check. Evidence of version 1 keeps the delay rule; otherwise `check` would find violations in runs that had passed.
+into an incomplete check. Version 0.3.0 replaced this rule: see [verdicts.md](verdicts.md).
 
 ## Resuming a virtual run of an older version
 

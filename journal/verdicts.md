@@ -1,0 +1,65 @@
+# Verdicts that follow what happened
+
+## Problem
+
+Independent checks of 0.2.0 found runs that printed "all five promises hold" and should not have. Each had the same root: the
+checker used the fault model to decide what to look at.
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| 100 validators all lose their disks in slot 30 | Exit 0 | Exit 1, 28 payloads lost, exceeded in slot 31 |
+| Three thirds lose their disks 15 slots apart, with the repair of 0.2.0 | Exit 0 | Exit 1, 660 payloads lost, exceeded in slot 1016 |
+| A proof is first published 150 ms late, and 334 clocks are 200 ms behind | Exit 0 | Exit 1, naming validators 0-333 |
+| Retrievals fail, and one clock is off by 1 ms | Exit 0 | Exit 1 |
+| A quorum's clocks are 4 h ahead for 20 slots | A stall of 2 slots | A stall of 281 slots, `clocks-ahead` |
+
+## Lost payloads
+
+The holders at the end of a run say too little. A lost payload may expire before the end, or return from a builder's memory. The
+thirds case has 652 payloads missing at the end and 660 that were below W at some time.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Read every disk after every slot with a loss | 50 million shard reads at the end of a standard run (computed) | Too slow beside live nodes |
+| Follow `ShardRepaired` events | No reads | It trusts the code under test, and misses what `corrupt` destroys |
+| A holder bitmap for each payload, reduced by each loss | 6 MB, few reads | It still needs reads to tell when a disk is repaired |
+| A holder count for each payload, and a cursor for each lost disk (chosen) | 4 bytes a slot; each lost disk is read once | |
+
+The count at the save, minus the unrepaired validators, is a lower bound on the holders. Only a payload whose bound is below W is
+read from all disks, which never happens inside the model. The audit sees the disks at the end of a slot, when a restarted validator
+may already have repaired from a copy in memory. Its `Started` event says what it certainly lacked, and that is subtracted. The
+resolution is one slot; on the live engine the audit trails the disks by up to two, which can only hide a brief excess.
+
+## Late proofs
+
+Counting every slow validator as faulty and asking for a non-faulty timely one is wrong: with all clocks 200 ms behind, a proof
+published at 200 ms would be "late". The checker converts each arrival from the validator's clock to true time instead. A clock that
+steps back shows a reading twice, so it takes the first such time at or after the release. The tolerance is `clock_skew`, as in the
+model; with less, a run inside the model could fail.
+
+The fuzzer keeps drawing slow clocks for any number of validators, because agreement must survive them. It accepts exactly one
+finding then: a late proof that only slow clocks had on time, in a run whose slow clocks exceeded the model.
+
+## Failed retrievals
+
+The old rule excused every failure for 16 slots after any of six fault kinds. The new one counts the holders that the asked node
+could reach during that retrieval. A `delay` counts beyond the delay bound, and `loss` at three standard deviations: with the mean
+alone, about 1 rebuild in 500 among 4 validators at 30% loss would fail by chance (computed).
+
+The first version took the holders from the disks at the end of the slot. 3 of 40,000 fuzz seeds then failed, each with exactly W
+"reachable" holders. In each, a partition had healed after the failure, and one
+holder had repaired its shard only since. Holders that report a repair during the retrieval are now left out.
+
+## What `check` compares
+
+0.2.0 derived the rows again and compared them. That ties a run to its version, since any better reason or column would fail it.
+
+| Option | Verdict |
+|---|---|
+| Keep each version's derivation | The code grows with every release, and old mistakes stay verdicts |
+| Compare only fields that never change | Edits to the rest pass |
+| Seal the files in the evidence, and judge with today's checker (chosen) | Integrity needs no rules, and verdicts need no history |
+
+The seal holds the three small documents whole, so that `check` can name the changed field. Runs of 0.2.0 have no seal. For them
+two short lists name what is derived differently now; the summary's digest ties those columns to it. The inference that kept the
+verdicts of the unreleased 0.1.0 is gone, so its overloaded fixture now shows a violation: it recorded no queue drops.
