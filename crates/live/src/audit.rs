@@ -28,6 +28,9 @@ pub trait Stores: Send + Sync {
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)>;
 
+    /// Returns the certified snapshot of each of `validators` that has one.
+    fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId>;
+
     /// Allows reads to use every core of this machine. It is off while nodes run there.
     fn set_parallel(&self, is_parallel: bool);
 
@@ -81,6 +84,12 @@ impl Stores for LocalStores {
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
         let read_shard = |node| Some((node, self.find_shard(node, payload, ShardSearch::ArchiveAndLog)?));
         self.map_validators(validators, read_shard)
+    }
+
+    fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId> {
+        self.map_validators(validators, |node| {
+            Some(self.readers.get(node.as_usize())?.read_snapshot_custody().ok()?.certificate?.snapshot)
+        })
     }
 
     fn set_parallel(&self, is_parallel: bool) {
@@ -137,6 +146,10 @@ impl Audit for StoreAudit {
 
     fn check_access(&self) -> std::io::Result<()> {
         self.stores.check_access()
+    }
+
+    fn list_snapshots(&mut self) -> Vec<PayloadId> {
+        self.stores.list_snapshots(&self.config.iter_validators().collect())
     }
 
     /// A rebuild reads W consecutive holders, so they are read together. One at a time, each costs a round trip.

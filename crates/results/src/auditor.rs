@@ -3,9 +3,9 @@
 use crate::{
     Audit,
     checker::Checker,
-    evidence::{Entry, PayloadAudit},
+    evidence::{Entry, PayloadAudit, StateAudit},
 };
-use slotsim_types::{Backend, Bitmap, Blob, ExecutionState, NodeId, PayloadId, Slot};
+use slotsim_types::{Backend, Bitmap, Blob, EncodedPayload, ExecutionState, NodeId, PayloadId, Slot};
 use std::sync::Arc;
 
 pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
@@ -47,7 +47,63 @@ impl Auditor {
         None
     }
 
+    /// Under a retention limit, replaces a state that the expiry of a payload has interrupted, as after a `resume`.
+    pub fn restore_state(&mut self, checker: &Checker, audit: &mut dyn Audit) {
+        if self.state.is_none() && checker.config.custody_retention_slots.is_some() {
+            let snapshots = list_snapshots(audit, self.audited_slot + 1);
+            let recover_state = |snapshot| self.recover_state(checker, audit, Some(snapshot), self.audited_slot);
+            self.state = snapshots.into_iter().find_map(recover_state);
+        }
+    }
+
+    /// Recovers the state after the last verified slot as a builder with an empty disk would have to.
+    pub fn audit_state(&self, checker: &Checker, audit: &mut dyn Audit) -> StateAudit {
+        let last_slot = checker.saved_slot.min(checker.chain.get_last_slot());
+        let snapshots = list_snapshots(audit, last_slot);
+        let mut bases = snapshots.iter().copied().map(Some).chain([None]);
+        let base = bases.find(|&snapshot| self.recover_state(checker, audit, snapshot, last_slot).is_some());
+        let base_slot = base.map(|snapshot| snapshot.map_or(Slot::GENESIS, |snapshot| snapshot.slot));
+        StateAudit { has_snapshot: !snapshots.is_empty(), base_slot }
+    }
+
+    /// Executes the proven payloads from `snapshot`, or else from genesis, up to `last_slot`. Returns `None` if one
+    /// cannot be rebuilt, or if a state differs from the chain's.
+    fn recover_state(
+        &self,
+        checker: &Checker,
+        audit: &mut dyn Audit,
+        snapshot: Option<PayloadId>,
+        last_slot: Slot,
+    ) -> Option<Arc<dyn ExecutionState>> {
+        let mut rebuild_payload = |id| Some(self.rebuild_payload(checker, audit, id).1?.get_payload());
+        let mut state = match snapshot {
+            Some(snapshot) => self.backend.decode_coded_snapshot(&rebuild_payload(snapshot)?)?,
+            None => self.backend.create_genesis_state(),
+        };
+        for slot in (snapshot.map_or(1, |snapshot| snapshot.slot.0)..=last_slot.0).map(Slot) {
+            if let Some(payload) = checker.chain.get_proven_payload(slot) {
+                state = state.execute(&rebuild_payload(payload)?);
+            }
+            checker.chain.get_slot(slot).filter(|saved| saved.record.post_state == state.get_root())?;
+        }
+        Some(state)
+    }
+
     fn audit_payload(&mut self, checker: &Checker, audit: &mut dyn Audit, payload: PayloadId) -> PayloadAudit {
+        let (holders, rebuilt) = self.rebuild_payload(checker, audit, payload);
+        self.state =
+            self.state.take().zip(rebuilt.as_ref()).map(|(state, rebuilt)| state.execute(&rebuilt.get_payload()));
+        let post_state = self.state.as_ref().map(|state| state.get_root());
+        PayloadAudit { slot: payload.slot, holders, is_rebuilt: rebuilt.is_some(), post_state }
+    }
+
+    /// Returns the holders of valid shards of `payload`, and the payload if their shards rebuild it.
+    fn rebuild_payload(
+        &self,
+        checker: &Checker,
+        audit: &mut dyn Audit,
+        payload: PayloadId,
+    ) -> (Bitmap, Option<Arc<dyn EncodedPayload>>) {
         let mut holders = audit.get_shard_holders(payload);
         let mut candidates: Vec<NodeId> = holders.iter().collect();
         // Each payload is rebuilt from other holders, so that the audit reads every disk and decodes parity shards.
@@ -70,12 +126,14 @@ impl Auditor {
         if !invalid_holders.is_empty() {
             holders = holders.iter().filter(|&validator| !invalid_holders.contains(validator)).collect();
         }
-        let rebuilt = self.backend.rebuild_payload(payload, &shards);
-        self.state =
-            self.state.take().zip(rebuilt.as_ref()).map(|(state, rebuilt)| state.execute(&rebuilt.get_payload()));
-        let post_state = self.state.as_ref().map(|state| state.get_root());
-        PayloadAudit { slot: payload.slot, holders, is_rebuilt: rebuilt.is_some(), post_state }
+        (holders, self.backend.rebuild_payload(payload, &shards))
     }
+}
+
+/// Returns the distinct certified snapshots up to `max_slot`, highest first.
+fn list_snapshots(audit: &mut dyn Audit, max_slot: Slot) -> Vec<PayloadId> {
+    let snapshots: std::collections::BTreeSet<_> = audit.list_snapshots().into_iter().collect();
+    snapshots.into_iter().rev().filter(|snapshot| snapshot.slot <= max_slot).collect()
 }
 
 /// Reads the committed blocks above `after_slot` from the disk of `node`, up to the first read that has a vote

@@ -29,6 +29,16 @@ pub(crate) enum Entry {
     Seal(Seal),
     /// One for each failed retrieval of the preceding frame.
     Retrieval(RetrievalAudit),
+    State(StateAudit),
+}
+
+/// The attempt, under a custody retention limit, to recover the final state from the validators' disks.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StateAudit {
+    /// Whether any disk had the certificate of a snapshot.
+    pub has_snapshot: bool,
+    /// The slot of the snapshot, or slot 0, from which execution reached the final state; `None` if there was none.
+    pub base_slot: Option<Slot>,
 }
 
 /// Everything that happened during one slot of true time. Events in it may concern other slots.

@@ -68,6 +68,11 @@ pub trait Audit {
         validators.iter().filter(|&validator| self.read_shard(validator, payload).is_some()).collect()
     }
 
+    /// Returns the certified snapshot on the disk of each validator that has one. Their shards are read like a payload's.
+    fn list_snapshots(&mut self) -> Vec<PayloadId> {
+        Vec::new()
+    }
+
     /// Returns the shard of `payload` on the disk of `validator`, in custody or in the working set.
     fn read_shard(&mut self, validator: NodeId, payload: PayloadId) -> Option<Fragment>;
 

@@ -182,6 +182,10 @@ impl Recorder {
                 let holdings = holdings.collect();
                 self.add_audit_entry(Entry::Holdings(holdings), audit)?;
             }
+            if self.options.config.custody_retention_slots.is_some() {
+                let state = self.auditor.audit_state(&self.checker, audit);
+                self.add_audit_entry(Entry::State(state), audit)?;
+            }
         } else if let Some(files) = &mut self.files {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
         }
@@ -214,6 +218,7 @@ impl Recorder {
         while let Some(payload) = self.auditor.audit_next_payload(&self.checker, audit) {
             self.custody_auditor.add_payload(&payload);
             self.add_audit_entry(Entry::Payload(payload), audit)?;
+            self.auditor.restore_state(&self.checker, audit);
         }
         if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
             self.add_audit_entry(Entry::Custody(custody), audit)?;

@@ -84,6 +84,11 @@ impl Audit for ClusterImage<'_> {
         holders
     }
 
+    fn list_snapshots(&mut self) -> Vec<PayloadId> {
+        let images = self.partitions.iter().flat_map(|partition| &partition.nodes);
+        images.filter_map(|image| image.disk.get_certified_snapshot()).collect()
+    }
+
     fn read_shard(&mut self, validator: NodeId, payload: PayloadId) -> Option<Fragment> {
         let (image, chain) = self.find_node(validator)?;
         image.disk.read_shard(&chain.lock(), payload)

@@ -235,6 +235,10 @@ impl DiskImage {
         self.archive.read_chain(shared, after_slot, limit, self.tip_certificate.as_ref()?)
     }
 
+    pub fn get_certified_snapshot(&self) -> Option<PayloadId> {
+        Some(self.archive.get_snapshot_custody()?.certificate.as_ref()?.snapshot)
+    }
+
     /// See [`Archive::has_shard`].
     #[inline]
     pub fn has_shard(&self, shared: &SharedChain, payload: &PayloadId, shared_height: Option<usize>) -> bool {

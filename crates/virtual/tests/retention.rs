@@ -23,6 +23,7 @@ fn run_faults(faults: &[String]) -> RunOutcome {
 fn assert_chain_survives(faults: &[String]) {
     let RunOutcome { summary, rows, statuses, .. } = run_faults(faults);
     assert_eq!(summary.get_exit_status(), 0, "{faults:?}\n{summary}");
+    assert_eq!(summary.promises.recovery.examined["recovered_states"], 1);
     assert!(rows[140..].iter().all(|row| row.outcome == RowOutcome::Proven), "{faults:?}\n{summary}");
     assert!(statuses.iter().all(|status| status.is_some_and(|status| status.is_ready)), "{faults:?}");
 }
@@ -66,4 +67,13 @@ fn validators_lose_their_disks_in_turn_while_no_builder_is_up() {
         faults.push(crash_builders("60-120", "empty"));
         assert_chain_survives(&faults);
     }
+}
+
+#[test]
+fn checker_reports_a_state_that_disk_losses_have_destroyed() {
+    let crash_validators = format_fault("crash", "62", "validators = \"0-7\"\ndisk = \"empty\"");
+    // The validators' chains come back from the builders, whose snapshots would restore the state.
+    let summary = run_faults(&[crash_validators, format_fault("withhold-snapshot", "62-160", "")]).summary;
+    assert_eq!(summary.get_exit_status(), 1);
+    assert!(summary.to_string().contains("state lost"), "{summary}");
 }

@@ -113,6 +113,7 @@ impl DataService {
             Request::Holders { validators, payload, search } => {
                 borsh::to_vec(&self.stores.filter_holders(&validators, payload, search))?
             }
+            Request::Snapshots { validators } => borsh::to_vec(&self.stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&self.stores.read_shards(&validators, payload))?,
             Request::Failure { .. } => bail!("only the coordinator accepts a host's failure"),
             Request::Release => {

@@ -159,6 +159,10 @@ impl Stores for Fleet {
         self.request_from_owners::<Vec<_>>(validators, |validators| Request::Shards { validators, payload }).concat()
     }
 
+    fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId> {
+        self.request_from_owners::<Vec<_>>(validators, |validators| Request::Snapshots { validators }).concat()
+    }
+
     fn set_parallel(&self, _is_parallel: bool) {}
 
     fn check_access(&self) -> io::Result<()> {

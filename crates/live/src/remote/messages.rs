@@ -29,6 +29,8 @@ pub enum Request {
     Failure { host_index: usize, cause: String },
     /// Makes a host stop its nodes and exit. Returns a [`PlanResponse`].
     Release,
+    /// The response is a `Vec<PayloadId>`.
+    Snapshots { validators: Bitmap },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -17,6 +17,7 @@ mod retrievals;
 mod rows;
 mod signing;
 mod stalls;
+mod state;
 mod validity;
 
 use crate::{
@@ -157,6 +158,7 @@ impl Checker {
             Entry::Retrieval(audit) => self.check_failed_retrieval(audit),
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::Conditions(conditions) => self.next_conditions = (**conditions).clone(),
+            Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),
             Entry::End(_) | Entry::Seal(_) => {}
         }
     }

@@ -1,11 +1,12 @@
 //! Checks that the nodes' stores still hold what the run left in them.
 
-use crate::{Audit, auditor::Auditor, checker::Checker};
+use crate::{Audit, auditor::Auditor, checker::Checker, evidence::StateAudit};
 use slotsim_types::{Backend, Bitmap, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Rebuilds and executes every payload again, and returns a note if some could not be. The stores of a run that
-/// `is_complete` must also have their chains, and the shards in `holdings`.
+/// `is_complete` must also have their chains, and the shards in `holdings`. If they yielded the final state at
+/// the end of the run, they must still do so.
 pub fn check_stores(
     checker: &mut Checker,
     backend: Arc<dyn Backend>,
@@ -17,12 +18,24 @@ pub fn check_stores(
         checker.check_stored_chains(audit);
     }
     let mut auditor = Auditor::new(backend);
-    let (mut payload_count, mut expired_count, mut unexecuted_count) = (0, 0, 0);
+    let mut base_slot = None;
+    if checker.has_recovered_state() {
+        let state = auditor.audit_state(checker, audit);
+        checker.check_state_audit(&StateAudit { has_snapshot: true, ..state }, "after the run");
+        base_slot = state.base_slot;
+    }
+    let is_executed = |slot| base_slot.is_some_and(|base_slot| slot >= base_slot);
+    let (mut expired_count, mut unexecuted_count) = (0, 0);
+    let expired_slots = (1..=checker.saved_slot.0).map(Slot).take_while(|&slot| !checker.is_retained(slot));
+    for slot in expired_slots.filter(|&slot| checker.chain.get_proven_payload(slot).is_some()) {
+        auditor.restore_checkpoint((slot, None));
+        expired_count += 1;
+        unexecuted_count += u64::from(!is_executed(slot));
+    }
+    let mut payload_count: u64 = expired_count;
     while let Some(payload) = auditor.audit_next_payload(checker, audit) {
-        let is_retained = checker.is_retained(payload.slot);
         payload_count += 1;
-        expired_count += u64::from(!is_retained);
-        unexecuted_count += u64::from(!is_retained || payload.post_state.is_none());
+        unexecuted_count += u64::from(payload.post_state.is_none() && !is_executed(payload.slot));
         checker.check_repeated_audit(&payload, holdings.get(&payload.slot));
     }
     (unexecuted_count > 0).then(|| {
