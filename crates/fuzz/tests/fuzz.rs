@@ -44,6 +44,13 @@ fn recovery_completes_beside_uncertified_views_under_any_seed() {
 }
 
 #[test]
+fn first_seeds_replace_disks_over_a_long_history() {
+    let get_first_fault_slot = |text: String| text.split_once("\nslots = \"")?.1.split('-').next()?.parse::<u64>().ok();
+    let slots = (0..SEED_COUNT).map(generate_case).filter_map(get_first_fault_slot);
+    assert!(slots.filter(|&slot| slot > 500).count() >= 5);
+}
+
+#[test]
 fn seed_reproduces_its_digest() {
     let compute_digest = |seed| check_case(&generate_case(seed)).unwrap().digest;
     assert_eq!(compute_digest(3), compute_digest(3));

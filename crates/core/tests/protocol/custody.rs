@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use slotsim_core::testing::Disk;
-use slotsim_types::{Attestation, Input, Message, NodeId, Slot, StatementKind, View};
+use slotsim_types::{Attestation, Input, Message, NodeId, RepairMessage, Slot, StatementKind, View};
 
 #[test]
 fn any_node_retrieves_every_payload_with_a_third_and_the_builders_down() {
@@ -31,8 +31,8 @@ fn wiped_validators_repair_their_shards_from_one_rebuild_each() {
     let rebuilders = std::rc::Rc::new(std::cell::RefCell::new(std::collections::BTreeSet::new()));
     let recorded = rebuilders.clone();
     drop_messages(&mut cluster, move |_, from, _, message| {
-        if let Message::ShardRequest(payload) = message {
-            recorded.borrow_mut().insert((payload.slot, from));
+        if let Message::Repair(RepairMessage::ShardRequest(payloads)) = message {
+            recorded.borrow_mut().extend(payloads.iter().map(|payload| (payload.slot, from)));
         }
         false
     });
@@ -46,7 +46,7 @@ fn wiped_validators_repair_their_shards_from_one_rebuild_each() {
         assert_eq!(cluster.get_status(NodeId(index)).missing_shard_count, 0);
         assert!(cluster.hosts[index as usize].disk.shards.values().all(Option::is_some));
     }
-    assert!((1..=18).all(|slot| rebuilders.borrow().iter().filter(|(rebuilt, _)| *rebuilt == Slot(slot)).count() <= 1));
+    assert!((1..=17).all(|slot| rebuilders.borrow().iter().filter(|(rebuilt, _)| *rebuilt == Slot(slot)).count() == 1));
 }
 
 /// V3. Three of the seven `late` observations are lost, so that `proven` is the only outcome with evidence.

@@ -8,5 +8,6 @@ mod forwarding;
 mod outcomes;
 mod proposers;
 mod recovery;
+mod repair;
 mod successors;
 mod support;

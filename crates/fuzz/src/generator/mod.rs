@@ -2,6 +2,7 @@
 
 mod faults;
 mod random;
+mod replacement;
 mod settings;
 
 use crate::requirement::Requirement;
@@ -23,6 +24,8 @@ pub fn generate_case(seed: u64) -> String {
         Schedule { random, settings: &settings, last_slot: 0, comments: String::new(), tables: String::new() };
     if schedule.random.fork("successors").draw_boolean(20) {
         schedule.add_successor_attacks();
+    } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("disk replacement").draw_boolean(5) {
+        schedule.add_disk_replacement();
     } else if schedule.random.draw_boolean(12) {
         schedule.add_third_down();
     } else {

@@ -11,7 +11,7 @@ use super::{Batch, send_message};
 use crate::follower::Follower;
 use slotsim_types::{
     Context, Fragment, InventoryQuery, Nanos, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Slot,
-    Timer, derive_index,
+    Timer, derive_index, derive_random,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_ATTEMPTS: u64 = 6;
 /// A report that the shards are unavailable counts as this many attempts, so that two rebuilders must agree.
 const ATTEMPTS_PER_FAILURE: u64 = MAX_ATTEMPTS / 2;
+/// The first rebuilder is the one with the fastest uplink among this many.
+const FIRST_CANDIDATE_COUNT: u64 = 4;
 /// The deferred batches that are probed in each slot.
 const PROBED_BATCH_COUNT: usize = 4;
 /// Lost payloads are probed as well, because a faulty validator may have denied a shard that it has.
@@ -146,10 +148,12 @@ impl Requester {
     }
 
     /// Starts this slot's round once its block is saved and complete, or at the idle time if no vote is outstanding.
+    /// A validator that is catching up waits for the deadline, so that all that restarted together share their rebuilds.
     #[inline]
     pub fn start_round_if_idle(&mut self, context: &mut Context, follower: &Follower) {
         let (slot, tip) = (context.get_slot(), follower.chain.tree.get_tip());
         if self.round_slot != Some(slot)
+            && follower.get_restart_slot().is_none()
             && ((tip.reference.slot == slot && tip.was_complete_at(context.now))
                 || (context.now >= get_idle_time(context, slot) && !is_vote_outstanding(follower, slot)))
         {
@@ -177,7 +181,9 @@ impl Requester {
         if is_vote_outstanding(follower, slot) {
             self.window.halve();
         } else if self.is_window_full {
-            self.window.adjust_size(context.config.timing.slot_duration);
+            let timing = &context.config.timing;
+            let bid_time = context.config.get_slot_start(slot + 1) - timing.bid_cutoff;
+            self.window.adjust_size((bid_time - context.now).max(timing.slot_duration / 3));
         }
         self.window.discard_latencies();
         self.fill_window(context);
@@ -291,7 +297,11 @@ fn is_vote_outstanding(follower: &Follower, slot: Slot) -> bool {
 /// Later attempts also depend on the slot, so that a batch is not bound to validators that stay down.
 fn draw_rebuilder(context: &Context, batch: Batch, attempt: u64) -> NodeId {
     let counters = [batch.0, attempt, if attempt < MAX_ATTEMPTS / 2 { 0 } else { context.get_slot().0 }];
-    NodeId(derive_index(context.config.seed, "repair", &counters, context.config.validator_count as usize) as u32)
+    let (config, stream) = (context.config, derive_random(context.config.seed, "repair", &counters));
+    let candidates = (0..if attempt == 0 { FIRST_CANDIDATE_COUNT } else { 1 })
+        .map(|index| derive_index(stream, "candidate", &[index], config.validator_count as usize));
+    let fastest = candidates.max_by_key(|&index| config.placements[index].uplink_bits_per_second);
+    NodeId(fastest.expect("there is a candidate") as u32)
 }
 
 fn draw_probe_start(context: &Context, first: u64, last: u64) -> u64 {

@@ -49,9 +49,9 @@ impl Window {
         self.size = (self.size / 2).max(MIN_SIZE);
     }
 
-    /// Resizes the window after a round that filled it, so that a round takes half a slot. Where a single request
-    /// takes longer than that, queueing may add a half to its latency.
-    pub fn adjust_size(&mut self, slot_duration: Nanos) {
+    /// Resizes the window after a round that filled it, so that a round takes `idle_duration`. Where a single
+    /// request takes longer than that, queueing may add a half to its latency.
+    pub fn adjust_size(&mut self, idle_duration: Nanos) {
         if self.latencies.is_empty() {
             return self.halve();
         }
@@ -60,7 +60,7 @@ impl Window {
         self.latencies.clear();
         // The smallest window causes no queueing, so it also detects that the network has become slower.
         self.base_latency = if self.size == MIN_SIZE { self.latency } else { self.base_latency.min(self.latency) };
-        let target_latency = (slot_duration / 2).max(self.base_latency * 3 / 2);
+        let target_latency = idle_duration.max(self.base_latency * 3 / 2);
         let size = (self.size as Nanos).saturating_mul(target_latency) / self.latency;
         self.size = (size as usize).clamp(self.size / 2, self.size * 2).clamp(MIN_SIZE, MAX_SIZE);
     }
@@ -74,18 +74,18 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Returns the size after rounds of 1,200 ns slots whose latency is `get_latency(size)`.
+    /// Returns the size after rounds with an idle duration of 600 ns and a latency of `get_latency(size)`.
     fn get_final_size(get_latency: impl Fn(Nanos) -> Nanos) -> usize {
         let mut window = Window::default();
         for _ in 0..20 {
             window.record_latency(get_latency(window.size as Nanos));
-            window.adjust_size(1200);
+            window.adjust_size(600);
         }
         window.size
     }
 
     #[test]
-    fn converges_to_the_capacity_of_half_a_slot() {
+    fn converges_to_the_capacity_of_the_idle_duration() {
         assert_eq!(get_final_size(|size| 2 * size), 300);
     }
 
