@@ -184,7 +184,9 @@ impl Follower {
             Message::SyncResponse(segment) => self.chain.handle_sync_response(context, from, &segment, received_at),
             Message::ProofRequest(block) => self.chain.serve_proof_request(context, from, &block),
             Message::ProofQuery(block) => proofs::handle_query(context, &mut self.chain, from, &block),
-            Message::ProofOffer(block) => proofs::handle_offer(context, &mut self.chain, from, &block),
+            Message::ProofOffer(block) => {
+                proofs::handle_offer(context, &self.protocol.groups, &mut self.chain, from, &block)
+            }
             Message::PayloadRequest { payload, part } => {
                 self.payloads.handle_payload_request(context, from, payload, part)
             }

@@ -25,6 +25,7 @@ pub struct Forwarding {
     waiting_peers: Vec<NodeId>,
     /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
     offering_peers: Vec<NodeId>,
+    is_request_scheduled: bool,
 }
 
 /// F1: relays a proof for its builder. It is sent before it is verified, as it may precede its block.
@@ -147,30 +148,34 @@ fn offer_proof(context: &mut Context, peer: NodeId, proof: &Arc<Proof>) {
     }
 }
 
-pub fn handle_offer(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
-    let Some(Entry { proof: None, forwarding, .. }) = chain.tree.find_entry_mut(block) else { return };
+/// F4: a relay requests an offered proof at once. Any other member first leaves its relays the time to send it.
+pub fn handle_offer(context: &mut Context, groups: &Groups, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
+    let is_relay = find_relay_index(context, groups, chain, block.slot).is_some();
+    let Some(entry) = chain.tree.find_entry_mut(block).filter(|entry| entry.proof.is_none()) else { return };
+    let forwarding = &mut entry.forwarding;
     if !forwarding.offering_peers.contains(&peer) {
         forwarding.offering_peers.push(peer);
-        if forwarding.offering_peers.len() == 1 {
-            schedule_request(context, peer, block.slot);
-        }
+    }
+    match std::mem::replace(&mut forwarding.is_request_scheduled, true) {
+        true => {}
+        false if is_relay => request_offered_proof(context, entry),
+        false => schedule_request(context, peer, block.slot),
     }
 }
 
-/// Leaves time for a copy that is already under way, from `peer` or another node.
+/// Sets the timer for the next request to when a copy from `peer` would have arrived.
 fn schedule_request(context: &mut Context, peer: NodeId, slot: Slot) {
     let timeout = context.config.timing.relay_timeout + context.config.get_proof_transfer_time(peer, 1);
     context.set_timer(context.now + timeout, Timer::Proof(ProofTimer::Request, slot));
 }
 
 fn request_offered_proof(context: &mut Context, entry: &mut Entry) {
-    let offering_peers = &mut entry.forwarding.offering_peers;
-    if entry.proof.is_none() && !offering_peers.is_empty() {
-        let peer = offering_peers.remove(0);
+    let forwarding = &mut entry.forwarding;
+    forwarding.is_request_scheduled = entry.proof.is_none() && !forwarding.offering_peers.is_empty();
+    if forwarding.is_request_scheduled {
+        let peer = forwarding.offering_peers.remove(0);
         context.send(peer, Message::ProofRequest(entry.reference));
-        if !offering_peers.is_empty() {
-            schedule_request(context, peer, entry.reference.slot);
-        }
+        schedule_request(context, peer, entry.reference.slot);
     }
 }
 
