@@ -10,7 +10,7 @@ use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
 fn run_faults(faults: &[String]) -> RunOutcome {
     let text = format!(
-        "slots = 160\nvalidators.count = 10\nbuilders.count = 3\npayload.max_size = \"200kB\"\n\
+        "slots = 160\nextra_slots = 2\nvalidators.count = 10\nbuilders.count = 3\npayload.max_size = \"200kB\"\n\
          protocol.custody_retention_slots = 1\n{}",
         faults.concat()
     );

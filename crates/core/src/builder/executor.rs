@@ -9,7 +9,7 @@ use crate::follower::Follower;
 use crate::payloads::Requester;
 use slotsim_types::{
     Blob, Block, ChainSegment, Context, Digest, ExecutionState, Message, NodeId, Output, PayloadId, PayloadPart, Read,
-    ReadPurpose, Snapshot, Work, derive_index,
+    ReadPurpose, Slot, Snapshot, Work, derive_index,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -139,13 +139,15 @@ impl Executor {
             self.set_saved_state(context, Snapshot { slot: durable_tip.slot, state: state.clone() });
             self.replay_blocks.clear();
         }
-        if self.execute_unsaved_blocks(context, follower) {
+        let Some(state_slot) = self.execute_unsaved_blocks(context, follower) else {
             self.lagging_slot_count = 0;
-        } else if !follower.chain.is_syncing() {
+            return;
+        };
+        if !follower.chain.is_syncing() {
             self.request_snapshot(context, follower);
             self.snapshot_search.request_certificates(context);
             if self.lagging_slot_count > 0 || self.snapshot_sources.as_ref().is_some_and(Vec::is_empty) {
-                let is_pending = self.restore_coded_snapshot(context, follower);
+                let is_pending = self.restore_coded_snapshot(context, follower, state_slot);
                 if !is_pending || self.lagging_slot_count > CODED_SNAPSHOT_TIMEOUT_SLOTS {
                     self.replay_saved_blocks(context, follower);
                 }
@@ -163,18 +165,23 @@ impl Executor {
         }
     }
 
-    /// Moves the saved state to a later coded snapshot. Returns whether one is still being retrieved.
-    fn restore_coded_snapshot(&mut self, context: &mut Context, follower: &mut Follower) -> bool {
-        let Some(saved) = &self.saved else { return false };
+    /// Continues from a coded snapshot above `state_slot`. Returns whether one is still being retrieved.
+    fn restore_coded_snapshot(&mut self, context: &mut Context, follower: &mut Follower, state_slot: Slot) -> bool {
         let mut is_pending = false;
-        for snapshot in self.snapshot_search.list_candidates(follower, saved.slot) {
+        for snapshot in self.snapshot_search.list_candidates(follower, state_slot) {
             let payload = follower.payloads.get_payload(&snapshot);
             if let Some(state) = payload.and_then(|payload| context.backend.decode_coded_snapshot(&payload)) {
                 context.charge_work(Work::Hashing { byte_count: snapshot.length });
                 follower.payloads.evict_payload(&snapshot);
-                self.set_saved_state(context, Snapshot { slot: snapshot.slot, state });
-                self.replay_blocks.clear();
-                self.is_replay_read_blocked = false;
+                if snapshot.slot <= follower.chain.get_durable_tip().slot {
+                    self.set_saved_state(context, Snapshot { slot: snapshot.slot, state });
+                    self.replay_blocks.clear();
+                    self.is_replay_read_blocked = false;
+                } else {
+                    // A peer can supply the blocks and withhold their vote certificate.
+                    self.insert_state(state, None);
+                }
+                self.execute_unsaved_blocks(context, follower);
                 break;
             }
             self.request_payload(context, follower, snapshot, &[]);
@@ -194,27 +201,29 @@ impl Executor {
         self.saved = Some(snapshot);
     }
 
-    /// Executes the proven ancestors of the head, and the head once it has a proof. Returns false if the builder has
-    /// the pre-state of none of them.
-    fn execute_unsaved_blocks(&mut self, context: &mut Context, follower: &mut Follower) -> bool {
+    /// Executes the proven ancestors of the head, and the head once it has a proof. Returns the slot of the latest
+    /// known pre-state if the builder lags: it has the pre-state of none of them, or needs a payload that may be deleted.
+    fn execute_unsaved_blocks(&mut self, context: &mut Context, follower: &mut Follower) -> Option<Slot> {
         let head = follower.chain.tree.get_head();
         if self.find_state(&head.block.pre_state).is_some() {
             if head.proof.is_some() {
                 self.execute_block(context, follower, &head.block);
             }
-            return true;
+            return None;
         }
         let path: Vec<_> =
             follower.chain.tree.get_path(&head.reference).iter().map(|entry| entry.block.clone()).collect();
         let Some(index) = path.iter().rposition(|block| self.find_state(&block.pre_state).is_some()) else {
-            return false;
+            return self.saved.as_ref().map(|saved| saved.slot);
         };
         // The child's pre-state differs, so this block is proven.
         match self.execute_or_fetch(context, follower, &path[index], &[path[index + 1].builder]) {
             Some(state) if state.get_root() == path[index + 1].pre_state => {
                 self.execute_unsaved_blocks(context, follower)
             }
-            _ => true,
+            _ => {
+                path[index + 1..].iter().any(|block| context.config.is_snapshot_block(block)).then(|| path[index].slot)
+            }
         }
     }
 

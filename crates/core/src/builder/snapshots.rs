@@ -87,9 +87,9 @@ impl SnapshotSearch {
         }
     }
 
-    /// Returns the snapshots above `saved_slot` whose block is durable, highest first.
-    pub fn list_candidates(&self, follower: &Follower, saved_slot: Slot) -> Vec<PayloadId> {
-        let slots = saved_slot + 1..=follower.chain.get_durable_tip().slot;
+    /// Returns the snapshots above `state_slot` and up to the head, highest first.
+    pub fn list_candidates(&self, follower: &Follower, state_slot: Slot) -> Vec<PayloadId> {
+        let slots = state_slot + 1..=follower.chain.tree.get_head().reference.slot;
         self.candidates.iter().copied().filter(|candidate| slots.contains(&candidate.slot)).collect()
     }
 

@@ -9,5 +9,6 @@ mod outcomes;
 mod proposers;
 mod recovery;
 mod repair;
+mod retention;
 mod successors;
 mod support;

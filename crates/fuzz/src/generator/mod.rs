@@ -106,6 +106,11 @@ impl Schedule<'_> {
         let byzantine_count =
             self.random.choose_item(&[0, 0, max_faulty_count / 2, max_faulty_count, max_faulty_count]);
         let byzantine = self.random.choose_subset(validators, byzantine_count);
+        if self.settings.has_retention {
+            // The first shards are deleted in about slot 22, so the faults begin in any phase of a snapshot's cycle.
+            let slot_count = self.random.draw_integer(8..=40);
+            self.append_slots(slot_count);
+        }
         for _ in 0..self.random.choose_item(&[1, 1, 1, 2, 3]) {
             let faulty = self.extend_subset(&byzantine, max_faulty_count);
             let slot_count = if self.random.draw_boolean(2) { 100..=200 } else { 6..=40 };

@@ -29,7 +29,7 @@ pub enum Request {
     Failure { host_index: usize, cause: String },
     /// Makes a host stop its nodes and exit. Returns a [`PlanResponse`].
     Release,
-    /// The response is a `Vec<PayloadId>`.
+    /// Returns a `Vec<PayloadId>` of the certified snapshots of `validators`.
     Snapshots { validators: Bitmap },
 }
 

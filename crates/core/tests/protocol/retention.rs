@@ -1,0 +1,174 @@
+//! Coded snapshots (C1 to C6): the state stays recoverable while expired shards are deleted.
+
+use crate::support::*;
+use slotsim_backend::RealBackend;
+use slotsim_core::testing::{Cluster, Disk};
+use slotsim_types::{Config, Input, Message, NodeId, Slot, SnapshotCertificate};
+use std::sync::Arc;
+
+fn create_config(validator_count: u32, builder_count: u32) -> Config {
+    Config { custody_retention_slots: Some(1), ..Config::new_uniform(validator_count, builder_count) }
+}
+
+fn replace_disk(cluster: &mut Cluster, node: NodeId) {
+    cluster.crash_node(node);
+    cluster.hosts[node.as_usize()].disk = Disk::default();
+    cluster.restart_node(node);
+}
+
+fn replace_builder_disks(cluster: &mut Cluster) {
+    cluster.protocol.config.iter_builders().for_each(|builder| replace_disk(cluster, builder));
+}
+
+fn get_slot(cluster: &Cluster) -> u64 {
+    cluster.protocol.config.get_slot_at(cluster.now).0 + 1
+}
+
+fn get_certified_slot(cluster: &Cluster, validator: u32) -> u64 {
+    cluster.hosts[validator as usize].disk.snapshot_custody.get_certified_slot().0
+}
+
+/// Runs for 14 slots, and asserts that the last three that are saved are proven.
+fn assert_chain_continues(cluster: &mut Cluster) {
+    let end_slot = get_slot(cluster) + 14;
+    cluster.run_until_slot(end_slot);
+    let outcomes = assert_agreement(cluster, &list_nodes(cluster), end_slot as usize - 2);
+    assert!(outcomes.ends_with("PPP"), "{outcomes}");
+}
+
+#[test]
+fn builders_that_lose_their_disks_in_any_slot_recover() {
+    for builder_count in [1, 3] {
+        for slot in 14..50 {
+            let mut cluster = create_configured_cluster(create_config(7, builder_count));
+            cluster.run_until_slot(slot);
+            replace_builder_disks(&mut cluster);
+            assert_chain_continues(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn builders_recover_real_state_from_real_shards() {
+    let config = Config { max_payload_bytes: 100_000, ..create_config(4, 1) };
+    let backend = Arc::new(RealBackend::from_seed(Arc::new(config.clone())).unwrap());
+    let mut cluster = Cluster::new(config, backend);
+    cluster.run_until_slot(26);
+    assert_eq!(cluster.hosts[0].disk.shards.first_key_value().unwrap().0.slot, Slot(16));
+    replace_builder_disks(&mut cluster);
+    assert_chain_continues(&mut cluster);
+}
+
+#[test]
+fn expired_shards_and_old_snapshots_are_deleted() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    for slot in 30..100 {
+        cluster.run_until_slot(slot);
+        for host in &cluster.hosts[..7] {
+            let shard_counts = (host.disk.shards.len(), host.disk.snapshot_custody.shards.len());
+            assert!(shard_counts.0 <= 24 && shard_counts.1 <= 2, "slot {slot}: {shard_counts:?}");
+        }
+    }
+}
+
+#[test]
+fn sends_no_snapshot_message_without_retention() {
+    let mut cluster = create_cluster(7, 2);
+    drop_messages(&mut cluster, |_, _, _, message| {
+        assert!(!format!("{message:?}").starts_with("Snapshot"), "{message:?}");
+        false
+    });
+    cluster.run_until_slot(30);
+    cluster.crash_node(NodeId(0));
+    cluster.restart_node(NodeId(0));
+    assert_chain_continues(&mut cluster);
+}
+
+#[test]
+fn snapshot_that_less_than_a_quorum_holds_deletes_nothing() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    drop_messages(&mut cluster, |_, _, to, message| matches!(message, Message::Snapshot(_)) && to.0 >= 4);
+    cluster.run_until_slot(60);
+    assert!(cluster.hosts[..7].iter().all(|host| host.disk.shards.len() == 58));
+    assert_eq!(cluster.hosts[0].disk.snapshot_custody.shards.len(), 3);
+    replace_builder_disks(&mut cluster);
+    assert_chain_continues(&mut cluster);
+}
+
+#[test]
+fn validators_that_get_no_snapshot_repair_their_shards() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    drop_messages(&mut cluster, |_, _, to, message| matches!(message, Message::Snapshot(_)) && (5..7).contains(&to.0));
+    cluster.run_until_slot(46);
+    assert!((0..7).all(|validator| get_certified_slot(&cluster, validator) == 32));
+}
+
+#[test]
+fn certificate_of_another_snapshot_is_ignored() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    cluster.run_until_slot(28);
+    let mut certificate =
+        SnapshotCertificate::clone(cluster.hosts[0].disk.snapshot_custody.certificate.as_ref().unwrap());
+    certificate.snapshot.slot = Slot(27);
+    let mut forged_aggregate = (*certificate.aggregate).clone();
+    forged_aggregate.statement = SnapshotCertificate::create_statement(&certificate.snapshot);
+    let forged_certificate = SnapshotCertificate { aggregate: Arc::new(forged_aggregate), ..certificate.clone() };
+    for certificate in [certificate, forged_certificate] {
+        let message = Message::SnapshotCertificate(Some(Arc::new(certificate)));
+        cluster.deliver_input(NodeId(0), Input::Message { from: NodeId(1), received_at: cluster.now, message });
+        assert!(cluster.get_status(NodeId(0)).is_ready);
+    }
+}
+
+#[test]
+fn replacing_each_disk_after_the_previous_one_is_ready_keeps_the_state() {
+    for first_slot in [26, 33, 38] {
+        let mut cluster = create_configured_cluster(create_config(7, 2));
+        cluster.run_until_slot(first_slot);
+        // No later snapshot is certified, so the repaired shards are the only ones left.
+        drop_messages(&mut cluster, |_, _, _, message| matches!(message, Message::Snapshot(_)));
+        for validator in (0..7).map(NodeId) {
+            replace_disk(&mut cluster, validator);
+            let timeout_slot = get_slot(&cluster) + 20;
+            while !cluster.get_status(validator).is_ready {
+                assert!(get_slot(&cluster) < timeout_slot, "validator {validator} is not ready");
+                cluster.run_until(cluster.now + cluster.protocol.config.timing.slot_duration / 10);
+            }
+            assert!(!cluster.hosts[validator.as_usize()].disk.snapshot_custody.shards.is_empty());
+        }
+        replace_builder_disks(&mut cluster);
+        assert_chain_continues(&mut cluster);
+    }
+}
+
+#[test]
+fn validator_that_gets_no_certificate_is_not_ready() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    cluster.run_until_slot(26);
+    drop_messages(&mut cluster, |_, _, to, message| {
+        matches!(message, Message::SnapshotCertificate(_) | Message::SnapshotAttestation(_)) && to.0 == 0
+    });
+    replace_disk(&mut cluster, NodeId(0));
+    cluster.run_until_slot(60);
+    let status = cluster.get_status(NodeId(0));
+    assert!(status.is_caught_up && !status.is_ready);
+    drop_messages(&mut cluster, |_, _, _, _| false);
+    cluster.run_until_slot(64);
+    assert!(cluster.get_status(NodeId(0)).is_ready);
+}
+
+#[test]
+fn builder_that_syncs_without_a_vote_certificate_recovers() {
+    let mut cluster = create_configured_cluster(create_config(7, 1));
+    cluster.run_until_slot(44);
+    let builder = NodeId(7);
+    let (disk, config) = (cluster.hosts[0].disk.clone(), cluster.protocol.config.clone());
+    let mut segment = disk.working_set.tip.clone().unwrap();
+    (segment.blocks, segment.vote_certificate) = (disk.iter_blocks().cloned().collect(), None);
+    drop_messages(&mut cluster, |_, _, _, message| matches!(message, Message::SyncResponse(_)));
+    replace_disk(&mut cluster, builder);
+    cluster.run_until(config.get_slot_start(Slot(46)) - config.timing.slot_duration / 6);
+    let message = Message::SyncResponse(Arc::new(segment));
+    cluster.deliver_input(builder, Input::Message { from: NodeId(0), received_at: cluster.now, message });
+    assert_chain_continues(&mut cluster);
+}
