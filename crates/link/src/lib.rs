@@ -4,7 +4,7 @@
 //!
 //! 1. The sender calls [`Uplink::send_message`] and gets the time at which the last bit reaches the recipient.
 //! 2. At that time the recipient calls [`Downlink::receive_message`] and gets the delivery time, which is the same
-//!    unless the downlink is congested.
+//!    unless the downlink is congested. If [`Topology::has_fair_downlinks`], it uses a [`FairQueue`] instead.
 //!
 //! Either may drop the message. All times are true times, not a node's skewed clock. A message from a node to itself
 //! uses no link. `docs/network-model.md` gives the formulas and what they leave out.
@@ -12,12 +12,14 @@
 mod calendar;
 mod conditions;
 mod connection;
+mod fair_queue;
 mod profile;
 mod queue;
 mod tcp;
 mod topology;
 
 pub use conditions::{NetworkConditions, NetworkEffect, NetworkRule};
+pub use fair_queue::FairQueue;
 pub use profile::{LinkClass, NodeAssignment, Profile, Region};
 pub use queue::{Downlink, DropCause, Uplink};
 pub use tcp::MAX_IDLE_CONNECTION_COUNT;

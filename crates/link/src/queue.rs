@@ -76,10 +76,12 @@ fn get_level(topology: &Topology, priority: Priority) -> usize {
 #[inline]
 fn needs_connection(topology: &Topology, wire_size: usize, priority: Priority) -> bool {
     !topology.transport.is_ideal()
-        && (priority != Priority::Control
-            || wire_size > INITIAL_WINDOW_BYTES as usize
-            || !topology.has_priority_queues
-            || topology.packet_loss_threshold > 0)
+        && (!is_sparse(wire_size, priority) || !topology.has_priority_queues || topology.packet_loss_threshold > 0)
+}
+
+#[inline]
+fn is_sparse(wire_size: usize, priority: Priority) -> bool {
+    priority == Priority::Control && wire_size <= INITIAL_WINDOW_BYTES as usize
 }
 
 impl Uplink {
@@ -119,7 +121,8 @@ impl Uplink {
         let arrival = if needs_connection(topology, wire_size, priority) {
             let (from, level, byte_count) = (self.node, get_level(topology, priority), wire_size as u32);
             // The `loss` fault draws from `random_bits`, and packet loss must be independent of it.
-            let message = Transmission { from, to, level, byte_count, latency, random_bits: !random_bits };
+            let is_sparse = is_sparse(wire_size, priority);
+            let message = Transmission { from, to, level, byte_count, is_sparse, latency, random_bits: !random_bits };
             let (arrival, finish) =
                 self.tcp.send_message(topology, now, self.backlog.0[0], message).ok_or(DropCause::QueueFull)?;
             self.tcp_finish = self.tcp_finish.max(finish);

@@ -11,10 +11,13 @@ use crate::{
     queue::LEVEL_COUNT,
 };
 use rustc_hash::FxHashMap;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, SEGMENT_BYTES};
 
 /// The idle connections whose windows a node remembers. It closes those that it has used least recently.
 pub const MAX_IDLE_CONNECTION_COUNT: usize = 256;
+
+/// The bytes that an uplink queues: Linux's default `txqueuelen` of 1,000 packets. The rest waits in the sockets.
+const UPLINK_QUEUE_BYTES: usize = 1000 * SEGMENT_BYTES as usize;
 
 /// The table is not searched for connections to remove while it has fewer.
 const MIN_SWEEP_COUNT: usize = 14;
@@ -27,6 +30,8 @@ pub(crate) struct TcpSender {
     connections: FxHashMap<(NodeId, u32), Connection>,
     /// The size of `connections` that causes the next sweep.
     sweep_count: usize,
+    /// When the last message that overtook the sockets of other connections leaves the uplink.
+    overtaking_finish: Nanos,
 }
 
 /// One message on its way from the application to a connection.
@@ -35,6 +40,8 @@ pub(crate) struct Transmission {
     pub to: NodeId,
     pub level: usize,
     pub byte_count: u32,
+    /// The message is a small one of control priority, which waits for the uplink's queue but not for other sockets.
+    pub is_sparse: bool,
     /// The one-way latency, with this message's jitter.
     pub latency: Nanos,
     pub random_bits: u64,
@@ -64,7 +71,15 @@ impl TcpSender {
             .or_insert_with(|| Connection::new(topology.get_latency(from, to) + topology.get_latency(to, from), now));
         connection.advance_to(topology, now);
         let (calendar, lower_calendars) = self.calendars[level..].split_first_mut()?;
-        let mut start = calendar.find_start(connection.get_ready_time(now));
+        let latest_start = match message.is_sparse {
+            true => self.overtaking_finish.max(now + topology.get_upload_time(from, UPLINK_QUEUE_BYTES)),
+            false => Nanos::MAX,
+        };
+        let find_start = |calendar: &Calendar, connection: &Connection| {
+            let ready_at = connection.get_ready_time(now);
+            calendar.find_start(ready_at).min(latest_start.max(ready_at))
+        };
+        let mut start = find_start(calendar, connection);
         if start - now > topology.max_queue_delay {
             return None;
         }
@@ -76,7 +91,11 @@ impl TcpSender {
                 _ => connection.draw_losses(topology, flight_bytes, message.byte_count == 0, &mut message.random_bits),
             };
             let upload_time = topology.get_upload_time(from, (flight_bytes + recovery.retransmitted_bytes) as usize);
-            let finish = calendar.reserve_time(start, upload_time);
+            let mut finish = calendar.reserve_time(start, upload_time);
+            if start >= latest_start {
+                finish = start + upload_time;
+                self.overtaking_finish = if start == latest_start { finish } else { self.overtaking_finish };
+            }
             reserve_if_active(lower_calendars, now, start, upload_time);
             connection.finish_flight(finish, &recovery);
             let download_time = topology.get_download_time(to, flight_bytes as usize);
@@ -85,7 +104,7 @@ impl TcpSender {
             if message.byte_count == 0 {
                 return Some((connection.last_arrival, finish));
             }
-            start = calendar.find_start(connection.get_ready_time(now));
+            start = find_start(calendar, connection);
         }
     }
 

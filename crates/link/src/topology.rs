@@ -134,6 +134,12 @@ impl Topology {
         self.region_count
     }
 
+    /// Returns whether the connections to a node take turns on its downlink. Otherwise the order is that of arrival.
+    #[inline]
+    pub fn has_fair_downlinks(&self) -> bool {
+        !self.has_priority_queues && !self.transport.is_ideal()
+    }
+
     /// Returns each node's region and uplink rate, indexed by [`NodeId`].
     pub fn get_placements(&self) -> &[Placement] {
         &self.placements

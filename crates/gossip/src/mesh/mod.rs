@@ -126,6 +126,12 @@ impl Mesh {
         indices.into_iter().map(|index| self.peers[index].node).collect()
     }
 
+    /// Returns up to `count` random peers outside the mesh, for a publisher.
+    pub fn sample_other_peers(&self, context: &Context, count: usize) -> Vec<NodeId> {
+        let indices = self.sample_non_mesh(context, "gossip/publish", count, |_| true);
+        indices.into_iter().map(|index| self.peers[index].node).collect()
+    }
+
     /// Returns the indices of up to `count` random peers outside the mesh that satisfy `predicate`.
     fn sample_non_mesh(
         &self,

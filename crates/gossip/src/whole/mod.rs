@@ -30,11 +30,11 @@ pub(crate) struct Whole {
 #[derive(Default)]
 pub(crate) struct State {
     /// The peers that sent IDONTWANT.
-    holders: Vec<NodeId>,
+    holders: Vec<(NodeId, Nanos)>,
     /// The sender of each IWANT that was answered.
     served_peers: Vec<NodeId>,
     /// The recipient and time of this node's latest IWANT.
-    request: Option<(NodeId, Nanos)>,
+    requests: Vec<(NodeId, Nanos)>,
     remaining_announcement_count: u8,
 }
 
@@ -47,12 +47,34 @@ impl Whole {
     fn forward_payload(&mut self, context: &mut Context, entry: &mut Entry<State>, source: NodeId) {
         let id = entry.assembly.id;
         let lacks_payload =
-            |&peer: &NodeId| peer != source && Some(peer) != entry.builder && !entry.state.holders.contains(&peer);
-        let (recipients, holders): (Vec<NodeId>, Vec<NodeId>) = self.mesh.iter_mesh_peers().partition(lacks_payload);
-        for peer in holders.into_iter().chain(entry.state.request.map(|(peer, _)| peer)) {
+            |&peer: &NodeId| peer != source && Some(peer) != entry.builder && !entry.state.holds(context, peer);
+        let (mut recipients, holders): (Vec<NodeId>, Vec<NodeId>) =
+            self.mesh.iter_mesh_peers().partition(lacks_payload);
+        for peer in holders
+            .into_iter()
+            .chain(entry.state.requests.iter().map(|&(peer, _)| peer).filter(|_| ev("IDWREQ", 1) == 1))
+        {
             context.send(peer, Message::Gossip(GossipMessage::IDontWant(id)));
         }
-        self.uploads.send_payload(context, &entry.assembly, recipients);
+        if entry.builder == Some(context.node) {
+            let g = context.config.gossip;
+            let t = crate::members::get_transmission_time(
+                id.length.into(),
+                crate::members::get_uplink(context.config, context.node),
+            )
+            .max(1);
+            let n = match ev("FLOOD", 0) {
+                0 => 0,
+                1 => g.mesh_degree as usize,
+                2 => (g.mesh_degree as usize).max((g.heartbeat / t) as usize),
+                _ => 1000,
+            };
+            recipients.extend(self.mesh.sample_other_peers(context, n.saturating_sub(recipients.len())));
+        }
+        for peer in recipients {
+            context.send(peer, Message::Gossip(GossipMessage::IDontWant(id)));
+            self.uploads.send_payload(context, &entry.assembly, peer);
+        }
         entry.state.remaining_announcement_count = ANNOUNCEMENT_COUNT;
         self.schedule_heartbeat(context);
     }
@@ -118,22 +140,32 @@ impl Strategy for Whole {
         }
         match (message, entry) {
             (GossipMessage::Prune, _) => self.schedule_heartbeat(context),
-            (GossipMessage::IDontWant(_), Some(Entry { state, .. })) if !state.holders.contains(&from) => {
-                state.holders.push(from)
+            (GossipMessage::IDontWant(id), Some(Entry { state, .. })) if !state.holders.iter().any(|h| h.0 == from) => {
+                if ev("CANCEL", 1) == 1 {
+                    self.uploads.cancel_queued(&id, from);
+                }
+                state.holders.push((from, context.now))
             }
             // Gossipsub cannot see a message that is partly received, so it requests that one too.
             (GossipMessage::IHave(id), Some(Entry { assembly, state, .. })) if !assembly.is_complete() => {
                 let timeout = IWANT_HEARTBEAT_COUNT * context.config.gossip.heartbeat;
-                if state.request.is_none_or(|(_, sent_at)| context.has_timed_out(sent_at, timeout)) {
-                    state.request = Some((from, context.now));
+                let ok = match ev("IWANT", 0) {
+                    0 => state.requests.last().is_none_or(|&(_, sent_at)| context.has_timed_out(sent_at, timeout)),
+                    1 => true,
+                    2 => state.requests.is_empty(),
+                    3 => state.requests.iter().all(|r| r.0 != from),
+                    _ => state.requests.last().is_none_or(|&(_, sent_at)| context.has_timed_out(sent_at, timeout / 4)),
+                };
+                if ok {
+                    state.requests.push((from, context.now));
                     context.send(from, Message::Gossip(GossipMessage::IWant(id)));
                 }
             }
             (GossipMessage::IWant(_), Some(Entry { assembly, state, .. })) if assembly.is_complete() => {
                 let served_count = state.served_peers.iter().filter(|&&peer| peer == from).count();
-                if served_count < MAX_RETRANSMISSION_COUNT && !state.holders.contains(&from) {
+                if served_count < MAX_RETRANSMISSION_COUNT && (ev("SERVE", 0) == 1 || !state.holds(context, from)) {
                     state.served_peers.push(from);
-                    self.uploads.send_payload(context, assembly, vec![from]);
+                    self.uploads.send_payload(context, assembly, from);
                 }
             }
             _ => {}
@@ -143,10 +175,24 @@ impl Strategy for Whole {
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
         if timer == GossipTimer::Heartbeat {
             self.handle_heartbeat(context, entries);
+        } else {
+            self.uploads.handle_timer(context, entries);
         }
     }
 
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
         self.mesh.handle_deadline(context, entries, slot);
+    }
+}
+
+pub(crate) fn ev(n: &'static str, d: i64) -> i64 {
+    thread_local!(static M: std::cell::RefCell<std::collections::HashMap<&'static str,Option<i64>>> = Default::default());
+    M.with(|m| {
+        m.borrow_mut().entry(n).or_insert_with(|| std::env::var(n).ok().map(|s| s.parse().unwrap())).unwrap_or(d)
+    })
+}
+impl State {
+    fn holds(&self, context: &Context, peer: NodeId) -> bool {
+        self.holders.iter().any(|h| h.0 == peer && context.now - h.1 < ev("EXP", 100000) * 1_000_000)
     }
 }

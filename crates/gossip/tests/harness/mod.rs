@@ -5,7 +5,7 @@ pub mod networks;
 
 use slotsim_backend::ModelledBackend;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
-use slotsim_link::{Downlink, NetworkConditions, NetworkEffect, NetworkRule, Topology, Uplink};
+use slotsim_link::{Downlink, FairQueue, NetworkConditions, NetworkEffect, NetworkRule, Topology, Uplink};
 use slotsim_types::{
     Backend, Config, Context, Event, GossipMessage, GossipTimer, MILLISECOND, Message, Nanos, NodeId, Output, Payload,
     Slot, Timer,
@@ -55,6 +55,7 @@ enum Action {
     Publish,
     Arrive { from: NodeId, message: Message },
     Deliver { from: NodeId, message: GossipMessage },
+    PopFairQueue,
     Timer(GossipTimer),
     Prune,
 }
@@ -72,6 +73,7 @@ pub struct Simulation {
     /// `None` for a node that is down.
     pub nodes: Vec<Option<PayloadGossip>>,
     links: Vec<(Uplink, Downlink)>,
+    fair_queues: Vec<FairQueue<Action>>,
     /// Keyed by time and order of insertion.
     queue: BTreeMap<(Nanos, u64), (NodeId, Action)>,
     event_count: u64,
@@ -95,6 +97,7 @@ impl Simulation {
             overlay: Arc::new(Overlay::new(&config)),
             nodes: node_ids().map(|_| None).collect(),
             links: node_ids().map(|node| (Uplink::new(node), Downlink::new(node))).collect(),
+            fair_queues: node_ids().map(FairQueue::new).collect(),
             queue: BTreeMap::new(),
             event_count: 0,
             slot: Slot::GENESIS,
@@ -177,28 +180,46 @@ impl Simulation {
     }
 
     fn run_action(&mut self, now: Nanos, node: NodeId, action: Action) {
+        let action = match action {
+            Action::Arrive { from, message } => return self.pass_downlink(now, node, from, message),
+            Action::PopFairQueue => return self.pop_fair_queue(now, node),
+            action => action,
+        };
         let payload = self.payload.take();
         let below = self.slot - 1;
-        if let Action::Arrive { from, message } = action {
-            let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
-            let delivery = self.links[node.as_usize()].1.receive_message(&self.topology, now, wire_size, priority);
-            if let (Some(at), Message::Gossip(message)) = (delivery, message) {
-                self.schedule(at, node, Action::Deliver { from, message });
+        self.run_handler(now, node, |gossip, context| {
+            match action {
+                Action::Expect { builder } => return gossip.expect_payload(context, payload.as_ref()?.id, builder),
+                Action::Deliver { from, message } => return gossip.handle_message(context, from, now, message),
+                Action::Publish => gossip.publish(context, payload.as_ref()?),
+                Action::Timer(timer) => gossip.handle_timer(context, timer),
+                Action::Prune => gossip.prune(context, below),
+                Action::Arrive { .. } | Action::PopFairQueue => unreachable!("handled by the downlink"),
             }
-        } else {
-            self.run_handler(now, node, |gossip, context| {
-                match action {
-                    Action::Expect { builder } => return gossip.expect_payload(context, payload.as_ref()?.id, builder),
-                    Action::Deliver { from, message } => return gossip.handle_message(context, from, now, message),
-                    Action::Publish => gossip.publish(context, payload.as_ref()?),
-                    Action::Timer(timer) => gossip.handle_timer(context, timer),
-                    Action::Prune => gossip.prune(context, below),
-                    Action::Arrive { .. } => unreachable!("handled by the downlink"),
-                }
-                None
-            });
-        }
+            None
+        });
         self.payload = payload;
+    }
+
+    fn pass_downlink(&mut self, now: Nanos, node: NodeId, from: NodeId, message: Message) {
+        let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
+        let Message::Gossip(message) = message else { return };
+        let action = Action::Deliver { from, message };
+        if std::env::var_os("FIFO").is_none() {
+            if self.fair_queues[node.as_usize()].push_message(&self.topology, from, wire_size, action).is_ok() {
+                self.pop_fair_queue(now, node);
+            }
+        } else if let Some(at) = self.links[node.as_usize()].1.receive_message(&self.topology, now, wire_size, priority)
+        {
+            self.schedule(at, node, action);
+        }
+    }
+
+    fn pop_fair_queue(&mut self, now: Nanos, node: NodeId) {
+        if let Some((at, action)) = self.fair_queues[node.as_usize()].pop_message(now) {
+            self.schedule(at, node, action);
+            self.schedule(at, node, Action::PopFairQueue);
+        }
     }
 
     fn run_handler(
@@ -239,7 +260,9 @@ impl Simulation {
             GossipMessage::Chunk(chunk) if self.nodes[to.as_usize()].is_some() => {
                 self.report.sent_chunk_bytes +=
                     u64::from(self.config.get_chunk_length(chunk.payload.length, chunk.index));
-                self.report.bulk_pairs.insert((from, to));
+                if chunk.index == 0 {
+                    self.report.bulk_pairs.insert((from, to));
+                }
             }
             GossipMessage::Chunk(_) => {}
             _ => self.report.control_message_count += 1,

@@ -1,0 +1,63 @@
+//! A downlink whose connections take turns.
+//!
+//! A TCP sender follows its recipient's acknowledgements, so it cannot fill the recipient's downlink ahead of the other
+//! senders. Priority queues hide that. Without them it decides when a whole message completes, and what a vote waits for.
+
+use crate::Topology;
+use slotsim_types::{Nanos, NodeId};
+use std::collections::VecDeque;
+
+/// Takes the place of [`Downlink`](crate::Downlink) if [`Topology::has_fair_downlinks`]. `T` stands for a message.
+pub struct FairQueue<T> {
+    node: NodeId,
+    /// When the message that was popped last is delivered.
+    busy_until: Nanos,
+    /// The connections with a waiting message, in the order of their turns.
+    connections: VecDeque<ConnectionQueue<T>>,
+}
+
+struct ConnectionQueue<T> {
+    from: NodeId,
+    /// Each message with its download time.
+    messages: VecDeque<(Nanos, T)>,
+    /// The sum of those times.
+    backlog: Nanos,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new(node: NodeId) -> FairQueue<T> {
+        FairQueue { node, busy_until: Nanos::MIN / 2, connections: VecDeque::new() }
+    }
+
+    /// Adds a message at its arrival time. Returns it if it would wait longer than `max_queue_delay` with an equal share
+    /// of the downlink.
+    pub fn push_message(&mut self, topology: &Topology, from: NodeId, wire_size: usize, message: T) -> Result<(), T> {
+        let index = self.connections.iter().position(|connection| connection.from == from).unwrap_or_else(|| {
+            self.connections.push_back(ConnectionQueue { from, messages: VecDeque::new(), backlog: 0 });
+            self.connections.len() - 1
+        });
+        let own_backlog = self.connections[index].backlog;
+        let get_share = |connection: &ConnectionQueue<T>| connection.backlog.min(own_backlog);
+        if own_backlog > 0 && self.connections.iter().map(get_share).sum::<Nanos>() > topology.max_queue_delay {
+            return Err(message);
+        }
+        let (connection, download_time) =
+            (&mut self.connections[index], topology.get_download_time(self.node, wire_size));
+        connection.messages.push_back((download_time, message));
+        connection.backlog += download_time;
+        Ok(())
+    }
+
+    /// Returns the next message and its delivery time, at least `now`, unless the downlink is busy. Call it after each
+    /// push, and at each delivery time that it has returned.
+    pub fn pop_message(&mut self, now: Nanos) -> Option<(Nanos, T)> {
+        let mut connection = self.connections.pop_front_if(|_| self.busy_until <= now)?;
+        let (download_time, message) = connection.messages.pop_front()?;
+        connection.backlog -= download_time;
+        if !connection.messages.is_empty() {
+            self.connections.push_back(connection);
+        }
+        self.busy_until = now.max(self.busy_until + download_time);
+        Some((self.busy_until, message))
+    }
+}
