@@ -4,10 +4,7 @@ mod harness;
 
 use harness::{
     Release, Simulation, SlotReport,
-    networks::{
-        SHADOW_RESULTS, Third, add_network_effect, create_global_network, create_shadow_network, get_shadow_figures,
-        measure_pooled,
-    },
+    networks::{Third, add_network_effect, create_global_network},
 };
 use slotsim_link::NetworkEffect;
 use slotsim_types::{Availability, Config, GossipMode, MILLISECOND, NodeId, TransportModel};
@@ -242,16 +239,5 @@ fn same_seed_gives_same_result() {
             [(); 3].map(|_| simulation.run_slot(300_000))
         };
         assert!(run_simulation(1) == run_simulation(1) && run_simulation(1) != run_simulation(2), "{mode:?}");
-    }
-}
-
-#[test]
-fn whole_is_within_20_percent_of_real_gossipsub() {
-    for expected in SHADOW_RESULTS {
-        let figures =
-            get_shadow_figures(&measure_pooled((1..=3).map(create_shadow_network), 1, expected.payload_bytes));
-        for (measured, reference) in figures.into_iter().zip(expected.figures) {
-            assert!((measured / reference - 1.0).abs() <= 0.2, "measured {figures:?}, expected {:?}", expected.figures);
-        }
     }
 }

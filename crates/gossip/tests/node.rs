@@ -3,8 +3,8 @@
 use slotsim_backend::RealBackend;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
 use slotsim_types::{
-    Backend, Config, Context, Digest, Event, Fragment, GossipMessage, GossipMode, MILLISECOND, Message, Nanos, NodeId,
-    Output, Payload, PayloadId, Slot,
+    Backend, Config, Context, Digest, Event, Fragment, GossipMessage, GossipMode, GossipsubLibrary, MILLISECOND,
+    Message, Nanos, NodeId, Output, Payload, PayloadId, Slot,
 };
 use std::sync::Arc;
 
@@ -182,4 +182,54 @@ fn accepts_current_payloads_after_the_clock_steps_back() {
     fixture.call_handler(|gossip, context| gossip.prune(context, Slot(6)));
     fixture.expect_payload(payload.id);
     assert_eq!((fixture.gossip.get_payload(&payload.id), fixture.gossip.get_buffered_item_count()), (None, 0));
+}
+
+#[test]
+fn idontwant_expires() {
+    // The heartbeat is 70 ms.
+    for (library, lifetime_ms) in [(GossipsubLibrary::Rust, 300), (GossipsubLibrary::Go, 210)] {
+        let chunk_counts = [lifetime_ms - 1, lifetime_ms].map(|age_ms| {
+            let mut fixture = Fixture::new(GossipMode::Whole);
+            Arc::make_mut(&mut fixture.config).gossip.library = library;
+            let payload = fixture.build_payload(5, 1000);
+            fixture.expect_payload(payload.id);
+            fixture.receive_message(PEER, GossipMessage::IDontWant(payload.id));
+            fixture.now += age_ms * MILLISECOND;
+            fixture.receive_chunks(BUILDER, &payload);
+            fixture.take_sent_chunk_count()
+        });
+        assert_eq!(chunk_counts[0] + 1, chunk_counts[1], "{library:?}");
+    }
+}
+
+#[test]
+fn only_go_libp2p_requests_from_every_announcer_and_at_most_three_times() {
+    for (library, expected_count) in [(GossipsubLibrary::Rust, 1), (GossipsubLibrary::Go, 6)] {
+        let mut fixture = Fixture::new(GossipMode::Whole);
+        Arc::make_mut(&mut fixture.config).gossip.library = library;
+        let id = fixture.build_payload(5, 1000).id;
+        fixture.expect_payload(id);
+        for peer in [PEER, NodeId(2)].repeat(10) {
+            fixture.receive_message(peer, GossipMessage::IHave(id));
+        }
+        assert_eq!(fixture.outputs.len(), expected_count, "{library:?}");
+    }
+}
+
+#[test]
+fn publisher_floods_as_many_peers_as_its_uplink_serves_in_a_heartbeat() {
+    // With D = 3 most of the node's 23 peers are outside its mesh. At 8 Mbit/s, a heartbeat serves 10 peers.
+    for (has_flood_publishing, uplink, expected_count) in
+        [(false, 1 << 30, 3), (true, 8_000_000, 10), (true, 1 << 30, 23)]
+    {
+        let mut fixture = Fixture::new(GossipMode::Whole);
+        let config = Arc::make_mut(&mut fixture.config);
+        (config.gossip.mesh_degree_low, config.gossip.mesh_degree, config.gossip.mesh_degree_high) = (1, 3, 3);
+        (config.gossip.has_flood_publishing, config.placements[0].uplink_bits_per_second) =
+            (has_flood_publishing, uplink);
+        fixture.gossip = PayloadGossip::new(Arc::new(Overlay::new(config)), config, NodeId(0));
+        let payload = fixture.build_payload(5, 7000);
+        fixture.call_handler(|gossip, context| gossip.publish(context, &payload));
+        assert_eq!(fixture.take_sent_chunk_count(), expected_count);
+    }
 }

@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 
 /// Takes the place of [`Downlink`](crate::Downlink) if [`Topology::has_fair_downlinks`]. `T` stands for a message.
 pub struct FairQueue<T> {
-    node: NodeId,
     /// When the message that was popped last is delivered.
     busy_until: Nanos,
+    /// The highest `now` so far. On the wall clock, a host may hand over an arrival after a later one.
+    latest_time: Nanos,
     /// The connections with a waiting message, in the order of their turns.
     connections: VecDeque<ConnectionQueue<T>>,
 }
@@ -24,14 +25,22 @@ struct ConnectionQueue<T> {
     backlog: Nanos,
 }
 
-impl<T> FairQueue<T> {
-    pub fn new(node: NodeId) -> FairQueue<T> {
-        FairQueue { node, busy_until: Nanos::MIN / 2, connections: VecDeque::new() }
+impl<T> Default for FairQueue<T> {
+    fn default() -> FairQueue<T> {
+        FairQueue { busy_until: Nanos::MIN / 2, latest_time: Nanos::MIN, connections: VecDeque::new() }
     }
+}
 
+impl<T> FairQueue<T> {
     /// Adds a message at its arrival time. Returns it if it would wait longer than `max_queue_delay` with an equal share
     /// of the downlink.
-    pub fn push_message(&mut self, topology: &Topology, from: NodeId, wire_size: usize, message: T) -> Result<(), T> {
+    pub fn push_message(
+        &mut self,
+        topology: &Topology,
+        (from, to): (NodeId, NodeId),
+        wire_size: usize,
+        message: T,
+    ) -> Result<(), T> {
         let index = self.connections.iter().position(|connection| connection.from == from).unwrap_or_else(|| {
             self.connections.push_back(ConnectionQueue { from, messages: VecDeque::new(), backlog: 0 });
             self.connections.len() - 1
@@ -41,8 +50,7 @@ impl<T> FairQueue<T> {
         if own_backlog > 0 && self.connections.iter().map(get_share).sum::<Nanos>() > topology.max_queue_delay {
             return Err(message);
         }
-        let (connection, download_time) =
-            (&mut self.connections[index], topology.get_download_time(self.node, wire_size));
+        let (connection, download_time) = (&mut self.connections[index], topology.get_download_time(to, wire_size));
         connection.messages.push_back((download_time, message));
         connection.backlog += download_time;
         Ok(())
@@ -51,7 +59,8 @@ impl<T> FairQueue<T> {
     /// Returns the next message and its delivery time, at least `now`, unless the downlink is busy. Call it after each
     /// push, and at each delivery time that it has returned.
     pub fn pop_message(&mut self, now: Nanos) -> Option<(Nanos, T)> {
-        let mut connection = self.connections.pop_front_if(|_| self.busy_until <= now)?;
+        self.latest_time = self.latest_time.max(now);
+        let mut connection = self.connections.pop_front_if(|_| self.busy_until <= self.latest_time)?;
         let (download_time, message) = connection.messages.pop_front()?;
         connection.backlog -= download_time;
         if !connection.messages.is_empty() {

@@ -156,6 +156,14 @@ impl Topology {
         )
     }
 
+    /// Returns the mean round-trip time from each node to a random one.
+    pub fn estimate_round_trip_time(&self) -> Nanos {
+        let node_count = self.get_node_count() as u32;
+        let draw_peer = |node: u32| NodeId((mix_bits(self.pair_key ^ u64::from(node)) % u64::from(node_count)) as u32);
+        let latencies = (0..node_count).map(|node| self.get_latency(NodeId(node), draw_peer(node)));
+        2 * latencies.sum::<Nanos>() / Nanos::from(node_count)
+    }
+
     /// Returns a lower bound on the latency from any node of one region to any node of another, or of the same one.
     /// It is `None` if either has no node.
     pub fn get_min_region_latency(&self, from_region: usize, to_region: usize) -> Option<Nanos> {

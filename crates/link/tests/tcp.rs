@@ -208,3 +208,31 @@ fn state_is_bounded_after_transfers_to_ten_thousand_peers() {
         }
     }
 }
+
+#[test]
+fn control_message_waits_for_the_queue_of_the_uplink_but_not_for_other_sockets() {
+    let mut sender = Sender::new(50, TopologyOptions { has_priority_queues: false, ..TCP_OPTIONS });
+    (1..=100).for_each(|peer| _ = sender.measure_delay(0, peer, 100_000, Priority::Bulk));
+    // The uplink is busy for 1.7 s, and 1,000 packets take 240 ms.
+    let delays = [101, 102].map(|peer| sender.measure_delay(0, peer, WINDOW, Priority::Control));
+    assert_eq!(delays.map(|delay| (delay + 1000) / 100_000), [2424, 2448]);
+    assert!(sender.measure_delay(0, 100, 200, Priority::Control) > 1600 * MILLISECOND);
+    assert!(sender.measure_delay(0, 103, 200, Priority::Bulk) > SECOND);
+}
+
+#[test]
+fn connections_take_turns_on_a_fair_downlink_and_overflow_alone() {
+    let options = TopologyOptions { has_priority_queues: false, max_queue_delay: 6 * MILLISECOND, ..TCP_OPTIONS };
+    let (topology, mut queue) = (Sender::new(50, options).topology, FairQueue::default());
+    assert!(topology.has_fair_downlinks());
+    // Each takes 2.4 ms.
+    let results = [1, 1, 1, 1, 2, 2].map(|from| queue.push_message(&topology, (NodeId(from), NodeId(0)), WINDOW, from));
+    assert_eq!(results, [Ok(()), Ok(()), Ok(()), Err(1), Ok(()), Ok(())]);
+    let (mut now, mut deliveries) = (0, Vec::new());
+    while let Some((time, from)) = queue.pop_message(now) {
+        assert!(time == now || queue.pop_message(time - 1).is_none());
+        deliveries.push((from, (time + 1000) / 100_000));
+        now = time;
+    }
+    assert_eq!(deliveries, [(1, 0), (2, 24), (1, 48), (2, 72), (1, 96)]);
+}

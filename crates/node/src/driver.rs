@@ -8,7 +8,7 @@
 use crate::background::BackgroundTask;
 use crate::handler_time::HandlerStopwatch;
 use crate::jobs::{Job, PendingJobs};
-use crate::network::InFlight;
+use crate::network::{Delivery, InFlight};
 use crate::process::Process;
 use crate::proof_delay::ProofDelays;
 use crate::queue::{TimeQueue, Urgency};
@@ -33,6 +33,8 @@ const DEPARTURE_CREDIT_DIVISOR: Nanos = 50;
 pub enum Item {
     /// Due when the message reaches the modelled downlink.
     Arrival(InFlight),
+    /// Due when a fair downlink is free for the next connection's turn.
+    DownlinkTurn,
     Input(TimedInput),
 }
 
@@ -274,14 +276,29 @@ impl<'process> Driver<'process> {
             }
             Item::Input(input) => self.handle_input(due, input),
             Item::Arrival(in_flight) => {
-                if let Some(delivery) = self.process.network.pass_downlink(&in_flight) {
-                    let (from, message) = (in_flight.envelope.from, in_flight.envelope.message);
-                    let input = Input::Message { from, received_at: delivery.time, message };
-                    self.queue_timed_input(delivery.time, TimedInput { input, host_delay: delivery.host_delay });
+                match self.process.network.pass_downlink(in_flight) {
+                    Some(delivery) => self.queue_delivery(delivery),
+                    None => self.start_downlink_turn(due),
                 }
                 Ok(())
             }
+            Item::DownlinkTurn => {
+                self.start_downlink_turn(due);
+                Ok(())
+            }
         }
+    }
+
+    fn start_downlink_turn(&mut self, now: Nanos) {
+        if let Some((delivery, next_turn)) = self.process.network.pop_fair_queue(now) {
+            self.queue_delivery(delivery);
+            self.queue.push(next_turn, Urgency::Prompt, Item::DownlinkTurn);
+        }
+    }
+
+    fn queue_delivery(&mut self, Delivery { from, message, time, host_delay }: Delivery) {
+        let input = Input::Message { from, received_at: time, message };
+        self.queue_timed_input(time, TimedInput { input, host_delay });
     }
 
     /// Calls the handler. The `received_at` of a queued message is a true time, which becomes the node's time here.

@@ -8,7 +8,7 @@ use crate::clock::{self, Clock};
 use crate::transport::{Envelope, Received, Stamp, Transport};
 use slotsim_api::ApiHandle;
 use slotsim_clock::Participant;
-use slotsim_link::{Downlink, DropCause, NetworkConditions, Topology, Uplink};
+use slotsim_link::{Downlink, DropCause, FairQueue, NetworkConditions, Topology, Uplink};
 use slotsim_results::Measurement;
 use slotsim_types::{Config, Message, Nanos, NodeId, SECOND, Slot};
 use std::{collections::BTreeMap, mem, sync::Arc};
@@ -27,8 +27,10 @@ pub struct InFlight {
     held_size: usize,
 }
 
-/// When a message reaches the node.
+/// A message, and when it reaches the node.
 pub struct Delivery {
+    pub from: NodeId,
+    pub message: Message,
     pub time: Nanos,
     /// The part of the message's total delay that hosts added.
     pub host_delay: Nanos,
@@ -45,6 +47,7 @@ pub struct Network {
     node: NodeId,
     uplink: Uplink,
     downlink: Downlink,
+    fair_queue: FairQueue<InFlight>,
     held_bytes: usize,
     sent_byte_count: u64,
     sent_message_count: u64,
@@ -71,6 +74,7 @@ impl Network {
             node,
             uplink,
             downlink,
+            fair_queue: FairQueue::default(),
             held_bytes: 0,
             sent_byte_count: 0,
             sent_message_count: 0,
@@ -125,7 +129,7 @@ impl Network {
         self.participant.iter_mut().for_each(|participant| participant.record_receipts(message_count));
     }
 
-    /// Counts a message toward [`MAX_HELD_BYTES`] until [`Network::pass_downlink`], or drops it.
+    /// Counts a message toward [`MAX_HELD_BYTES`] until it leaves the downlink, or drops it.
     pub fn hold_message(&mut self, received: Received, clock: &Clock) -> Option<InFlight> {
         let held_size = received.get_held_size(&self.config);
         let Received { envelope, unix_time, .. } = received;
@@ -140,28 +144,49 @@ impl Network {
         Some(InFlight { envelope, receipt_time, wire_size, held_size })
     }
 
-    /// Runs the downlink for a message whose modelled arrival has come. Returns `None` if it is dropped.
-    pub fn pass_downlink(
-        &mut self,
-        InFlight { envelope, receipt_time, wire_size, held_size }: &InFlight,
-    ) -> Option<Delivery> {
-        self.held_bytes -= held_size;
-        let (stamp, priority) = (envelope.stamp, envelope.message.get_priority(&self.config));
-        let counters = self.api.get_counters();
-        let Some(modelled) = self.downlink.receive_message(&self.topology, stamp.arrival, *wire_size, priority) else {
-            *self.queue_drop_counts.entry(envelope.message.get_retrieval_slot()).or_default() += 1;
-            counters.dropped_messages.inc_by(1);
-            return None;
+    /// Runs the downlink for a message whose modelled arrival has come. Returns `None` if it is dropped, or if it waits
+    /// for [`Network::pop_fair_queue`].
+    pub fn pass_downlink(&mut self, in_flight: InFlight) -> Option<Delivery> {
+        let (Envelope { from, stamp, message }, wire_size) = (&in_flight.envelope, in_flight.wire_size);
+        let dropped = if self.topology.has_fair_downlinks() {
+            self.fair_queue.push_message(&self.topology, (*from, self.node), wire_size, in_flight).err()?
+        } else {
+            let priority = message.get_priority(&self.config);
+            match self.downlink.receive_message(&self.topology, stamp.arrival, wire_size, priority) {
+                Some(modelled_time) => return Some(self.deliver_message(modelled_time, in_flight)),
+                None => in_flight,
+            }
         };
-        counters.received_bytes.inc_by(*wire_size as u64);
-        counters.received_messages.inc_by(1);
-        let time = modelled.max(*receipt_time);
-        Some(Delivery { time, host_delay: stamp.host_delay.saturating_add(time.saturating_sub(modelled)) })
+        self.held_bytes -= dropped.held_size;
+        *self.queue_drop_counts.entry(dropped.envelope.message.get_retrieval_slot()).or_default() += 1;
+        self.api.get_counters().dropped_messages.inc_by(1);
+        None
     }
 
-    /// Forgets the held messages, which the caller has discarded.
+    /// Returns the message whose turn on a fair downlink starts at `now`, and when to call this again.
+    pub fn pop_fair_queue(&mut self, now: Nanos) -> Option<(Delivery, Nanos)> {
+        let (modelled_time, in_flight) = self.fair_queue.pop_message(now)?;
+        Some((self.deliver_message(modelled_time, in_flight), modelled_time))
+    }
+
+    fn deliver_message(&mut self, modelled_time: Nanos, in_flight: InFlight) -> Delivery {
+        let InFlight { envelope: Envelope { from, stamp, message }, receipt_time, wire_size, held_size } = in_flight;
+        self.held_bytes -= held_size;
+        let counters = self.api.get_counters();
+        counters.received_bytes.inc_by(wire_size as u64);
+        counters.received_messages.inc_by(1);
+        let time = modelled_time.max(receipt_time);
+        Delivery {
+            from,
+            message,
+            time,
+            host_delay: stamp.host_delay.saturating_add(time.saturating_sub(modelled_time)),
+        }
+    }
+
+    /// Forgets the held messages. The caller has discarded those that it held.
     pub fn reset_held_bytes(&mut self) {
-        self.held_bytes = 0;
+        (self.held_bytes, self.fair_queue) = (0, FairQueue::default());
     }
 
     /// Returns what the node has sent, and what its full queues have dropped, since the previous call.

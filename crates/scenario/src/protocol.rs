@@ -2,12 +2,13 @@
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
 use crate::settings::{
-    AvailabilityMode, GossipName, NetworkSettings, ProposerSelectionName, Settings, TimingSettings, TransportName,
+    AvailabilityMode, GossipName, LibraryName, NetworkSettings, ProposerSelectionName, Settings, TimingSettings,
+    TransportName,
 };
 use crate::units::{Duration, Size, SlotTime};
 use slotsim_types::{
-    Availability, Config, GossipConfig, GossipMode, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND, ProposerSelection,
-    SECOND, Timing, TransportModel,
+    Availability, Config, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND,
+    ProposerSelection, SECOND, Timing, TransportModel,
 };
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
@@ -105,6 +106,11 @@ fn apply_gossip(gossip: &mut GossipConfig, network: &NetworkSettings, timing: &T
         GossipName::Whole => GossipMode::Whole,
         GossipName::Announced => GossipMode::Announced,
     };
+    gossip.library = match mesh.library {
+        LibraryName::RustLibp2p => GossipsubLibrary::Rust,
+        LibraryName::GoLibp2p => GossipsubLibrary::Go,
+    };
+    gossip.has_flood_publishing = mesh.flood_publish.unwrap_or(gossip.library == GossipsubLibrary::Rust);
     gossip.chunk_bytes =
         check_range("chunk_size", mesh.chunk_size, Size(1024)..=Size(MAX_CHUNK_BYTES.into()))?.0 as u32;
     gossip.peer_count = check_range("peer_count", mesh.peer_count, 2..=MAX_PEER_COUNT)?;

@@ -57,6 +57,7 @@ impl Scenario {
         settings.payload.size = Some(get_size_distribution(&settings));
         let topology = network::resolve_topology(&settings, &config).map_err(|error| error.prefix_key("network"))?;
         config.placements = topology.get_placements().to_vec();
+        config.gossip.round_trip_time = topology.estimate_round_trip_time();
         let config = Arc::new(config);
         let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, &config, settings.slots));
         Ok(Scenario {

@@ -189,6 +189,11 @@ define_table! {
         heartbeat: Option<SlotTime> = None,
         /// `whole` drops a forward that would wait this long behind another message. Default: 1/12 of the slot.
         forward_timeout: Option<SlotTime> = None,
+        /// The implementation of gossipsub to follow where they differ.
+        library: LibraryName = LibraryName::RustLibp2p,
+        /// Under `whole` the publisher sends to as many peers as its uplink serves in a heartbeat, and not only to
+        /// `degree`. Default: that of `library`, which is true for `rust-libp2p` only.
+        flood_publish: Option<bool> = None,
         /// Trees over which `segmented` spreads the chunks, at most 16.
         stripe_count: u32 = 4,
     }
@@ -293,6 +298,15 @@ pub enum GossipName {
     Segmented,
     Whole,
     Announced,
+}
+
+/// `rust-libp2p` requests a message from one announcer at a time. `go-libp2p` requests it from every announcer, and has
+/// larger meshes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum LibraryName {
+    RustLibp2p,
+    GoLibp2p,
 }
 
 /// `tcp` has slow start on a new connection and after idle time; `tcp-warm` has it on a new connection only; `ideal` has

@@ -26,7 +26,7 @@ pub struct Config {
     pub custody_retention_slots: Option<u64>,
     pub gossip: GossipConfig,
     /// The default is not serialized, so that files of earlier versions keep their hashes.
-    #[serde(default, skip_serializing_if = "TransportModel::is_ideal")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub transport: TransportModel,
     /// Indexed by [`NodeId`]. Overlays use it to prefer near and fast peers.
     pub placements: Vec<Placement>,
@@ -88,6 +88,27 @@ pub struct GossipConfig {
     pub heartbeat: Nanos,
     /// A forward that has waited this long behind another message to the same peer is dropped.
     pub forward_timeout: Nanos,
+    /// This and the next two are not serialized at their defaults, so that files of earlier versions keep their hashes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub library: GossipsubLibrary,
+    /// The publisher also sends to peers outside its mesh.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_flood_publishing: bool,
+    /// The mean between nodes. Send buffers grow to what an uplink sends in this time.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub round_trip_time: Nanos,
+}
+
+/// The implementation of gossipsub that the mesh modes follow where they differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GossipsubLibrary {
+    #[default]
+    Rust,
+    Go,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Where a node is, and how fast it can send.
@@ -252,6 +273,9 @@ impl Config {
                 lazy_degree: 6,
                 heartbeat: slot_duration * 7 / 120,
                 forward_timeout: slot_duration / 12,
+                library: GossipsubLibrary::Rust,
+                has_flood_publishing: true,
+                round_trip_time: 0,
             },
             transport: TransportModel::Ideal,
             placements: vec![placement; (validator_count + builder_count) as usize],

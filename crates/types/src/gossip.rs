@@ -89,8 +89,6 @@ pub enum GossipTimer {
     Repair { slot: Slot, commitment_prefix: u32 },
     /// `whole`: the gossipsub heartbeat.
     Heartbeat,
-    /// `whole`: a send buffer has left the uplink.
-    Upload,
 }
 
 const _: () = assert!(size_of::<GossipMessage>() <= size_of::<Fragment>() + 8 && size_of::<GossipTimer>() <= 16);

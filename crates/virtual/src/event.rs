@@ -24,6 +24,8 @@ pub enum EventKind {
     Arrival { wire_size: u32, priority: Priority },
     /// A message leaves a congested downlink, or the node sent it to itself.
     Delivery,
+    /// A message leaves a fair downlink, on which the next connection's turn starts.
+    FairDelivery,
     /// A timer, flush, read or proof ends. It is discarded unless the node is still in the same `incarnation`.
     Completion { incarnation: u32 },
     /// The first start of the node.

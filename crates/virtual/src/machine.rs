@@ -1,7 +1,7 @@
 //! The simulated machine of one node: its process, clock, cores, link and disk.
 
-use crate::{disk::Disk, event::EventClass, setup::Setup};
-use slotsim_link::{Downlink, Uplink};
+use crate::{disk::Disk, event::EventClass, queue::EventKey, setup::Setup};
+use slotsim_link::{Downlink, FairQueue, Uplink};
 use slotsim_scenario::TimedNodeAction;
 use slotsim_types::{BlockRef, Input, Nanos, Node, NodeId, derive_random, mix_bits};
 use std::collections::VecDeque;
@@ -35,9 +35,10 @@ pub struct Machine {
     pub cold: Box<ColdState>,
 }
 
-/// The part of a machine that only faults, proving and repair use.
+/// The part of a machine that only faults, proving, repair and `whole` gossip use.
 #[derive(Default)]
 pub struct ColdState {
+    pub fair_queue: FairQueue<EventKey>,
     pub prover_job: Option<ProverJob>,
     /// When the latest background job finishes.
     pub background_finish_time: Nanos,

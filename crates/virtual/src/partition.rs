@@ -2,6 +2,7 @@
 
 mod background;
 mod client;
+mod downlink;
 mod faults;
 mod outputs;
 mod prefetch;
@@ -145,6 +146,9 @@ impl<'a> Partition<'a> {
         }
         let is_delivered = match event.kind {
             EventKind::Arrival { .. } if machine.process.is_none() => false,
+            EventKind::Arrival { wire_size, .. } if self.setup.topology.has_fair_downlinks() => {
+                return self.push_fair_queue(key, wire_size);
+            }
             EventKind::Arrival { wire_size, priority } => {
                 match machine.downlink.receive_message(&self.setup.topology, key.time, wire_size as usize, priority) {
                     Some(time) if time > key.time => {
@@ -161,6 +165,10 @@ impl<'a> Partition<'a> {
                 }
             }
             EventKind::Delivery => true,
+            EventKind::FairDelivery => {
+                self.pop_fair_queue(key.node_index);
+                true
+            }
             EventKind::Completion { incarnation } if incarnation != machine.incarnation => false,
             EventKind::Completion { .. } => match event.input {
                 Input::Flushed => {

@@ -58,7 +58,8 @@ fn results_do_not_depend_on_the_thread_count() {
     // Without skew, spread, jitter and work, many events are simultaneous.
     let simultaneous = "[timing]\nclock_skew = \"0ms\"\n[virtual]\nwork_time_factor = 0.0\n\
                         [network]\nprofile = \"lan\"\njitter = \"0%\"\npair_spread = \"0%\"";
-    for (seed, extra_toml) in [(1, ""), (2, ""), (3, simultaneous)] {
+    let lossy_whole = "[network]\ngossip = \"whole\"\ntransport = \"tcp-warm\"\npacket_loss = \"1%\"";
+    for (seed, extra_toml) in [(1, ""), (2, ""), (3, simultaneous), (4, lossy_whole)] {
         let scenario = create_faulty_scenario(seed, extra_toml);
         let run_with = |thread_count| {
             let options = RunOptions { thread_count: Some(thread_count), ..Default::default() };

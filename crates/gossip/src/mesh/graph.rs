@@ -1,7 +1,7 @@
 //! The static connection graph, and the mesh with which every node starts.
 
 use crate::members::Members;
-use slotsim_types::{Config, NodeId, derive_index};
+use slotsim_types::{Config, GossipConfig, GossipsubLibrary, NodeId, derive_index};
 
 /// Draws for one dial. In a small network every relay may be connected already.
 const MAX_DIAL_ATTEMPT_COUNT: u64 = 16;
@@ -19,56 +19,66 @@ pub(crate) struct Connection {
 
 impl Graph {
     /// Replays the start of a gossipsub network. Each relay dials `peer_count / 2` random relays, and each other member
-    /// `peer_count`, because nobody dials it. Either end grafts a new connection while its mesh is below
-    /// `mesh_degree_low`, and the other accepts below `mesh_degree_high`.
+    /// `peer_count`, because nobody dials it. A node accepts a GRAFT while its mesh is below `mesh_degree_high`.
     pub fn new(config: &Config) -> Graph {
         let (members, gossip) = (Members::new(config), &config.gossip);
-        let mut connections: Vec<Vec<Connection>> = vec![Vec::new(); config.get_node_count()];
-        let mut mesh_sizes = vec![0; config.get_node_count()];
+        let mut graph = Graph { connections: vec![Vec::new(); config.get_node_count()] };
         for dial_index in 0..gossip.peer_count.min(members.relays.len() as u32) {
-            let first_dialer =
-                if dial_index < gossip.peer_count.div_ceil(2) { members.all.start } else { members.relays.end };
-            for node in (first_dialer..members.all.end).map(NodeId) {
+            let is_relay_dialing = dial_index < gossip.peer_count.div_ceil(2);
+            for node in
+                members.all.clone().filter(|node| is_relay_dialing || !members.relays.contains(node)).map(NodeId)
+            {
                 let draw_relay = |attempt: u64| {
                     let counters = [node.0.into(), dial_index.into(), attempt];
                     let index = derive_index(config.seed, "gossip/dial", &counters, members.relays.len());
                     NodeId(members.relays.start + index as u32)
                 };
                 let is_new = |&peer: &NodeId| {
-                    peer != node && connections[node.as_usize()].iter().all(|connection| connection.peer != peer)
+                    peer != node && graph.connections[node.as_usize()].iter().all(|connection| connection.peer != peer)
                 };
-                let Some(peer) = (0..MAX_DIAL_ATTEMPT_COUNT).map(draw_relay).find(is_new) else { continue };
-                let sizes = [mesh_sizes[node.as_usize()], mesh_sizes[peer.as_usize()]];
-                let is_in_mesh = crate::whole::ev("GRAFT", 0) == 0
-                    && sizes.iter().any(|&size| size < gossip.mesh_degree_low)
-                    && sizes.iter().all(|&size| size < gossip.mesh_degree_high);
-                for (end, peer) in [(node, peer), (peer, node)] {
-                    connections[end.as_usize()].push(Connection { peer, is_in_mesh });
-                    mesh_sizes[end.as_usize()] += u32::from(is_in_mesh);
+                if let Some(peer) = (0..MAX_DIAL_ATTEMPT_COUNT).map(draw_relay).find(is_new) {
+                    graph.connect_nodes(gossip, node, peer);
                 }
             }
         }
-        for node in members.all.clone().map(|n| n as usize) {
-            if crate::whole::ev("GRAFT", 0) == 0 || mesh_sizes[node] >= gossip.mesh_degree_low {
-                continue;
-            }
-            for i in 0..connections[node].len() {
-                let Connection { peer, is_in_mesh } = connections[node][i];
-                if !is_in_mesh
-                    && mesh_sizes[node] < gossip.mesh_degree
-                    && mesh_sizes[peer.as_usize()] < gossip.mesh_degree_high
-                {
-                    connections[node][i].is_in_mesh = true;
-                    connections[peer.as_usize()].iter_mut().find(|c| c.peer.as_usize() == node).unwrap().is_in_mesh =
-                        true;
-                    mesh_sizes[node] += 1;
-                    mesh_sizes[peer.as_usize()] += 1;
-                }
+        if gossip.library == GossipsubLibrary::Go {
+            members.all.map(NodeId).for_each(|node| graph.run_first_heartbeat(gossip, node));
+        }
+        graph
+    }
+
+    /// With rust-libp2p, either end grafts a new connection while its mesh is below `mesh_degree_low`.
+    fn connect_nodes(&mut self, gossip: &GossipConfig, node: NodeId, peer: NodeId) {
+        let sizes = [node, peer].map(|end| self.count_mesh_peers(end));
+        let is_in_mesh = gossip.library == GossipsubLibrary::Rust
+            && sizes.iter().any(|&size| size < gossip.mesh_degree_low)
+            && sizes.iter().all(|&size| size < gossip.mesh_degree_high);
+        for (end, peer) in [(node, peer), (peer, node)] {
+            self.connections[end.as_usize()].push(Connection { peer, is_in_mesh });
+        }
+    }
+
+    /// With go-libp2p, a node whose mesh is below `mesh_degree_low` at a heartbeat grafts up to `mesh_degree`.
+    fn run_first_heartbeat(&mut self, gossip: &GossipConfig, node: NodeId) {
+        let mesh_size = self.count_mesh_peers(node);
+        if mesh_size >= gossip.mesh_degree_low {
+            return;
+        }
+        let peers: Vec<NodeId> = (self.connections[node.as_usize()].iter())
+            .filter(|connection| {
+                !connection.is_in_mesh && self.count_mesh_peers(connection.peer) < gossip.mesh_degree_high
+            })
+            .map(|connection| connection.peer)
+            .take(gossip.mesh_degree.saturating_sub(mesh_size) as usize)
+            .collect();
+        for (end, peer) in peers.into_iter().flat_map(|peer| [(node, peer), (peer, node)]) {
+            for connection in &mut self.connections[end.as_usize()] {
+                connection.is_in_mesh |= connection.peer == peer;
             }
         }
-        if crate::whole::ev("DBG", 0) == 2 {
-            eprintln!("{}", mesh_sizes.iter().sum::<u32>());
-        }
-        Graph { connections }
+    }
+
+    fn count_mesh_peers(&self, node: NodeId) -> u32 {
+        self.connections[node.as_usize()].iter().filter(|connection| connection.is_in_mesh).count() as u32
     }
 }

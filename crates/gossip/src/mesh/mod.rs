@@ -16,6 +16,8 @@ const RECONNECT_PEER_COUNT: usize = 2;
 
 pub(crate) struct Mesh {
     peers: Vec<Peer>,
+    /// The counter from which peers are drawn.
+    sample_count: u64,
 }
 
 struct Peer {
@@ -34,7 +36,7 @@ impl Mesh {
             active_in: Slot::GENESIS,
             pruned_in: None,
         };
-        Mesh { peers: graph.connections[node.as_usize()].iter().map(create_peer).collect() }
+        Mesh { peers: graph.connections[node.as_usize()].iter().map(create_peer).collect(), sample_count: 0 }
     }
 
     pub fn iter_mesh_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -119,22 +121,21 @@ impl Mesh {
     }
 
     /// Returns the recipients of an IHAVE: `lazy_degree` random peers outside the mesh, or a quarter if that is more.
-    pub fn sample_lazy_peers(&self, context: &Context) -> Vec<NodeId> {
+    pub fn sample_lazy_peers(&mut self, context: &Context) -> Vec<NodeId> {
         let non_mesh_count = self.peers.len() - self.iter_mesh_peers().count();
         let count = (context.config.gossip.lazy_degree as usize).max(non_mesh_count / 4);
-        let indices = self.sample_non_mesh(context, "gossip/lazy", count, |_| true);
-        indices.into_iter().map(|index| self.peers[index].node).collect()
+        self.sample_other_peers(context, count)
     }
 
-    /// Returns up to `count` random peers outside the mesh, for a publisher.
-    pub fn sample_other_peers(&self, context: &Context, count: usize) -> Vec<NodeId> {
-        let indices = self.sample_non_mesh(context, "gossip/publish", count, |_| true);
+    /// Returns up to `count` random peers outside the mesh.
+    pub fn sample_other_peers(&mut self, context: &Context, count: usize) -> Vec<NodeId> {
+        let indices = self.sample_non_mesh(context, "gossip/lazy", count, |_| true);
         indices.into_iter().map(|index| self.peers[index].node).collect()
     }
 
     /// Returns the indices of up to `count` random peers outside the mesh that satisfy `predicate`.
     fn sample_non_mesh(
-        &self,
+        &mut self,
         context: &Context,
         stream: &str,
         count: usize,
@@ -143,7 +144,8 @@ impl Mesh {
         let mut indices: Vec<usize> = (0..self.peers.len())
             .filter(|&index| !self.peers[index].is_in_mesh && predicate(&self.peers[index]))
             .collect();
-        let counters = [context.node.0.into(), context.config.get_time_counter(context.now)];
+        self.sample_count += 1;
+        let counters = [context.node.0.into(), context.get_slot().0, self.sample_count];
         let key = derive_random(context.config.seed, stream, &counters);
         indices.sort_by_cached_key(|&index| derive_random(key, "", &[index as u64]));
         indices.truncate(count);

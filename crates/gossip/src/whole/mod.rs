@@ -6,10 +6,14 @@
 mod uploads;
 
 use crate::{
+    members::{get_transmission_time, get_uplink},
     mesh::{Graph, Mesh},
     router::{Entry, Strategy},
 };
-use slotsim_types::{Context, GossipMessage, GossipTimer, Message, Nanos, NodeId, Slot, Timer, derive_index};
+use slotsim_types::{
+    Context, GossipConfig, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, Slot, Timer,
+    derive_index,
+};
 use uploads::Uploads;
 
 /// Heartbeats at which a payload is announced (`history_gossip`).
@@ -29,13 +33,50 @@ pub(crate) struct Whole {
 
 #[derive(Default)]
 pub(crate) struct State {
-    /// The peers that sent IDONTWANT.
+    /// The peers that sent IDONTWANT, and when.
     holders: Vec<(NodeId, Nanos)>,
     /// The sender of each IWANT that was answered.
     served_peers: Vec<NodeId>,
-    /// The recipient and time of this node's latest IWANT.
+    /// The recipient and time of each IWANT that this node sent.
     requests: Vec<(NodeId, Nanos)>,
     remaining_announcement_count: u8,
+}
+
+impl State {
+    /// Returns whether `peer` has sent an IDONTWANT that has not expired.
+    fn is_unwanted_by(&self, context: &Context, peer: NodeId) -> bool {
+        let lifetime = get_idontwant_lifetime(&context.config.gossip);
+        self.holders
+            .iter()
+            .any(|&(holder, received_at)| holder == peer && !context.has_timed_out(received_at, lifetime))
+    }
+
+    /// Returns whether an IHAVE of `announcer` gets an IWANT. Neither library can see a message that is partly received.
+    fn should_request(&self, context: &Context, announcer: NodeId) -> bool {
+        let gossip = &context.config.gossip;
+        let request_count = self.requests.iter().filter(|&&(peer, _)| peer == announcer).count();
+        let is_expired =
+            |&(_, sent_at): &(NodeId, Nanos)| context.has_timed_out(sent_at, IWANT_HEARTBEAT_COUNT * gossip.heartbeat);
+        request_count < MAX_RETRANSMISSION_COUNT
+            && (gossip.library == GossipsubLibrary::Go || self.requests.last().is_none_or(is_expired))
+    }
+}
+
+fn get_idontwant_lifetime(gossip: &GossipConfig) -> Nanos {
+    match gossip.library {
+        // 3 s, with heartbeats of 0.7 s.
+        GossipsubLibrary::Rust => gossip.heartbeat * 30 / 7,
+        GossipsubLibrary::Go => gossip.heartbeat * 3,
+    }
+}
+
+/// Returns the peers that the publisher of `length` bytes sends to, unless its mesh has more. Flooding is limited to what
+/// the uplink sends in one heartbeat, as in nim-libp2p. Without a limit, a slow publisher's uploads would all end late.
+fn get_publishing_degree(context: &Context, length: u32) -> usize {
+    let gossip = &context.config.gossip;
+    let upload_time = get_transmission_time(length.into(), get_uplink(context.config, context.node)).max(1);
+    let flood_count = if gossip.has_flood_publishing { gossip.heartbeat / upload_time } else { 0 };
+    flood_count.max(gossip.mesh_degree.into()) as usize
 }
 
 impl Whole {
@@ -46,35 +87,19 @@ impl Whole {
     /// Forwards a payload that has become both complete and expected. `source` sent its last chunk.
     fn forward_payload(&mut self, context: &mut Context, entry: &mut Entry<State>, source: NodeId) {
         let id = entry.assembly.id;
-        let lacks_payload =
-            |&peer: &NodeId| peer != source && Some(peer) != entry.builder && !entry.state.holds(context, peer);
+        let lacks_payload = |&peer: &NodeId| {
+            peer != source && Some(peer) != entry.builder && !entry.state.is_unwanted_by(context, peer)
+        };
         let (mut recipients, holders): (Vec<NodeId>, Vec<NodeId>) =
             self.mesh.iter_mesh_peers().partition(lacks_payload);
-        for peer in holders
-            .into_iter()
-            .chain(entry.state.requests.iter().map(|&(peer, _)| peer).filter(|_| ev("IDWREQ", 1) == 1))
-        {
+        for peer in holders.into_iter().chain(entry.state.requests.iter().map(|&(peer, _)| peer)) {
             context.send(peer, Message::Gossip(GossipMessage::IDontWant(id)));
         }
         if entry.builder == Some(context.node) {
-            let g = context.config.gossip;
-            let t = crate::members::get_transmission_time(
-                id.length.into(),
-                crate::members::get_uplink(context.config, context.node),
-            )
-            .max(1);
-            let n = match ev("FLOOD", 0) {
-                0 => 0,
-                1 => g.mesh_degree as usize,
-                2 => (g.mesh_degree as usize).max((g.heartbeat / t) as usize),
-                _ => 1000,
-            };
-            recipients.extend(self.mesh.sample_other_peers(context, n.saturating_sub(recipients.len())));
+            let added_count = get_publishing_degree(context, id.length).saturating_sub(recipients.len());
+            recipients.extend(self.mesh.sample_other_peers(context, added_count));
         }
-        for peer in recipients {
-            context.send(peer, Message::Gossip(GossipMessage::IDontWant(id)));
-            self.uploads.send_payload(context, &entry.assembly, peer);
-        }
+        self.uploads.send_payload(context, &entry.assembly, recipients);
         entry.state.remaining_announcement_count = ANNOUNCEMENT_COUNT;
         self.schedule_heartbeat(context);
     }
@@ -140,32 +165,21 @@ impl Strategy for Whole {
         }
         match (message, entry) {
             (GossipMessage::Prune, _) => self.schedule_heartbeat(context),
-            (GossipMessage::IDontWant(id), Some(Entry { state, .. })) if !state.holders.iter().any(|h| h.0 == from) => {
-                if ev("CANCEL", 1) == 1 {
-                    self.uploads.cancel_queued(&id, from);
-                }
-                state.holders.push((from, context.now))
+            (GossipMessage::IDontWant(_), Some(Entry { state, .. })) => {
+                state.holders.retain(|&(holder, _)| holder != from);
+                state.holders.push((from, context.now));
             }
-            // Gossipsub cannot see a message that is partly received, so it requests that one too.
-            (GossipMessage::IHave(id), Some(Entry { assembly, state, .. })) if !assembly.is_complete() => {
-                let timeout = IWANT_HEARTBEAT_COUNT * context.config.gossip.heartbeat;
-                let ok = match ev("IWANT", 0) {
-                    0 => state.requests.last().is_none_or(|&(_, sent_at)| context.has_timed_out(sent_at, timeout)),
-                    1 => true,
-                    2 => state.requests.is_empty(),
-                    3 => state.requests.iter().all(|r| r.0 != from),
-                    _ => state.requests.last().is_none_or(|&(_, sent_at)| context.has_timed_out(sent_at, timeout / 4)),
-                };
-                if ok {
-                    state.requests.push((from, context.now));
-                    context.send(from, Message::Gossip(GossipMessage::IWant(id)));
-                }
+            (GossipMessage::IHave(id), Some(Entry { assembly, state, .. }))
+                if !assembly.is_complete() && state.should_request(context, from) =>
+            {
+                state.requests.push((from, context.now));
+                context.send(from, Message::Gossip(GossipMessage::IWant(id)));
             }
             (GossipMessage::IWant(_), Some(Entry { assembly, state, .. })) if assembly.is_complete() => {
                 let served_count = state.served_peers.iter().filter(|&&peer| peer == from).count();
-                if served_count < MAX_RETRANSMISSION_COUNT && (ev("SERVE", 0) == 1 || !state.holds(context, from)) {
+                if served_count < MAX_RETRANSMISSION_COUNT && !state.is_unwanted_by(context, from) {
                     state.served_peers.push(from);
-                    self.uploads.send_payload(context, assembly, from);
+                    self.uploads.send_payload(context, assembly, vec![from]);
                 }
             }
             _ => {}
@@ -175,24 +189,10 @@ impl Strategy for Whole {
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
         if timer == GossipTimer::Heartbeat {
             self.handle_heartbeat(context, entries);
-        } else {
-            self.uploads.handle_timer(context, entries);
         }
     }
 
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
         self.mesh.handle_deadline(context, entries, slot);
-    }
-}
-
-pub(crate) fn ev(n: &'static str, d: i64) -> i64 {
-    thread_local!(static M: std::cell::RefCell<std::collections::HashMap<&'static str,Option<i64>>> = Default::default());
-    M.with(|m| {
-        m.borrow_mut().entry(n).or_insert_with(|| std::env::var(n).ok().map(|s| s.parse().unwrap())).unwrap_or(d)
-    })
-}
-impl State {
-    fn holds(&self, context: &Context, peer: NodeId) -> bool {
-        self.holders.iter().any(|h| h.0 == peer && context.now - h.1 < ev("EXP", 100000) * 1_000_000)
     }
 }

@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test and example uses a part of it")]
 
 pub mod networks;
+pub mod published;
 
 use slotsim_backend::ModelledBackend;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
@@ -85,6 +86,7 @@ pub struct Simulation {
 impl Simulation {
     pub fn new(mut config: Config, topology: Topology) -> Simulation {
         config.placements = topology.get_placements().to_vec();
+        config.gossip.round_trip_time = topology.estimate_round_trip_time();
         let config = Arc::new(config);
         let node_ids = || (0..config.get_node_count() as u32).map(NodeId);
         let mut simulation = Simulation {
@@ -97,7 +99,7 @@ impl Simulation {
             overlay: Arc::new(Overlay::new(&config)),
             nodes: node_ids().map(|_| None).collect(),
             links: node_ids().map(|node| (Uplink::new(node), Downlink::new(node))).collect(),
-            fair_queues: node_ids().map(FairQueue::new).collect(),
+            fair_queues: node_ids().map(|_| FairQueue::default()).collect(),
             queue: BTreeMap::new(),
             event_count: 0,
             slot: Slot::GENESIS,
@@ -205,8 +207,8 @@ impl Simulation {
         let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
         let Message::Gossip(message) = message else { return };
         let action = Action::Deliver { from, message };
-        if std::env::var_os("FIFO").is_none() {
-            if self.fair_queues[node.as_usize()].push_message(&self.topology, from, wire_size, action).is_ok() {
+        if self.topology.has_fair_downlinks() {
+            if self.fair_queues[node.as_usize()].push_message(&self.topology, (from, node), wire_size, action).is_ok() {
                 self.pop_fair_queue(now, node);
             }
         } else if let Some(at) = self.links[node.as_usize()].1.receive_message(&self.topology, now, wire_size, priority)
@@ -260,9 +262,7 @@ impl Simulation {
             GossipMessage::Chunk(chunk) if self.nodes[to.as_usize()].is_some() => {
                 self.report.sent_chunk_bytes +=
                     u64::from(self.config.get_chunk_length(chunk.payload.length, chunk.index));
-                if chunk.index == 0 {
-                    self.report.bulk_pairs.insert((from, to));
-                }
+                self.report.bulk_pairs.insert((from, to));
             }
             GossipMessage::Chunk(_) => {}
             _ => self.report.control_message_count += 1,

@@ -10,12 +10,14 @@ fn defaults_are_the_standard_run_without_faults() {
     let (default, standard) = (parse_scenario(""), load_builtin("standard", &[]));
     assert_eq!(default.get_settings(), &Settings { faults: Vec::new(), ..standard.get_settings().clone() });
     let config = create_config(&default);
-    let expected = Config {
+    let mut expected = Config {
         chain_id: config.chain_id,
         placements: config.placements.clone(),
         transport: TransportModel::Tcp,
         ..Config::new_uniform(1000, 40)
     };
+    assert!((10 * MILLISECOND..15 * MILLISECOND).contains(&config.gossip.round_trip_time));
+    expected.gossip.round_trip_time = config.gossip.round_trip_time;
     assert_eq!(config, expected);
 }
 
@@ -230,4 +232,14 @@ fn explicit_keys_do_not_follow_the_slot() {
     let scenario = try_parse_scenario("network.time_scale = 3", &["prover.cost.lognormal.sigma=0"]).unwrap();
     assert_eq!(get_scaled_values(&scenario), (3.0, 0.1, 172, 2));
     assert!(try_parse_scenario("prover.cost = '1s/0s'", &[]).unwrap_err().to_string().contains("a positive slot"));
+}
+
+#[test]
+fn flood_publishing_follows_the_library_unless_it_is_set() {
+    let library = "network.mesh.library=go-libp2p";
+    for (assignments, expected) in
+        [(&[][..], true), (&[library], false), (&[library, "network.mesh.flood_publish=true"], true)]
+    {
+        assert_eq!(create_config(&try_parse_scenario("", assignments).unwrap()).gossip.has_flood_publishing, expected);
+    }
 }
