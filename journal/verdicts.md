@@ -46,9 +46,10 @@ The old rule excused every failure for 16 slots after any of six fault kinds. Th
 could reach during that retrieval. A `delay` counts beyond the delay bound, and `loss` at three standard deviations: with the mean
 alone, about 1 rebuild in 500 among 4 validators at 30% loss would fail by chance (computed).
 
-The first version took the holders from the disks at the end of the slot. 3 of 40,000 fuzz seeds then failed, each with exactly W
-"reachable" holders. In each, a partition had healed after the failure, and one
-holder had repaired its shard only since. Holders that report a repair during the retrieval are now left out.
+The first version took the holders from the disks at the end of the slot. 4 of 50,000 fuzz seeds then failed, each with W or
+W + 1 "reachable" holders, some of which had repaired their shard only after the request. Holders that report a repair during the
+retrieval are now left out, and those seeds are regression cases. On the live engine the disks are up to two slots ahead of those
+reports, so this can still happen there, if rarely.
 
 ## What `check` compares
 

@@ -121,6 +121,17 @@ fn late_proof_under_a_weaker_rule_is_a_violation() {
 }
 
 #[test]
+fn slow_clocks_of_w_validators_may_cause_a_late_proof_and_nothing_else() {
+    let faults = "kind = \"withhold-proof\"\nslots = \"5\"\nrelease_at = \"80%\"\n\
+                  [[faults]]\nkind = \"clock-offset\"\nslots = \"5\"\namount = \"-200ms\"\nvalidators = ";
+    let summary = check_case(&format!("{SMALL_CLUSTER}[[faults]]\n{faults}\"0-2\"")).unwrap();
+    assert_eq!(summary.slots.late_proofs_accepted, 1);
+    // With fewer slow clocks, only a weaker rule accepts the proof.
+    let result = check_small_case("[]", &format!("{faults}\"0-1\"\n[protocol]\nvoting_rule = \"view-merge-unsigned\""));
+    assert!(matches!(result, Err(Failure::Violation { promise: "validity", slot: 5, .. })), "{result:?}");
+}
+
+#[test]
 fn malformed_requirement_is_an_error() {
     assert!(matches!(check_small_case("7", "kind = \"omit-proof\""), Err(Failure::InvalidCase(_))));
 }

@@ -101,7 +101,10 @@ impl Collector {
             Event::Saved(record) => {
                 frame.add_action(node, Action::Saved((**record).clone()), get_bin(record.slot + 1, time))
             }
-            Event::ShardRepaired(_) => frame.add_count(frame.slot, CounterKind::RepairedShards, 1),
+            Event::ShardRepaired(payload) => {
+                frame.repairs.entry(payload.slot).or_default().insert(node);
+                frame.add_count(frame.slot, CounterKind::RepairedShards, 1)
+            }
             &Event::EvidenceFormed { slot, block, view } => {
                 frame.milestones.push(create_milestone(block, MilestoneKind::EvidenceFormed { slot, view }))
             }

@@ -5,7 +5,7 @@
 
 use crate::{
     Audit,
-    checker::{Checker, DiskLoss},
+    checker::{Checker, DiskLoss, MAX_RETRIEVAL_SLOTS},
     evidence::{CustodyAudit, PayloadAudit},
 };
 use slotsim_types::{Bitmap, PayloadId, Slot};
@@ -17,17 +17,30 @@ pub(crate) struct CustodyAuditor {
     holder_counts: Vec<u32>,
     /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
     cursors: BTreeMap<Slot, Bitmap>,
+    /// For each of the latest frames, the validators that repaired their shard of each slot.
+    repairs: BTreeMap<Slot, BTreeMap<Slot, Bitmap>>,
 }
 
 impl CustodyAuditor {
     /// Continues with the unrepaired validators that `checker` knows.
     pub fn resume(checker: &Checker) -> CustodyAuditor {
-        CustodyAuditor { holder_counts: Vec::new(), cursors: [(Slot(1), checker.custody.unrepaired.clone())].into() }
+        CustodyAuditor { cursors: [(Slot(1), checker.custody.unrepaired.clone())].into(), ..Default::default() }
     }
 
     pub fn add_payload(&mut self, audit: &PayloadAudit) {
         self.holder_counts.resize(audit.slot.0 as usize, 0);
         self.holder_counts.push(audit.holders.len() as u32);
+    }
+
+    pub fn add_repairs(&mut self, frame_slot: Slot, repairs: BTreeMap<Slot, Bitmap>) {
+        self.repairs.retain(|&slot, _| slot + MAX_RETRIEVAL_SLOTS >= frame_slot);
+        self.repairs.insert(frame_slot, repairs);
+    }
+
+    /// Returns the holders of `payload`, without those that repaired their shard in `first_slot` or later.
+    pub fn list_holders_since(&self, payload: PayloadId, first_slot: Slot, audit: &mut dyn Audit) -> Bitmap {
+        let repairs = self.repairs.range(first_slot..).filter_map(|(_, repairs)| repairs.get(&payload.slot));
+        repairs.fold(audit.get_shard_holders(payload), |holders, repairers| holders.subtract(repairers))
     }
 
     /// Audits the disks after a frame, before which every slot up to `saved_slot` was saved. Returns `None` if it finds
@@ -48,7 +61,7 @@ impl CustodyAuditor {
     }
 
     /// A restarted validator may have repaired shards by the time of the audit, from a payload that a node still had
-    /// in memory. Those that it certainly lacked at its restart therefore do not count.
+    /// in memory. Those of saved payloads that it certainly lacked at its restart therefore do not count.
     fn find_lost_payloads(
         &self,
         checker: &Checker,
@@ -62,10 +75,15 @@ impl CustodyAuditor {
             holder_count < checker.witness_threshold + unrepaired_count
                 && !checker.custody.lost_slots.contains(&payload.slot)
         };
-        let payloads = checker.iter_retained_payloads().take_while(|payload| payload.slot <= saved_slot);
+        let first_slot =
+            checker.config.custody_retention_slots.map_or(Slot(1), |slot_count| saved_slot + 1 - slot_count);
+        let payloads =
+            (first_slot.0..=checker.saved_slot.0).filter_map(|slot| checker.chain.get_proven_payload(Slot(slot)));
         let mut lost_payloads = Vec::new();
         for payload in payloads.filter(is_endangered) {
-            let has_lost_shard = |loss: &&DiskLoss| loss.first_absent_slot.is_some_and(|slot| slot <= payload.slot);
+            let has_lost_shard = |loss: &&DiskLoss| {
+                loss.first_absent_slot.is_some_and(|slot| (slot..=saved_slot).contains(&payload.slot))
+            };
             let former_holders = losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect();
             let holders = audit.get_shard_holders(payload).subtract(&former_holders);
             if holders.len() < checker.witness_threshold {

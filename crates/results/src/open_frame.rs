@@ -34,6 +34,8 @@ pub(crate) struct OpenFrame {
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
     /// The asked node, the payload's slot, and the times of the request and of its failure.
     pub failed_retrievals: Vec<(NodeId, Slot, Nanos, Nanos)>,
+    /// By the payload's slot, the validators that repaired their shard.
+    pub repairs: BTreeMap<Slot, Bitmap>,
     pub timely_views: Vec<(NodeId, FrozenView)>,
     pub full_queue_nodes: Bitmap,
     pub proof_delays: Vec<Nanos>,
@@ -81,6 +83,7 @@ impl OpenFrame {
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
         self.failed_retrievals.extend(other.failed_retrievals);
+        other.repairs.iter().for_each(|(&slot, nodes)| self.repairs.entry(slot).or_default().union_with(nodes));
         self.timely_views.extend(other.timely_views);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
         self.proof_delays.extend(other.proof_delays);

@@ -206,6 +206,7 @@ impl Recorder {
         let timely_views = std::mem::take(&mut open_frame.timely_views);
         let mut failed_retrievals = std::mem::take(&mut open_frame.failed_retrievals);
         failed_retrievals.sort();
+        self.custody_auditor.add_repairs(open_frame.slot, std::mem::take(&mut open_frame.repairs));
         let mut frame = open_frame.seal(self.checker.list_start_slots());
         frame.faults = self.schedule.describe_faults(&frame);
         let conditions = self.schedule.describe_conditions(&frame, &timely_views);
@@ -235,9 +236,9 @@ impl Recorder {
         let Some(payload) = self.checker.chain.get_proven_payload(slot) else { return Ok(()) };
         let start = (times.start - self.options.config.timing.slot_duration).max(0);
         let probabilities = self.schedule.list_answer_probabilities(node, start..times.end);
-        let holders =
-            audit.get_shard_holders(payload).iter().map(|holder| (holder, probabilities[holder.as_usize()])).collect();
         let first_slot = self.options.config.get_slot_at(start);
+        let holders = self.custody_auditor.list_holders_since(payload, first_slot, audit);
+        let holders = holders.iter().map(|holder| (holder, probabilities[holder.as_usize()])).collect();
         self.add_audit_entry(Entry::Retrieval(RetrievalAudit { node, slot, first_slot, holders }), audit)
     }
 

@@ -32,9 +32,8 @@ pub(crate) struct ScheduleReader {
     clocks: ClockHistory,
     /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
     pause_ends: BTreeMap<NodeId, Nanos>,
-    /// The Byzantine validators that have not misbehaved yet, and those that have.
+    /// The Byzantine validators that have not misbehaved since the schedule last changed.
     dormant_byzantine: Bitmap,
-    active_byzantine: Bitmap,
 }
 
 impl ScheduleReader {
@@ -47,7 +46,6 @@ impl ScheduleReader {
             clocks: ClockHistory::new(options.scenario.clone()),
             pause_ends: BTreeMap::new(),
             dormant_byzantine: Bitmap::default(),
-            active_byzantine: Bitmap::default(),
         }
     }
 
@@ -73,9 +71,8 @@ impl ScheduleReader {
             self.dormant_byzantine = faults.byzantine.clone();
             self.node_actions.replace_schedule(Arc::clone(&schedule));
         }
-        let is_active = |&node: &NodeId| schedule.get_validator_faults(frame.slot, node) != ValidatorFaults::default();
-        self.active_byzantine.union_with(&self.dormant_byzantine.iter().filter(is_active).collect());
-        self.dormant_byzantine = self.dormant_byzantine.subtract(&self.active_byzantine);
+        let is_dormant = |&node: &NodeId| schedule.get_validator_faults(frame.slot, node) == ValidatorFaults::default();
+        self.dormant_byzantine = self.dormant_byzantine.iter().filter(is_dormant).collect();
         for timed in self.node_actions.take_actions(config.get_slot_start(frame.slot + 1) - 1) {
             match timed.action {
                 NodeAction::SetClockOffset(offset) if config.is_validator(timed.node) => {

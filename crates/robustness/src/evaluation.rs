@@ -1,7 +1,7 @@
 //! Compares a run's results with the limits of its case.
 
 use crate::Case;
-use slotsim_results::{PromiseStatus, RowOutcome, SlotRow, Summary};
+use slotsim_results::{ExcessCause, PromiseStatus, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Digest, NodeId, Slot};
 use std::ops::RangeInclusive;
@@ -53,8 +53,9 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
     }
 
     let mut missed_limits = Vec::new();
-    missed_limits
-        .extend(summary.fault_model_exceeded_in_slot.map(|slot| format!("slot {slot} exceeds the fault model")));
+    // Slow clocks may exceed the limit of validity, as in `byzantine`. Every promise must hold all the same.
+    let excesses = summary.fault_model_excesses.iter().filter(|excess| excess.cause != ExcessCause::SlowClocks);
+    missed_limits.extend(excesses.map(|excess| format!("slot {} exceeds the fault model", excess.first_slot)));
     let unexpected_rows = list_unexpected_empty_rows(case, scenario, rows);
     if !unexpected_rows.is_empty() {
         let slots: Vec<_> = unexpected_rows.iter().map(|row| format!("{} ({})", row.slot, row.reason)).collect();

@@ -72,7 +72,17 @@ fn emptying_every_disk_loses_every_saved_payload() {
 fn payload_that_is_lost_and_then_expires_still_counts() {
     let summary =
         run_faults(&["[protocol]\ncustody_retention_slots = 8\n".into(), format_disk_loss("0-6", "20")], None);
-    assert_eq!((summary.get_exit_status(), summary.lost_payload_count), (1, 7), "{summary}");
+    assert_eq!((summary.get_exit_status(), summary.lost_payload_count), (1, 8), "{summary}");
+}
+
+#[test]
+fn payload_that_is_saved_and_lost_in_one_slot_counts_under_any_retention() {
+    let loss = format_fault("crash", "20", "validators = 'all'\ndisk = 'empty'\noffset = '50%'\nduration = '10%'");
+    for (retention, expected_count) in [("", 19), ("[protocol]\ncustody_retention_slots = 2\n", 2)] {
+        let summary = run_faults(&[retention.into(), loss.clone()], None);
+        assert!(summary.get_exit_status() == 1 && summary.lost_payload_count >= expected_count, "{summary}");
+        assert_eq!(summary.fault_model_exceeded_in_slot, Some(20));
+    }
 }
 
 #[test]

@@ -41,7 +41,8 @@ impl Epoch {
         if !byzantine.is_empty() {
             writer.repeat_fault(100, 4, |writer| writer.add_validator_fault(byzantine));
         }
-        // Recovery from a lost disk assumes clocks within one slot; with intact disks any clock is allowed.
+        // Recovery from a lost disk assumes clocks within one slot. Otherwise only validity depends on clocks: steps
+        // that make W validators faulty may let a late proof be accepted, and nothing else.
         if writer.random.draw_boolean(60) {
             writer.repeat_fault(100, 3, |writer| writer.add_disk_loss(faulty));
             writer.repeat_fault(30, 1, |writer| writer.add_clock_step(950));
@@ -52,6 +53,11 @@ impl Epoch {
         if settings.has_retention {
             writer.repeat_fault(50, 2, EpochWriter::add_snapshot_fault);
             writer.repeat_fault(80, 2, EpochWriter::add_state_loss);
+        }
+        let mut random = writer.random.fork(&format!("slow clocks {}", writer.slots.start()));
+        let mut writer = EpochWriter { random: &mut random, ..writer };
+        if !faulty.is_empty() {
+            writer.repeat_fault(25, 1, |writer| writer.add_slow_clock_attack(faulty));
         }
         writer.epoch
     }
@@ -302,6 +308,18 @@ impl EpochWriter<'_> {
         }
         let keys = format!("{}amount = {}\n", self.draw_nodes(), self.settings.format_time(sign * permille as i64));
         self.add_timed_fault("clock-offset", &keys);
+    }
+
+    /// Releases proofs after the deadline, but before the slow clocks of the `faulty` validators show it. Those are too
+    /// few to make such a proof accepted.
+    fn add_slow_clock_attack(&mut self, faulty: &[u32]) {
+        let (slots, deadline) = (self.draw_slots(), self.settings.observation_percent * 10);
+        let lag = self.random.draw_integer(50..=190);
+        let keys =
+            format!("{}amount = {}\n", format_nodes("validators", faulty), self.settings.format_time(-(lag as i64)));
+        self.epoch.tables += &format_fault("clock-offset", slots.clone(), &keys);
+        let keys = format!("release_at = {}\n", self.draw_time(deadline..=deadline + lag));
+        self.epoch.tables += &format_fault("withhold-proof", slots, &keys);
     }
 
     /// Steps clocks by up to hours. If validators and a builder were that far ahead together, they could sign a block

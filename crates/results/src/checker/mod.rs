@@ -33,6 +33,7 @@ pub(crate) use custody::DiskLoss;
 pub use findings::Findings;
 use nodes::NodeState;
 use recovery::RecoveryCounts;
+pub(crate) use retrievals::MAX_RETRIEVAL_SLOTS;
 use retrievals::Retrievals;
 use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
 use stalls::Stalls;
@@ -74,6 +75,8 @@ pub(crate) struct Checker {
     nodes: Vec<NodeState>,
     /// Validators that have a Byzantine fault in any slot. Nothing that they report is trusted.
     pub byzantine: Bitmap,
+    /// Those of them whose first fault has begun.
+    active_byzantine: Bitmap,
     /// Nodes whose events may be missing, because their host stopped answering.
     unobserved: Bitmap,
     /// Nodes that have a fault that offsets their clock by more than half a slot.
@@ -121,6 +124,7 @@ impl Checker {
             final_slot: Slot::GENESIS,
             nodes: vec![NodeState::default(); config.get_node_count()],
             byzantine: Bitmap::default(),
+            active_byzantine: Bitmap::default(),
             unobserved: Bitmap::default(),
             clock_offset: Bitmap::default(),
             impaired_slot: None,

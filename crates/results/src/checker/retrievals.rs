@@ -11,7 +11,7 @@ use slotsim_types::{NodeId, Slot};
 /// Under message loss, the answers to one round of requests must reach W at this many standard deviations below their mean.
 const ANSWER_DEVIATION_COUNT: f64 = 3.0;
 /// No retrieval takes longer.
-const MAX_RETRIEVAL_SLOTS: u64 = 16;
+pub const MAX_RETRIEVAL_SLOTS: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Retrievals {

@@ -4,7 +4,7 @@ use crate::{Audit, auditor::Auditor, checker::Checker, evidence::StateAudit};
 use slotsim_types::{Backend, Bitmap, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Rebuilds and executes every payload again, and returns a note if some could not be. The stores of a run that
+/// Rebuilds and executes every payload again, and returns notes on those that could not be. The stores of a run that
 /// `is_complete` must also have their chains, and the shards in `holdings`. If they yielded the final state at
 /// the end of the run, they must still do so.
 pub fn check_stores(
@@ -13,7 +13,7 @@ pub fn check_stores(
     audit: &mut dyn Audit,
     is_complete: bool,
     holdings: &BTreeMap<Slot, Bitmap>,
-) -> Option<String> {
+) -> Vec<String> {
     if is_complete {
         checker.check_stored_chains(audit);
     }
@@ -38,10 +38,10 @@ pub fn check_stores(
         unexecuted_count += u64::from(payload.post_state.is_none() && !is_executed(payload.slot));
         checker.check_repeated_audit(&payload, holdings.get(&payload.slot));
     }
-    (unexecuted_count > 0).then(|| {
-        format!(
-            "of {payload_count} payloads, {expired_count} were not audited again because they have expired, and \
-             {unexecuted_count} were not executed again because they or earlier ones are gone"
-        )
-    })
+    let omissions = [
+        (expired_count, "have expired and were not audited again"),
+        (unexecuted_count, "were not executed again, because they or earlier ones are gone"),
+    ];
+    let omissions = omissions.iter().filter(|(count, _)| *count > 0);
+    omissions.map(|(count, omission)| format!("{count} of {payload_count} payloads {omission}")).collect()
 }
