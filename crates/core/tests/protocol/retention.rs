@@ -143,17 +143,19 @@ fn replacing_each_disk_after_the_previous_one_is_ready_keeps_the_state() {
 
 #[test]
 fn validator_that_gets_no_certificate_is_not_ready() {
-    let mut cluster = create_configured_cluster(create_config(7, 2));
+    // No payload has expired, so only the unknown certificate keeps the validator from being ready.
+    let mut cluster = create_configured_cluster(Config { custody_retention_slots: Some(33), ..create_config(7, 2) });
     cluster.run_until_slot(26);
     drop_messages(&mut cluster, |_, _, to, message| {
         matches!(message, Message::SnapshotCertificate(_) | Message::SnapshotAttestation(_)) && to.0 == 0
     });
     replace_disk(&mut cluster, NodeId(0));
-    cluster.run_until_slot(60);
+    cluster.run_until_slot(34);
+    assert_eq!(cluster.get_status(NodeId(0)).missing_shard_count, 0);
     let status = cluster.get_status(NodeId(0));
     assert!(status.is_caught_up && !status.is_ready);
     drop_messages(&mut cluster, |_, _, _, _| false);
-    cluster.run_until_slot(64);
+    cluster.run_until_slot(37);
     assert!(cluster.get_status(NodeId(0)).is_ready);
 }
 

@@ -1,0 +1,62 @@
+# Keeping the state recoverable under custody retention
+
+## Problem
+
+In 0.2.0 only builders held the state, and a builder without it executed payloads from its own snapshot, which is up to 64
+slots old, or from genesis. `custody_retention_slots` deleted those payloads. With a retention of 8, four builders and 100
+validators, one restart of all builders with intact disks in slot 110 ended the chain: 109 of 600 slots were saved. A live run
+of 7 validators stopped at 59 of 130 when its builders lost their disks. The fuzzer never set the option.
+
+## Options
+
+Only the last was built. The others failed on paper, so their figures are estimates.
+
+| Option | Why not |
+|---|---|
+| Builders write their snapshot every slot, or the retention has a minimum of 64 | Covers intact disks only. |
+| Validators delete when builders report a snapshot | A builder can lie, and its disk can be lost. |
+| A builder codes the snapshot and sends each validator its shard: 4.8 MB in all | A shard verifies against a commitment, but nothing ties that commitment to the state root. A faulty builder gets garbage certified, and the payloads are deleted. |
+| The state root or the proof commits to the snapshot's shards | Cheapest on the network, but it changes every root or the proof format, so runs of 0.2.0 could not resume. |
+| The snapshot is part of every K-th payload | Custody and repair come free, but the experiment's payload sizes change, and 1.6 MB more meets the deadline in that slot. |
+| A prevote requires the previous snapshot's shard | Expiry would follow from the chain alone, but a withheld snapshot would stop the chain. |
+| A committee verifies, the rest take shards | Safety becomes a probability, and the adversary knows the seed. W verifiers would be certain, but save only two thirds of the traffic for a second protocol. |
+| **Every validator verifies the whole snapshot, keeps a shard, and signs; a quorum's certificate allows deletion** | Chosen. It trusts no builder and touches no vote. |
+
+## Details that were not obvious
+
+- **A shard alone must not allow deletion.** A builder could give three snapshots to three disjoint sets of fewer than W
+  validators, each of which would delete its payloads. Hence the certificate.
+- **A certificate alone must not either.** A faulty collector could hold one back until its signers' disks have been replaced.
+  A validator therefore deletes only once it holds that shard, and builders try the two highest certificates.
+- **An empty disk does not know that it lacks a shard.** It must ask. Asking everybody costs two million messages when 1,000
+  validators resume, so it asks 1/32 of them a slot, and stops at W answers or at the current interval's certificate.
+- **No flush is added.** A shard counts as durable once a later commit is.
+- **A snapshot is a payload to the retrieval code.** Its repair and a builder's download use the same rebuild as V3's shards.
+- The virtual disk derived expiry from its tip, so a `stale` fault brought deleted shards back. It now records them as lost.
+
+## Wrong guess
+
+I let builders use a coded snapshot only at or below their durable tip. Fuzz seed 24803 halted for good: a `false-sync`
+validator gave the only builder the chain without a vote certificate. Its tip stayed at genesis, it treated 30 blocks as unsaved,
+and it waited for their expired payloads. The 13,500 seeds before it had passed. A builder now also counts as lagging when a
+snapshot block follows the payload that it waits for.
+
+## Measurements
+
+Virtual engine, default scenario (1,000 validators, 40 builders) for 600 slots without faults, one run each, on a shared host:
+`slotsim run FILE --engine virtual --threads 2 --set protocol.custody_retention_slots=R`.
+
+| R | K | Bytes | Messages | Time to save, p50 / p99 | CPU time |
+|---|---|---|---|---|---|
+| Unlimited | | 642.0 GB | 15.91 M | 44.5 / 85.0 ms | 16.7 s |
+| 512 | 256 | 645.2 GB (+0.5%) | 15.92 M | 44.5 / 84.5 ms | 15.9 s |
+| 1 | 16 | 701.2 GB (+9.2%) | 16.06 M (+0.9%) | 44.5 / 84.5 ms | 16.2 s |
+
+The differences in CPU time are noise. The case above now saves all 600 slots, with 2 empty and 1 no-op. The live case saves
+all 130, through two losses of every builder's disk.
+
+## Runs of 0.2.0
+
+An interrupted run of 0.2.0 may already lack the payloads that its builders need: one with a retention of 8, stopped in slot 53,
+had shards from slot 32 on and no builder snapshot. The checker's `audit-state.bin` is then the only copy of the state, so `resume`
+copies it to the builders once, before any node starts. After a SIGKILL that file is up to 60 s old or absent, and nothing can help.
