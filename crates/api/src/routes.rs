@@ -72,11 +72,12 @@ fn add_common_responses(description: &mut openapi::OpenApi) {
     }
 }
 
-/// States the maximum of every `uint64`, because validators need not know that format.
+/// Gives every `u64` its range. utoipa describes it as an `int64` with the minimum 0.
 fn add_integer_bounds(value: &mut Value) {
+    let is_u64 = value["format"] == "int64" && value["minimum"] == 0;
     match value {
-        Value::Object(schema) if schema.get("format").is_some_and(|format| format == "uint64") => {
-            schema.entry("maximum").or_insert(u64::MAX.into());
+        Value::Object(schema) if is_u64 => {
+            schema.extend([("format".into(), "uint64".into()), ("maximum".into(), u64::MAX.into())])
         }
         Value::Object(object) => object.values_mut().for_each(add_integer_bounds),
         Value::Array(array) => array.iter_mut().for_each(add_integer_bounds),
