@@ -64,7 +64,7 @@ impl Backlog {
 #[inline]
 fn get_level(topology: &Topology, priority: Priority) -> usize {
     match priority {
-        _ if !topology.has_priority_queues => 0,
+        Priority::Bulk if !topology.has_priority_queues => 0,
         Priority::Control => 0,
         Priority::Bulk => 1,
         Priority::Background => 2,

@@ -32,7 +32,7 @@ pub struct TopologyOptions {
     pub jitter: f64,
     /// A link drops a message that would wait longer than this.
     pub max_queue_delay: Nanos,
-    /// If false, a link has one FIFO queue for all priorities.
+    /// If false, control and bulk messages share one FIFO queue. Background messages still wait for both.
     pub has_priority_queues: bool,
     pub transport: TransportModel,
     /// The probability that a TCP segment is lost and retransmitted, in `0.0..1.0`. `TransportModel::Ideal` ignores it.

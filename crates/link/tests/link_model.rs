@@ -75,7 +75,7 @@ fn higher_priorities_overtake_and_still_consume_bandwidth() {
     let priorities = [Background, Bulk, Bulk, Control, Bulk, Background];
     assert_eq!(send_chunks(&create_uniform_topology(EXACT_OPTIONS), &priorities), [10, 10, 20, 10, 40, 60].map(Some));
     let fifo_topology = create_uniform_topology(TopologyOptions { has_priority_queues: false, ..EXACT_OPTIONS });
-    assert_eq!(send_chunks(&fifo_topology, &priorities), [10, 20, 30, 40, 50, 60].map(Some));
+    assert_eq!(send_chunks(&fifo_topology, &priorities), [10, 10, 20, 30, 40, 60].map(Some));
 }
 
 #[test]
