@@ -137,10 +137,14 @@ impl Workspace {
     }
 
     /// Returns the body of a successful response from a node of this run.
-    pub fn fetch_json(&self, node_index: usize, path: &str) -> Option<serde_json::Value> {
+    pub fn fetch_bytes(&self, node_index: usize, path: &str) -> Option<Vec<u8>> {
         let url = format!("{}{path}", self.read_endpoints().get(node_index)?.url);
         let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(5))).build();
-        serde_json::from_slice(&config.new_agent().get(url).call().ok()?.body_mut().read_to_vec().ok()?).ok()
+        config.new_agent().get(url).call().ok()?.body_mut().read_to_vec().ok()
+    }
+
+    pub fn fetch_json(&self, node_index: usize, path: &str) -> Option<serde_json::Value> {
+        serde_json::from_slice(&self.fetch_bytes(node_index, path)?).ok()
     }
 
     pub fn wait_for_saved_slot(&self, node_index: usize, slot: u64) {

@@ -12,5 +12,6 @@ mod hosts;
 mod input;
 mod interruption;
 mod locking;
+mod repair;
 mod run;
 mod sweep;

@@ -37,7 +37,7 @@ macro_rules! create_case {
 }
 
 // A node that restarts in slot s signs from slot s + 3 (R1, R2). If a quorum needs it, slots s to s + 2 are lost.
-pub const CASES: [Case; 7] = [
+pub const CASES: [Case; 8] = [
     Case { healing_slots: &[17, 29, 41, 53], lossy_slots: &[17..=19, 29..=31, 41..=43], ..create_case!("thirds") },
     Case {
         healing_slots: &[12, 23, 34, 42, 58],
@@ -61,6 +61,7 @@ pub const CASES: [Case; 7] = [
         ..create_case!("byzantine")
     },
     Case { healing_slots: &[3, 8, 14, 20, 24, 27, 30, 33, 38], ..create_case!("outbidding") },
+    Case { healing_slots: &[101], ..create_case!("empty-disks") },
 ];
 
 impl Case {
