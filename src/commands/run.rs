@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::FormattedDuration;
-use slotsim_live::{Deployment, PreparedRun, StartError};
+use slotsim_live::{ClockMode, Deployment, PreparedRun, StartError};
 use slotsim_results::RunDirectory;
 use slotsim_scenario::{Overrides, Scenario};
 
@@ -36,7 +36,10 @@ pub struct Arguments {
     /// Overrides a scenario key, such as validators.count=100. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     assignments: Vec<String>,
-    /// Runs live even if the preflight estimates more cores than the host has. Timing is then likely to be invalid
+    /// The clock of the live engine [default: paced]
+    #[arg(long, value_enum, value_name = "MODE")]
+    clock: Option<ClockMode>,
+    /// Runs on the wall clock even if the preflight estimates more cores than the host has. Timing is then likely to be invalid
     #[arg(long)]
     allow_overload: bool,
     #[command(flatten)]
@@ -65,41 +68,46 @@ struct ClusterArguments {
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { scenario: name, engine, output, slots, seed, threads, assignments, allow_overload, cluster } =
+    let Arguments { scenario: name, engine, output, slots, seed, threads, assignments, clock, allow_overload, cluster } =
         arguments;
     let overrides = Overrides { assignments, slots, seed };
     let scenario = Scenario::load(&name, &overrides, &slotsim_core::voting::list_rule_names())?;
-    let create_directory = || -> Result<_> {
+    let create_directory = |description: String| -> Result<_> {
         let directory = RunDirectory::create(output.as_deref(), &name, engine.get_name(), &scenario.to_toml())?;
-        eprintln!("{name}: {}; results in {}", describe_scenario(&scenario, engine), directory.get_path().display());
+        eprintln!("{name}: {}, {description}; results in {}", describe_size(&scenario), directory.get_path().display());
         Ok(directory)
     };
     if engine == Engine::Virtual {
         ensure!(cluster.hosts.is_empty(), "--hosts needs --engine live");
-        let run = NewRun::create(output.as_deref(), create_directory)?;
+        ensure!(clock.is_none(), "--clock needs --engine live");
+        let run = NewRun::create(output.as_deref(), || create_directory("virtual".into()))?;
         let result =
             drive_virtual(threads.map(usize::from), |options| slotsim_virtual::run(&scenario, &run.directory, options));
         return finish_run(&run.directory, result);
     }
 
     let ClusterArguments { hosts, launcher, first_port, host_directory, host_timeout } = cluster;
-    let deployment =
-        Deployment { hosts, launcher, first_port, host_directory, host_timeout, is_overload_allowed: allow_overload };
+    ensure!(hosts.is_empty() || clock.is_none_or(|clock| clock == ClockMode::Wall), "several hosts need --clock wall");
+    let clock = if hosts.is_empty() { clock.unwrap_or_default() } else { ClockMode::Wall };
+    let deployment = Deployment {
+        clock,
+        hosts,
+        launcher,
+        first_port,
+        host_directory,
+        host_timeout,
+        is_overload_allowed: allow_overload,
+    };
     let prepared = PreparedRun::new(scenario.clone(), deployment, output.as_deref().unwrap_or(Path::new("runs")))?;
-    let run = NewRun::create(output.as_deref(), create_directory)?;
+    let description = format!("live on the {clock} clock, about {}", FormattedDuration(prepared.estimate_duration()));
+    let run = NewRun::create(output.as_deref(), || create_directory(description))?;
     match drive_live(&run.directory, |options| prepared.run(&run.directory, options)) {
         Err(error) if error.is::<StartError>() => Err(run.discard(error)),
         result => finish_run(&run.directory, result),
     }
 }
 
-fn describe_scenario(scenario: &Scenario, engine: Engine) -> String {
+fn describe_size(scenario: &Scenario) -> String {
     let settings = scenario.get_settings();
-    let (validator_count, builder_count) = (settings.validators.count, settings.builders.count);
-    let size = format!("{validator_count} validators, {builder_count} builders, {} slots", settings.slots);
-    let duration = Duration::from_nanos(settings.timing.slot.0 as u64) * (scenario.get_final_slot().0 as u32 + 2);
-    match engine {
-        Engine::Live => format!("{size}, live, about {}", FormattedDuration(duration)),
-        Engine::Virtual => format!("{size}, virtual"),
-    }
+    format!("{} validators, {} builders, {} slots", settings.validators.count, settings.builders.count, settings.slots)
 }

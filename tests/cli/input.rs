@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use crate::cluster::{Workspace, assert_output};
+use crate::cluster::{Workspace, assert_output, get_text};
 
 #[test]
 fn refuses_invalid_input() {
@@ -36,9 +36,12 @@ fn preflight_names_each_unmet_limit_and_the_value_needed() {
     let workspace = Workspace::new(5, "");
     let oversized_run =
         "run max-payload --output out --slots 10000000 --set validators.count=10000 --set timing.slot=100ms";
-    let output = workspace.execute(oversized_run);
+    let output = workspace.execute(&format!("{oversized_run} --clock wall"));
     assert_output(&output, 2, "cores: needs ");
     assert_output(&output, 2, "disk: needs ");
+    let output = workspace.execute(oversized_run);
+    assert_output(&output, 2, "disk: needs ");
+    assert!(!get_text(&output).contains("cores: needs "));
 
     let script = format!("ulimit -n 100 && exec '{}' run small.toml --output out", env!("CARGO_BIN_EXE_slotsim"));
     let output = Command::new("sh").args(["-c", &script]).current_dir(workspace.get_path("")).output().unwrap();

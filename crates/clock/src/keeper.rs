@@ -75,8 +75,9 @@ impl Keeper {
         let interval = (now - std::mem::replace(&mut self.scanned_at, now)).min(MAX_OBSERVED_INTERVAL);
         let table = self.table.clone();
         let (header, KeeperSettings { window, step, lookahead, is_paced, .. }) = (table.get_header(), self.settings);
-        // The agent attaches a node before it moves the barrier, so the barrier is read before the entries.
-        let barrier = header.barrier.load(SeqCst);
+        // The agent attaches a node, moves the barrier and confirms a command in that order, and they are read in reverse.
+        let is_command_pending = header.applied_command_count.load(SeqCst) < header.added_command_count.load(SeqCst);
+        let barrier = if is_command_pending { table.get_time() + 1 } else { header.barrier.load(SeqCst) };
         let minima = self.scan_entries();
 
         let pace = if is_paced { now - self.origin } else { Nanos::MAX };

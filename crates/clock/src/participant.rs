@@ -60,12 +60,13 @@ impl Participant {
         Some(if previous == membership::RELEASED { self.hold_current_time() } else { time })
     }
 
-    /// Holds the clock for an input from outside the run, and returns that input's timestamp.
+    /// Holds the clock for an input from outside the run, and returns that input's timestamp. It is beyond the
+    /// horizon, so no node works while the agent applies a fault.
     pub fn hold_current_time(&self) -> Nanos {
-        let time = self.table.get_time();
+        let time = self.table.get_time() + 1;
         self.lower_own_times(time);
         self.table.get_header().earliest_change.0.fetch_min(time, SeqCst);
-        self.table.get_time()
+        self.table.get_time() + 1
     }
 
     fn lower_own_times(&self, time: Nanos) {

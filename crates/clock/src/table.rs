@@ -28,6 +28,9 @@ pub(crate) struct Header {
     pub barrier: AtomicI64,
     /// The horizon waits here for the checker.
     pub checker_limit: AtomicI64,
+    /// The horizon stands still while the coordinator has added more fault commands than the agent has passed on.
+    pub added_command_count: AtomicU64,
+    pub applied_command_count: AtomicU64,
     pub forced_release_count: AtomicU64,
     /// The earliest time that a node has put into any entry since the keeper's scan began. The scan may have passed
     /// that entry already.
@@ -74,6 +77,12 @@ pub(crate) struct Entry {
 pub struct ClockTable {
     file: File,
     memory: MmapRaw,
+}
+
+impl PartialEq for ClockTable {
+    fn eq(&self, other: &ClockTable) -> bool {
+        self.memory.as_ptr() == other.memory.as_ptr()
+    }
 }
 
 impl ClockTable {
@@ -134,6 +143,20 @@ impl ClockTable {
     /// Lets the clock run until just before `time`, where it waits for the next call.
     pub fn set_barrier(&self, time: Nanos) {
         self.get_header().barrier.store(time, SeqCst);
+    }
+
+    /// Returns the barrier if every node has finished the inputs before it.
+    pub fn find_reached_barrier(&self) -> Option<Nanos> {
+        Some(self.get_header().barrier.load(SeqCst)).filter(|&barrier| barrier <= self.get_watermark())
+    }
+
+    /// Stops the clock until [`ClockTable::set_applied_command_count`] has reached `count`.
+    pub fn set_added_command_count(&self, count: usize) {
+        self.get_header().added_command_count.store(count as u64, SeqCst);
+    }
+
+    pub fn set_applied_command_count(&self, count: usize) {
+        self.get_header().applied_command_count.store(count as u64, SeqCst);
     }
 
     /// Makes the clock wait at `time` for the next call, for at most [`crate::HOLD_TIMEOUT`].

@@ -122,13 +122,25 @@ fn barrier_stops_the_clock_without_a_timeout_and_a_detached_node_holds_nothing()
 }
 
 #[test]
+fn clock_stands_still_until_the_agent_has_passed_on_a_fault_command() {
+    let mut host = Host::new(false, [100; 3]);
+    host.table.set_added_command_count(1);
+    assert_eq!((host.scan_after(0), host.get_time_ms()), (vec![], 0));
+    host.table.set_applied_command_count(1);
+    assert_eq!((host.scan_after(0), host.get_time_ms()), (vec![0, 1, 2], 104));
+}
+
+#[test]
 fn stopped_nodes_hold_the_clock_once_and_rejoin_at_its_time() {
     let mut host = Host::new(true, [100, 200, 3_600_000]);
     host.run_for(HOLD_TIMEOUT, &[2]);
     assert_eq!((host.get_time_ms(), host.table.get_forced_release_count()), (104, 0));
     host.run_for(SECOND, &[2]);
     assert_eq!((host.table.get_time(), host.table.get_forced_release_count()), (host.wall_time, 1));
-    assert_eq!([0, 1, 2].map(|index| host.nodes[index].poll_attachment()), [Some(6 * SECOND), Some(6 * SECOND), None]);
+    assert_eq!(
+        [0, 1, 2].map(|index| host.nodes[index].poll_attachment()),
+        [Some(6 * SECOND + 1), Some(6 * SECOND + 1), None]
+    );
     assert_eq!((host.scan_after(SECOND), host.get_time_ms()), (vec![], 6004));
 }
 

@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use slotsim_clock::ClockTable;
 use slotsim_node::Genesis;
 use slotsim_results::{EngineReport, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
@@ -22,6 +23,11 @@ use crate::remote::{ClusterHosts, Fleet, Launcher, serve_plan};
 use crate::{Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// The protocol clock may wait for the checker, which therefore looks at it more often.
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The protocol clock runs at most this many slots beyond the start of the first unchecked slot, so that the audit
+/// reads the disks of that time.
+const MAX_UNCHECKED_SLOTS: u64 = 3;
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
 const START_LEAD: Nanos = 200 * MILLISECOND;
 const START_LEAD_PER_NODE: Nanos = MILLISECOND;
@@ -65,8 +71,9 @@ impl Coordinator<'_> {
             let clock_seconds = hosts.states.iter().map(|state| state.time).max().unwrap_or(0) as f64 / SECOND as f64;
             let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
             let report = create_engine_report(&self.genesis.config, &hosts.states);
-            let wall_seconds = wall_seconds.max(clock_seconds);
-            self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
+            let wall_seconds = if fleet.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
+            let clock = Some(plan.clock.to_string());
+            self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, clock, ..report })
         });
         // After any other failure of the coordinator, the hosts continue without it.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
@@ -143,7 +150,13 @@ impl Coordinator<'_> {
             None if self.fleet.is_some() => -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
             None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
         };
-        shared_plan.update(|plan| plan.start_clock(&self.layout, start_time))?;
+        let table = hosts.states[0].clock_table_path.as_deref().map(ClockTable::open).transpose();
+        let table = table.context("cannot open the protocol clock")?.map(Arc::new);
+        table.iter().for_each(|table| table.set_checker_limit(table.get_time()));
+        shared_plan.update(|plan| {
+            plan.clock_table = table;
+            plan.start_clock(&self.layout, start_time)
+        })?;
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
         (self.options.on_notification)(Notification::Listening { node_count, duration });
         Ok(true)
@@ -163,7 +176,14 @@ impl Coordinator<'_> {
         while !self.is_interrupted() {
             let slot = self.check.get_open_slot();
             let slot_end = config.get_slot_start(slot + 1);
-            if plan.get_time() < Some(slot_end + lag) {
+            if let Some(table) = &plan.clock_table {
+                table.set_checker_limit(config.get_slot_start(slot + MAX_UNCHECKED_SLOTS));
+                // The clock stops with the agent.
+                if table.get_watermark() < slot_end && !hosts.hosts.have_stopped()? {
+                    sleep(CLOCK_POLL_INTERVAL);
+                    continue;
+                }
+            } else if plan.get_time() < Some(slot_end + lag) {
                 sleep(POLL_INTERVAL);
                 continue;
             }

@@ -31,11 +31,15 @@ pub fn create_engine_report(config: &Config, hosts: &[HostState]) -> EngineRepor
         sum.add_scaled(host.cpu_time, config.timing.slot_duration as f64 / host.measured_duration as f64)
     };
     let per_slot = hosts.iter().filter(|host| host.measured_duration > 0).fold(CpuTime::default(), add_host);
+    let get_wall_slot = |host: &HostState| host.measured_wall_duration as f64 / host.measured_duration as f64;
+    let wall_slot =
+        hosts.iter().map(get_wall_slot).fold(0.0, f64::max) * convert_to_milliseconds(config.timing.slot_duration);
     let max_signal_delay = hosts.iter().map(|host| host.max_signal_delay).max().unwrap_or(0);
     let exits = || hosts.iter().flat_map(|host| &host.unexpected_exits);
     let figures = [
         ("host_count", json!(hosts.len())),
         ("startup_seconds", json!(hosts.iter().map(|host| host.startup_seconds).fold(0.0, f64::max))),
+        ("wall_ms_per_slot", json!(wall_slot)),
         ("node_cpu_seconds_per_slot", json!(per_slot.node_seconds)),
         ("supervisor_cpu_seconds_per_slot", json!(per_slot.supervisor_seconds)),
         ("host_busy_seconds_per_slot", json!(per_slot.host_busy_seconds)),

@@ -52,7 +52,10 @@ pub fn serve_fault_changes(
     faults: SharedFaultSchedule,
 ) -> Result<()> {
     serve_requests(&plan.layout.get_control_directory(), move |change: FaultChange| {
-        let command = plan.update(|plan| {
+        let Plan { clock_table, fault_commands, .. } = plan.get_copy();
+        let set_command_count = |count| clock_table.iter().for_each(|table| table.set_added_command_count(count));
+        set_command_count(fault_commands.len() + 1);
+        let result = plan.update(|plan| {
             let now =
                 plan.get_time().filter(|_| !plan.is_stop_requested).context("the cluster is starting or stopping")?;
             // Builders read the faults of a slot when they bid for it.
@@ -62,7 +65,8 @@ pub fn serve_fault_changes(
             plan.fault_commands.push(command.clone());
             plan.create_fault_schedule(&scenario)?;
             Ok(command)
-        })?;
+        });
+        let command = result.inspect_err(|_| set_command_count(fault_commands.len()))?;
         faults.apply_command(&command)?;
         Ok(format!("accepted; the schedule changes during slot {}", config.get_slot_at(command.time)))
     })

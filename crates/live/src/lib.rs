@@ -52,6 +52,7 @@ pub use crate::recheck::check;
 use crate::remote::{Bundle, ClusterSettings, Fleet, Launcher, assign_addresses};
 pub use crate::resume::{DeploymentChanges, resume};
 use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
+pub use slotsim_clock::ClockMode;
 
 /// The engine's name in `manifest.json`.
 pub const ENGINE_NAME: &str = "live";
@@ -98,6 +99,7 @@ pub struct RunOptions<'a> {
 /// The machines of a run. The default is this machine's loopback interface.
 #[derive(Clone, Debug, Default)]
 pub struct Deployment {
+    pub clock: ClockMode,
     pub hosts: Vec<String>,
     /// The first port on each of `hosts`.
     pub first_port: u16,
@@ -107,7 +109,7 @@ pub struct Deployment {
     pub host_directory: Option<PathBuf>,
     /// How long the check waits for a host that does not answer.
     pub host_timeout: Duration,
-    /// Whether to run on a machine with fewer cores than the preflight's estimate.
+    /// Whether to run on the wall clock with fewer cores than the preflight's estimate.
     pub is_overload_allowed: bool,
 }
 
@@ -137,7 +139,9 @@ pub struct PreparedRun {
 
 impl PreparedRun {
     /// `output_directory` need not exist. It selects the file system whose free space counts.
-    pub fn new(scenario: Scenario, deployment: Deployment, output_directory: &Path) -> Result<PreparedRun> {
+    pub fn new(scenario: Scenario, mut deployment: Deployment, output_directory: &Path) -> Result<PreparedRun> {
+        // The protocol clock waits for a host with too few cores.
+        deployment.is_overload_allowed |= deployment.clock != ClockMode::Wall;
         let (config, started_at) = (create_unkeyed_config(&scenario), Instant::now());
         let (addresses, local, cluster) = if deployment.hosts.is_empty() {
             let preflight =
@@ -157,11 +161,23 @@ impl PreparedRun {
         self.local.as_ref().map_or(0, |(preflight, _)| preflight.get_disk_bytes())
     }
 
+    /// Returns the estimated wall time of the run.
+    pub fn estimate_duration(&self) -> Duration {
+        let fast_ratio = self.local.as_ref().map_or(1.0, |(preflight, _)| preflight.estimate_time_ratio());
+        let ratio = match self.deployment.clock {
+            ClockMode::Paced => fast_ratio.max(1.0),
+            ClockMode::Fast => fast_ratio,
+            ClockMode::Wall => 1.0,
+        };
+        let slot_duration = Duration::from_nanos(self.scenario.get_settings().timing.slot.0 as u64);
+        slot_duration.mul_f64(ratio * (self.scenario.get_final_slot().0 + 2) as f64)
+    }
+
     /// Runs to the end, and writes the results into `directory`, which was created with [`ENGINE_NAME`].
     pub fn run(self, directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
-        let Deployment { hosts, launcher, host_directory, host_timeout, is_overload_allowed, .. } = deployment;
-        let plan = Plan { hosts, is_overload_allowed, host_timeout, ..Plan::default() };
+        let Deployment { clock, hosts, launcher, host_directory, host_timeout, is_overload_allowed, .. } = deployment;
+        let plan = Plan { clock, hosts, is_overload_allowed, host_timeout, ..Plan::default() };
         let layout = Layout::new(directory.get_path())?;
         let launcher = launcher.map(|command| Launcher { command, host_directory });
         match &local {

@@ -1,11 +1,13 @@
 //! The files through which the coordinator and the hosts communicate. None is on the slot path.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
 use slotsim_types::{Config, Nanos, NodeId, SECOND, Slot};
 
@@ -38,6 +40,11 @@ pub struct Plan {
     /// The start of slot 0. It is chosen once every node listens, and has a file of its own.
     #[serde(skip)]
     pub genesis_unix_nanos: Option<i64>,
+    #[serde(default = "get_unrecorded_clock")]
+    pub clock: ClockMode,
+    /// The protocol clock, in the processes of the machine that has it.
+    #[serde(skip)]
+    pub clock_table: Option<Arc<ClockTable>>,
     pub is_stop_requested: bool,
     /// The stop was requested before the end of the run.
     #[serde(default)]
@@ -49,6 +56,11 @@ pub struct Plan {
     pub is_overload_allowed: bool,
     /// The time for which earlier attempts ran the slot clock.
     pub previous_wall_seconds: f64,
+}
+
+/// Returns the clock of a run of version 0.2.0 or earlier.
+fn get_unrecorded_clock() -> ClockMode {
+    ClockMode::Wall
 }
 
 /// What several hosts need to continue a run after all of them have stopped.
@@ -160,7 +172,11 @@ impl Plan {
 
     /// Returns the time on the slot clock; `None` until the start time is chosen.
     pub fn get_time(&self) -> Option<Nanos> {
-        self.genesis_unix_nanos.map(|genesis| get_unix_nanos() - genesis)
+        self.genesis_unix_nanos.map(|genesis| match &self.clock_table {
+            // The watermark is the greater only at the agent's barrier.
+            Some(table) => table.get_time().max(table.get_watermark()),
+            None => get_unix_nanos() - genesis,
+        })
     }
 }
 
@@ -198,6 +214,12 @@ pub struct HostState {
     /// The CPU time that was used during `measured_duration`, which excludes start-up and shutdown.
     pub cpu_time: CpuTime,
     pub measured_duration: Nanos,
+    /// The same interval on the wall clock.
+    #[serde(default)]
+    pub measured_wall_duration: Nanos,
+    /// Where other processes of the machine can open the protocol clock of this attempt.
+    #[serde(default)]
+    pub clock_table_path: Option<PathBuf>,
     /// The longest delay between the scheduled time of a crash or pause and its signal.
     pub max_signal_delay: Nanos,
     pub max_validator_memory_bytes: u64,

@@ -40,6 +40,8 @@ const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
 const DESCRIPTORS_PER_NODE: f64 = 100.0;
 /// Descriptors that a process needs besides one for each node, which the host agent and a builder may hold.
 const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;
+/// The share of the cores that nodes keep busy while the protocol clock waits for them (journal/protocol-clock.md).
+const PROTOCOL_CLOCK_UTILIZATION: f64 = 0.6;
 const SAMPLED_SLOT_COUNT: u64 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -71,7 +73,9 @@ impl fmt::Display for Requirement {
             _ => format!("{value:.0}"),
         };
         let (name, remedy) = match self.limit {
-            Limit::Cores => ("cores", "lengthen timing.slot, lower validators.count or pass --allow-overload"),
+            Limit::Cores => {
+                ("cores", "use --clock paced, lengthen timing.slot, lower validators.count or pass --allow-overload")
+            }
             Limit::MemoryBytes => ("memory", "lower validators.count or payload.max_size"),
             Limit::DiskBytes => ("disk", "lower --slots, set protocol.custody_retention_slots or change --output"),
             Limit::DescriptorsPerProcess => ("open files per process", "raise the hard limit, `ulimit -Hn`"),
@@ -92,6 +96,9 @@ impl fmt::Display for Requirement {
 #[derive(Clone, Debug, Serialize)]
 pub struct Preflight {
     pub requirements: Vec<Requirement>,
+    /// The mean proving time divided by the slot length. More cores do not shorten it.
+    #[serde(skip)]
+    pub proving_ratio: f64,
 }
 
 impl Preflight {
@@ -155,12 +162,19 @@ impl Preflight {
                 None => Requirement { limit, needed, available: available as f64, cgroup_path: None },
             }
         };
-        Ok(Preflight { requirements: requirements.map(create_requirement).into() })
+        let proving_ratio = proving_seconds * SECOND as f64 / config.timing.slot_duration as f64;
+        Ok(Preflight { requirements: requirements.map(create_requirement).into(), proving_ratio })
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
         let requirements = self.requirements.iter().filter(|requirement| requirement.limit == Limit::DiskBytes);
         requirements.map(|requirement| requirement.needed as u64).sum()
+    }
+
+    /// Returns the estimated wall time of a slot on a clock that skips idle time, divided by the slot length.
+    pub fn estimate_time_ratio(&self) -> f64 {
+        let cores = self.requirements.iter().filter(|requirement| requirement.limit == Limit::Cores);
+        cores.map(|cores| cores.needed / cores.available / PROTOCOL_CLOCK_UTILIZATION + self.proving_ratio).sum()
     }
 
     /// Fails with every requirement that the host does not meet.

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation};
 use slotsim_results::{RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_types::SECOND;
 
 use crate::checking::StreamingCheck;
 use crate::coordinator::Coordinator;
@@ -93,7 +95,11 @@ impl InterruptedRun<'_, '_> {
 
         // Even if nothing shows that the nodes started, a power loss may have erased the evidence, so this is a restart.
         self.plan.begin_attempt();
-        let time = self.plan.set_interruption_time(check.drain_logs()?.max(HostState::read(&self.layout, 0)?.time));
+        let state = HostState::read(&self.layout, 0)?;
+        let time = self.plan.set_interruption_time(check.drain_logs()?.max(state.time));
+        if self.plan.clock != ClockMode::Wall {
+            self.plan.previous_wall_seconds = state.measured_wall_duration as f64 / SECOND as f64;
+        }
         check.record_nodes_down(iter_nodes(&config), time);
         let (start_slot, root) = (self.plan.get_start_slot(&config), self.layout.get_root());
         check_local_host(&self.scenario, start_slot, root, self.plan.is_overload_allowed).map_err(StartError::from)?;

@@ -11,9 +11,11 @@ use std::{fs, mem};
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::Pid;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use slotsim_clock::get_monotonic_time;
 use slotsim_scenario::{Scenario, TimedNodeAction};
 use slotsim_types::{MILLISECOND, Nanos, NodeId, derive_random};
 
+use super::clock::ProtocolClock;
 use super::jobs::{JobContext, NodeProcess};
 use super::node::{ExitCause, HostedNode, NodeState, RestartBlocker, RunningNode};
 use super::reporter::Report;
@@ -29,6 +31,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
 /// Time for a node to exit after the end of its standard input, before it is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The protocol clock waits this long for the next process to start or to end.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub enum AgentEvent {
     Spawned(NodeId, Result<NodeProcess>),
@@ -36,6 +40,7 @@ pub enum AgentEvent {
     OutageRecorded(NodeId, Result<()>),
     ClockMeasured(Result<ClockFigures>),
     ChildChanged,
+    BarrierReached,
     StopRequested,
 }
 
@@ -53,8 +58,10 @@ pub struct Agent {
     timeline: Timeline,
     nodes: BTreeMap<NodeId, HostedNode>,
     state: HostState,
-    /// The time and the counters of the latest CPU measurement.
-    cpu_measurement: Option<(Nanos, CpuTime)>,
+    /// The protocol time, the monotonic time and the counters of the latest CPU measurement.
+    cpu_measurement: Option<(Nanos, Nanos, CpuTime)>,
+    /// The time since the latest event in which a node was not as the faults require. Each wait adds at most its timeout.
+    unsettled_duration: Duration,
     started_at: Instant,
     reported_at: Instant,
     is_report_due: bool,
@@ -63,9 +70,9 @@ pub struct Agent {
 
 impl Agent {
     pub fn new(
-        context: JobContext,
+        mut context: JobContext,
         scenario: Scenario,
-        plan: Plan,
+        mut plan: Plan,
         host_index: usize,
         coordinator_pid: Option<Pid>,
         event_sender: Sender<AgentEvent>,
@@ -74,9 +81,13 @@ impl Agent {
         let state = HostState::read(&context.layout, host_index)?;
         let late_start_time = plan.get_time().filter(|&time| time >= 0);
         let active_at = late_start_time.or(plan.interrupted_at);
-        let mut nodes: BTreeMap<_, _> = (plan.list_host_nodes(&context.config, host_index).into_iter())
-            .map(|id| (id, HostedNode::new(id, active_at.is_some())))
-            .collect();
+        let ids = plan.list_host_nodes(&context.config, host_index);
+        context.clock =
+            ProtocolClock::create(&context.config, &scenario, &plan, &ids).context("cannot create the clock")?;
+        plan.clock_table = context.clock.as_ref().map(|clock| clock.table.clone());
+        let clock_table_path = plan.clock_table.as_ref().map(|table| table.get_path());
+        let mut nodes: BTreeMap<_, _> =
+            ids.into_iter().map(|id| (id, HostedNode::new(id, active_at.is_some()))).collect();
         let mut timeline = Timeline::new(&scenario, &plan)?;
         for past in timeline.take_due_actions(active_at.unwrap_or(Nanos::MIN)) {
             nodes.entry(past.node).and_modify(|node| node.faults.apply_action(past.action));
@@ -91,9 +102,10 @@ impl Agent {
             scenario,
             timeline,
             nodes,
-            state: HostState { attempt: plan.attempt, phase: HostPhase::Starting, ..state },
+            state: HostState { attempt: plan.attempt, phase: HostPhase::Starting, clock_table_path, ..state },
             plan,
             cpu_measurement: None,
+            unsettled_duration: Duration::ZERO,
             started_at: Instant::now(),
             reported_at: Instant::now(),
             is_report_due: true,
@@ -110,11 +122,19 @@ impl Agent {
             self.apply_due_actions();
             self.update_nodes();
             self.update_phase()?;
+            self.move_barrier();
             self.send_report()?;
 
             let time_to_action = self.timeline.get_next_time().zip(self.plan.get_time()).map(|(at, now)| at - now);
-            let timeout = time_to_action.filter(|_| self.stop_requested_at.is_none()).unwrap_or(POLL_INTERVAL);
+            // On the protocol clock the keeper reports when an action is due.
+            let timeout = time_to_action
+                .filter(|_| self.stop_requested_at.is_none() && self.context.clock.is_none())
+                .unwrap_or(POLL_INTERVAL);
             let first_event = events.recv_timeout(Duration::from_nanos(timeout.clamp(0, POLL_INTERVAL) as u64));
+            self.unsettled_duration = match first_event {
+                Ok(_) => Duration::ZERO,
+                Err(_) => self.unsettled_duration + Duration::from_nanos(POLL_INTERVAL as u64),
+            };
             let mut has_child_changed = false;
             for event in first_event.into_iter().chain(events.try_iter()) {
                 has_child_changed |= matches!(event, AgentEvent::ChildChanged);
@@ -135,10 +155,28 @@ impl Agent {
             return Ok(());
         }
         let Ok(plan) = Plan::read(&self.context.layout) else { return Ok(()) };
-        let plan = Plan { genesis_unix_nanos: plan.genesis_unix_nanos.or(self.plan.genesis_unix_nanos), ..plan };
+        let genesis_unix_nanos = plan.genesis_unix_nanos.or(self.plan.genesis_unix_nanos);
+        let plan = Plan { genesis_unix_nanos, clock_table: self.plan.clock_table.clone(), ..plan };
         self.timeline.update_schedule(&self.scenario, &plan)?;
         (self.plan, self.plan_identity) = (plan, identity);
         Ok(())
+    }
+
+    /// Lets the protocol clock run until the next action, once every node is as the faults require. A crash or a restart
+    /// therefore takes no protocol time.
+    fn move_barrier(&mut self) {
+        let Some(table) = self.plan.clock_table.as_ref().filter(|_| self.state.phase == HostPhase::Running) else {
+            return;
+        };
+        let is_settled = self.nodes.values().all(HostedNode::is_settled);
+        if is_settled {
+            self.unsettled_duration = Duration::ZERO;
+        }
+        let end_time = self.plan.get_end_time(&self.context.config, &self.scenario);
+        let action_time = self.timeline.get_next_time().map_or(end_time, |time| time.min(end_time));
+        let may_run = is_settled || self.unsettled_duration > SETTLING_TIMEOUT;
+        table.set_barrier(if may_run { action_time } else { table.get_time() + 1 });
+        table.set_applied_command_count(self.plan.fault_commands.len());
     }
 
     fn apply_due_actions(&mut self) {
@@ -212,7 +250,7 @@ impl Agent {
                 self.nodes.entry(id).and_modify(|node| node.state = NodeState::Down);
             }
             AgentEvent::ClockMeasured(figures) => self.state.clock = Some(figures?),
-            AgentEvent::ChildChanged => {}
+            AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
             AgentEvent::StopRequested => self.begin_stop()?,
         }
         Ok(())
@@ -224,6 +262,7 @@ impl Agent {
         let NodeState::Running(running) = &mut node.state else { return Ok(()) };
         let Some(status) = running.process.child.try_wait()? else { return Ok(()) };
         let now = self.plan.get_time().unwrap_or(0);
+        self.plan.clock_table.iter().for_each(|table| table.detach_node(id));
         let is_stopping = self.stop_requested_at.is_some();
         let has_disk_full_fault = node.faults.is_disk_full || self.timeline.is_disk_full_near(id, now);
         let cause = ExitCause::classify(status, running.is_killed, is_stopping, has_disk_full_fault);
@@ -264,6 +303,7 @@ impl Agent {
         }
         if self.state.phase == HostPhase::Listening && self.plan.genesis_unix_nanos.is_some() {
             self.state.phase = HostPhase::Running;
+            self.context.clock.iter().try_for_each(|clock| clock.start_keeper(self.event_sender.clone()))?;
         }
         if self.stop_requested_at.is_some() && self.nodes.values().all(HostedNode::is_idle) {
             self.state.phase = HostPhase::Stopped;
@@ -274,6 +314,7 @@ impl Agent {
 
     fn begin_stop(&mut self) -> Result<()> {
         if self.stop_requested_at.is_none() {
+            self.context.clock.iter().for_each(|clock| clock.stop_keeper());
             self.measure_cpu_time()?;
             (self.stop_requested_at, self.state.phase) = (Some(Instant::now()), HostPhase::Stopping);
         }
@@ -287,7 +328,11 @@ impl Agent {
         self.state.time = now;
         if config.get_slot_at(now) > self.plan.get_start_slot(config) {
             let cpu_time = CpuTime::measure(self.nodes.values().filter_map(HostedNode::get_pid), self.coordinator_pid)?;
-            if let Some((previous_time, previous_cpu_time)) = self.cpu_measurement.replace((now, cpu_time)) {
+            let wall_time = get_monotonic_time();
+            if let Some((previous_time, previous_wall_time, previous_cpu_time)) =
+                self.cpu_measurement.replace((now, wall_time, cpu_time))
+            {
+                self.state.measured_wall_duration += wall_time - previous_wall_time;
                 self.state.cpu_time = self.state.cpu_time.add_scaled(cpu_time, 1.0).add_scaled(previous_cpu_time, -1.0);
                 self.state.measured_duration += now - previous_time;
             }

@@ -15,6 +15,7 @@ use slotsim_results::Measurement;
 use slotsim_store::{DiskFault, apply_disk_fault};
 use slotsim_types::{Config, Nanos, NodeId};
 
+use super::clock::ProtocolClock;
 use crate::layout::Layout;
 use crate::process::create_child_command;
 
@@ -36,6 +37,8 @@ pub struct JobContext {
     pub genesis_cache_path: PathBuf,
     /// The standard output that all nodes share.
     pub ready_pipe: PipeWriter,
+    /// `None` on the wall clock.
+    pub clock: Option<Arc<ProtocolClock>>,
 }
 
 impl JobContext {
@@ -48,7 +51,12 @@ impl JobContext {
         commands.set_write_timeout(Some(COMMAND_TIMEOUT))?;
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.genesis_cache_path.clone());
-        let child = create_child_command("node")
+        let mut command = create_child_command("node");
+        if let Some(clock) = &self.clock {
+            arguments.clock_table = Some(clock.table.get_path());
+            clock.pass_wake_descriptor(node, &mut command);
+        }
+        let child = command
             .args(arguments.to_command_line())
             .stdin(OwnedFd::from(stdin))
             .stdout(self.ready_pipe.try_clone()?)

@@ -5,6 +5,7 @@
 //! the nodes' priority.
 
 mod agent;
+mod clock;
 mod directory;
 mod interruption;
 mod jobs;
@@ -71,7 +72,8 @@ impl Host {
         let genesis = Arc::new(genesis);
         let (event_sender, events) = mpsc::channel();
         let ready_pipe = forward_ready_lines(event_sender.clone())?;
-        let context = JobContext { layout, config: genesis.config.clone(), genesis_cache_path, ready_pipe };
+        let context =
+            JobContext { layout, config: genesis.config.clone(), genesis_cache_path, ready_pipe, clock: None };
         Ok(Host { lock, index, scenario: parse_scenario(&genesis.scenario)?, genesis, context, event_sender, events })
     }
 

@@ -134,17 +134,33 @@ impl HostedNode {
         matches!(self.state, NodeState::Down) && !self.has_unrecorded_exit && self.pending_disk_faults.is_empty()
     }
 
+    /// Returns whether the process is in the state that the faults require.
+    pub fn is_settled(&self) -> bool {
+        match &self.state {
+            NodeState::Running(running) => {
+                running.is_listening && !running.is_killed && running.genesis_unix_nanos.is_some()
+            }
+            _ => self.is_idle() && (self.faults.is_crashed || self.restart_blocker.is_some()),
+        }
+    }
+
     /// Sends a running process the signals and commands that it lacks.
     pub fn update_process(&mut self, plan: &Plan) {
         let NodeState::Running(running) = &mut self.state else { return };
         if running.is_killed {
             return;
         }
+        let table = plan.clock_table.as_ref();
+        let attach_node =
+            || table.zip(plan.get_time()).into_iter().for_each(|(table, time)| table.attach_node(self.id, time));
+        let detach_node = || table.into_iter().for_each(|table| table.detach_node(self.id));
         if self.is_kill_due {
+            detach_node();
             running.is_killed = true;
             return running.send_signal(Signal::SIGKILL);
         }
         if running.is_paused && !self.faults.is_paused {
+            attach_node();
             running.set_paused(false);
         }
         // A paused process reads nothing, so its commands wait here instead of filling the socket's buffer.
@@ -157,13 +173,17 @@ impl HostedNode {
         }
         if let Some(genesis_unix_nanos) = plan.genesis_unix_nanos {
             match running.genesis_unix_nanos.replace(genesis_unix_nanos) {
-                None => running.send_command(&Command::Start { genesis_unix_nanos, is_restart: self.has_run }),
+                None => {
+                    attach_node();
+                    running.send_command(&Command::Start { genesis_unix_nanos, is_restart: self.has_run })
+                }
                 Some(known) if known == genesis_unix_nanos => {}
                 Some(_) => running.send_command(&Command::CorrectClock { genesis_unix_nanos }),
             }
             self.has_run = true;
         }
         if self.faults.is_paused && running.genesis_unix_nanos.is_some() {
+            detach_node();
             running.set_paused(true);
         }
     }
