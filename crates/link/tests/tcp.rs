@@ -122,7 +122,7 @@ fn connections_together_reach_the_rate_of_the_uplink_and_no_more() {
 }
 
 #[test]
-fn lower_priorities_delay_a_message_only_without_priority_queues() {
+fn lower_priority_delays_a_message_only_if_it_is_bulk_without_priority_queues() {
     let cases = [(Priority::Bulk, Priority::Control), (Priority::Background, Priority::Bulk)];
     for ((lower, higher), byte_count) in cases.into_iter().flat_map(|case| [(case, 200), (case, 3 * WINDOW)]) {
         for packet_loss in [0.0, 1e-9] {
@@ -132,7 +132,10 @@ fn lower_priorities_delay_a_message_only_without_priority_queues() {
                 sender.measure_delay(MILLISECOND, 1, byte_count, higher)
             };
             assert_eq!(measure_after(2_000_000, true), measure_after(1, true));
-            assert!(measure_after(2_000_000, false) > 5 * ROUND_TRIP_TIME);
+            match lower {
+                Priority::Bulk => assert!(measure_after(2_000_000, false) > 5 * ROUND_TRIP_TIME),
+                _ => assert_eq!(measure_after(2_000_000, false), measure_after(1, false)),
+            }
         }
     }
 }
