@@ -117,6 +117,7 @@ impl Node for Builder {
             Input::Timer(Timer::Bid(_)) => self.bidder.handle_timer(context),
             Input::Timer(Timer::Deadline(_)) => {
                 follower.handle_deadline(context);
+                self.publisher.handle_deadline(context);
                 self.executor.handle_deadline();
                 self.mempool.handle_deadline(context, self.executor.get_saved_state());
             }

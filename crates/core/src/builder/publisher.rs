@@ -13,6 +13,8 @@ use std::sync::Arc;
 #[derive(Default)]
 pub struct Publisher {
     unsent_shards: Vec<(BlockRef, Arc<dyn EncodedPayload>)>,
+    /// The block that the prover works on, until the next observation deadline.
+    unproven_block: Option<BlockRef>,
     proof_broadcast: Option<Broadcast>,
     /// The latest slot for whose proposer shards were pushed. One request a slot bounds what a faulty proposer causes.
     push_slot: Slot,
@@ -31,6 +33,7 @@ impl Publisher {
         let block = entry.reference;
         let cpu_time = follower.protocol.workload.get_proving_time(context.node, entry.block.proving_cost);
         context.outputs.push(Output::Prove { block, cpu_time });
+        self.unproven_block = Some(block);
         context.report(Event::PayloadPublished(block));
         follower.payloads.gossip.publish(context, &encoded.get_payload());
         follower.payloads.insert_encoded(context, encoded.clone());
@@ -73,6 +76,12 @@ impl Publisher {
         }
     }
 
+    pub fn handle_deadline(&mut self, context: &mut Context) {
+        if let Some(block) = self.unproven_block.take() {
+            context.report(Event::ProofOverdue(block));
+        }
+    }
+
     pub fn publish_proof(
         &mut self,
         context: &mut Context,
@@ -80,6 +89,7 @@ impl Publisher {
         executor: &mut Executor,
         reference: &BlockRef,
     ) {
+        self.unproven_block = None;
         let Some(block) = follower.chain.tree.find_entry(reference).map(|entry| entry.block.clone()) else { return };
         let Some(post_state) = executor.execute_block(context, follower, &block) else { return };
         let claim = Hashed::new(ProofClaim {

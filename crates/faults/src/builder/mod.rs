@@ -70,10 +70,14 @@ impl BuilderWrapper {
     }
 
     fn needs_rewrite(&self, output: &Output) -> bool {
-        matches!(output, Output::Prove { .. } | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. })
-            || classify_output(output).is_some_and(|(Publication::Payload(slot) | Publication::Proof(slot))| {
-                self.faulty_blocks.contains_key(&slot)
-            })
+        matches!(
+            output,
+            Output::Prove { .. }
+                | Output::Report(Event::ProofOverdue(_))
+                | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. }
+        ) || classify_output(output).is_some_and(|(Publication::Payload(slot) | Publication::Proof(slot))| {
+            self.faulty_blocks.contains_key(&slot)
+        })
     }
 
     fn rewrite_output(&mut self, context: &mut Context, output: Output) {
@@ -91,6 +95,8 @@ impl BuilderWrapper {
                 }
             }
             (None, Output::Prove { block, cpu_time }) => self.start_block(context, block, cpu_time),
+            (None, Output::Report(Event::ProofOverdue(block)))
+                if self.get_faults(context, block.slot).vanish.is_some() => {}
             (None, Output::Send { to, message: Message::Bid(bid) }) => self.rewrite_bid(context, to, bid),
             (None, Output::Send { to, message: Message::Snapshot(snapshot) }) => {
                 let faults = self.get_faults(context, context.get_slot());

@@ -1,0 +1,99 @@
+//! The delays, reasons and causes that whole runs report.
+
+mod common;
+
+use common::{create_scenario, format_fault};
+use slotsim_results::{LossCause, Reason, RowOutcome, SlotRow, Summary};
+use slotsim_virtual::{RunOptions, run_in_memory};
+
+/// Runs 100 validators. `toml` continues the `[payload]` table.
+fn run_scenario(toml: &str) -> (Summary, Vec<SlotRow>) {
+    let run = run_in_memory(&create_scenario(1, 100, toml), RunOptions::default()).unwrap();
+    assert!(run.rows.iter().all(|row| row.loss_cause.is_some() == (row.outcome == RowOutcome::Empty)));
+    (run.summary, run.rows)
+}
+
+fn get_row(toml: &str, slot: usize) -> SlotRow {
+    run_scenario(toml).1.swap_remove(slot - 1)
+}
+
+#[test]
+fn hold_back_is_not_network_delay_but_a_slow_network_is() {
+    let held_back = format_fault("split-view", "5", "margin = \"20%\"")
+        + &format_fault("withhold-proof", "10", "recipients = \"10%\"\nrelease_at = \"90%\"")
+        + &format_fault("withhold-payload", "15", "recipients = \"1%\"\nrelease_at = \"70%\"");
+    let bound = run_scenario(&held_back).0.slots.delay_bound;
+    assert!(!bound.exceeded, "{bound:?}");
+    let delay = format_fault("delay", "10", "amount = \"310ms\"\noffset = \"10%\"\nduration = \"64%\"");
+    assert_eq!(run_scenario(&(held_back + &delay)).0.slots.delay_bound.proof.slots.ranges, [(10, 10)]);
+}
+
+#[test]
+fn slow_path_of_evidence_exceeds_the_bound_and_is_the_cause_of_a_lost_successor() {
+    let delay = format_fault(
+        "delay",
+        "10",
+        "amount = \"450ms\"\noffset = \"74%\"\nduration = \"34%\"\ngroups = [{ validators = \"all\" }]\none_way = true",
+    );
+    let (summary, rows) = run_scenario(&delay);
+    assert_eq!(summary.slots.delay_bound.evidence.slots.slot_count, 0, "{:?}", rows[10]);
+    let delay = format_fault("delay", "10", "amount = \"450ms\"\noffset = \"75.1%\"\nduration = \"31%\"");
+    let (summary, rows) = run_scenario(&(format_fault("split-view", "10", "") + &delay));
+    assert_eq!(summary.slots.delay_bound.evidence.slots.ranges, [(11, 11)], "{:?}", rows[10]);
+    assert_eq!(rows[10].loss_cause, Some(LossCause::EvidenceLate));
+}
+
+#[test]
+fn lost_slot_names_its_cause_and_its_victim() {
+    let expected_builder = get_row("", 11).builder;
+    let frozen_only = "[protocol]\nvoting_rule = \"frozen-only\"\n".to_owned() + &format_fault("split-view", "10", "");
+    let proposer = get_row("", 11).proposer;
+    let isolation = format!("groups = [{{ validators = \"{proposer}\" }}]");
+    for (toml, expected_cause, has_block) in [
+        (frozen_only, LossCause::NoEvidence, true),
+        (format_fault("omit-proof", "11", ""), LossCause::BidLate, true),
+        (format_fault("crash", "11", &format!("validators = \"{proposer}\"")), LossCause::ProposerDown, false),
+        (format_fault("pause", "11", &format!("validators = \"{proposer}\"")), LossCause::ProposerDown, false),
+        (format_fault("crash", "10-11", "builders = \"all\""), LossCause::NoBid, false),
+        (format_fault("partition", "11", &isolation), LossCause::BlockLate, true),
+        (format_fault("slow-disk", "11", "validators = \"all\"\namount = \"2s\""), LossCause::BlockLate, true),
+    ] {
+        let row = get_row(&toml, 11);
+        assert_eq!(row.loss_cause, Some(expected_cause), "{toml}");
+        assert_eq!(
+            (row.victim_builder, row.victim_block_id.is_some()),
+            (expected_builder.filter(|_| has_block), has_block),
+            "{toml}"
+        );
+    }
+}
+
+#[test]
+fn honest_proof_is_late_however_long_it_takes() {
+    let faults = format_fault("slow-builder", "5", "factor = 12")
+        + &format_fault("slow-builder", "10", "factor = 1000")
+        + &format_fault("vanish", "15", "after = \"payload\"")
+        + &format_fault("withhold-proof", "20", "")
+        + &format_fault(
+            "delay",
+            "25",
+            "amount = \"5s\"\noffset = \"9%\"\nduration = \"60%\"\ngroups = [{ builders = \"all\" }]",
+        );
+    let rows = run_scenario(&faults).1;
+    use Reason::{ProofLate, ProofMissing};
+    assert_eq!(
+        [4, 9, 14, 19, 24].map(|index| rows[index].reason),
+        [ProofLate, ProofLate, ProofMissing, ProofMissing, ProofLate]
+    );
+}
+
+#[test]
+fn payload_that_is_late_for_some_validators_is_no_split_view() {
+    let release_times = (860..900).step_by(4);
+    let faults = (1..).step_by(3).zip(release_times).map(|(slot, time): (u32, u32)| {
+        format_fault("withhold-payload", &slot.to_string(), &format!("release_at = \"{time}ms\""))
+    });
+    let rows = run_scenario(&faults.collect::<String>()).1;
+    let reasons: Vec<_> = rows.iter().filter(|row| (1..67).contains(&row.timely_count)).map(|row| row.reason).collect();
+    assert!(!reasons.is_empty() && reasons.iter().all(|&reason| reason == Reason::PayloadLate), "{reasons:?}");
+}
