@@ -75,11 +75,12 @@ impl Checker {
                 false => LossCause::NoBid,
             };
         }
-        if block.is_certified() {
-            return LossCause::CertificateLate;
-        }
-        if block.prevoters.len() >= self.quorum {
-            return if is_proposer_absent { LossCause::ProposerDown } else { LossCause::PrevotesLate };
+        if block.is_certified() || block.prevoters.len() >= self.quorum {
+            return match block.is_certified() {
+                _ if is_proposer_absent => LossCause::ProposerDown,
+                true => LossCause::CertificateLate,
+                false => LossCause::PrevotesLate,
+            };
         }
         if activity.blocks.len() > 1 {
             return LossCause::CompetingBlocks;
