@@ -32,8 +32,11 @@ fn hold_back_is_not_network_delay_but_a_slow_network_is() {
 fn slow_path_of_evidence_exceeds_the_bound_and_is_the_cause_of_a_lost_successor() {
     // Only the links between the next proposer and the other validators are slow, until it stops waiting for evidence.
     let groups = format!("groups = [{{ validators = \"{}\", builders = \"all\" }}]", get_row("", 11).proposer);
-    let delay =
-        format_fault("delay", "10-11", &format!("amount = \"450ms\"\noffset = \"75.1%\"\nduration = \"32%\"\n{groups}"));
+    let delay = format_fault(
+        "delay",
+        "10-11",
+        &format!("amount = \"450ms\"\noffset = \"75.1%\"\nduration = \"32%\"\n{groups}"),
+    );
     let (summary, rows) = run_scenario(&(format_fault("split-view", "10", "") + &delay));
     assert_eq!(summary.slots.delay_bound.evidence.slots.ranges, [(11, 11)], "{:?}", rows[10]);
     assert_eq!(rows[10].loss_cause, Some(LossCause::EvidenceLate));
@@ -51,8 +54,8 @@ fn lost_slot_names_its_cause_and_its_victim() {
         (format_fault("crash", "10-11", &format!("validators = \"{proposer}\"")), LossCause::ProposerDown, false),
         (format_fault("pause", "11", &format!("validators = \"{proposer}\"")), LossCause::ProposerDown, true),
         (format_fault("crash", "10-11", "builders = \"all\""), LossCause::NoBid, false),
-        (format_fault("partition", "11", &isolation), LossCause::BlockLate, true),
-        (format_fault("slow-disk", "11", "validators = \"all\"\namount = \"2s\""), LossCause::BlockLate, true),
+        (format_fault("partition", "10-11", &format!("{isolation}\noffset = \"99%\"")), LossCause::BlockLate, true),
+        (format_fault("slow-disk", "11", "validators = \"all\"\namount = \"2s\""), LossCause::PrevotesLate, true),
     ] {
         let row = get_row(&toml, 11);
         assert_eq!(row.loss_cause, Some(expected_cause), "{toml}");
