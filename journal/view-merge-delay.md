@@ -114,7 +114,8 @@ evidence, and validators get shards only if W connected ones hold them (A2). The
 | N = 4 with a Byzantine validator; 3 blocks, 4 blocks | No violation | 4,600,903; 61,012,034 |
 | N = 3; N = 5 with a Byzantine validator | No violation | 4,357,678; 4,139,619 |
 | Disk faults; rolling wipes | No violation | 5,555,043; 114,327 |
-WIPE| Any bid with evidence is accepted | Halt | 41 |
+| Wipes, 3 blocks | No violation | 131,451,202 |
+| Any bid with evidence is accepted | Halt | 41 |
 | Proofs are not forwarded | Halt | 41 |
 | The 16 earlier mutations and findings | The same violations | |
 
