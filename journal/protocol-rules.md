@@ -33,6 +33,7 @@ to the head's is covered. A faulty validator that names a false lower block achi
 
 The builder or proposer of a `proven` block does not know who lacks a shard. Pushing to everyone outside the evidence would send
 up to 666 shards in every slot. A validator that lacks its shard asks instead, through the same request as shard repair.
+That takes two hops too many under delay, so [A5](view-merge-delay.md) now pushes to the `late` validators that a quorum needs.
 
 ## Sampling: no second draw
 

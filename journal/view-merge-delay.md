@@ -85,7 +85,22 @@ wait saved at most one copy a relay, so it remains only for members.
 | `split-10%-down` | 0 of 60 | 2 of 60 | 46 of 60 | 0 of 300 |
 | `sampling-10%-down` | 1 of 30 | 11 of 30 | 34 of 30 | 0 of 150 |
 
-ABLATION
+Each rule's own gain, with that rule alone switched off: the grid at 100 validators, 6 builders and 100 ms (735 attacks), and fuzz seeds 0 to 999.
+
+| Without | Slots lost | Seeds failed |
+|---|---|---|
+| Nothing | 0 | 0 |
+| The attachment (A2) | 106 | 63 |
+| Requests before the deadline (A6) | 32 | 12 |
+| Bids for both outcomes (A1) | 24 | 0 |
+| Uncertified views (O4) | 8 | 0 |
+| The shard push (A5) | 4 | 0 |
+| The proposer's wait (A4) | 0 | 67 |
+| The preference for `noop` (A2) | 0 | 6 |
+| Forwarding by holders (F2) | 0, but 21 fewer blocks are proven | 0 |
+
+Neither check alone needs every rule, so both are kept, beside a directed test for each mutant.
+
 A slot without faults, at 1,000 validators and 2 MB. Messages and bytes are medians of `max-payload`; the rest was counted from the nodes'
 `Work` outputs over ten slots.
 

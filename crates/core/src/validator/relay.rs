@@ -42,7 +42,10 @@ impl Relay {
             Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
                 is_candidate(certificate.statement.slot)
             }
-            Announcement::Proof(_) => config.is_builder(origin) || is_candidate(context.get_slot()),
+            // A5: the proposer's clock may already be in the next slot.
+            Announcement::Proof(_) => {
+                config.is_builder(origin) || is_candidate(context.get_slot()) || is_candidate(context.get_slot() + 1)
+            }
             Announcement::ObservationRequest(slot) => is_candidate(*slot + 1),
             Announcement::Observations(aggregates) => {
                 aggregates.iter().all(|aggregate| is_candidate(aggregate.statement.slot + 1))
