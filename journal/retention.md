@@ -39,7 +39,7 @@ Only the last was built. The others failed on paper, so their figures are estima
 I let builders use a coded snapshot only at or below their durable tip. Fuzz seed 24803 halted for good: a `false-sync`
 validator gave the only builder the chain without a vote certificate. Its tip stayed at genesis, it treated 30 blocks as unsaved,
 and it waited for their expired payloads. The 13,500 seeds before it had passed. A builder now also counts as lagging when a
-snapshot block follows the payload that it waits for.
+snapshot block follows the payload that it waits for. In the next 50,000 seeds, 40% of them with retention, none of those failed.
 
 ## Measurements
 
@@ -52,7 +52,10 @@ Virtual engine, default scenario (1,000 validators, 40 builders) for 600 slots w
 | 512 | 256 | 645.2 GB (+0.5%) | 15.92 M | 44.5 / 84.5 ms | 15.9 s |
 | 1 | 16 | 701.2 GB (+9.2%) | 16.06 M (+0.9%) | 44.5 / 84.5 ms | 16.2 s |
 
-The differences in CPU time are noise. The case above now saves all 600 slots, with 2 empty and 1 no-op. The live case saves
+On the live engine, with 150 validators, 6 builders and R = 1 on an overloaded host, a slot took 1.42 instead of 1.28 core-seconds, and
+a validator 13.2 instead of 6.8 MB, which the preflight now counts. The host was too busy to compare times to save.
+
+The virtual differences in CPU time are noise. The case above now saves all 600 slots, with 2 empty and 1 no-op. The live case saves
 all 130, through two losses of every builder's disk.
 
 ## Runs of 0.2.0

@@ -27,6 +27,17 @@ fn nodes_recover_from_every_disk_mode_and_from_a_full_disk() {
 }
 
 #[test]
+fn clocks_that_step_back_before_a_slot_do_not_lose_it() {
+    let faults = r#"faults = [
+        { kind = "clock-offset", validators = "all", slots = "2-3", every = 3, offset = "480ms", amount = "-10ms" },
+    ]"#;
+    let (_lock, workspace) = (lock_machine(), Workspace::new(15, faults));
+    let rows = workspace.assert_promises_hold(&workspace.spawn_run().wait_for_output());
+    // A timer that fires early loses all five of these slots, and a loaded machine may lose some.
+    assert!(rows.iter().filter(|row| row.slot % 3 == 0 && row.outcome == RowOutcome::Proven).count() >= 3);
+}
+
+#[test]
 fn injects_and_ends_faults() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(30, ""));
     let run = workspace.spawn_run();

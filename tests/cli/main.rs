@@ -13,5 +13,6 @@ mod input;
 mod interruption;
 mod locking;
 mod repair;
+mod retention;
 mod run;
 mod sweep;

@@ -18,6 +18,7 @@ mod host;
 mod hosts;
 mod injection;
 mod layout;
+mod migration;
 mod plan;
 mod preflight;
 mod probe;

@@ -29,6 +29,8 @@ const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
 /// `whole` gossip delivers about this many copies of a payload to each node.
 const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
 const VALIDATOR_MEMORY_BYTES: f64 = 6e6;
+/// What a validator adds for verifying and coding a snapshot (journal/retention.md).
+const SNAPSHOT_MEMORY_BYTES: f64 = 8e6;
 const BUILDER_MEMORY_BYTES: f64 = 60e6;
 /// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
 const MEMORY_BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
@@ -124,6 +126,7 @@ impl Preflight {
             + builder_count * scenario_text.len() as f64;
         let memory_bytes = SUPERVISOR_MEMORY_BYTES
             + validator_count * VALIDATOR_MEMORY_BYTES
+            + validator_count * config.custody_retention_slots.map_or(0.0, |_| SNAPSHOT_MEMORY_BYTES)
             + builder_count * BUILDER_MEMORY_BYTES
             + parsed_bytes * MEMORY_BYTES_PER_SCENARIO_BYTE
             + receiver_count * BUFFERED_PAYLOAD_COUNT as f64 * f64::from(config.max_payload_bytes);

@@ -15,6 +15,7 @@ use crate::checking::StreamingCheck;
 use crate::coordinator::Coordinator;
 use crate::host::{reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes, sync_path};
+use crate::migration::restore_builder_states;
 use crate::plan::{HostState, Plan, Restart};
 use crate::remote::{Bundle, Fleet, Launcher, find_running_plan, release_hosts};
 use crate::setup::{parse_scenario, reserve_loopback_ports};
@@ -80,6 +81,7 @@ struct InterruptedRun<'a, 'b> {
 
 impl InterruptedRun<'_, '_> {
     fn resume_locally(mut self) -> Result<Summary> {
+        restore_builder_states(self.directory, &self.layout, &self.genesis)?;
         let (config, (faults, mut check)) = (self.genesis.config.clone(), self.open_check(None)?);
         let ports = match PortReservation::reclaim(&self.genesis.addresses) {
             Some(ports) => ports,

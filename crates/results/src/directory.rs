@@ -128,6 +128,12 @@ impl RunDirectory {
         &self.path
     }
 
+    /// Returns the last slot that the checker of an unfinished run has executed, and the encoded state after it.
+    pub fn read_audited_state(&self) -> Result<Option<crate::auditor::Checkpoint>> {
+        let path = self.get_path().join(CHECKPOINT_FILE);
+        path.exists().then(|| borsh::from_slice(&std::fs::read(&path).with_path(&path)?).with_path(&path)).transpose()
+    }
+
     pub fn read_manifest(&self) -> Result<Manifest> {
         self.read_json(MANIFEST_FILE)
     }

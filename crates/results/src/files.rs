@@ -55,8 +55,7 @@ impl RunFiles {
     }
 
     pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
-        let path = self.directory.get_path().join(CHECKPOINT_FILE);
-        path.exists().then(|| borsh::from_slice(&std::fs::read(&path).with_path(&path)?).with_path(&path)).transpose()
+        self.directory.read_audited_state()
     }
 
     /// Writes the remaining files. The manifest comes last, so that `complete` implies that all are durable.

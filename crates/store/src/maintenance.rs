@@ -119,7 +119,7 @@ impl Worker {
                 self.queue.jobs.lock().is_archive_sync_pending = false;
             }
             if let Some(snapshot) = snapshot {
-                write_snapshot(&self.layout, &snapshot)?;
+                write_snapshot(&self.layout, snapshot.slot, snapshot.state.encode_snapshot())?;
             }
             if is_stopping {
                 return Ok(());

@@ -4,14 +4,14 @@ use crate::{
     error::{IoContext, Result, allow_missing},
     layout::{Layout, decode_checked, encode_checked},
 };
-use slotsim_types::{Blob, Slot, Snapshot};
+use slotsim_types::{Blob, Slot};
 use std::fs;
 
 /// Replaces the snapshot atomically. A crash leaves the old one or the new one.
-pub(crate) fn write_snapshot(layout: &Layout, snapshot: &Snapshot) -> Result<()> {
+pub(crate) fn write_snapshot(layout: &Layout, slot: Slot, state: Blob) -> Result<()> {
     let path = layout.get_snapshot_path();
     let temporary_path = path.with_extension("new");
-    let bytes = encode_checked(layout.seed, &(snapshot.slot, snapshot.state.encode_snapshot()));
+    let bytes = encode_checked(layout.seed, &(slot, state));
     fs::write(&temporary_path, bytes).add_context("write", &temporary_path)?;
     crate::layout::sync_path(&temporary_path)?;
     fs::rename(&temporary_path, &path).add_context("replace", &path)

@@ -9,7 +9,7 @@ use crate::{
     reader::{Monitor, Reader},
     recovery::{Recovery, VERIFIED_SHARD_SLOTS, write_damage_hint},
     repair::ShardSync,
-    snapshot::read_snapshot,
+    snapshot::{read_snapshot, write_snapshot},
     state::State,
 };
 use slotsim_types::{
@@ -153,6 +153,11 @@ impl Store {
     /// Replaces the stored snapshot in the background.
     pub fn write_snapshot(&self, snapshot: Snapshot) {
         self.maintenance.request_snapshot(snapshot);
+    }
+
+    /// Replaces the stored snapshot by the encoded `state` before `slot`, and waits for the disk.
+    pub fn import_snapshot(&self, slot: Slot, state: Blob) -> Result<()> {
+        write_snapshot(&self.archive.layout, slot, state)
     }
 
     /// See [`Flusher::set_disk_full`].

@@ -1,0 +1,63 @@
+//! Live runs under `protocol.custody_retention_slots`.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use slotsim_results::RowOutcome;
+
+use crate::cluster::{Workspace, assert_output, lock_machine};
+
+fn list_data_files(workspace: &Workspace, node: &str, prefix: &str) -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(workspace.get_path(&format!("out/nodes/{node}/data"))).unwrap().map(Result::unwrap);
+    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix)).map(|entry| entry.path()).collect()
+}
+
+fn delete_data_files(workspace: &Workspace, role: &str, node_count: usize, prefix: &str) {
+    let paths = (0..node_count).flat_map(|index| list_data_files(workspace, &format!("{role}-{index}"), prefix));
+    paths.for_each(|path| fs::remove_file(path).unwrap());
+}
+
+/// Runs with payloads that fill a log in a few slots, and stops the run once `slot` is saved.
+fn interrupt_run(workspace: &Workspace, slot: u64, signal: Signal) {
+    let overrides = "--set payload.size=200kB --set payload.max_size=200kB --set timing.slot=250ms";
+    let run = workspace.spawn(&format!("run small.toml --output out {overrides}"));
+    workspace.wait_for_saved_slot(0, slot);
+    run.send_signal(signal);
+    run.wait_for_output();
+}
+
+#[test]
+fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() {
+    let settings = "protocol.custody_retention_slots = 1
+        faults = [{ kind = 'crash', builders = 'all', slots = '54', disk = 'empty' }]";
+    let (_lock, workspace) = (lock_machine(), Workspace::new(66, settings));
+    interrupt_run(&workspace, 44, Signal::SIGKILL);
+    assert!(list_data_files(&workspace, "validator-0", "shards-0000000000").is_empty());
+    delete_data_files(&workspace, "builder", 2, "snapshot");
+    let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+    assert!(rows[56..].iter().any(|row| row.outcome == RowOutcome::Proven));
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+    delete_data_files(&workspace, "validator", 7, "snapshot-shard");
+    assert_output(&workspace.execute("check out"), 1, "state lost");
+}
+
+#[test]
+fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_state() {
+    let settings = "protocol.custody_retention_slots = 1\nfaults = [{ kind = 'withhold-snapshot', slots = '1-26' }]";
+    let (_lock, workspace) = (lock_machine(), Workspace::new(40, settings));
+    interrupt_run(&workspace, 20, Signal::SIGINT);
+    // This is what version 0.2.0 leaves.
+    delete_data_files(&workspace, "validator", 7, "shards-0000000000");
+    delete_data_files(&workspace, "builder", 2, "snapshot");
+    let manifest_path = workspace.get_path("out/manifest.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
+    manifest["build_id"].take();
+    fs::write(manifest_path, manifest.to_string()).unwrap();
+
+    let (state_path, hidden_path) = (workspace.get_path("out/audit-state.bin"), workspace.get_path("hidden"));
+    fs::rename(&state_path, &hidden_path).unwrap();
+    assert_output(&workspace.execute("resume out"), 2, "version 0.2.0 has deleted later payloads");
+    fs::rename(&hidden_path, &state_path).unwrap();
+    let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+    assert!(rows[32..].iter().any(|row| row.outcome == RowOutcome::Proven));
+}
