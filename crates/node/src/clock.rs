@@ -1,8 +1,8 @@
 //! True time, measured from genesis. A node's own clock adds its modelled error to it.
 
 use crate::sys;
-use slotsim_clock::ClockTable;
-use slotsim_types::Nanos;
+use slotsim_clock::{ClockTable, get_monotonic_time};
+use slotsim_types::{Config, Nanos, Slot};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
@@ -23,6 +23,21 @@ impl Clock {
         match self {
             Clock::Wall => convert_from_unix(sys::get_unix_time()),
             Clock::Protocol(table) => table.get_time(),
+        }
+    }
+
+    pub fn get_forced_release_count(&self) -> u64 {
+        match self {
+            Clock::Wall => 0,
+            Clock::Protocol(table) => table.get_forced_release_count(),
+        }
+    }
+
+    /// Returns the wall time since the clock reached `slot`; `None` if that was too long ago.
+    pub fn measure_wall_time_since(&self, config: &Config, slot: Slot) -> Option<Nanos> {
+        match self {
+            Clock::Wall => Some(self.get_time() - config.get_slot_start(slot)),
+            Clock::Protocol(table) => table.find_slot_start(slot).map(|start| get_monotonic_time() - start),
         }
     }
 

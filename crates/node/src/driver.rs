@@ -7,22 +7,22 @@
 
 use crate::background::BackgroundTask;
 use crate::handler_time::HandlerStopwatch;
+use crate::host_delay::{HostDelays, Receipt};
 use crate::jobs::{Job, PendingJobs};
 use crate::network::{Delivery, InFlight};
 use crate::process::Process;
-use crate::proof_delay::ProofDelays;
 use crate::queue::{TimeQueue, Urgency};
 use crate::scheduling::PriorityThread;
 use crate::workers::{Completion, Workers};
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
 use anyhow::Context as _;
 use slotsim_backend::{FSYNC_DURATION, READ_DURATION, get_background_duration, get_thread_cpu_time, scale_duration};
-use slotsim_clock::{Wait, get_monotonic_time};
+use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
 use slotsim_types::{
-    BackgroundJob, BackgroundResult, Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority,
-    StoredState, Timer,
+    BackgroundJob, BackgroundResult, Context, Event, Input, Message, Nanos, Node, Outcome, Output, Payload, PayloadId,
+    Priority, Slot, StoredState, Timer,
 };
 use std::{mem, sync::atomic::Ordering};
 
@@ -38,28 +38,10 @@ pub enum Item {
     Input(TimedInput),
 }
 
-impl Item {
-    /// Returns whether the item must follow every message that arrives before it: a deadline, the choice of a bid, or
-    /// a timeout that starts retries on the slot path.
-    fn is_gated(&self) -> bool {
-        use Timer::*;
-        let Item::Input(TimedInput { input: Input::Timer(timer), .. }) = self else { return false };
-        matches!(timer, Deadline(_) | SlotStart(_) | Broadcast(_) | ObservationCollection(_))
-    }
-}
-
 pub struct TimedInput {
-    input: Input,
+    pub input: Input,
     /// The delay that hosts added before the input was due.
     host_delay: Nanos,
-}
-
-/// The times up to which items may be handled.
-#[derive(Clone, Copy)]
-pub struct Limits {
-    pub horizon: Nanos,
-    /// For gated items.
-    pub gate: Nanos,
 }
 
 /// One start of a node, with its disk and workers.
@@ -69,7 +51,11 @@ pub struct Driver<'process> {
     pub store: Store,
     pub jobs: PendingJobs,
     pub queue: TimeQueue<Item>,
-    pub proof_delays: ProofDelays,
+    host_delays: HostDelays,
+    /// The forced releases of the protocol clock that precede this start or are in the log.
+    forced_release_count: u64,
+    /// Earlier records are catch-up, and have no time to save.
+    start_slot: Slot,
     /// When the latest handler finished.
     pub now: Nanos,
     /// When the node last started or continued. Whatever fell due before happens then.
@@ -108,6 +94,7 @@ impl<'process> Driver<'process> {
             priority_thread,
         )
         .context("cannot start the flusher thread")?;
+        let forced_release_count = clock.get_forced_release_count();
         Ok(Driver {
             queue: TimeQueue::new(process.get_bulk_slack()),
             node: process.environment.create_node(),
@@ -121,7 +108,9 @@ impl<'process> Driver<'process> {
             has_handled_deadline: false,
             has_rebuilt: false,
             latest_due: Nanos::MIN,
-            proof_delays: ProofDelays::default(),
+            host_delays: HostDelays::default(),
+            forced_release_count,
+            start_slot: Slot::GENESIS,
             outputs: Vec::new(),
             modelled_finish: Nanos::MIN,
             clock_offset: None,
@@ -136,6 +125,7 @@ impl<'process> Driver<'process> {
     pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError> {
         self.poll_attachment();
         let time = self.resume_time.max(self.clock.get_time());
+        self.start_slot = self.process.config.get_slot_at(time);
         self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })?;
         self.release_effects()
     }
@@ -222,42 +212,6 @@ impl<'process> Driver<'process> {
         self.queue_timed_input(due, TimedInput { input, host_delay });
     }
 
-    /// Rejoins the protocol clock after a pause or a forced release. A node whose disk hangs stays out until it answers.
-    pub fn poll_attachment(&mut self) {
-        if matches!(self.clock, Clock::Protocol(_))
-            && self.jobs.get_next_time() > self.clock.get_time()
-            && let Some(time) = self.process.network.get_participant_mut().poll_attachment()
-        {
-            self.resume_time = time;
-        }
-    }
-
-    /// A node that is not attached may handle nothing.
-    pub fn get_protocol_limits(&self) -> Limits {
-        let (horizon, gate) = self.process.network.get_participant().get_limits().unwrap_or((Nanos::MIN, Nanos::MIN));
-        Limits { horizon, gate }
-    }
-
-    /// Returns what the earliest item or job waits for on the protocol clock; `None` if there is work now.
-    pub fn find_wait(&self) -> Option<Wait> {
-        let (limits, job_time) = (self.get_protocol_limits(), self.jobs.get_next_time());
-        match self.queue.peek().filter(|&(due, _)| due < job_time) {
-            _ if job_time <= self.clock.get_time() && limits.horizon == Nanos::MIN => Some(Wait::Worker),
-            Some((due, item)) if item.is_gated() => (due > limits.gate).then_some(Wait::Gate(due)),
-            Some((due, _)) => (due > limits.horizon).then_some(Wait::Horizon(due)),
-            None if job_time <= limits.horizon => Some(Wait::Worker),
-            None => Some(Wait::Horizon(job_time)),
-        }
-    }
-
-    /// Removes the earliest item if `limits` allow it. On the protocol clock it also waits for every job that the model
-    /// finishes before it.
-    pub fn pop_ready_item(&mut self, limits: Limits) -> Option<(Nanos, Item)> {
-        let job_time = self.clock.select_time(self.jobs.get_next_time(), || Nanos::MAX);
-        self.queue
-            .pop_if(|due, item| due < job_time && due <= if item.is_gated() { limits.gate } else { limits.horizon })
-    }
-
     pub fn get_urgency(&self, message: &Message) -> Urgency {
         let is_prompt =
             message.get_priority(&self.process.config) == Priority::Control || message.get_proof().is_some();
@@ -267,6 +221,16 @@ impl<'process> Driver<'process> {
     pub fn log_measurement(&mut self, measurement: Measurement) {
         let time = self.clock.select_time(self.now, || self.clock.get_time());
         self.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+    }
+
+    /// Logs what the host has done to the node's timings since the previous call.
+    pub fn log_host_delays(&mut self) {
+        let count = self.clock.get_forced_release_count();
+        let is_released = mem::replace(&mut self.forced_release_count, count) < count;
+        for measurement in self.host_delays.take_measurements().chain(is_released.then_some(Measurement::ForcedRelease))
+        {
+            self.log_measurement(measurement);
+        }
     }
 
     pub fn handle_item(&mut self, due: Nanos, item: Item) -> Result<(), NodeError> {
@@ -319,11 +283,13 @@ impl<'process> Driver<'process> {
         match &input {
             _ if is_overdue => {}
             Input::Timer(Timer::Deadline(_)) => {
+                self.host_delays.record_deadline(due);
                 let delay = self.clock.select_time(order_delay, || now - due);
                 self.log_measurement(Measurement::TimerHostDelay(delay));
             }
-            Input::Message { message, .. } if let Some(proof) = message.get_proof() => {
-                self.proof_delays.record_arrival(proof.claim.block, due + order_delay, host_delay);
+            Input::Message { message, .. } => {
+                let slot = self.process.config.get_slot_at(due);
+                self.host_delays.record_message(message, slot, Receipt { due, order_delay, host_delay });
             }
             _ => {}
         }
@@ -339,7 +305,7 @@ impl<'process> Driver<'process> {
         let started_at = get_monotonic_time();
         self.node.handle_input(&mut context, input);
         let cpu_time = self.stopwatch.finish_handler(get_monotonic_time() - started_at, get_thread_cpu_time);
-        let scaled_cpu_time = scale_duration(cpu_time, self.process.work_time_factor);
+        let scaled_cpu_time = scale_duration(cpu_time, self.process.environment.work_time_factor);
         self.modelled_finish = modelled_start + self.clock.select_time(scaled_cpu_time, || cpu_time);
         self.now = self.clock.select_time(self.modelled_finish, || self.clock.get_time());
         self.has_handled_input = true;
@@ -381,7 +347,7 @@ impl<'process> Driver<'process> {
             Output::Flush => {
                 let environment = &mut process.environment;
                 let duration =
-                    scale_duration(FSYNC_DURATION, process.work_time_factor) + environment.get_flush_delay(now);
+                    scale_duration(FSYNC_DURATION, environment.work_time_factor) + environment.get_flush_delay(now);
                 let modelled_finish = self.jobs.flush_timer.start_flush(now, duration);
                 self.jobs
                     .flushes
@@ -390,7 +356,7 @@ impl<'process> Driver<'process> {
             }
             Output::WriteSnapshot(snapshot) => self.store.write_snapshot(snapshot),
             Output::Read { purpose, read } => {
-                let modelled_finish = now + scale_duration(READ_DURATION, process.work_time_factor);
+                let modelled_finish = now + scale_duration(READ_DURATION, process.environment.work_time_factor);
                 self.jobs.reads.push_back(Job { modelled_finish, host_delay: timing.host_delay });
                 self.workers.request_read(purpose, read).context("cannot start a read")?
             }
@@ -403,16 +369,27 @@ impl<'process> Driver<'process> {
             Output::Background(job) => self.start_background_job(job)?,
             Output::PayloadRetrieved { id, payload } => self.retrievals.push((id, payload)),
             Output::Work(_) => {}
-            Output::Report(event) => process.log.append_entry(&LogEntry { time: now, item: LogItem::Event(event) }),
+            Output::Report(event) => {
+                if let Event::Saved(record) = &event
+                    && record.outcome != Outcome::Empty
+                    && record.slot >= self.start_slot
+                    && let Some(duration) = self.clock.measure_wall_time_since(&process.config, record.slot + 1)
+                {
+                    let item = LogItem::Measurement(Measurement::WallTimeToSave { slot: record.slot, duration });
+                    process.log.append_entry(&LogEntry { time: now, item });
+                }
+                process.log.append_entry(&LogEntry { time: now, item: LogItem::Event(event) })
+            }
         }
         Ok(())
     }
 
     fn start_background_job(&mut self, job: BackgroundJob) -> Result<(), NodeError> {
-        let Process { environment, backend, work_time_factor, .. } = &mut *self.process;
-        let mut duration = scale_duration(get_background_duration(&job), *work_time_factor);
+        let Process { environment, backend, .. } = &mut *self.process;
+        let mut duration = scale_duration(get_background_duration(&job), environment.work_time_factor);
         if matches!(job, BackgroundJob::StoreShards(_)) {
-            duration += scale_duration(FSYNC_DURATION, *work_time_factor) + environment.get_flush_delay(self.now);
+            duration +=
+                scale_duration(FSYNC_DURATION, environment.work_time_factor) + environment.get_flush_delay(self.now);
             self.store.set_disk_full(environment.is_disk_full(self.now));
         }
         let start = self.jobs.background.back().map_or(self.now, |job| job.modelled_finish.max(self.now));

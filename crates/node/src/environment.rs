@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// Every method takes a true time.
 pub struct Environment {
+    /// Multiplies CPU and disk time in the model.
+    pub work_time_factor: f64,
     node: NodeId,
     protocol: Arc<Protocol>,
     topology: Arc<Topology>,
@@ -31,6 +33,7 @@ impl Environment {
         let shared_schedule = scenario.create_shared_fault_schedule();
         let schedule = scenario.get_fault_schedule().clone();
         Ok(Environment {
+            work_time_factor: scenario.get_settings().get_work_time_factor(),
             node,
             protocol: Protocol::new(config, backend, Arc::new(scenario.create_workload(&shared_schedule)))?,
             topology: scenario.get_topology().clone(),

@@ -1,12 +1,12 @@
 //! The event loop: it waits for sockets, workers and the clock, and gives the node its inputs in timestamp order.
 
-use crate::driver::{Driver, Item, Limits};
+use crate::driver::{Driver, Item};
+use crate::readiness::Limits;
 use crate::scheduling::{PriorityThread, assigns_duty};
 use crate::waiting::Waiter;
 use crate::{Command, NodeError, clock, sys};
 use anyhow::Context;
 use slotsim_clock::get_monotonic_time;
-use slotsim_results::Measurement;
 use slotsim_store::Damage;
 use slotsim_types::{Input, MILLISECOND, Nanos};
 
@@ -126,9 +126,7 @@ impl<'a, 'process> EventLoop<'a, 'process> {
         for measurement in driver.process.network.take_traffic() {
             driver.log_measurement(measurement);
         }
-        for delay in driver.proof_delays.take_delays() {
-            driver.log_measurement(Measurement::ProofHostDelay(delay));
-        }
+        driver.log_host_delays();
         let mut is_chain_damaged = false;
         for damage in driver.store.take_damage().map_err(|error| NodeError::Disk(error.into()))? {
             match damage {

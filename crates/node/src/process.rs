@@ -39,8 +39,6 @@ pub struct Process {
     pub config: Arc<Config>,
     pub backend: Arc<dyn Backend>,
     pub environment: Environment,
-    /// Multiplies CPU and disk time on the protocol clock.
-    pub work_time_factor: f64,
     pub network: Network,
     pub api: Arc<ApiHandle>,
     pub client_inputs: mpsc::Receiver<Input>,
@@ -150,7 +148,6 @@ impl Process {
         Ok(Process {
             network: Network::new(transport, participant, config.clone(), environment.get_topology(), id, api.clone()),
             control: ControlPipe::open()?,
-            work_time_factor: config.timing.slot_duration as f64 / 12e9,
             log: EventLogWriter::open(&arguments.event_log)?,
             id,
             config,

@@ -1,7 +1,8 @@
 //! Sleeps until the node has work, on either clock, and reads the sockets.
 
 use crate::clock::{self, Clock};
-use crate::driver::{Driver, Limits};
+use crate::driver::Driver;
+use crate::readiness::Limits;
 use crate::sys::{self, WakeTimer};
 use crate::transport::Received;
 use libc::{POLLIN, pollfd};
