@@ -3,7 +3,7 @@
 use crate::support::*;
 use slotsim_backend::RealBackend;
 use slotsim_core::testing::{Cluster, Disk};
-use slotsim_types::{Config, Input, Message, NodeId, Slot, SnapshotCertificate};
+use slotsim_types::{Attestation, BlsSignature, Config, Input, Message, NodeId, Slot, SnapshotCertificate};
 use std::sync::Arc;
 
 fn create_config(validator_count: u32, builder_count: u32) -> Config {
@@ -173,4 +173,19 @@ fn builder_that_syncs_without_a_vote_certificate_recovers() {
     let message = Message::SyncResponse(Arc::new(segment));
     cluster.deliver_input(builder, Input::Message { from: NodeId(0), received_at: cluster.now, message });
     assert_chain_continues(&mut cluster);
+}
+
+#[test]
+fn invalid_attestation_does_not_prevent_the_certificate() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    cluster.run_until_slot(21);
+    let snapshot = cluster.hosts[0].disk.snapshot_custody.shards[0].payload;
+    let statement = SnapshotCertificate::create_statement(&snapshot);
+    let message = Message::SnapshotAttestation(Attestation { statement, signature: BlsSignature([0; 48]) });
+    for validator in (0..7).map(NodeId) {
+        let (from, received_at, message) = (NodeId(6), cluster.now, message.clone());
+        cluster.deliver_input(validator, Input::Message { from, received_at, message });
+    }
+    cluster.run_until_slot(26);
+    assert!((0..7).all(|validator| get_certified_slot(&cluster, validator) == 16));
 }
