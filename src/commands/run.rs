@@ -75,6 +75,9 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let create_directory = |description: String| -> Result<_> {
         let directory = RunDirectory::create(output.as_deref(), &name, engine.get_name(), &scenario.to_toml())?;
         eprintln!("{name}: {}, {description}; results in {}", describe_size(&scenario), directory.get_path().display());
+        if let faults @ [_, ..] = &scenario.get_settings().dropped_faults[..] {
+            eprintln!("warning: --slots drops {}", faults.join("; "));
+        }
         Ok(directory)
     };
     if engine == Engine::Virtual {

@@ -137,6 +137,15 @@ fn notices_changes_to_a_virtual_run_and_ignores_their_layout() {
 }
 
 #[test]
+fn run_and_check_name_the_faults_that_fewer_slots_drop() {
+    let workspace = Workspace::new(20, "[[faults]]\nkind = 'crash'\nvalidators = '0-0'\nslots = '15-16'");
+    let output = workspace.execute("run small.toml --engine virtual --output out --slots 8");
+    assert_output(&output, 0, "warning: --slots drops crash in slots 15-16");
+    assert_output(&workspace.execute("check out"), 0, "--slots dropped crash in slots 15-16");
+    assert_eq!(workspace.open_run().read_summary().unwrap().dropped_faults, ["crash in slots 15-16"]);
+}
+
+#[test]
 fn notices_changes_to_runs_without_a_seal() {
     let workspace = extract_run("0.2.0", "virtual-finished");
     assert_output(&workspace.execute("check out"), 0, "this run has no seal");

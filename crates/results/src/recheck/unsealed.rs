@@ -83,9 +83,17 @@ impl FileCheck<'_> {
         let difference = match Scenario::parse(SCENARIO_FILE, &text, &Overrides::default(), &[&config.voting_rule.name])
         {
             Ok(scenario) => {
-                let mut found = json!({ "config": scenario.create_config(config.chain_id), "slot_count": scenario.get_slot_count() });
-                remove_later_fields(&mut found, header, &json!({ "config": config }));
-                find_difference("", &found, header)
+                let found_config = scenario.create_config(config.chain_id);
+                let parsed = json!({ "config": found_config, "slot_count": scenario.get_slot_count() });
+                let mut found = parsed.clone();
+                remove_later_fields(&mut found, header, &parsed);
+                // The header omits the default of this one parameter.
+                let [found_selection, selection] = [&found_config, config].map(|it| json!(it.proposer_selection));
+                find_difference("", &found, header).or(find_difference(
+                    "proposer_selection",
+                    &found_selection,
+                    &selection,
+                ))
             }
             Err(error) => Some(error.to_string()),
         };
