@@ -64,7 +64,7 @@ A holder waits one relay timeout before it forwards. Without that wait each of a
 
 Large proofs are offered, since 500 holders would each send 4 MB to 14 relays. At first a relay also waited one transfer time before
 it requested an offered proof. On a live cluster with 100 ms a hop, a 300 kB proof with one holder then reached nobody else in time. The
-wait saved at most one copy a relay, so it remains only for members.
+wait saved at most one copy a relay, so it remains only for members. That proof now reaches 7 of 25 validators in time, and is still a no-op.
 
 ## Results
 
@@ -114,6 +114,9 @@ A slot without faults, at 1,000 validators and 2 MB. Messages and bytes are medi
 
 Under `whole` gossip at 100 validators, 5 slots were lost with 2 MB payloads or 4 MB proofs. In each, one validator prevoted: the block did not
 get through in time on links with a single queue. The other gossip modes, `skip-absent` and two more seeds lost none.
+
+Four live runs of 25 validators with 100 ms a hop (splits, 300 kB proofs, `sampling`, late certificates) had 45 attacks and lost no successor.
+A certificate released 1,050 ms or more into its slot came too late for the next bids, so its own block was orphaned.
 
 The schedule on which reporting the view inside the observation had stalled recovery is `crates/fuzz/regressions/recovery-observations.toml`.
 It passed in 2,000 variations of its seed, fault instants, pause, split and proposer mode.
