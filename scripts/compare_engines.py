@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs two scenarios on both engines and compares the results. Exits with 1 if a difference exceeds its limit.
+"""Runs scenarios at 1,000 validators on both engines and compares the results.
 
-It needs an otherwise idle machine that carries 1,000 live validators, and takes about three minutes.
+Exits with 1 if a run does not exit with 0 or a difference exceeds its limit. The machine need not be idle.
 """
 
 import argparse
@@ -14,23 +14,29 @@ from pathlib import Path
 
 from run_results import RunResults, compute_percentile, read_results
 
-DEADLINE_MS = 900.0
-OUTCOME_MARGIN_MS = 50.0
-MAX_COST_DIFFERENCE_MS = 10.0
-MAX_ARRIVAL_DIFFERENCE = 0.2
+OUTCOME_MARGIN_MS = 10.0
+MAX_COST_DIFFERENCE_MS = 3.0
+MAX_TIME_DIFFERENCE = 0.2
+
+# `noop-run` keeps its own length, which its faults need. `deadline` spreads the proofs around the deadline.
+CASES = {
+    "standard": ["standard", "--slots", "30"],
+    "max-payload": ["max-payload", "--slots", "30"],
+    "prover-killer": ["prover-killer", "--slots", "30"],
+    "noop-run": ["noop-run"],
+    "deadline": ["max-payload", "--slots", "60", "--set", 'prover.cost={ uniform = ["840ms", "920ms"] }'],
+}
 
 
-def run_scenario(binary: str, engine: str, arguments: list[str], parent_directory: str) -> RunResults:
+def run_scenario(binary: str, arguments: list[str], parent_directory: str) -> RunResults | None:
+    """Returns None, and prints the output, unless the run exits with 0."""
     with tempfile.TemporaryDirectory(dir=parent_directory) as output_directory:
-        command = [binary, "run", *arguments, "--engine", engine, "--output", output_directory]
+        command = [binary, "run", *arguments, "--output", output_directory]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
-        run = read_results(Path(output_directory))
-    if run is None or run.list_failures():
-        sys.exit(f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr[-2000:]}")
-    if not run.summary["timing_valid"]:
-        slot_count = run.summary["host_overloaded_slots"]["slot_count"]
-        print(f"note: the host delayed {slot_count} slots of the {engine} run, which adds to the difference")
-    return run
+        if result.returncode == 0:
+            return read_results(Path(output_directory))
+    print(f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr[-2000:]}")
+    return None
 
 
 def estimate_half_timely_cost(run: RunResults) -> float:
@@ -47,48 +53,62 @@ def estimate_half_timely_cost(run: RunResults) -> float:
     )
 
 
-def compare_deadline(live: RunResults, virtual: RunResults) -> bool:
+def compare_costs(live: RunResults, virtual: RunResults) -> tuple[bool, str]:
     live_cost, virtual_cost = estimate_half_timely_cost(live), estimate_half_timely_cost(virtual)
-    print(f"cost at which half are timely: live {live_cost:.1f} ms, virtual {virtual_cost:.1f} ms")
-    pairs = [
-        (live_row, virtual_row)
+    description = f"half are timely at a cost of {live_cost:.1f} ms, virtual {virtual_cost:.1f} ms"
+    return abs(live_cost - virtual_cost) <= MAX_COST_DIFFERENCE_MS, description
+
+
+def compare_outcomes(live: RunResults, virtual: RunResults) -> tuple[bool, str]:
+    """Compares the slots whose median proof arrival on the virtual engine is not near the deadline."""
+    deadline_ms = virtual.summary["observation_deadline_ms"]
+    matches = [
+        live_row["outcome"] == virtual_row["outcome"]
         for live_row, virtual_row in zip(live.rows, virtual.rows, strict=True)
-        if abs(float(virtual_row["proof_p50_ms"] or "inf") - DEADLINE_MS) > OUTCOME_MARGIN_MS
+        if abs(float(virtual_row["proof_p50_ms"] or "inf") - deadline_ms) > OUTCOME_MARGIN_MS
     ]
-    match_count = sum(live_row["outcome"] == virtual_row["outcome"] for live_row, virtual_row in pairs)
-    print(f"outcomes more than {OUTCOME_MARGIN_MS:.0f} ms from the deadline: {match_count} of {len(pairs)} match")
-    return abs(live_cost - virtual_cost) <= MAX_COST_DIFFERENCE_MS and 0 < match_count == len(pairs)
+    return 0 < sum(matches) == len(matches), f"{sum(matches)} of {len(matches)} outcomes match"
 
 
-def compare_arrival(live: RunResults, virtual: RunResults) -> bool:
+def compare_times(live: RunResults, virtual: RunResults) -> tuple[bool, str]:
+    """Compares the p50 and the p99 of block, payload and proof arrival and of the time to save."""
     differences = []
-    for name, percent in [("p50", 50), ("p99", 99)]:
-        live_ms, virtual_ms = (
-            compute_percentile(run.summary["histograms"]["payload_arrival_ms"], percent) for run in (live, virtual)
-        )
-        if live_ms is None or virtual_ms is None:
-            raise ValueError("the payload arrival histogram is empty")
-        differences.append(virtual_ms / live_ms - 1)
-        print(f"payload arrival {name}: live {live_ms:.1f} ms, virtual {virtual_ms:.1f} ms ({differences[-1]:+.0%})")
-    return all(abs(difference) <= MAX_ARRIVAL_DIFFERENCE for difference in differences)
+    for name, percent in itertools.product(virtual.summary["histograms"], [50, 99]):
+        live_ms, virtual_ms = (compute_percentile(run.summary["histograms"][name], percent) for run in (live, virtual))
+        if live_ms is None or not virtual_ms:
+            return False, f"{name} has no p{percent}"
+        differences.append((live_ms / virtual_ms - 1, f"{name} p{percent} {live_ms:.1f}, virtual {virtual_ms:.1f}"))
+    difference, description = max(differences, key=lambda pair: abs(pair[0]))
+    return abs(difference) <= MAX_TIME_DIFFERENCE, f"largest difference {difference:+.1%} ({description})"
+
+
+def compare_case(options: argparse.Namespace, name: str, seed: int) -> bool:
+    arguments = [*CASES[name], "--seed", str(seed), *(f"--set={assignment}" for assignment in options.set)]
+    live, virtual = (
+        run_scenario(options.binary, [*arguments, *engine_arguments], options.directory)
+        for engine_arguments in (["--clock", options.clock], ["--engine", "virtual"])
+    )
+    if live is None or virtual is None:
+        return False
+    comparisons = [compare_times, compare_outcomes, *([compare_costs] if name == "deadline" else [])]
+    verdicts, descriptions = zip(*(compare(live, virtual) for compare in comparisons), strict=True)
+    wall_ms = live.summary["engine_figures"]["wall_ms_per_slot"]
+    verdict = "agree" if all(verdicts) else "DIFFER"
+    print(f"{name}, seed {seed}: {verdict}; {'; '.join(descriptions)}; {wall_ms:.0f} ms a slot", flush=True)
+    return all(verdicts)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/slotsim")
     parser.add_argument("--directory", default=".", help="parent of the temporary run directories")
-    parser.add_argument("--only", choices=["deadline", "arrival"])
+    parser.add_argument("--only", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="each case runs once for each seed")
+    parser.add_argument("--clock", choices=["fast", "paced", "wall"], default="fast")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `slotsim run`")
     options = parser.parse_args()
-    deadline_arguments = ["standard", "--slots", "80", "--set", "faults=[]"]
-    deadline_arguments += ["--set", 'prover.cost={ uniform = ["790ms", "970ms"] }']
-    arrival_arguments = ["standard", "--slots", "40", "--set", "faults=[]", "--set", "validators.count=200"]
-    comparisons = [("deadline", deadline_arguments, compare_deadline), ("arrival", arrival_arguments, compare_arrival)]
-    verdicts = [
-        compare(*(run_scenario(options.binary, engine, arguments, options.directory) for engine in ("live", "virtual")))
-        for name, arguments, compare in comparisons
-        if options.only in (None, name)
-    ]
-    print("the engines agree" if all(verdicts) else "the engines differ by more than a limit")
+    verdicts = [compare_case(options, name, seed) for seed in options.seeds for name in options.only]
+    print(f"the engines agree in {sum(verdicts)} of {len(verdicts)} runs")
     return 0 if all(verdicts) else 1
 
 

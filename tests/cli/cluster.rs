@@ -36,8 +36,17 @@ pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
 
 /// Returns the state letter of a process; `None` if it has ended, reaped or not.
 pub fn get_process_state(pid: i32) -> Option<char> {
+    read_process_field(pid, 0)?.chars().next().filter(|state| !"ZX".contains(*state))
+}
+
+pub fn get_parent_pid(pid: i32) -> i32 {
+    read_process_field(pid, 1).unwrap().parse().unwrap()
+}
+
+/// Returns the field of `/proc/PID/stat` with this index among those that follow the name.
+fn read_process_field(pid: i32, index: usize) -> Option<String> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    stat.rsplit_once(") ")?.1.chars().next().filter(|state| !"ZX".contains(*state))
+    stat.rsplit_once(") ")?.1.split(' ').nth(index).map(String::from)
 }
 
 pub fn get_text(output: &Output) -> String {
@@ -52,7 +61,7 @@ pub fn assert_output(output: &Output, expected_status: i32, expected_text: &str)
     assert!(text.contains(expected_text), "expected `{expected_text}` in: {text}");
 }
 
-/// Keeps the clusters of other tests, in any process, from running until it is dropped.
+/// Keeps the wall-clock clusters of other tests, in any process, from running until it is dropped.
 pub fn lock_machine() -> File {
     let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("cluster.lock")).unwrap();
     file.lock().unwrap();
@@ -166,6 +175,7 @@ pub fn assert_promises_hold(directory: &RunDirectory, output: &Output) -> Vec<Sl
     let summary: Summary = directory.read_summary().unwrap_or_else(|error| panic!("{error}: {text}"));
     assert!(summary.complete, "{text}");
     assert!(summary.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds), "{text}");
+    assert!(summary.timing_valid || matches!(summary.clock.as_deref(), None | Some("wall")), "{text}");
     assert_eq!(output.status.code(), Some(if summary.timing_valid { 0 } else { 3 }), "{text}");
     let rows = directory.read_rows().unwrap();
     assert!(rows.iter().map(|row| row.slot).eq(1..=summary.slot_count), "{text}");

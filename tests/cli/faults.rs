@@ -6,7 +6,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use slotsim_results::RowOutcome;
 
-use crate::cluster::{Workspace, assert_output, get_process_state, get_text, lock_machine, wait_until};
+use crate::cluster::{Workspace, assert_output, get_process_state, get_text, wait_until};
 
 #[test]
 fn nodes_recover_from_every_disk_mode_and_from_a_full_disk() {
@@ -17,7 +17,7 @@ fn nodes_recover_from_every_disk_mode_and_from_a_full_disk() {
         { kind = "disk-full", validators = "3", slots = "22-23" },
         { kind = "crash", validators = "all", builders = "all", slots = "29", offset = "50ms", disk = "drop-unsynced" },
     ]"#;
-    let (_lock, workspace) = (lock_machine(), Workspace::new(38, faults));
+    let workspace = Workspace::new(38, faults);
     let rows = workspace.assert_promises_hold(&workspace.spawn_run().wait_for_output());
     assert!(rows[29..].iter().any(|row| row.outcome == RowOutcome::Proven));
     let summary = workspace.open_run().read_summary().unwrap();
@@ -31,7 +31,7 @@ fn clocks_that_step_back_before_a_slot_do_not_lose_it() {
     let faults = r#"faults = [
         { kind = "clock-offset", validators = "all", slots = "2-3", every = 3, offset = "480ms", amount = "-10ms" },
     ]"#;
-    let (_lock, workspace) = (lock_machine(), Workspace::new(15, faults));
+    let workspace = Workspace::new(15, faults);
     let rows = workspace.assert_promises_hold(&workspace.spawn_run().wait_for_output());
     // A timer that fires early loses all five of these slots, and a loaded machine may lose some.
     assert!(rows.iter().filter(|row| row.slot % 3 == 0 && row.outcome == RowOutcome::Proven).count() >= 3);
@@ -39,7 +39,7 @@ fn clocks_that_step_back_before_a_slot_do_not_lose_it() {
 
 #[test]
 fn injects_and_ends_faults() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(30, ""));
+    let workspace = Workspace::new(30, "");
     let run = workspace.spawn_run();
     workspace.wait_for_saved_slot(0, 1);
     let [crashed_pid, paused_pid] = [5, 6].map(|index| workspace.read_pid(index).unwrap());
@@ -64,7 +64,7 @@ fn injects_and_ends_faults() {
 
 #[test]
 fn reports_unexpected_exits() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(12, ""));
+    let workspace = Workspace::new(12, "");
     let run = workspace.spawn_run();
     workspace.wait_for_saved_slot(0, 1);
     for (index, signal) in [(1, Signal::SIGKILL), (2, Signal::SIGABRT)] {

@@ -3,11 +3,11 @@
 use nix::sys::signal::Signal;
 use slotsim_results::{RowOutcome, RunState};
 
-use crate::cluster::{Workspace, assert_output, get_process_state, lock_machine, wait_until};
+use crate::cluster::{Workspace, assert_output, get_process_state, wait_until};
 
 #[test]
 fn resumes_after_sigkill_and_after_ctrl_c() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(30, ""));
+    let workspace = Workspace::new(30, "");
     let run = workspace.spawn_run();
     workspace.wait_for_saved_slot(0, 3);
     assert_output(&workspace.execute("resume out"), 2, "in use by another slotsim process");

@@ -1,9 +1,10 @@
 //! End-to-end tests of the `slotsim` binary.
 //!
-//! Live clusters run one at a time. A loaded machine may lose slots and invalidate timing, so no test asserts on speed
-//! or on a particular slot being proven, and tests wait for conditions rather than for durations.
+//! Clusters on the wall clock run one at a time, because a loaded machine may lose their slots and invalidate their
+//! timing. No test asserts on speed, and tests wait for conditions rather than for durations.
 
 mod check;
+mod clock;
 mod cluster;
 mod compatibility;
 mod faults;

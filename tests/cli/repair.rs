@@ -2,7 +2,7 @@
 
 use nix::sys::signal::Signal;
 
-use crate::cluster::{Workspace, assert_output, get_text, lock_machine, wait_until};
+use crate::cluster::{Workspace, assert_output, get_text, wait_until};
 
 #[test]
 fn erasing_each_disk_once_the_previous_validator_is_ready_loses_no_payload() {
@@ -16,7 +16,7 @@ fn erasing_each_disk_after_1500_slots_loses_no_payload() {
 }
 
 fn replace_disks(history_slot_count: u64) {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(5000, ""));
+    let workspace = Workspace::new(5000, "");
     let run = workspace.spawn("run small.toml --output out --set timing.slot=100ms");
     (60..=history_slot_count).step_by(60).for_each(|slot| workspace.wait_for_saved_slot(0, slot));
     let get_status = |index| workspace.fetch_json(index, "/v1/status").unwrap_or_default();

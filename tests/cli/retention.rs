@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use slotsim_results::RowOutcome;
 
-use crate::cluster::{Workspace, assert_output, lock_machine};
+use crate::cluster::{Workspace, assert_output};
 
 fn list_data_files(workspace: &Workspace, node: &str, prefix: &str) -> Vec<std::path::PathBuf> {
     let entries = fs::read_dir(workspace.get_path(&format!("out/nodes/{node}/data"))).unwrap().map(Result::unwrap);
@@ -30,7 +30,7 @@ fn interrupt_run(workspace: &Workspace, slot: u64, signal: Signal) {
 fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() {
     let settings = "protocol.custody_retention_slots = 1
         faults = [{ kind = 'crash', builders = 'all', slots = '54', disk = 'empty' }]";
-    let (_lock, workspace) = (lock_machine(), Workspace::new(66, settings));
+    let workspace = Workspace::new(66, settings);
     interrupt_run(&workspace, 44, Signal::SIGKILL);
     assert!(list_data_files(&workspace, "validator-0", "shards-0000000000").is_empty());
     delete_data_files(&workspace, "builder", 2, "snapshot");
@@ -44,7 +44,7 @@ fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() 
 #[test]
 fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_state() {
     let settings = "protocol.custody_retention_slots = 1\nfaults = [{ kind = 'withhold-snapshot', slots = '1-26' }]";
-    let (_lock, workspace) = (lock_machine(), Workspace::new(40, settings));
+    let workspace = Workspace::new(40, settings);
     interrupt_run(&workspace, 20, Signal::SIGINT);
     // This is what version 0.2.0 leaves.
     delete_data_files(&workspace, "validator", 7, "shards-0000000000");

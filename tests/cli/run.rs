@@ -6,12 +6,12 @@ use std::os::unix::fs::PermissionsExt;
 use nix::sys::signal::Signal;
 use slotsim_results::{RowOutcome, RunDirectory};
 
-use crate::cluster::{Workspace, assert_output, assert_promises_hold, get_process_state, lock_machine, wait_until};
+use crate::cluster::{Workspace, assert_output, assert_promises_hold, get_process_state, wait_until};
 
 #[test]
 fn runs_quickstart_by_default() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(1, ""));
-    let output = workspace.execute("run");
+    let workspace = Workspace::new(1, "");
+    let output = workspace.execute("run --clock fast");
     let directory = RunDirectory::open(&workspace.get_path("runs/quickstart-001")).unwrap();
     let rows = assert_promises_hold(&directory, &output);
     for fault in ["vanish", "withhold-payload", "withhold-proof", "invalid-proof", "replay-proof"] {
@@ -27,7 +27,7 @@ fn runs_quickstart_by_default() {
 
 #[test]
 fn simultaneous_runs_do_not_collide_and_leave_no_process() {
-    let (_lock, workspaces) = (lock_machine(), [Workspace::new(8, ""), Workspace::new(8, "")]);
+    let workspaces = [Workspace::new(8, ""), Workspace::new(8, "")];
     let runs = workspaces.each_ref().map(Workspace::spawn_run);
     workspaces.iter().for_each(|workspace| workspace.wait_for_saved_slot(0, 1));
     let endpoints = workspaces.each_ref().map(Workspace::read_endpoints);
@@ -41,7 +41,7 @@ fn simultaneous_runs_do_not_collide_and_leave_no_process() {
 #[test]
 fn prover_uses_five_times_the_cpu_time_at_five_times_the_cost() {
     let overrides = r#"prover.overrides = [{ slots = "1-5", cost = "20ms" }, { slots = "6-10", cost = "100ms" }]"#;
-    let (_lock, workspace) = (lock_machine(), Workspace::new(10, overrides));
+    let workspace = Workspace::new(10, overrides);
     let rows = workspace.assert_promises_hold(&workspace.spawn_run().wait_for_output());
     let [base_time, fivefold_time] = [&rows[..5], &rows[5..]].map(|rows| {
         let times: Vec<f64> = rows.iter().filter_map(|row| row.prover_cpu_ms).collect();
@@ -67,7 +67,7 @@ fn live_nodes_report_the_drops_of_their_full_queues() {
             "network.time_scale = 1\nnetwork.max_queue_delay = \"1ms\"\nnetwork.mesh.chunk_size = \"6kB\"\n\
              network.classes = [{{ name = \"slow\", share = 1.0, uplink = \"{uplink}\", downlink = \"{downlink}\" }}]"
         );
-        let (_lock, workspace) = (lock_machine(), Workspace::new(30, &settings));
+        let workspace = Workspace::new(30, &settings);
         let run = workspace.spawn_run();
         let read_drop_count =
             || slotsim_live::check(&RunDirectory::open(&workspace.get_path("out")).ok()?).ok()?.queue_drop_count;

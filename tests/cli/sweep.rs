@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
+use crate::cluster::{Workspace, assert_output, get_text};
 
 fn execute_with(executable: &Path, workspace: &Workspace, arguments: &str, variables: &[(String, usize)]) -> Output {
     let mut command = Command::new(executable);
@@ -109,7 +109,7 @@ fn invalid_point_starts_nothing() {
 
 #[test]
 fn sweeps_on_the_live_engine() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(4, ""));
+    let workspace = Workspace::new(4, "");
     workspace.execute("sweep small.toml --engine live --vary prover.cost=5ms,10ms --seeds 1 --output out");
     let table = fs::read_to_string(workspace.get_path("out/runs.csv")).unwrap();
     assert_eq!(table.matches("holds,holds,holds,holds,holds").count(), 2, "{table}");

@@ -1,0 +1,105 @@
+//! The protocol clock of the live engine.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use slotsim_clock::HOLD_TIMEOUT;
+use slotsim_results::{RowOutcome, SlotRow};
+
+use crate::cluster::{Workspace, assert_output, get_parent_pid, lock_machine};
+
+/// Longer than the clock waits for a node that does not answer.
+const STOP_DURATION: Duration = Duration::from_nanos(HOLD_TIMEOUT as u64 * 5 / 4);
+
+fn list_outcomes(rows: &[SlotRow]) -> Vec<(RowOutcome, u32)> {
+    rows.iter().map(|row| (row.outcome, row.timely_count)).collect()
+}
+
+#[test]
+fn both_modes_have_the_outcomes_of_the_virtual_engine() {
+    // The deadline is at 375 ms, and the proofs of slots 2 and 3 miss it by 10 ms on either side.
+    let settings = r#"prover.overrides = [{ slots = "2", cost = "365ms" }, { slots = "3", cost = "385ms" }]
+    faults = [
+        { kind = "withhold-payload", slots = "5" },
+        { kind = "crash", validators = "0-2", slots = "7", offset = "100ms" },
+        { kind = "pause", validators = "3", slots = "13", offset = "100ms" },
+    ]"#;
+    let [expected, paced, fast] = ["--engine virtual", "--clock paced", "--clock fast"].map(|option| {
+        let workspace = Workspace::new(16, settings);
+        let rows = workspace.assert_promises_hold(&workspace.execute(&format!("run small.toml --output out {option}")));
+        let summary = workspace.open_run().read_summary().unwrap();
+        assert_eq!(summary.clock.as_deref(), option.strip_prefix("--clock "));
+        assert_eq!(summary.wall_time_to_save_ms.is_some(), summary.clock.is_some());
+        list_outcomes(&rows)
+    });
+    assert_eq!(expected[1..3], [(RowOutcome::Proven, 7), (RowOutcome::Noop, 0)]);
+    assert_eq!((&paced, &fast), (&expected, &expected));
+}
+
+#[test]
+fn wall_clock_keeps_the_promises() {
+    let _lock = lock_machine();
+    let workspace = Workspace::new(8, r#"faults = [{ kind = "crash", validators = "0", slots = "2" }]"#);
+    workspace.assert_promises_hold(&workspace.execute("run small.toml --output out --clock wall"));
+    assert_eq!(workspace.open_run().read_summary().unwrap().clock.as_deref(), Some("wall"));
+    assert_output(&workspace.execute("run small.toml --engine virtual --clock wall"), 2, "--clock needs --engine live");
+}
+
+#[test]
+fn stopping_every_process_loses_no_slot() {
+    let workspace = Workspace::new(12, "");
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 2);
+    let mut pids: Vec<i32> = workspace.read_endpoints().iter().map(|endpoint| endpoint.pid.unwrap()).collect();
+    let agent_pid = get_parent_pid(pids[0]);
+    pids.extend([agent_pid, get_parent_pid(agent_pid)]);
+    pids.iter().for_each(|&pid| kill(Pid::from_raw(pid), Signal::SIGSTOP).unwrap());
+    sleep(STOP_DURATION);
+    pids.iter().rev().for_each(|&pid| kill(Pid::from_raw(pid), Signal::SIGCONT).unwrap());
+    let rows = workspace.assert_promises_hold(&run.wait_for_output());
+    assert_eq!(list_outcomes(&rows), [(RowOutcome::Proven, 7); 12]);
+}
+
+#[test]
+fn nodes_that_are_stopped_from_outside_are_released_once_and_invalidate_the_timing() {
+    let workspace = Workspace::new(40, "");
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 2);
+    let pids = [5, 6].map(|index| Pid::from_raw(workspace.read_pid(index).unwrap()));
+    pids.into_iter().for_each(|pid| kill(pid, Signal::SIGSTOP).unwrap());
+    let saved_slot = workspace.fetch_json(0, "/v1/status").unwrap()["saved_slot"].as_u64().unwrap();
+    workspace.wait_for_saved_slot(0, saved_slot + 4);
+    pids.into_iter().for_each(|pid| kill(pid, Signal::SIGCONT).unwrap());
+    assert_output(&run.wait_for_output(), 3, "TIMING INVALID");
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert!(summary.complete && !summary.timing_valid);
+    // The stopped nodes report the release when they continue.
+    assert!((1..=2).contains(&summary.forced_release_slots.slot_count), "{:?}", summary.forced_release_slots);
+    assert_eq!(workspace.open_run().read_rows().unwrap()[39].timely_count, 7);
+}
+
+#[test]
+fn injected_faults_and_resume_work_on_the_fast_clock() {
+    let workspace = Workspace::new(1_000_000, "");
+    let run = workspace.spawn("run small.toml --output out --clock fast");
+    workspace.wait_for_saved_slot(0, 1);
+    assert_output(&workspace.execute("fault out crash --validators 5 --duration 1s"), 0, "accepted");
+    let read_saved_slot = || workspace.fetch_json(0, "/v1/status").unwrap()["saved_slot"].as_u64().unwrap();
+    workspace.wait_for_saved_slot(0, read_saved_slot() + 20);
+    let saved_slot = read_saved_slot();
+    run.send_signal(Signal::SIGKILL);
+    run.wait_for_output();
+
+    let run = workspace.spawn("resume out");
+    workspace.wait_for_saved_slot(0, saved_slot + 60);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    let (summary, rows) = (workspace.open_run().read_summary().unwrap(), workspace.open_run().read_rows().unwrap());
+    assert!(summary.timing_valid && summary.clock.as_deref() == Some("fast"));
+    assert!(summary.promises.iter().all(|(_, promise)| promise.violation_count == 0));
+    // The crash lasts exactly two slots, although they take only milliseconds.
+    let crash_rows = rows.iter().filter(|row| row.fault == "crash" && row.down_validator_count == 1);
+    assert_eq!(crash_rows.count(), 2);
+}
