@@ -51,6 +51,9 @@ W + 1 "reachable" holders, some of which had repaired their shard only after the
 retrieval are now left out, and those seeds are regression cases. On the live engine the disks are up to two slots ahead of those
 reports, so this can still happen there, if rarely.
 
+A full link queue now removes only its own node from the holders; a dropped message of the payload used to excuse every node. The
+144 small overload runs of [checker.md](checker.md) have no violation under this rule, and two have excused failures.
+
 ## What `check` compares
 
 0.2.0 derived the rows again and compared them. That ties a run to its version, since any better reason or column would fail it.
@@ -64,3 +67,7 @@ reports, so this can still happen there, if rarely.
 The seal holds the three small documents whole, so that `check` can name the changed field. Runs of 0.2.0 have no seal. For them
 two short lists name what is derived differently now; the summary's digest ties those columns to it. The inference that kept the
 verdicts of the unreleased 0.1.0 is gone, so its overloaded fixture now shows a violation: it recorded no queue drops.
+
+298 runs of 0.2.0, of the fuzzer's regression cases and that overload set, keep their exit status under the new `check`. Of the first
+table's cases, its runs with emptied disks and with masked retrievals now exit with 1. Its run with slow clocks still passes, because
+that evidence has arrivals only on the validators' clocks.
