@@ -6,7 +6,7 @@
 use super::backlog::Backlog;
 use super::loss::LossSurvey;
 use super::priority::PrioritySurvey;
-use super::window::{MAX_WINDOW_BYTES, Window, compute_cost};
+use super::window::{MAX_WINDOW_BYTES, MIN_WINDOW_SIZE, Window, compute_cost};
 use super::{Batch, send_message};
 use crate::follower::Follower;
 use slotsim_types::{
@@ -148,16 +148,22 @@ impl Requester {
     }
 
     /// Starts this slot's round once its block is saved and complete, or at the idle time if no vote is outstanding.
-    /// A validator that is catching up waits for the deadline, so that all that restarted together share their rebuilds.
+    /// A validator that is catching up waits for the idle time, so that all that restarted together share their rebuilds.
     #[inline]
     pub fn start_round_if_idle(&mut self, context: &mut Context, follower: &Follower) {
         let (slot, tip) = (context.get_slot(), follower.chain.tree.get_tip());
-        if self.round_slot != Some(slot)
-            && follower.get_restart_slot().is_none()
-            && ((tip.reference.slot == slot && tip.was_complete_at(context.now))
-                || (context.now >= get_idle_time(context, slot) && !is_vote_outstanding(follower, slot)))
-        {
-            self.start_round(context, follower);
+        if self.round_slot == Some(slot) {
+            return;
+        }
+        let is_complete = tip.reference.slot == slot && tip.was_complete_at(context.now);
+        let is_idle = context.now >= get_idle_time(context, slot) && !is_vote_outstanding(follower, slot);
+        if (is_complete && follower.get_restart_slot().is_none()) || (is_idle && !follower.chain.is_syncing()) {
+            if self.is_window_full {
+                let timing = &context.config.timing;
+                let bid_time = context.config.get_slot_start(slot + 1) - timing.bid_cutoff;
+                self.window.adjust_size((bid_time - context.now).max(timing.slot_duration / 3));
+            }
+            self.is_window_full = self.start_round(context, follower, self.window.get_size());
         }
     }
 
@@ -165,7 +171,12 @@ impl Requester {
         let slot = context.get_slot();
         self.retry_expired_requests(context);
         if self.round_slot != Some(slot) {
-            self.start_round(context, follower);
+            // This round runs into the next slot, and the host may already be short of time.
+            if is_vote_outstanding(follower, slot) {
+                self.window.halve();
+            }
+            self.is_window_full = false;
+            self.start_round(context, follower, MIN_WINDOW_SIZE);
         }
         self.backlog.store_shards(context, follower.chain.get_durable_tip().slot);
         self.loss_survey.take_if(|survey| !survey.send_wave(context));
@@ -174,20 +185,13 @@ impl Requester {
         context.set_timer(get_idle_time(context, slot + 1), Timer::Repair);
     }
 
-    fn start_round(&mut self, context: &mut Context, follower: &Follower) {
-        let slot = context.get_slot();
-        self.round_slot = Some(slot);
+    /// Returns whether the outstanding requests reach `max_cost`.
+    fn start_round(&mut self, context: &mut Context, follower: &Follower, max_cost: usize) -> bool {
+        self.round_slot = Some(context.get_slot());
         self.remove_expired(follower.get_custody_start(context.config));
-        if is_vote_outstanding(follower, slot) {
-            self.window.halve();
-        } else if self.is_window_full {
-            let timing = &context.config.timing;
-            let bid_time = context.config.get_slot_start(slot + 1) - timing.bid_cutoff;
-            self.window.adjust_size((bid_time - context.now).max(timing.slot_duration / 3));
-        }
         self.window.discard_latencies();
-        self.fill_window(context);
         self.send_probes(context);
+        self.request_batches(context, max_cost) >= max_cost
     }
 
     fn remove_expired(&mut self, custody_start: Slot) {
@@ -200,22 +204,23 @@ impl Requester {
         self.remove_batch_if_complete(first_batch);
     }
 
-    fn fill_window(&mut self, context: &mut Context) {
+    /// Returns the cost of all outstanding requests.
+    fn request_batches(&mut self, context: &mut Context, max_cost: usize) -> usize {
         let mut cost: usize = self.requests.values().map(|request| request.cost).sum();
         let prioritized = self.priority_survey.iter().flat_map(|survey| survey.iter_by_priority(&self.queue));
-        let batches: Vec<_> = prioritized.chain(self.queue.iter().copied()).take(2 * self.window.get_size()).collect();
+        let batches: Vec<_> = prioritized.chain(self.queue.iter().copied()).take(2 * max_cost).collect();
         for batch in batches {
-            if cost >= self.window.get_size() || self.backlog.get_unstored_bytes() >= MAX_WINDOW_BYTES {
+            if cost >= max_cost || self.backlog.get_unstored_bytes() >= MAX_WINDOW_BYTES {
                 break;
             }
             if !self.requests.contains_key(&batch) && self.queue.remove(&batch) {
                 cost += self.send_request(context, batch, 0, context.now);
             }
         }
-        self.is_window_full = cost >= self.window.get_size();
         if !self.requests.is_empty() {
             self.set_request_timer(context);
         }
+        cost
     }
 
     /// Returns the cost of the request.

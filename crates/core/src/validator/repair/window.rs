@@ -4,12 +4,12 @@ use slotsim_types::{Config, Nanos, PayloadId};
 
 /// The limits count shards. One above this size counts in proportion, which bounds the bytes in flight at 128 MiB.
 const UNIT_BYTES: u32 = 128 << 10;
-const MIN_SIZE: usize = 32;
-const INITIAL_SIZE: usize = 128;
-const MAX_SIZE: usize = 1024;
+pub const MIN_WINDOW_SIZE: usize = 32;
+const INITIAL_WINDOW_SIZE: usize = 128;
+const MAX_WINDOW_SIZE: usize = 1024;
 
 /// The bytes of a full window of large shards.
-pub const MAX_WINDOW_BYTES: usize = MAX_SIZE * UNIT_BYTES as usize;
+pub const MAX_WINDOW_BYTES: usize = MAX_WINDOW_SIZE * UNIT_BYTES as usize;
 
 /// Returns the part of the window that a request for `payloads` occupies.
 pub fn compute_cost(config: &Config, payloads: &[PayloadId]) -> usize {
@@ -28,7 +28,7 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Window {
-        Window { size: INITIAL_SIZE, latencies: Vec::new(), latency: 0, base_latency: Nanos::MAX }
+        Window { size: INITIAL_WINDOW_SIZE, latencies: Vec::new(), latency: 0, base_latency: Nanos::MAX }
     }
 }
 
@@ -46,7 +46,7 @@ impl Window {
     }
 
     pub fn halve(&mut self) {
-        self.size = (self.size / 2).max(MIN_SIZE);
+        self.size = (self.size / 2).max(MIN_WINDOW_SIZE);
     }
 
     /// Resizes the window after a round that filled it, so that a round takes `idle_duration`. Where a single
@@ -59,10 +59,11 @@ impl Window {
         self.latency = *self.latencies.select_nth_unstable(median_index).1;
         self.latencies.clear();
         // The smallest window causes no queueing, so it also detects that the network has become slower.
-        self.base_latency = if self.size == MIN_SIZE { self.latency } else { self.base_latency.min(self.latency) };
+        self.base_latency =
+            if self.size == MIN_WINDOW_SIZE { self.latency } else { self.base_latency.min(self.latency) };
         let target_latency = idle_duration.max(self.base_latency * 3 / 2);
         let size = (self.size as Nanos).saturating_mul(target_latency) / self.latency;
-        self.size = (size as usize).clamp(self.size / 2, self.size * 2).clamp(MIN_SIZE, MAX_SIZE);
+        self.size = (size as usize).clamp(self.size / 2, self.size * 2).clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
     }
 
     pub fn discard_latencies(&mut self) {
@@ -91,6 +92,6 @@ mod tests {
 
     #[test]
     fn grows_to_the_maximum_if_latency_does_not_depend_on_size() {
-        assert_eq!([300, 2000].map(|latency| get_final_size(|_| latency)), [MAX_SIZE; 2]);
+        assert_eq!([300, 2000].map(|latency| get_final_size(|_| latency)), [MAX_WINDOW_SIZE; 2]);
     }
 }
