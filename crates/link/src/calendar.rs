@@ -24,7 +24,9 @@ impl Calendar {
     /// Forgets the intervals that end by `now`.
     #[inline]
     pub fn remove_expired(&mut self, now: Nanos) {
-        self.intervals.drain(..self.find_index(now));
+        if self.intervals.first().is_some_and(|interval| interval.end <= now) {
+            self.intervals.drain(..self.find_index(now));
+        }
     }
 
     /// Replaces the reservations with those of `source`, and keeps the allocation.
@@ -58,7 +60,9 @@ impl Calendar {
             self.intervals.insert(first_index, merged);
         } else {
             self.intervals[first_index] = merged;
-            self.intervals.drain(first_index + 1..end_index);
+            if end_index > first_index + 1 {
+                self.intervals.drain(first_index + 1..end_index);
+            }
         }
         finish
     }

@@ -54,7 +54,7 @@ impl TcpSender {
 
     /// Returns when the last byte of `message` arrives and when it leaves the uplink, or `None` if its first byte would
     /// wait longer than `max_queue_delay`. Until `control_finish`, messages that have no connection use the uplink.
-    #[inline]
+    #[inline(never)]
     pub fn send_message(
         &mut self,
         topology: &Topology,
