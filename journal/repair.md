@@ -76,7 +76,7 @@ roofline, a full round at the deadline would run 200 ms or more into the next sl
 
 | Case | 0.2.0 | Now |
 |---|---|---|
-| Three thirds erased 15 slots apart, after 1,000 slots | 652 lost | None; each third takes at most 5 slots |
+| Three thirds erased 15 slots apart, after 1,000 slots | 652 lost | None; each third is repaired within 5 slots after that of its crash |
 | 100 disks erased every 8 slots, after 2,000 slots | Repair stopped | None lost |
 | Live, 7 validators, 1,500 slots of 60 ms, each disk erased after `ready` | 348 irretrievable | None; `ready` after 0.7 to 2 s |
 | Live on the wall clock, 200 validators and 200 clients, 66 empty disks, 99 payloads of 2 MB | 6 slots of repair | 3; neither stalled |
