@@ -127,6 +127,7 @@ impl SnapshotKeeper {
         }
         // While catching up, the chain's latest snapshot block is not the one that the others work on.
         if follower.get_restart_slot().is_none() {
+            request_missed_certificate(context, follower);
             self.advance_certification(context, follower);
         }
     }
@@ -270,5 +271,17 @@ impl SnapshotKeeper {
         for validator in context.config.iter_validators() {
             context.send(validator, Message::SnapshotCertificate(self.latest_certificate.clone()));
         }
+    }
+}
+
+/// C5: asks one validator for the certificate of the previous interval, if this one has missed it. It would otherwise
+/// try to repair shards that the others have deleted, and not be ready until the next certificate.
+fn request_missed_certificate(context: &mut Context, follower: &Follower) {
+    let (config, tip_slot) = (context.config, follower.chain.get_tip_slot());
+    let is_missed = |interval| follower.certified_snapshot_slot.0 / interval + 1 < tip_slot.0 / interval;
+    if config.get_snapshot_interval().is_some_and(is_missed) {
+        let counters = [context.node.0.into(), context.get_slot().0];
+        let index = derive_index(config.seed, "certificate source", &counters, config.validator_count as usize);
+        context.send(NodeId(index as u32), Message::SnapshotCertificateRequest);
     }
 }
