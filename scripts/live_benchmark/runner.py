@@ -139,6 +139,9 @@ def add_results(report: RunReport, case: Case, tool_directory: Path, run_directo
 def run_case(case: Case, version: Version, repeat: int, tool_directory: Path, output_directory: Path) -> RunReport:
     run_directory = output_directory / f"{case.name}-{version.name}-{repeat}"
     arguments = list_arguments(case, version) + (["--allow-overload"] if case.is_scaled else [])
+    # A reference without this option has only the wall clock.
+    if "--clock" in get_output([version.binary_path, "run", "--help"]):
+        arguments += ["--clock", "wall"]
     report = RunReport(case.name, version.name, repeat, arguments, case.is_scaled)
     log_progress(f"running {run_directory.name}")
     # Writeback of the previous run must not delay this run's fsync calls.

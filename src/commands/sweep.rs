@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use slotsim_live::{Deployment, Notification, PreparedRun, lock_directory};
+use slotsim_live::{ClockMode, Deployment, Notification, PreparedRun, lock_directory};
 use slotsim_results::{RunDirectory, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_sweep::{
@@ -125,7 +125,7 @@ fn estimate_point_bytes(grid: &Grid, engine: Engine, path: &Path) -> Result<Vec<
         if engine == Engine::Virtual {
             return Ok(result_bytes);
         }
-        let prepared = PreparedRun::new(scenario, Deployment::default(), path)
+        let prepared = PreparedRun::new(scenario, create_deployment(), path)
             .with_context(|| format!("in the runs with {}", manifest.describe_point(point_index)))?;
         Ok(result_bytes + prepared.get_disk_bytes())
     };
@@ -232,7 +232,7 @@ impl Runner for EngineRunner<'_> {
                     Notification::Warning(message) => self.progress.print_line(&format!("warning: {message}")),
                     _ => {}
                 };
-                let prepared = PreparedRun::new(scenario.clone(), Deployment::default(), directory.get_path())?;
+                let prepared = PreparedRun::new(scenario.clone(), create_deployment(), directory.get_path())?;
                 prepared.run(directory, slotsim_live::RunOptions { on_notification, interrupt: self.interrupt })?
             }
         };
@@ -250,4 +250,9 @@ impl Runner for EngineRunner<'_> {
         let point = self.grid.get_manifest().describe_point(run.point_index);
         self.progress.finish_run(&format!("{point}, seed {}: {text}", run.seed));
     }
+}
+
+/// No client follows the runs of a sweep, so they skip idle time.
+fn create_deployment() -> Deployment {
+    Deployment { clock: ClockMode::Fast, ..Deployment::default() }
 }

@@ -124,7 +124,8 @@ impl<'process> Driver<'process> {
 
     pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError> {
         self.poll_attachment();
-        let time = self.resume_time.max(self.clock.get_time());
+        // The protocol clock may already be a window past the time at which the agent started the node.
+        let time = if self.resume_time == Nanos::MIN { self.clock.get_time() } else { self.resume_time };
         self.start_slot = self.process.config.get_slot_at(time);
         self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })?;
         self.release_effects()
