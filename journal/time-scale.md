@@ -31,14 +31,23 @@ After that, the split-view case, `standard`, `prover-killer`, `real-time-prover`
 validators) had equal counts and outcomes, and times within 0.5 us. We had expected rounding to make such runs diverge
 at once.
 
-## What remains
+## Rounding
 
 Under mesh gossip it does. Of 12 seeds at 16 validators, `gossip-overload` diverged in 3, with 1 to 5 different outcomes,
 and `announced` with the default payloads in 8, with equal outcomes. The five scenarios with `segmented` diverged in
 none of 60 runs. Rounding errors reach 1 to 2 us in a saturated queue; that they swap two events is our reading, and no
 single swap was traced.
 
-Two designs would be exact, and neither was built. Rounding every duration to a tick of the slot would have to reach
-each timer and rate that a node computes. Simulating only 12 s slots and converting the results would make the test
-vacuous, and put a second time unit into the evidence. `crates/virtual/tests/time_scale.rs` therefore requires equal
-rows of one seed under `segmented`, and of three seeds in eight under mesh gossip. An unscaled time fails every seed.
+The test at first accepted three equal seeds in eight under mesh gossip, which would also have passed an unscaled time
+that matters in half of the seeds. Two designs are exact:
+
+| Design | Result |
+|---|---|
+| Simulate only 12 s slots and convert the results | Makes the test vacuous, and puts a second time unit into the evidence. Rejected. |
+| Round each computed duration of a 12 s run to 10 ns | Chosen. We had feared that it must reach every timer; it took about a dozen sites. |
+
+Rounding down to 10 ns gives exactly ten times what the 1.2 s run gets by rounding down to 1 ns. The sites are the link's
+latencies and transmission times, CPU work, proving, clock skew, three random delays and the nodes' estimates of upload
+times. No other change was needed, which confirms the reading: all 60 seeds of every case of
+`crates/virtual/tests/time_scale.rs` then had equal rows, `gossip-overload` and `announced` included. The test requires
+eight of eight.

@@ -55,7 +55,7 @@ impl Entry<State> {
         let pushed_byte_count = PUSH_COUNT as u64 * u64::from(payload.length);
         let timeout = config.timing.relay_timeout
             + config.get_slow_start_time(config.get_chunk_length(payload.length, index).into())
-            + get_transmission_time(pushed_byte_count, get_uplink(config, peer));
+            + get_transmission_time(config, pushed_byte_count, get_uplink(config, peer));
         if chunk.request_count == 0 || context.has_timed_out(chunk.requested_at, timeout) {
             (chunk.request_count, chunk.requested_at) = (chunk.request_count + 1, context.now);
             context.send(peer, Message::Gossip(GossipMessage::Request { payload, first_index: index, chunks: 1 }));

@@ -34,7 +34,7 @@ pub(crate) fn get_uplink(config: &Config, node: NodeId) -> u64 {
 }
 
 /// Returns the time to send `byte_count` bytes at a positive `bits_per_second`.
-pub(crate) fn get_transmission_time(byte_count: u64, bits_per_second: u64) -> Nanos {
+pub(crate) fn get_transmission_time(config: &Config, byte_count: u64, bits_per_second: u64) -> Nanos {
     let time = u128::from(byte_count) * 8 * SECOND as u128 / u128::from(bits_per_second);
-    time.min(Nanos::MAX as u128 / 1024) as Nanos
+    config.timing.round_to_tick(time.min(Nanos::MAX as u128 / 1024) as Nanos)
 }

@@ -15,6 +15,7 @@ fn main() {
         let options = TopologyOptions {
             seed: 1,
             time_scale: 10.0,
+            tick: 1,
             pair_spread: 0.1,
             jitter: 0.1,
             max_queue_delay: SECOND,

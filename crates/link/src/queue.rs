@@ -117,7 +117,7 @@ impl Uplink {
         if impairment.is_partitioned {
             return Err(DropCause::Fault);
         }
-        let latency = topology.apply_jitter(topology.get_latency(self.node, to), random_bits);
+        let latency = topology.draw_latency(self.node, to, random_bits);
         let arrival = if needs_connection(topology, wire_size, priority) {
             let (from, level, byte_count) = (self.node, get_level(topology, priority), wire_size as u32);
             // The `loss` fault draws from `random_bits`, and packet loss must be independent of it.

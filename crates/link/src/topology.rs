@@ -11,7 +11,7 @@ const RATE_FRACTION_BITS: u32 = 20;
 /// Fractional bits of the spread and jitter shares, and the width of their random draws.
 const SHARE_FRACTION_BITS: u32 = 16;
 
-/// No pair has a lower latency, so that the virtual engine's lookahead is positive.
+/// No pair has a latency of fewer ticks, so that the virtual engine's lookahead is positive.
 const LATENCY_FLOOR: Nanos = MICROSECOND;
 
 /// The size of a full TCP packet, with its headers.
@@ -26,6 +26,8 @@ pub struct TopologyOptions {
     pub seed: u64,
     /// Divides latency and multiplies bandwidth.
     pub time_scale: f64,
+    /// Every latency and transmission time is a multiple of this positive duration.
+    pub tick: Nanos,
     /// Each pair's latency differs from the profile's by up to this share, in `0.0..=1.0`, in either direction.
     pub pair_spread: f64,
     /// Each message's latency exceeds its pair's by up to this share, in `0.0..=1.0`.
@@ -48,7 +50,8 @@ pub struct Topology {
     link_indices: Vec<u32>,
     placements: Vec<Placement>,
     region_count: usize,
-    /// One-way latencies, in row-major order.
+    tick: Nanos,
+    /// One-way latencies in ticks, in row-major order.
     region_latencies: Vec<Nanos>,
     /// `None` for a region without nodes.
     min_access_latencies: Vec<Option<Nanos>>,
@@ -64,6 +67,7 @@ pub struct Topology {
     pub(crate) min_retransmission_timeout: Nanos,
 }
 
+/// Its times are in ticks.
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct NodeLink {
     uplink_time_per_byte: u64,
@@ -78,11 +82,15 @@ impl Topology {
     /// # Panics
     /// If an assignment names a region or class that `profile` lacks.
     pub fn new(profile: &Profile, assignments: &[NodeAssignment], options: TopologyOptions) -> Topology {
-        let scale_time = |time: Nanos| (time as f64 / options.time_scale).round() as Nanos;
+        let tick = options.tick;
+        let count_ticks = |time: Nanos| (time as f64 / (options.time_scale * tick as f64)).round() as Nanos;
         let scale_rate = |bits_per_second: u64| ((bits_per_second as f64 * options.time_scale) as u64).max(1);
         let data_bytes = if options.transport.is_ideal() { PACKET_BYTES } else { SEGMENT_BYTES.into() };
         let get_time_per_byte = |bits_per_second| {
-            ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES / data_bytes / scale_rate(bits_per_second)
+            ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES
+                / data_bytes
+                / scale_rate(bits_per_second)
+                / tick as u64
         };
         let convert_share = |share: f64| (share * f64::from(1 << SHARE_FRACTION_BITS)) as i64;
         let mut links: Vec<NodeLink> = Vec::new();
@@ -93,7 +101,7 @@ impl Topology {
                 let link = NodeLink {
                     uplink_time_per_byte: get_time_per_byte(class.uplink_bits_per_second),
                     downlink_time_per_byte: get_time_per_byte(class.downlink_bits_per_second),
-                    access_latency: scale_time(class.access_latency),
+                    access_latency: count_ticks(class.access_latency),
                     region,
                 };
                 let uplink_bits_per_second = scale_rate(class.uplink_bits_per_second);
@@ -113,7 +121,8 @@ impl Topology {
             link_indices,
             placements,
             region_count,
-            region_latencies: profile.round_trip_times.iter().flatten().map(|time| scale_time(time / 2)).collect(),
+            tick,
+            region_latencies: profile.round_trip_times.iter().flatten().map(|time| count_ticks(time / 2)).collect(),
             pair_key: derive_random(options.seed, "link-pair", &[]),
             message_key: derive_random(options.seed, "link-message", &[]),
             pair_spread: convert_share(options.pair_spread),
@@ -122,7 +131,7 @@ impl Topology {
             has_priority_queues: options.has_priority_queues,
             transport: options.transport,
             packet_loss_threshold: (options.packet_loss * u64::MAX as f64) as u64,
-            min_retransmission_timeout: scale_time(MIN_RETRANSMISSION_TIMEOUT),
+            min_retransmission_timeout: count_ticks(MIN_RETRANSMISSION_TIMEOUT) * tick,
         }
     }
 
@@ -148,6 +157,11 @@ impl Topology {
     /// Returns the one-way latency of a pair without jitter. No message between the two takes less.
     #[inline]
     pub fn get_latency(&self, from: NodeId, to: NodeId) -> Nanos {
+        self.count_latency_ticks(from, to) * self.tick
+    }
+
+    #[inline]
+    fn count_latency_ticks(&self, from: NodeId, to: NodeId) -> Nanos {
         let (sender, recipient) = (self.get_link(from), self.get_link(to));
         let pair = u64::from(from.0.min(to.0)) << 32 | u64::from(from.0.max(to.0));
         self.apply_spread(
@@ -161,14 +175,14 @@ impl Topology {
         let node_count = self.get_node_count() as u32;
         let draw_peer = |node: u32| NodeId((mix_bits(self.pair_key ^ u64::from(node)) % u64::from(node_count)) as u32);
         let latencies = (0..node_count).map(|node| self.get_latency(NodeId(node), draw_peer(node)));
-        2 * latencies.sum::<Nanos>() / Nanos::from(node_count)
+        2 * latencies.sum::<Nanos>() / Nanos::from(node_count) / self.tick * self.tick
     }
 
     /// Returns a lower bound on the latency from any node of one region to any node of another, or of the same one.
     /// It is `None` if either has no node.
     pub fn get_min_region_latency(&self, from_region: usize, to_region: usize) -> Option<Nanos> {
         let access_latency = self.min_access_latencies[from_region]? + self.min_access_latencies[to_region]?;
-        Some(self.apply_spread(self.get_region_latency(from_region, to_region) + access_latency, 0))
+        Some(self.apply_spread(self.get_region_latency(from_region, to_region) + access_latency, 0) * self.tick)
     }
 
     /// Returns a lower bound on the latency of every message to or from `node`.
@@ -177,7 +191,7 @@ impl Topology {
         let get_latency = |other: &NodeLink| {
             let (outbound, inbound) =
                 (self.get_region_latency(own.region, other.region), self.get_region_latency(other.region, own.region));
-            self.apply_spread(outbound.min(inbound) + own.access_latency + other.access_latency, 0)
+            self.apply_spread(outbound.min(inbound) + own.access_latency + other.access_latency, 0) * self.tick
         };
         self.links.iter().map(get_latency).min().unwrap_or(LATENCY_FLOOR)
     }
@@ -193,13 +207,13 @@ impl Topology {
     /// Returns the time for which `byte_count` bytes occupy the uplink of `node`.
     #[inline]
     pub fn get_upload_time(&self, node: NodeId, byte_count: usize) -> Nanos {
-        get_transmission_time(self.get_link(node).uplink_time_per_byte, byte_count)
+        get_transmission_time(self.get_link(node).uplink_time_per_byte, byte_count) * self.tick
     }
 
     /// Returns the time for which `byte_count` bytes occupy the downlink of `node`.
     #[inline]
     pub fn get_download_time(&self, node: NodeId, byte_count: usize) -> Nanos {
-        get_transmission_time(self.get_link(node).downlink_time_per_byte, byte_count)
+        get_transmission_time(self.get_link(node).downlink_time_per_byte, byte_count) * self.tick
     }
 
     #[inline]
@@ -213,9 +227,12 @@ impl Topology {
         mix_bits(self.message_key ^ (u64::from(from.0) << 40) ^ message_count)
     }
 
+    /// Returns the one-way latency of a pair with the jitter of one message.
     #[inline]
-    pub(crate) fn apply_jitter(&self, latency: Nanos, random_bits: u64) -> Nanos {
-        latency + multiply_share(latency, multiply_share(self.jitter, extract_share(random_bits)))
+    pub(crate) fn draw_latency(&self, from: NodeId, to: NodeId, random_bits: u64) -> Nanos {
+        let tick_count = self.count_latency_ticks(from, to);
+        let jitter = multiply_share(tick_count, multiply_share(self.jitter, extract_share(random_bits)));
+        (tick_count + jitter) * self.tick
     }
 
     /// Starts loading into the cache what a message to or from `node` looks up.

@@ -9,6 +9,7 @@ const CHUNK_BYTES: usize = 62_500;
 const EXACT_OPTIONS: TopologyOptions = TopologyOptions {
     seed: 1,
     time_scale: 1.0,
+    tick: 1,
     pair_spread: 0.0,
     jitter: 0.0,
     max_queue_delay: SECOND,

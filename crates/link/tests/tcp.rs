@@ -9,6 +9,7 @@ const WINDOW: usize = INITIAL_WINDOW_BYTES as usize;
 const TCP_OPTIONS: TopologyOptions = TopologyOptions {
     seed: 1,
     time_scale: 1.0,
+    tick: 1,
     pair_spread: 0.0,
     jitter: 0.0,
     max_queue_delay: 10_000 * SECOND,

@@ -36,6 +36,7 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
     let options = TopologyOptions {
         seed: config.seed,
         time_scale: check_range("time_scale", settings.get_network_time_scale(), 0.01..=10_000.0)?,
+        tick: config.timing.get_tick(),
         pair_spread: check_range("pair_spread", network.pair_spread, Share::ZERO..=Share::from_percent(90))?.as_f64(),
         jitter: check_range("jitter", network.jitter, Share::ZERO..=Share::ONE)?.as_f64(),
         max_queue_delay: check_range("max_queue_delay", max_queue_delay, Duration(0)..=Duration(100 * slot_duration))?

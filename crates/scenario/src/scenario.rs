@@ -121,8 +121,10 @@ impl Scenario {
 
     /// Returns the constant by which the clock of `node` is ahead of true time. `clock-offset` faults add to it.
     pub fn get_clock_skew(&self, node: NodeId) -> Nanos {
-        let value_count = 2 * self.max_clock_skew as usize + 1;
-        derive_index(self.config.seed, "clock-skew", &[node.0.into()], value_count) as Nanos - self.max_clock_skew
+        let tick = self.config.timing.get_tick();
+        let max_tick_count = self.max_clock_skew / tick;
+        let index = derive_index(self.config.seed, "clock-skew", &[node.0.into()], 2 * max_tick_count as usize + 1);
+        (index as Nanos - max_tick_count) * tick
     }
 
     /// Returns `None` unless the scenario has a `[trace]` table.

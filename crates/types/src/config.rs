@@ -46,6 +46,21 @@ pub struct Timing {
     pub aggregator_timeout: Nanos,
 }
 
+impl Timing {
+    /// Returns the duration to which computed times are rounded: 10 ns with 12 s slots, and otherwise 1 ns. A 12 s run
+    /// then rounds exactly as the 1.2 s run does, so no two events swap their order between them.
+    #[inline]
+    pub fn get_tick(&self) -> Nanos {
+        if self.slot_duration == 12 * crate::SECOND { 10 } else { 1 }
+    }
+
+    /// Rounds `duration` down to a multiple of [`Timing::get_tick`].
+    #[inline]
+    pub fn round_to_tick(&self, duration: Nanos) -> Nanos {
+        duration - duration.rem_euclid(self.get_tick())
+    }
+}
+
 /// Selects the implementation of rule V2.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VotingRuleConfig {
@@ -207,7 +222,7 @@ impl Config {
     /// Returns the time for which `byte_count` bytes occupy the uplink of `node`.
     pub fn get_upload_time(&self, node: NodeId, byte_count: usize) -> Nanos {
         let bits_per_second = self.placements[node.as_usize()].uplink_bits_per_second.max(1);
-        (8.0 * byte_count as f64 * crate::SECOND as f64 / bits_per_second as f64) as Nanos
+        self.timing.round_to_tick((8.0 * byte_count as f64 * crate::SECOND as f64 / bits_per_second as f64) as Nanos)
     }
 
     /// Returns the time that `sender` needs, besides the latency, to deliver `copy_count` proofs; 0 if they are small.

@@ -24,7 +24,7 @@ pub struct Setup {
     pub end_time: Nanos,
     pub fsync_duration: Nanos,
     pub read_duration: Nanos,
-    pub work_time_factor: f64,
+    ticks_per_work_nanosecond: f64,
     protocol: Arc<Protocol>,
     shared_faults: SharedFaultSchedule,
     node_wrapper: Option<NodeWrapper>,
@@ -50,7 +50,7 @@ impl Setup {
             end_time: config.get_slot_start(end_slot),
             fsync_duration: scale_duration(FSYNC_DURATION, work_time_factor),
             read_duration: scale_duration(READ_DURATION, work_time_factor),
-            work_time_factor,
+            ticks_per_work_nanosecond: work_time_factor / config.timing.get_tick() as f64,
             config,
             backend,
             protocol,
@@ -75,7 +75,13 @@ impl Setup {
 
     #[inline]
     pub fn get_work_duration(&self, work: Work) -> Nanos {
-        scale_duration(slotsim_backend::get_work_duration(work), self.work_time_factor)
+        self.scale_work(slotsim_backend::get_work_duration(work))
+    }
+
+    /// Returns the simulated time of work that takes `duration` on the reference machine.
+    #[inline]
+    pub fn scale_work(&self, duration: Nanos) -> Nanos {
+        scale_duration(duration, self.ticks_per_work_nanosecond) * self.config.timing.get_tick()
     }
 
     pub fn create_recorder_options(&self) -> RecorderOptions {

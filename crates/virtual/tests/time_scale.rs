@@ -1,22 +1,19 @@
 //! A run with 1.2 s slots is the run with 12 s slots, divided by ten.
 
 use serde_json::Value;
-use slotsim_scenario::{BUILTIN_SCENARIOS, Overrides, Scenario, settings::GossipName};
+use slotsim_scenario::{BUILTIN_SCENARIOS, Overrides, Scenario};
 use slotsim_virtual::{RunOptions, run_in_memory};
 
 const MAX_SLOT_COUNT: u64 = 110;
 
-/// Exact times are rounded to 1 us in a row, and to 1 ns at each step before that.
+/// Exact times are rounded to 1 us in a row.
 const TIME_TOLERANCE_MS: f64 = 0.002;
 
 /// Percentiles of arrivals come from a histogram, in which rounding can move a sample to the adjacent bin.
 const BIN_WIDTH_MS: f64 = 0.5;
 const HISTOGRAM_SUFFIXES: [&str; 6] = ["_p10_ms", "_p50_ms", "_p90_ms", "_p99_ms", "_max_ms", "_delay_ms"];
 
-/// Rounding can also swap two events that are nanoseconds apart, after which the runs are different samples. Mesh gossip
-/// has so many such races that it affects about one seed in four, whereas a time that is not scaled affects every seed.
-const MESH_SEED_COUNT: u64 = 8;
-const MIN_EQUAL_MESH_SEED_COUNT: usize = 3;
+const SEED_COUNT: u64 = 8;
 
 fn parse_scenario(text: &str, slot: &str, seed: u64) -> Scenario {
     let parse_with_slots = |slots| {
@@ -60,14 +57,8 @@ fn find_difference(text: &str, seed: u64) -> Option<String> {
 
 #[track_caller]
 fn assert_rows_follow_the_slot(name: &str, text: &str) {
-    if parse_scenario(text, "12s", 1).get_settings().network.gossip == GossipName::Segmented {
-        return assert_eq!(find_difference(text, 1), None, "{name}");
-    }
-    let mut differences = Vec::new();
-    let has_equal_rows =
-        |seed: &u64| find_difference(text, *seed).map(|difference| differences.push(difference)).is_none();
-    let equal_count = (1..=MESH_SEED_COUNT).filter(has_equal_rows).take(MIN_EQUAL_MESH_SEED_COUNT).count();
-    assert_eq!(equal_count, MIN_EQUAL_MESH_SEED_COUNT, "{name}: {differences:#?}");
+    let differences: Vec<_> = (1..=SEED_COUNT).filter_map(|seed| Some((seed, find_difference(text, seed)?))).collect();
+    assert_eq!(differences, [], "{name}");
 }
 
 #[test]
@@ -96,6 +87,8 @@ fn other_modes_and_faults_follow_the_slot() {
     for text in [
         "protocol.availability = 'sampling'",
         "slots = 20\npayload.size = '300kB'\nnetwork.gossip = 'announced'",
+        "slots = 20\nnetwork.gossip = 'announced'",
+        "slots = 20\nnetwork = { gossip = 'whole', transport = 'tcp-warm', packet_loss = '1%' }",
         "timing.observation_deadline = '98%'\nfaults = [{ kind = 'split-view', slots = 2, every = 4 }]",
         "faults = [{ kind = 'crash', validators = '0-1', slots = '40-41', disk = 'stale' },
                    { kind = 'crash', validators = '2-3', slots = '60-61', disk = 'corrupt' },

@@ -43,7 +43,9 @@ impl Download {
         if self.part != PayloadPart::Shard || !self.sources.is_empty() || window == 0 {
             return 0;
         }
-        derive_index(context.config.seed, "repair", &[payload.slot.0, context.node.0.into()], window as usize) as Nanos
+        let delay =
+            derive_index(context.config.seed, "repair", &[payload.slot.0, context.node.0.into()], window as usize);
+        context.config.timing.round_to_tick(delay as Nanos)
     }
 
     /// Returns how long to wait for the node that was asked last.

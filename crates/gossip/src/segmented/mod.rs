@@ -100,7 +100,8 @@ impl Strategy for Segmented {
         if !entry.assembly.is_complete() {
             // Queries would add load to a network or host that has been slow, so the first round waits longer then.
             let interval = repair::get_interval(context.config, &self.forest, &entry.assembly.id);
-            let timeout = (self.push_duration + interval / 2).clamp(interval, MAX_PUSH_INTERVAL_COUNT * interval);
+            let timeout = (self.push_duration + context.config.timing.round_to_tick(interval / 2))
+                .clamp(interval, MAX_PUSH_INTERVAL_COUNT * interval);
             context.set_timer(context.now + timeout, Timer::Gossip(get_repair_timer(&entry.assembly.id)));
         }
     }

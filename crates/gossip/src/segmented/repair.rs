@@ -84,7 +84,7 @@ fn get_request_timeout(config: &Config, forest: &Forest, payload: &PayloadId) ->
 /// is longer. A typical pair has half the round trip that `get_slow_start_time` allows for.
 fn get_transfer_time(config: &Config, forest: &Forest, payload: &PayloadId, byte_count: u64) -> Nanos {
     let slow_start_time = config.get_slow_start_time(config.get_chunk_length(payload.length, 0).into()) / 2;
-    get_transmission_time(byte_count, forest.median_uplink).max(slow_start_time)
+    get_transmission_time(config, byte_count, forest.median_uplink).max(slow_start_time)
 }
 
 impl Repair {

@@ -43,7 +43,8 @@ impl Subscribers {
     pub fn insert(&mut self, context: &Context, stripes: Stripes, peer: NodeId, stripe: u32) {
         self.remove(peer, stripe);
         let config = context.config;
-        let copy_time = get_transmission_time(config.max_payload_bytes.into(), get_uplink(config, context.node));
+        let copy_time =
+            get_transmission_time(config, config.max_payload_bytes.into(), get_uplink(config, context.node));
         let copy_count = (config.timing.relay_timeout / copy_time.max(1)).clamp(MIN_COPY_COUNT, MAX_COPY_COUNT);
         if self.0.len() < copy_count as usize * stripes.count as usize {
             self.0.push(Lease { peer, stripe, renewed_in: context.get_slot() });

@@ -74,7 +74,8 @@ fn get_idontwant_lifetime(gossip: &GossipConfig) -> Nanos {
 /// the uplink sends in one heartbeat, as in nim-libp2p. Without a limit, a slow publisher's uploads would all end late.
 fn get_publishing_degree(context: &Context, length: u32) -> usize {
     let gossip = &context.config.gossip;
-    let upload_time = get_transmission_time(length.into(), get_uplink(context.config, context.node)).max(1);
+    let upload_time =
+        get_transmission_time(context.config, length.into(), get_uplink(context.config, context.node)).max(1);
     let flood_count = if gossip.has_flood_publishing { gossip.heartbeat / upload_time } else { 0 };
     flood_count.max(gossip.mesh_degree.into()) as usize
 }
@@ -109,7 +110,8 @@ impl Whole {
         if !std::mem::replace(&mut self.is_heartbeat_set, true) {
             let interval = context.config.gossip.heartbeat.max(1);
             let phase = derive_index(context.config.seed, "gossip/phase", &[context.node.0.into()], interval as usize);
-            let at = context.now + interval - (context.now - phase as Nanos).rem_euclid(interval);
+            let phase = context.config.timing.round_to_tick(phase as Nanos);
+            let at = context.now + interval - (context.now - phase).rem_euclid(interval);
             context.set_timer(at, Timer::Gossip(GossipTimer::Heartbeat));
         }
     }

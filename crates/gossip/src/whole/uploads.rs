@@ -49,7 +49,11 @@ impl Uploads {
                 }
                 for index in first_index..end_index {
                     assembly.send_chunk(context, peer, index);
-                    finish += get_transmission_time(config.get_chunk_length(assembly.id.length, index).into(), uplink);
+                    finish += get_transmission_time(
+                        config,
+                        config.get_chunk_length(assembly.id.length, index).into(),
+                        uplink,
+                    );
                 }
                 if end_index == assembly.chunk_count {
                     self.busy_peers.push((peer, finish));

@@ -48,6 +48,7 @@ pub(super) fn get_plain_options(config: &Config) -> TopologyOptions {
     TopologyOptions {
         seed: config.seed,
         time_scale: 1.0,
+        tick: 1,
         pair_spread: 0.0,
         jitter: 0.0,
         max_queue_delay: config.timing.slot_duration,

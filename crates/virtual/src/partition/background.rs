@@ -1,7 +1,7 @@
 //! A validator's background jobs. They run one at a time on a core of their own, as a prover does.
 
 use super::Partition;
-use slotsim_backend::{get_background_duration, scale_duration};
+use slotsim_backend::get_background_duration;
 use slotsim_types::{BackgroundJob, BackgroundResult, Input, Read, ReadResult};
 
 impl Partition<'_> {
@@ -9,7 +9,7 @@ impl Partition<'_> {
     #[cold]
     pub(super) fn start_background_job(&mut self, node_index: u32, job: &mut BackgroundJob) {
         let machine = &mut self.machines[node_index as usize];
-        let mut duration = scale_duration(get_background_duration(job), self.setup.work_time_factor);
+        let mut duration = self.setup.scale_work(get_background_duration(job));
         let result = match job {
             BackgroundJob::ReadShards { peer, payloads } => {
                 let chain = self.chain.lock();

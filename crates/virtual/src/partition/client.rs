@@ -39,8 +39,8 @@ impl Partition<'_> {
             let draw = |stream, bound| derive_index(config.seed, stream, &[slot.0, index], bound);
             let location = self.locations[draw("client-node", self.locations.len())];
             if location.get_partition() == self.index {
-                let time =
-                    config.get_slot_start(slot) + draw("client-time", config.timing.slot_duration as usize) as Nanos;
+                let offset = draw("client-time", config.timing.slot_duration as usize) as Nanos;
+                let time = config.get_slot_start(slot) + config.timing.round_to_tick(offset);
                 let order = EventClass::Message.get_order(index);
                 self.schedule.push(time, order, location.get_node_index(), EventKind::ClientRequest);
             }

@@ -67,7 +67,7 @@ impl Partition<'_> {
                     self.schedule_completion(node_index, time + self.setup.read_duration, input);
                 }
                 &mut Output::Prove { block, cpu_time } => {
-                    let finish_time = time.saturating_add(cpu_time.max(0));
+                    let finish_time = time.saturating_add(self.setup.config.timing.round_to_tick(cpu_time.max(0)));
                     machine.cold.prover_job = Some(ProverJob { block, cpu_time, finish_time });
                     self.schedule_completion(node_index, finish_time, Input::ProofComputed(block));
                 }

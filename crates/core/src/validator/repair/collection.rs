@@ -2,8 +2,7 @@
 
 use super::{BATCH_SLOT_COUNT, Batch, is_loss, send_message};
 use slotsim_types::{
-    Bitmap, Context, Fragment, InventoryQuery, Nanos, NodeId, PayloadId, RebuildStatus, RepairMessage, SECOND,
-    SegmentState, Timer,
+    Bitmap, Context, Fragment, InventoryQuery, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Timer,
 };
 
 /// The answers to one wave of queries, and the shards in flight, each fit in a socket buffer of 2 MiB.
@@ -176,8 +175,7 @@ impl Collection {
         }
         self.request_shards(context);
         // Both the holder and this validator may have as many bytes queued for other rebuilds.
-        let uplink = config.placements[context.node.as_usize()].uplink_bits_per_second as Nanos;
-        let transfer_time = (8 * self.get_requested_bytes(context) as Nanos).saturating_mul(SECOND) / uplink;
+        let transfer_time = config.get_upload_time(context.node, self.get_requested_bytes(context) as usize);
         let shard_lengths = self.items.iter().map(|item| u64::from(config.get_shard_length(item.payload.length)));
         let slow_start_time = config.get_slow_start_time(shard_lengths.max().unwrap_or(0));
         let timeout = (config.timing.relay_timeout + slow_start_time + 2 * transfer_time) << self.timeout_count;
