@@ -30,8 +30,14 @@ the second, which replaces the first.
   eight times wider, and costs nothing from a few hundred events on. Longer bursts are covered once about ten are expected.
 - Slots within a run say nothing about what its seed fixes, so the interval is widened to contain Student's.
 
+## Few seeds
+
+With two seeds and a rate that is uniform over seeds, the coverage was 92.9%, and the test's floor was at first lowered to
+match. That is Student's own coverage for two uniform values, 1 - 1 / (12.706 + 1); 95% needs a quantile of 19. Multiplying
+Student's margin by 1 + 1 / seeds gives 19.06, and fades as the mean becomes normal. It covers 95.2, 96.4, 95.5 and 95.6% with
+2, 3, 4 and 10 seeds, and the floor is 93.6% again for every series. The cost is up to a third more width with three seeds:
+2.99 points instead of 2.3 at a rate of 50%. The table above is without this factor.
+
 ## What remains
 
-With two seeds and a rate that is uniform over seeds, the coverage is 92.9%. The first version of the test demanded 93.6%
-there, and failed. That is Student's own coverage for two uniform values (1 - 1 / 13.706), so the test now states that limit.
 The interval is conservative for a scheduled fault, which it cannot tell from a random burst.

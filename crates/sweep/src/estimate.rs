@@ -70,12 +70,16 @@ impl RateSample {
 impl Estimate {
     /// Returns Student's interval, cut to `range`. One value, or equal values, give no interval.
     pub fn from_values(values: &[f64], range: RangeInclusive<f64>) -> Option<Estimate> {
+        Estimate::from_values_with_factor(values, range, 1.0)
+    }
+
+    fn from_values_with_factor(values: &[f64], range: RangeInclusive<f64>, margin_factor: f64) -> Option<Estimate> {
         let (run_count, first_value) = (values.len(), *values.first()?);
         if values.iter().all(|&value| value == first_value) {
             return Some(Estimate { run_count, mean: first_value, interval: None });
         }
         let mean = values.mean();
-        let margin = get_student_quantile(run_count - 1) * values.std_dev() / (run_count as f64).sqrt();
+        let margin = margin_factor * get_student_quantile(run_count - 1) * values.std_dev() / (run_count as f64).sqrt();
         let interval = ((mean - margin).max(*range.start()), (mean + margin).min(*range.end()));
         Some(Estimate { run_count, mean, interval: Some(interval) })
     }
@@ -84,7 +88,9 @@ impl Estimate {
     /// the runs, which alone reflects what a seed fixes for a whole run, such as the topology.
     pub fn from_rates(samples: &[RateSample]) -> Option<Estimate> {
         let percents: Vec<f64> = samples.iter().map(RateSample::get_percent).collect();
-        let estimate = Estimate::from_values(&percents, 0.0..=100.0)?;
+        // Student's quantile assumes normal runs. Uniform ones need 1.5 times as much with 2 runs, and 1.33 with 3.
+        let margin_factor = 1.0 + 1.0 / samples.len() as f64;
+        let estimate = Estimate::from_values_with_factor(&percents, 0.0..=100.0, margin_factor)?;
         let (rate, squared_run_count) = (estimate.mean / 100.0, (samples.len() as f64).powi(2));
         // The mean weights every run equally, so runs of unequal length count with their harmonic mean.
         let slot_count = squared_run_count / samples.iter().map(|sample| 1.0 / sample.slot_count as f64).sum::<f64>();

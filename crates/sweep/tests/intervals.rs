@@ -38,7 +38,7 @@ impl Process {
     }
 }
 
-fn assert_coverage(processes: &[Process], seed_counts: &[usize], min_coverage: f64) {
+fn assert_coverage(processes: &[Process], seed_counts: &[usize]) {
     let mut failures = Vec::new();
     for (process, &seed_count) in processes.iter().flat_map(|process| seed_counts.iter().map(move |n| (process, n))) {
         let (mut random, mut covered_count, mut total_width) = (StdRng::seed_from_u64(1), 0, 0.0);
@@ -54,7 +54,7 @@ fn assert_coverage(processes: &[Process], seed_counts: &[usize], min_coverage: f
         let (coverage, width) = (covered_count as f64 / TRIAL_COUNT as f64, total_width / TRIAL_COUNT as f64);
         let line = format!("{process:?}, {seed_count} seeds: coverage {coverage:.3}, mean width {width:.3}");
         println!("{line}");
-        failures.extend((coverage < min_coverage).then_some(line));
+        failures.extend((coverage < MIN_COVERAGE).then_some(line));
     }
     assert!(failures.is_empty(), "{failures:#?}");
 }
@@ -67,28 +67,26 @@ fn compute_interval(slot_count: usize, is_event: impl Fn(usize) -> bool, seed_co
 #[test]
 fn covers_independent_events_at_every_rate() {
     let rates = [0.000_02, 0.000_3, 0.000_8, 0.01, 0.5, 0.999_7];
-    assert_coverage(&rates.map(|rate| Process::new(10_000, rate, None)), &[1, 2, 3, 10], MIN_COVERAGE);
-    assert_coverage(&[0.01, 0.2, 0.5].map(|rate| Process::new(7, rate, None)), &[1, 3], MIN_COVERAGE);
+    assert_coverage(&rates.map(|rate| Process::new(10_000, rate, None)), &[1, 2, 3, 10]);
+    assert_coverage(&[0.01, 0.2, 0.5].map(|rate| Process::new(7, rate, None)), &[1, 3]);
 }
 
 #[test]
 fn covers_short_bursts_even_if_none_is_observed() {
     let rates = [0.000_4, 0.001_6, 0.003_2, 0.008, 0.05, 0.4];
-    assert_coverage(&rates.map(|rate| Process::new(10_000, rate, Some(8.0))), &[1, 3], MIN_COVERAGE);
+    assert_coverage(&rates.map(|rate| Process::new(10_000, rate, Some(8.0))), &[1, 3]);
 }
 
 #[test]
 fn covers_long_bursts_if_ten_are_expected() {
     let processes = [(0.025, 25.0), (0.1, 100.0), (0.4, 100.0)];
-    assert_coverage(&processes.map(|(rate, length)| Process::new(10_000, rate, Some(length))), &[1, 3], MIN_COVERAGE);
+    assert_coverage(&processes.map(|(rate, length)| Process::new(10_000, rate, Some(length))), &[1, 3]);
 }
 
 #[test]
 fn covers_a_rate_that_depends_on_the_seed() {
     let processes = [0.001, 0.2].map(|rate| Process { seed_spread: 0.5, ..Process::new(10_000, rate, None) });
-    assert_coverage(&processes, &[10], MIN_COVERAGE);
-    // Student's interval assumes normal runs. With two uniform ones it covers 1 - 1 / (12.706 + 1), or 92.7%.
-    assert_coverage(&processes, &[2, 3], MIN_COVERAGE - (0.95 - 0.927));
+    assert_coverage(&processes, &[2, 3, 4, 10]);
 }
 
 #[test]
