@@ -45,6 +45,8 @@ const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;
 /// The share of the cores that nodes keep busy while the protocol clock waits for them (journal/protocol-clock.md).
 const PROTOCOL_CLOCK_UTILIZATION: f64 = 0.6;
 const SAMPLED_SLOT_COUNT: u64 = 2000;
+/// A message shows up to this many decimals to distinguish what is needed from what is available.
+const MAX_DECIMAL_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -69,9 +71,9 @@ pub struct Requirement {
 
 impl fmt::Display for Requirement {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let format_value = |value: f64| match self.limit {
-            Limit::Cores => format!("{value:.1}"),
-            Limit::MemoryBytes | Limit::DiskBytes => ByteSize(value as u64).display().si().to_string(),
+        let format_value = |value: f64, precision: usize| match self.limit {
+            Limit::Cores => format!("{value:.precision$}"),
+            Limit::MemoryBytes | Limit::DiskBytes => format!("{:.precision$}", ByteSize(value as u64).display().si()),
             _ => format!("{value:.0}"),
         };
         let (name, remedy) = match self.limit {
@@ -84,7 +86,12 @@ impl fmt::Display for Requirement {
             Limit::Descriptors => ("open files", "raise the sysctl fs.file-max"),
             Limit::Threads => ("threads", "raise `ulimit -Hu`, kernel.pid_max or kernel.threads-max"),
         };
-        let (needed, available) = (format_value(self.needed), format_value(self.available));
+        let format_values = |precision| [self.needed, self.available].map(|value| format_value(value, precision));
+        let precision = (1..=MAX_DECIMAL_COUNT).find(|&precision| {
+            let [needed, available] = format_values(precision);
+            needed != available
+        });
+        let [needed, available] = format_values(precision.unwrap_or(1));
         write!(formatter, "{name}: needs {needed}, has {available}")?;
         match (&self.cgroup_path, self.limit) {
             (None, _) => write!(formatter, "; {remedy}"),
@@ -236,4 +243,22 @@ fn get_available_thread_count() -> Result<u64> {
     let system_limit = u64::min(kernel::pid_max()? as u64, kernel::threads_max()?.into());
     let unused_count = system_limit.saturating_sub(LoadAverage::current()?.max.into());
     Ok(unused_count.min(getrlimit(Resource::RLIMIT_NPROC)?.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_has_enough_decimals_to_show_the_shortfall() {
+        for (limit, needed, available, expected) in [
+            (Limit::Cores, 0.124, 0.1, "cores: needs 0.12, has 0.10;"),
+            (Limit::Cores, 41.26, 32.0, "cores: needs 41.3, has 32.0;"),
+            (Limit::MemoryBytes, 2.003e9, 2e9, "memory: needs 2.003 GB, has 2.000 GB;"),
+            (Limit::Threads, 101.0, 100.0, "threads: needs 101, has 100;"),
+        ] {
+            let message = Requirement { limit, needed, available, cgroup_path: None }.to_string();
+            assert!(message.starts_with(expected), "{message}");
+        }
+    }
 }
