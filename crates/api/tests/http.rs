@@ -309,6 +309,20 @@ fn payload_errors_name_their_cause_and_wrong_bytes_are_never_served() {
 }
 
 #[test]
+fn failed_retrieval_is_final_only_if_the_payload_has_expired_meanwhile() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 10);
+    for (saved_slot, status, code) in [(104, 503, "payload_unavailable"), (105, 410, "payload_expired")] {
+        let client = node.send_request("GET", "/v1/slots/4/payload", "", "");
+        assert!(matches!(node.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequested(id)) if id == node.payload.id));
+        node.publish_status(true, saved_slot);
+        node.api.complete_retrieval(node.payload.id, None);
+        let response = read_json(client);
+        assert_eq!((response.0, response.1["error"].as_str()), (status, Some(code)));
+    }
+}
+
+#[test]
 fn certificate_links_the_record_to_a_later_voted_block() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 199);
