@@ -99,8 +99,11 @@ fn interrupted_live_run_continues_from_its_node_data() {
         let (_lock, workspace) = (lock_machine(), extract_run(version, "live-interrupted"));
         let earlier_rows = check_interrupted_run(&workspace, "out");
         let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
-        for (row, earlier_row) in rows.iter().zip(earlier_rows) {
-            // These two columns are derived from the same evidence, but since 0.3.0 only.
+        for (row, earlier_row) in rows[..earlier_rows.len()].iter().zip(earlier_rows) {
+            // Since 0.3.0, `proof_delay_ms` excludes the hosts' delay, and an empty slot has a `loss_cause`.
+            assert_eq!(row.proof_delay_ms.is_some(), earlier_row.proof_delay_ms.is_some());
+            assert!(row.proof_delay_ms <= earlier_row.proof_delay_ms);
+            assert_eq!(row.loss_cause.is_some(), row.outcome == RowOutcome::Empty);
             assert_eq!(*row, SlotRow { proof_delay_ms: row.proof_delay_ms, loss_cause: row.loss_cause, ..earlier_row });
         }
         let manifest = workspace.open_run().read_manifest().unwrap();

@@ -33,8 +33,8 @@ fn clocks_that_step_back_before_a_slot_do_not_lose_it() {
     ]"#;
     let workspace = Workspace::new(15, faults);
     let rows = workspace.assert_promises_hold(&workspace.spawn_run().wait_for_output());
-    // A timer that fires early loses all five of these slots, and a loaded machine may lose some.
-    assert!(rows.iter().filter(|row| row.slot % 3 == 0 && row.outcome == RowOutcome::Proven).count() >= 3);
+    // A timer that fires early loses every third slot.
+    assert!(rows.iter().all(|row| row.outcome == RowOutcome::Proven), "{rows:#?}");
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
     let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
     let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
     let outcome = run_in_memory(&scenario, options).map_err(reject_case)?;
-    check_promises(&outcome.summary)?;
+    check_promises(&outcome.summary, &outcome.rows)?;
     for requirement in &requirements {
         check_progress(requirement, &outcome.rows, outcome.summary.validator_count)?;
     }
@@ -56,9 +56,9 @@ fn reject_case(error: impl std::fmt::Display) -> Failure {
 }
 
 /// Validity alone needs clocks that are not behind, so only a late proof may follow from W such clocks.
-fn check_promises(summary: &Summary) -> Result<(), Failure> {
+fn check_promises(summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
     for (promise, result) in summary.promises.iter() {
-        let unexpected = result.violations.iter().find(|finding| !is_due_to_slow_clocks(summary, finding));
+        let unexpected = result.violations.iter().find(|finding| !is_due_to_slow_clocks(summary, rows, finding));
         // Only the first violation of a slot is listed.
         let repeated = result.violations.first().filter(|_| result.violation_count > result.violations.len() as u64);
         if let Some(finding) = unexpected.or(repeated) {
@@ -68,13 +68,13 @@ fn check_promises(summary: &Summary) -> Result<(), Failure> {
     Ok(())
 }
 
-fn is_due_to_slow_clocks(summary: &Summary, finding: &Finding) -> bool {
-    let mut excesses = summary.fault_model_excesses.iter();
+/// Only clocks that were slow between the block's slot and its save are an excuse.
+fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding) -> bool {
+    let saved_in_slot = rows.iter().find(|row| row.slot == finding.slot).and_then(|row| row.saved_in_slot);
+    let excesses = summary.fault_model_excesses.iter().filter(|excess| excess.cause == ExcessCause::SlowClocks);
+    let mut ranges = excesses.flat_map(|excess| &excess.slots.ranges);
     finding.message.starts_with(SLOW_CLOCK_VIOLATION)
-        && excesses.any(|excess| {
-            excess.cause == ExcessCause::SlowClocks
-                && excess.slots.last_range.is_some_and(|(_, slot)| slot >= finding.slot)
-        })
+        && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }
 
 fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: u32) -> Result<(), Failure> {
@@ -120,7 +120,10 @@ fn check_completeness(summary: &Summary) -> Result<(), Failure> {
     if let Some(excess) = summary.fault_model_excesses.iter().find(|excess| excess.cause != ExcessCause::SlowClocks) {
         return Err(Failure::FaultModelExceeded(excess.first_slot));
     }
-    if summary.complete && summary.promises.iter().all(|(_, result)| result.first_missing_data.is_none()) {
+    if summary.complete
+        && summary.timing_valid
+        && summary.promises.iter().all(|(_, result)| result.first_missing_data.is_none())
+    {
         return Ok(());
     }
     let findings = summary.promises.iter().filter_map(|(_, result)| result.first_missing_data.as_ref());

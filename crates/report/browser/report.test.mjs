@@ -154,14 +154,14 @@ test("a run's report shows the verdicts and every plot, explains a clicked slot,
 
 test("every reason and every loss cause has an explanation", () => {
   const readSource = (path) => readFileSync(new URL(path, import.meta.url), "utf8");
-  for (const [type, table] of [
-    ["Reason", "REASONS"],
-    ["LossCause", "LOSS_CAUSES"],
+  for (const [type, table, minCount] of [
+    ["Reason", "REASONS", 18],
+    ["LossCause", "LOSS_CAUSES", 14],
   ]) {
     const source = new RegExp(`pub enum ${type} \\{(.*?)\\n\\}`, "s").exec(readSource("../../results/src/row.rs"))[1];
     const entries = new RegExp(`const ${table} = \\{(.*?)\\n\\}`, "s").exec(readSource("../page/explanation.js"))[1];
     const variants = source.match(/(?<=^ {4})\w+(?=,)/gm);
-    assert.ok(variants.length >= 14);
+    assert.ok(variants.length >= minCount);
     for (const name of variants.map((variant) => variant.replace(/\B[A-Z]/g, "-$&").toLowerCase())) {
       assert.match(entries, new RegExp(`^  "?${name}"?:`, "m"), `${table} of page/explanation.js lacks ${name}`);
     }
