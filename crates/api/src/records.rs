@@ -6,7 +6,7 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Block, Digest, Outcome, Record, Slot, Status};
+use slotsim_types::{Block, Digest, MILLISECOND, Outcome, Record, Slot, Status};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
@@ -22,6 +22,9 @@ pub(crate) struct StatusBody {
     ready: bool,
     /// The slot of the node's clock.
     slot: u64,
+    /// The run's clock, from the start of slot 0 and without this node's clock error. It need not keep pace with the wall
+    /// clock. Null before slot 1.
+    run_time_ms: Option<u64>,
     /// The node serves every record up to this slot. It is the latest saved slot only if `is_caught_up` is true.
     saved_slot: u64,
     /// Unexpired shards that the node lacks, those of lost payloads included.
@@ -132,6 +135,8 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
         is_caught_up: progress.status.is_caught_up,
         ready: progress.status.is_ready,
         slot: progress.current_slot.0,
+        run_time_ms: (progress.current_slot > Slot::GENESIS)
+            .then(|| ((shared.options.get_time)() / MILLISECOND).max(0) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
     })

@@ -61,6 +61,7 @@ impl TestNode {
             backend: backend.clone(),
             reader: store.get_reader(),
             get_public_keys: Box::new(move || public_keys.clone()),
+            get_time: Box::new(|| 7_500_000_000),
             submit_input: Box::new(move |input| sender.send(input).is_ok()),
         };
         let api = start_server(listener, options).unwrap();
@@ -146,7 +147,7 @@ fn serves_only_saved_records_and_answers_not_ready_while_recovering() {
     node.publish_status(false, 4);
     assert_eq!(
         node.get_json("/v1/status").1,
-        json!({"is_caught_up": false, "ready": false, "slot": 5, "saved_slot": 4, "missing_shard_count": 0})
+        json!({"is_caught_up": false, "ready": false, "slot": 5, "run_time_ms": 7500, "saved_slot": 4, "missing_shard_count": 0})
     );
     let records = node.get_json("/v1/slots?from=1&limit=50").1;
     let outcomes: Vec<_> = records.as_array().unwrap().iter().map(|record| &record["outcome"]).collect();

@@ -119,6 +119,9 @@ pub enum Response {
         is_caught_up: bool,
         ready: bool,
         slot: u64,
+        /// Absent from histories of version 0.2.0.
+        #[serde(default)]
+        run_time_ms: Option<u64>,
         saved_slot: u64,
     },
     /// For a proof or certificate: the record, after its verification.

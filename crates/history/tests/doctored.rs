@@ -70,7 +70,8 @@ fn create_history() -> Vec<Entry> {
     }
     entries.push(Entry::FinalAudit { slot: FINAL_SLOT });
     for node in 0..NODE_COUNT {
-        let status = Response::Status { is_caught_up: true, ready: false, slot: 11, saved_slot: LAST_SLOT };
+        let status =
+            Response::Status { is_caught_up: true, ready: false, slot: 11, run_time_ms: None, saved_slot: LAST_SLOT };
         entries.push(create_operation(11, node, Request::Status, status));
         entries.push(create_operation(11, node, Request::Range { from: 1, limit: 4 }, create_records(1..=4)));
     }
@@ -164,7 +165,8 @@ fn rejects_a_repeated_skipped_or_reordered_slot() {
 
 #[test]
 fn rejects_a_rollback_unless_the_node_is_not_caught_up() {
-    let create_status = |is_caught_up| Response::Status { is_caught_up, ready: false, slot: 12, saved_slot: 3 };
+    let create_status =
+        |is_caught_up| Response::Status { is_caught_up, ready: false, slot: 12, run_time_ms: None, saved_slot: 3 };
     let version_0_2_status = serde_json::from_str(r#"{"status": {"ready": true, "slot": 12, "saved_slot": 3}}"#);
     assert_violation(&append_operation(Request::Status, version_0_2_status.unwrap()), Order);
     assert_violation(&append_operation(Request::Status, create_status(true)), Order);

@@ -92,7 +92,10 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         let exit = EventLoop::new(&mut driver)?.run(&priority_thread);
         if !matches!(exit, Ok(LoopExit::ChainDamaged)) {
             // Events of the last batch remain after an error, and that error matters more than one from here.
-            let _ = driver.process.log.write_frames();
+            // Its messages follow, because the protocol clock waits for them.
+            if driver.process.log.write_frames().is_ok() {
+                driver.process.network.transport.send_queued_messages(driver.now);
+            }
             return exit.map(drop);
         }
         eprintln!("node {id}: the stored chain is corrupt; restarting from its intact part");
@@ -132,7 +135,7 @@ impl Process {
         };
 
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
-        let api_notifier = notifier.clone();
+        let (api_notifier, api_clock) = (notifier.clone(), clock.clone());
         let keys = genesis.keys;
         let options = ApiOptions {
             config: config.clone(),
@@ -140,6 +143,7 @@ impl Process {
             backend: backend.clone(),
             reader,
             get_public_keys: Box::new(move || keys.to_public_keys()),
+            get_time: Box::new(move || api_clock.get_time()),
             submit_input: Box::new(move |input| {
                 input_sender.try_send(input).inspect(|()| api_notifier.set_readable()).is_ok()
             }),

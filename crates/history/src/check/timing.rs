@@ -7,35 +7,60 @@ use std::collections::{BTreeMap, HashMap};
 /// A longer time between two saved slots is a stall. One lost slot makes it two slots.
 const STALL_SLOTS: f64 = 2.5;
 
-/// Converts times to slots. Each session has its own origin, because the slot clock does not count an interruption.
+/// Converts wall times to slots. The run's clock waits for its host, may skip idle time, and does not count an interruption.
 pub struct SlotClock {
-    slot_duration_us: f64,
-    /// The start time of each session, and the time of its slot 0.
-    origins: Vec<(u64, f64)>,
+    /// Wall times in increasing order, each with the run's slot and its elapsed fraction.
+    readings: Vec<(u64, f64)>,
 }
 
 impl SlotClock {
     pub fn estimate(entries: &[Entry], genesis: &Genesis) -> SlotClock {
         let slot_duration_us = genesis.slot_duration_ns as f64 / 1000.0;
-        let estimate_origin = |session: &[Entry]| {
-            // A status falls in the middle of its slot on average. The median ignores nodes with a clock fault.
-            let samples = iter_operations(session).filter_map(|operation| match operation.response {
-                Response::Status { slot, .. } if slot > 0 => {
-                    Some(operation.end_us as f64 - (slot as f64 + 0.5) * slot_duration_us)
+        let list_readings = |session| {
+            let readings = iter_operations(session).filter_map(|operation| match operation.response {
+                Response::Status { run_time_ms: Some(time_ms), .. } => {
+                    Some((operation.start_us.midpoint(operation.end_us), time_ms as f64 * 1000.0 / slot_duration_us))
                 }
                 _ => None,
             });
-            Some((iter_operations(session).next()?.start_us, Percentiles::compute(samples.collect())?.p50))
+            let readings: Vec<_> = readings.collect();
+            if readings.is_empty() {
+                estimate_wall_clock(session, slot_duration_us).unwrap_or_default()
+            } else {
+                readings
+            }
         };
-        let sessions = entries.split(|entry| matches!(entry, Entry::Session { .. }));
-        SlotClock { slot_duration_us, origins: sessions.filter_map(estimate_origin).collect() }
+        let mut readings: Vec<_> =
+            entries.split(|entry| matches!(entry, Entry::Session { .. })).flat_map(list_readings).collect();
+        readings.sort_by_key(|&(time_us, _)| time_us);
+        SlotClock { readings }
     }
 
     /// Returns the slot at `time_us`, with its elapsed fraction.
     pub fn get_slot(&self, time_us: u64) -> f64 {
-        let index = self.origins.partition_point(|&(start_us, _)| start_us <= time_us).saturating_sub(1);
-        self.origins.get(index).map_or(0.0, |(_, origin_us)| (time_us as f64 - origin_us) / self.slot_duration_us)
+        let (earlier, later) = self.readings.split_at(self.readings.partition_point(|&(at_us, _)| at_us <= time_us));
+        match (earlier.last(), later.first()) {
+            (Some(&(start_us, start)), Some(&(end_us, end))) => {
+                start + (end - start) * (time_us - start_us) as f64 / (end_us - start_us) as f64
+            }
+            (previous, next) => previous.or(next).map_or(0.0, |&(_, slot)| slot),
+        }
     }
+}
+
+/// Returns readings for the start and the end of a session whose statuses have no `run_time_ms`. It ran on the wall clock.
+fn estimate_wall_clock(session: &[Entry], slot_duration_us: f64) -> Option<Vec<(u64, f64)>> {
+    // A status falls in the middle of its slot on average. The median ignores nodes with a clock fault.
+    let origins_us = iter_operations(session).filter_map(|operation| match operation.response {
+        Response::Status { slot, .. } if slot > 0 => {
+            Some(operation.end_us as f64 - (slot as f64 + 0.5) * slot_duration_us)
+        }
+        _ => None,
+    });
+    let origin_us = Percentiles::compute(origins_us.collect())?.p50;
+    let start_us = iter_operations(session).map(|operation| operation.start_us).min()?;
+    let end_us = iter_operations(session).map(|operation| operation.end_us).max()?;
+    Some([start_us, end_us].map(|time_us| (time_us, (time_us as f64 - origin_us) / slot_duration_us)).into())
 }
 
 fn get_request_kind(request: &Request) -> &'static str {
@@ -84,4 +109,15 @@ pub fn measure_history(history: &History, report: &mut Report) {
     report.operation_count = iter_operations(history.entries).count();
     report.latencies_ms =
         latencies_ms.into_iter().filter_map(|(kind, samples)| Some((kind, Percentiles::compute(samples)?))).collect();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follows_a_clock_that_waits_and_then_skips() {
+        let clock = SlotClock { readings: vec![(1000, 1.0), (9000, 1.5), (10_000, 5.5)] };
+        assert_eq!([0, 5000, 9500, 20_000].map(|time_us| clock.get_slot(time_us)), [1.0, 1.25, 3.5, 5.5]);
+    }
 }
