@@ -90,8 +90,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     }
 
     let ClusterArguments { hosts, launcher, first_port, host_directory, host_timeout } = cluster;
-    ensure!(hosts.is_empty() || clock.is_none_or(|clock| clock == ClockMode::Wall), "several hosts need --clock wall");
-    let clock = if hosts.is_empty() { clock.unwrap_or_default() } else { ClockMode::Wall };
+    let clock = clock.unwrap_or(if hosts.is_empty() { ClockMode::Paced } else { ClockMode::Wall });
     let deployment = Deployment {
         clock,
         hosts,
@@ -102,7 +101,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         is_overload_allowed: allow_overload,
     };
     let prepared = PreparedRun::new(scenario.clone(), deployment, output.as_deref().unwrap_or(Path::new("runs")))?;
-    let description = format!("live on the {clock} clock, about {}", FormattedDuration(prepared.estimate_duration()));
+    let description = format!("live on the {} clock, about {}", clock, FormattedDuration(prepared.estimate_duration()));
     let run = NewRun::create(output.as_deref(), || create_directory(description))?;
     match drive_live(&run.directory, |options| prepared.run(&run.directory, options)) {
         Err(error) if error.is::<StartError>() => Err(run.discard(error)),

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 pub const HOLD_TIMEOUT: Nanos = 5 * SECOND;
 
 /// A longer gap between two scans means that the keeper itself was stopped, and counts as this much.
-const MAX_OBSERVED_INTERVAL: Nanos = 50 * MILLISECOND;
+pub(crate) const MAX_OBSERVED_INTERVAL: Nanos = 50 * MILLISECOND;
 
 /// The time between two scans while nodes work, and while the clock waits for the wall clock.
 const BUSY_SCAN_INTERVAL: Nanos = MILLISECOND / 20;
@@ -30,9 +30,18 @@ pub struct KeeperSettings {
 
 /// The earliest unfinished timestamps of a scan.
 #[derive(Clone, Copy)]
-struct Minima {
-    next_time: Nanos,
-    active_time: Nanos,
+pub(crate) struct Minima {
+    pub next_time: Nanos,
+    pub active_time: Nanos,
+}
+
+/// What the other hosts allow.
+#[derive(Clone, Copy)]
+pub(crate) struct RemoteLimits {
+    pub next_time: Nanos,
+    pub active_time: Nanos,
+    pub barrier: Nanos,
+    pub max_horizon: Nanos,
 }
 
 pub struct Keeper {
@@ -71,17 +80,34 @@ impl Keeper {
 
     /// Advances the clock as far as the nodes allow at the monotonic time `now`, and calls `wake_node` for each node
     /// that must run. Returns the time until the next call.
-    pub fn advance_clock(&mut self, now: Nanos, mut wake_node: impl FnMut(NodeId)) -> Nanos {
+    pub fn advance_clock(&mut self, now: Nanos, wake_node: impl FnMut(NodeId)) -> Nanos {
+        let (next_time, active_time, barrier, max_horizon) = [Nanos::MAX; 4].into();
+        self.advance_clock_within(RemoteLimits { next_time, active_time, barrier, max_horizon }, now, wake_node)
+    }
+
+    /// Lets a paced clock read `time` at the monotonic time `now`.
+    pub(crate) fn allow_time(&mut self, time: Nanos, now: Nanos) {
+        self.origin = self.origin.min(now - time);
+    }
+
+    pub(crate) fn advance_clock_within(
+        &mut self,
+        remote: RemoteLimits,
+        now: Nanos,
+        mut wake_node: impl FnMut(NodeId),
+    ) -> Nanos {
         let interval = (now - std::mem::replace(&mut self.scanned_at, now)).min(MAX_OBSERVED_INTERVAL);
         let table = self.table.clone();
         let (header, KeeperSettings { window, step, lookahead, is_paced, .. }) = (table.get_header(), self.settings);
         // The agent attaches a node, moves the barrier and confirms a command in that order, and they are read in reverse.
         let is_command_pending = header.applied_command_count.load(SeqCst) < header.added_command_count.load(SeqCst);
         let barrier = if is_command_pending { table.get_time() + 1 } else { header.barrier.load(SeqCst) };
-        let minima = self.scan_entries();
+        let (barrier, mut minima) = (barrier.min(remote.barrier), self.scan_entries());
+        minima.next_time = minima.next_time.min(remote.next_time);
+        minima.active_time = minima.active_time.min(remote.active_time);
 
         let pace = if is_paced { now - self.origin } else { Nanos::MAX };
-        let open_limit = minima.next_time.saturating_add(window).min(pace);
+        let open_limit = minima.next_time.saturating_add(window).min(pace).min(remote.max_horizon);
         let limit = open_limit.min(self.get_checker_limit(open_limit, interval));
         let horizon = (limit - limit.rem_euclid(step)).min(barrier - 1).max(table.get_time());
         self.record_slot_starts(horizon, now);
@@ -110,7 +136,7 @@ impl Keeper {
         if is_held || !is_paced { BUSY_SCAN_INTERVAL } else { IDLE_SCAN_INTERVAL.min(step) }
     }
 
-    fn scan_entries(&self) -> Minima {
+    pub(crate) fn scan_entries(&self) -> Minima {
         let earliest_change = &self.table.get_header().earliest_change.0;
         earliest_change.store(Nanos::MAX, SeqCst);
         let mut minima = Minima { next_time: Nanos::MAX, active_time: Nanos::MAX };
@@ -118,7 +144,7 @@ impl Keeper {
             minima.next_time = minima.next_time.min(next_time);
             minima.active_time = minima.active_time.min(active_time);
         };
-        for entry in self.table.get_entries() {
+        for (_, entry) in iter_entries(&self.table) {
             match entry.membership.load(SeqCst) {
                 membership::JOINING => include_times(entry.join_time.load(SeqCst), entry.join_time.load(SeqCst)),
                 membership::ATTACHED => {
@@ -186,6 +212,7 @@ impl Keeper {
     }
 }
 
+/// Iterates over the nodes of this host.
 fn iter_entries(table: &ClockTable) -> impl Iterator<Item = (NodeId, &Entry)> {
-    (0..).map(NodeId).zip(table.get_entries())
+    table.iter_host_nodes(table.get_host_index()).map(|node| (node, table.get_entry(node)))
 }

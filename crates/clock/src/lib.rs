@@ -3,12 +3,16 @@
 //! The processes of a host share one [`ClockTable`], which holds only timestamps and counts. Each node publishes, as a
 //! [`Participant`], the earliest timestamp that it has not finished. The [`Keeper`] takes their minimum, the
 //! *watermark*, and lets nodes handle inputs up to the *horizon*, which is at most one window later. A deadline waits
-//! for the *gate*: the time up to which no node can still send it a message. `docs/clock.md` is the manual.
+//! for the *gate*: the time up to which no node can still send it a message. On several hosts an [`Exchange`] wraps
+//! each keeper. `docs/clock.md` is the manual.
 
+mod exchange;
 mod keeper;
 mod participant;
+mod remote_messages;
 mod table;
 
+pub use exchange::{ClockReport, Exchange};
 pub use keeper::{HOLD_TIMEOUT, Keeper, KeeperSettings};
 pub use participant::{Participant, Wait};
 pub use table::ClockTable;

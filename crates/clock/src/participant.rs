@@ -4,6 +4,7 @@
 //! the recipient's entry before it sends it, and the recipient keeps that time until it has received as many messages
 //! as were announced.
 
+use crate::remote_messages::Receipts;
 use crate::table::{ClockTable, Entry, membership};
 use slotsim_types::{Nanos, NodeId};
 use std::sync::Arc;
@@ -23,14 +24,18 @@ pub enum Wait {
 pub struct Participant {
     table: Arc<ClockTable>,
     node: NodeId,
+    /// The messages from this host, and those from each other host.
     received_count: u64,
+    remote_receipts: Vec<Receipts>,
+    reconnection_count: u64,
     /// The earliest arrival among announced messages, until all of them have been received.
     inbox_time: Nanos,
 }
 
 impl Participant {
     pub fn new(table: Arc<ClockTable>, node: NodeId) -> Participant {
-        Participant { table, node, received_count: 0, inbox_time: Nanos::MAX }
+        let remote_receipts = vec![Receipts::default(); table.get_host_count()];
+        Participant { table, node, received_count: 0, remote_receipts, reconnection_count: 0, inbox_time: Nanos::MAX }
     }
 
     pub fn get_table(&self) -> &Arc<ClockTable> {
@@ -55,8 +60,13 @@ impl Participant {
         entry.active_time.store(time, SeqCst);
         entry.inbox_time.store(Nanos::MAX, SeqCst);
         let announced_count = entry.announced_count.load(SeqCst);
+        let sources = self.table.get_sources(self.node).iter();
+        let sequences: Vec<_> = sources.map(|source| source.announced_sequence.load(SeqCst)).collect();
         entry.membership.compare_exchange(previous, membership::ATTACHED, SeqCst, SeqCst).ok()?;
         (self.received_count, self.inbox_time) = (announced_count, Nanos::MAX);
+        for (receipts, sequence) in self.remote_receipts.iter_mut().zip(sequences) {
+            receipts.skip_to_sequence(sequence);
+        }
         Some(if previous == membership::RELEASED { self.hold_current_time() } else { time })
     }
 
@@ -83,15 +93,29 @@ impl Participant {
     }
 
     /// Reserves `byte_count` bytes of the datagram buffer of `recipient`. Returns false if more than `capacity` would
-    /// be unread, so that the kernel might drop the datagram.
+    /// be unread, so that the kernel might drop the datagram. A node of another host reads its sockets at once.
     pub fn reserve_datagram_space(&self, recipient: NodeId, byte_count: u64, capacity: u64) -> bool {
-        self.table.get_entry(recipient).unread_datagram_bytes.fetch_add(byte_count, SeqCst) + byte_count <= capacity
+        self.table.find_remote_host(recipient).is_some()
+            || self.table.get_entry(recipient).unread_datagram_bytes.fetch_add(byte_count, SeqCst) + byte_count
+                <= capacity
     }
 
-    /// Must precede the sending of each message.
-    pub fn announce_message(&self, recipient: NodeId, arrival: Nanos) {
-        self.table.get_entry(recipient).announced_count.fetch_add(1, SeqCst);
+    /// Must precede the sending of each message. Returns the sequence number that the message must carry.
+    pub fn announce_message(&self, recipient: NodeId, arrival: Nanos) -> u64 {
+        let sequence = self.table.get_entry(recipient).announced_count.fetch_add(1, SeqCst) + 1;
         self.request_read(recipient, arrival);
+        sequence
+    }
+
+    /// Returns the hosts that have restarted or were cut off since the previous call, so that connections to them
+    /// would lose or delay messages.
+    pub fn take_reconnected_hosts(&mut self) -> Vec<usize> {
+        let count = self.table.get_header().reconnection_count.load(SeqCst);
+        if std::mem::replace(&mut self.reconnection_count, count) == count {
+            return Vec::new();
+        }
+        let sources = self.table.get_sources(self.node).iter().enumerate();
+        sources.filter(|(_, source)| source.needs_reconnection.swap(false, SeqCst)).map(|(index, _)| index).collect()
     }
 
     /// Makes `recipient` read its sockets by `time`, and hold the clock until it has every announced message.
@@ -115,14 +139,28 @@ impl Participant {
         self.inbox_time = self.inbox_time.min(taken.unwrap_or(Nanos::MAX));
     }
 
-    /// Counts messages that the node has taken from its sockets.
-    pub fn record_receipts(&mut self, message_count: usize) {
+    /// Counts the messages that the node has taken from its sockets, given as their senders and sequence numbers.
+    pub fn record_receipts(&mut self, messages: impl IntoIterator<Item = (NodeId, u64)>) {
+        for (sender, sequence) in messages {
+            match self.table.find_remote_host(sender) {
+                Some(host_index) => self.remote_receipts[host_index].record_sequence(sequence),
+                None => self.received_count += 1,
+            }
+        }
         let announced_count = self.get_entry().announced_count.load(SeqCst);
         // There is a surplus if messages arrive that an attachment has written off.
-        self.received_count = announced_count.min(self.received_count + message_count as u64);
-        if self.received_count == announced_count {
+        self.received_count = announced_count.min(self.received_count);
+        if self.is_missing_message() && self.received_count == announced_count && self.has_remote_messages() {
             self.inbox_time = Nanos::MAX;
         }
+    }
+
+    /// Returns whether every message that another host has announced was received or written off.
+    fn has_remote_messages(&mut self) -> bool {
+        self.table.get_sources(self.node).iter().zip(&mut self.remote_receipts).all(|(source, receipts)| {
+            receipts.skip_to_sequence(source.written_off_sequence.load(SeqCst))
+                >= source.announced_sequence.load(SeqCst)
+        })
     }
 
     /// Returns whether an announced message holds the clock until the sockets deliver it.

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 /// The table keeps the wall time at which each of this many recent slots began.
 pub(crate) const SLOT_HISTORY_LENGTH: usize = 256;
@@ -32,6 +32,12 @@ pub(crate) struct Header {
     pub added_command_count: AtomicU64,
     pub applied_command_count: AtomicU64,
     pub forced_release_count: AtomicU64,
+    /// Increases after `needs_reconnection` of any [`Source`] was set.
+    pub reconnection_count: AtomicU64,
+    /// These three never change. Node `i` runs on host `i` modulo `host_count`.
+    node_count: AtomicUsize,
+    host_count: AtomicUsize,
+    host_index: AtomicUsize,
     /// The earliest time that a node has put into any entry since the keeper's scan began. The scan may have passed
     /// that entry already.
     pub earliest_change: Padded<AtomicI64>,
@@ -72,6 +78,15 @@ pub(crate) struct Entry {
     pub unread_datagram_bytes: AtomicU64,
 }
 
+/// What another host has sent to a node of this one.
+#[repr(C)]
+pub(crate) struct Source {
+    pub announced_sequence: AtomicU64,
+    /// The messages up to this one hold nothing.
+    pub written_off_sequence: AtomicU64,
+    pub needs_reconnection: AtomicBool,
+}
+
 /// A mapping of a host's clock. It lives in memory only, for as long as any process has it open.
 #[derive(Debug)]
 pub struct ClockTable {
@@ -88,14 +103,27 @@ impl PartialEq for ClockTable {
 impl ClockTable {
     /// Creates a stopped clock that reads `start_time`, with every node detached.
     pub fn create(node_count: usize, start_time: Nanos) -> io::Result<ClockTable> {
+        ClockTable::create_for_host(node_count, (0, 1), start_time)
+    }
+
+    /// The same for host `host_index` of `host_count`, in a run of `node_count` nodes.
+    pub fn create_for_host(
+        node_count: usize,
+        (host_index, host_count): (usize, usize),
+        start_time: Nanos,
+    ) -> io::Result<ClockTable> {
         let file = File::from(memfd_create("slotsim-clock", MFdFlags::MFD_CLOEXEC)?);
-        file.set_len((ENTRY_OFFSET + node_count * size_of::<Entry>()) as u64)?;
+        let source_bytes = node_count.next_multiple_of(host_count) * size_of::<Source>();
+        file.set_len((ENTRY_OFFSET + node_count * size_of::<Entry>() + source_bytes) as u64)?;
         let table = ClockTable { memory: MmapRaw::map_raw(&file)?, file };
         let header = table.get_header();
         for time in [&header.horizon, &header.gate, &header.watermark, &header.barrier] {
             time.store(start_time, SeqCst);
         }
         header.checker_limit.store(Nanos::MAX, SeqCst);
+        header.node_count.store(node_count, SeqCst);
+        header.host_count.store(host_count, SeqCst);
+        header.host_index.store(host_index, SeqCst);
         table.get_entries().iter().for_each(|entry| entry.inbox_time.store(Nanos::MAX, SeqCst));
         Ok(table)
     }
@@ -121,13 +149,45 @@ impl ClockTable {
     }
 
     pub(crate) fn get_entries(&self) -> &[Entry] {
-        let count = (self.memory.len() - ENTRY_OFFSET) / size_of::<Entry>();
+        let count =
+            self.get_header().node_count.load(SeqCst).min((self.memory.len() - ENTRY_OFFSET) / size_of::<Entry>());
         // SAFETY: as for the header; `ENTRY_OFFSET` keeps the alignment, and `count` entries fit after it.
         unsafe { std::slice::from_raw_parts(self.memory.as_ptr().add(ENTRY_OFFSET).cast(), count) }
     }
 
     pub(crate) fn get_entry(&self, node: NodeId) -> &Entry {
         &self.get_entries()[node.as_usize()]
+    }
+
+    /// Returns the sources of the local node `node`, indexed by host.
+    pub(crate) fn get_sources(&self, node: NodeId) -> &[Source] {
+        let offset = ENTRY_OFFSET + size_of_val(self.get_entries());
+        let count = (self.memory.len() - offset) / size_of::<Source>();
+        // SAFETY: as for the entries, which the sources follow.
+        let sources: &[Source] = unsafe { std::slice::from_raw_parts(self.memory.as_ptr().add(offset).cast(), count) };
+        &sources[node.as_usize() - self.get_host_index()..][..self.get_host_count()]
+    }
+
+    pub fn get_host_count(&self) -> usize {
+        self.get_header().host_count.load(SeqCst)
+    }
+
+    pub(crate) fn get_host_index(&self) -> usize {
+        self.get_header().host_index.load(SeqCst)
+    }
+
+    /// Returns the index of the host of `node`, unless that is this host.
+    pub fn find_remote_host(&self, node: NodeId) -> Option<usize> {
+        Some(node.as_usize() % self.get_host_count()).filter(|&index| index != self.get_host_index())
+    }
+
+    pub(crate) fn iter_host_nodes(&self, host_index: usize) -> impl Iterator<Item = NodeId> + use<> {
+        (host_index as u32..self.get_entries().len() as u32).step_by(self.get_host_count()).map(NodeId)
+    }
+
+    /// Moves a table that no keeper advances, and that only mirrors other hosts' clocks, forward to `time`.
+    pub fn mirror_time(&self, time: Nanos) {
+        self.get_header().horizon.fetch_max(time, SeqCst);
     }
 
     /// Returns the clock's reading. No node has handled a later input.
@@ -153,6 +213,10 @@ impl ClockTable {
     /// Stops the clock until [`ClockTable::set_applied_command_count`] has reached `count`.
     pub fn set_added_command_count(&self, count: usize) {
         self.get_header().added_command_count.store(count as u64, SeqCst);
+    }
+
+    pub fn get_applied_command_count(&self) -> usize {
+        self.get_header().applied_command_count.load(SeqCst) as usize
     }
 
     pub fn set_applied_command_count(&self, count: usize) {

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use slotsim_clock::ClockTable;
+use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_node::Genesis;
 use slotsim_results::{EngineReport, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
@@ -56,10 +56,20 @@ struct ObservedHosts {
 
 impl Coordinator<'_> {
     /// Runs `plan` to its end. Without a `launcher`, the user starts the hosts that the plan names.
-    pub fn run_plan(mut self, plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
+    pub fn run_plan(mut self, mut plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
+        if let Some(fleet) = self.fleet.as_ref().filter(|_| plan.clock != ClockMode::Wall) {
+            plan.clock_table = Some(fleet.clock_mirror.clone());
+            self.update_checker_limit(&plan);
+        }
         let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone())?;
         let config = self.genesis.config.clone();
-        serve_fault_changes(shared_plan.clone(), self.scenario.clone(), config, self.faults.clone())?;
+        serve_fault_changes(
+            shared_plan.clone(),
+            self.scenario.clone(),
+            config,
+            self.faults.clone(),
+            self.fleet.clone(),
+        )?;
         // A power loss can leave a report empty.
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
@@ -68,7 +78,10 @@ impl Coordinator<'_> {
         let fleet = self.fleet.clone();
         let result = self.run_hosts(&shared_plan, &mut hosts).and_then(|has_ended| {
             // Several hosts may have run for longer than any coordinator.
-            let clock_seconds = hosts.states.iter().map(|state| state.time).max().unwrap_or(0) as f64 / SECOND as f64;
+            let get_duration = |state: &HostState| {
+                if plan.clock == ClockMode::Wall { state.time } else { state.measured_wall_duration }
+            };
+            let clock_seconds = hosts.states.iter().map(get_duration).max().unwrap_or(0) as f64 / SECOND as f64;
             let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
             let report = create_engine_report(&self.genesis.config, &hosts.states);
             let wall_seconds = if fleet.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
@@ -150,11 +163,11 @@ impl Coordinator<'_> {
             None if self.fleet.is_some() => -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
             None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
         };
-        let table = hosts.states[0].clock_table_path.as_deref().map(ClockTable::open).transpose();
-        let table = table.context("cannot open the protocol clock")?.map(Arc::new);
+        let path = hosts.states[0].clock_table_path.as_deref().filter(|_| self.fleet.is_none());
+        let table = path.map(ClockTable::open).transpose().context("cannot open the protocol clock")?.map(Arc::new);
         table.iter().for_each(|table| table.set_checker_limit(table.get_time()));
         shared_plan.update(|plan| {
-            plan.clock_table = table;
+            plan.clock_table = table.or(plan.clock_table.take());
             plan.start_clock(&self.layout, start_time)
         })?;
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
@@ -176,14 +189,14 @@ impl Coordinator<'_> {
         while !self.is_interrupted() {
             let slot = self.check.get_open_slot();
             let slot_end = config.get_slot_start(slot + 1);
-            if let Some(table) = &plan.clock_table {
-                table.set_checker_limit(config.get_slot_start(slot + MAX_UNCHECKED_SLOTS));
+            self.update_checker_limit(plan);
+            if let Some(table) = plan.clock_table.as_ref().filter(|_| self.fleet.is_none()) {
                 // The clock stops with the agent.
                 if table.get_watermark() < slot_end && !hosts.hosts.have_stopped()? {
                     sleep(CLOCK_POLL_INTERVAL);
                     continue;
                 }
-            } else if plan.get_time() < Some(slot_end + lag) {
+            } else if plan.clock == ClockMode::Wall && plan.get_time() < Some(slot_end + lag) {
                 sleep(POLL_INTERVAL);
                 continue;
             }
@@ -208,6 +221,16 @@ impl Coordinator<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Lets the protocol clock run [`MAX_UNCHECKED_SLOTS`] beyond the start of the open slot.
+    fn update_checker_limit(&self, plan: &Plan) {
+        let time = self.genesis.config.get_slot_start(self.check.get_open_slot() + MAX_UNCHECKED_SLOTS);
+        match (&plan.clock_table, &self.fleet) {
+            (Some(_), Some(fleet)) => fleet.checker_limit.lock().time = time + MIN_CHECK_LAG,
+            (Some(table), None) => table.set_checker_limit(time),
+            (None, _) => {}
+        }
     }
 
     fn read_host_states(&mut self, ObservedHosts { hosts, states }: &mut ObservedHosts) -> Result<()> {

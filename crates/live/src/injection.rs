@@ -10,6 +10,7 @@ use slotsim_types::{Config, MILLISECOND, Nanos};
 use crate::fault_socket::{send_request, serve_requests};
 use crate::layout::Layout;
 use crate::plan::Plan;
+use crate::remote::Fleet;
 
 /// Time for a command to reach every node.
 const DELIVERY_TIME: Nanos = 200 * MILLISECOND;
@@ -50,17 +51,23 @@ pub fn serve_fault_changes(
     scenario: Scenario,
     config: Arc<Config>,
     faults: SharedFaultSchedule,
+    fleet: Option<Arc<Fleet>>,
 ) -> Result<()> {
     serve_requests(&plan.layout.get_control_directory(), move |change: FaultChange| {
         let Plan { clock_table, fault_commands, .. } = plan.get_copy();
-        let set_command_count = |count| clock_table.iter().for_each(|table| table.set_added_command_count(count));
+        let set_command_count = |count| match &fleet {
+            Some(fleet) => fleet.checker_limit.lock().fault_command_count = count,
+            None => clock_table.iter().for_each(|table| table.set_added_command_count(count)),
+        };
         set_command_count(fault_commands.len() + 1);
         let result = plan.update(|plan| {
             let now =
                 plan.get_time().filter(|_| !plan.is_stop_requested).context("the cluster is starting or stopping")?;
             // Builders read the faults of a slot when they bid for it.
             let delivery_time = if plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
-            let time = (now + delivery_time + config.timing.bid_cutoff).max(config.timing.slot_duration);
+            // Until they have the command, several hosts run on to the checker's limit.
+            let limit = fleet.as_ref().map_or(0, |fleet| fleet.checker_limit.lock().time);
+            let time = ((now + delivery_time).max(limit) + config.timing.bid_cutoff).max(config.timing.slot_duration);
             let command = FaultCommand { time, change };
             plan.fault_commands.push(command.clone());
             plan.create_fault_schedule(&scenario)?;

@@ -37,6 +37,10 @@ impl Layout {
         self.root.join("genesis.json")
     }
 
+    pub fn get_time_bound_path(&self) -> PathBuf {
+        self.root.join("time-bound.json")
+    }
+
     pub fn get_bundle_path(&self) -> PathBuf {
         self.root.join("bundle.json")
     }

@@ -42,7 +42,7 @@ pub struct Plan {
     pub genesis_unix_nanos: Option<i64>,
     #[serde(default = "get_unrecorded_clock")]
     pub clock: ClockMode,
-    /// The protocol clock, in the processes of the machine that has it.
+    /// The protocol clock, in the processes of a host. The coordinator of several hosts has a mirror of their clocks.
     #[serde(skip)]
     pub clock_table: Option<Arc<ClockTable>>,
     pub is_stop_requested: bool,
@@ -170,12 +170,12 @@ impl Plan {
         self.is_stop_requested || self.get_time() >= Some(self.get_end_time(config, scenario))
     }
 
-    /// Returns the time on the slot clock; `None` until the start time is chosen.
+    /// Returns the time on the slot clock; `None` until the start time is chosen and the protocol clock is open.
     pub fn get_time(&self) -> Option<Nanos> {
-        self.genesis_unix_nanos.map(|genesis| match &self.clock_table {
+        self.genesis_unix_nanos.and_then(|genesis| match &self.clock_table {
             // The watermark is the greater only at the agent's barrier.
-            Some(table) => table.get_time().max(table.get_watermark()),
-            None => get_unix_nanos() - genesis,
+            Some(table) => Some(table.get_time().max(table.get_watermark())),
+            None => (self.clock == ClockMode::Wall).then(|| get_unix_nanos() - genesis),
         })
     }
 }

@@ -101,17 +101,31 @@ impl Network {
         if arrival == Err(DropCause::QueueFull) {
             *self.queue_drop_counts.entry(message.get_retrieval_slot()).or_default() += 1;
         }
-        let stamp = arrival.ok().map(|arrival| Stamp { arrival, host_delay });
+        let Ok(arrival) = arrival else {
+            counters.dropped_messages.inc_by(1);
+            return;
+        };
         // On the protocol clock the recipient sleeps until the arrival, so its datagram buffer could overflow.
         let participant = self.participant.as_ref();
         let reserve_space = |byte_count, capacity| {
             participant.is_none_or(|participant| participant.reserve_datagram_space(to, byte_count, capacity))
         };
-        match stamp.filter(|&stamp| self.transport.queue_message((to, message), stamp, now, reserve_space)) {
-            Some(stamp) => {
-                participant.into_iter().for_each(|participant| participant.announce_message(to, stamp.arrival))
-            }
-            None => _ = counters.dropped_messages.inc_by(1),
+        // A frame to another host contains the number of its announcement, so that cannot wait until it is queued.
+        let remote = participant.filter(|participant| participant.get_table().find_remote_host(to).is_some());
+        let sequence = remote.map_or(0, |participant| participant.announce_message(to, arrival));
+        if !self.transport.queue_message((to, message), Stamp { arrival, host_delay, sequence }, now, reserve_space) {
+            counters.dropped_messages.inc_by(1);
+        } else if let Some(participant) = participant.filter(|_| remote.is_none()) {
+            participant.announce_message(to, arrival);
+        }
+    }
+
+    /// Closes the connections to hosts that have restarted or were cut off. Panics on the wall clock.
+    pub fn close_stale_connections(&mut self) {
+        let hosts = self.get_participant_mut().take_reconnected_hosts();
+        if !hosts.is_empty() {
+            let host_count = self.get_participant().get_table().get_host_count();
+            self.transport.close_connections(|peer| hosts.contains(&(peer.as_usize() % host_count)));
         }
     }
 
@@ -125,8 +139,10 @@ impl Network {
     }
 
     /// Must follow each read of the sockets.
-    pub fn record_receipts(&mut self, message_count: usize) {
-        self.participant.iter_mut().for_each(|participant| participant.record_receipts(message_count));
+    pub fn record_receipts(&mut self, received: &[Received]) {
+        if let Some(participant) = &mut self.participant {
+            participant.record_receipts(received.iter().map(|item| (item.envelope.from, item.envelope.stamp.sequence)));
+        }
     }
 
     /// Counts a message toward [`MAX_HELD_BYTES`] until it leaves the downlink, or drops it.

@@ -10,6 +10,7 @@ use slotsim_clock::Wait;
 use slotsim_types::Nanos;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 /// Indices of the descriptors that the loop waits for. The timer is at 0.
 const NOTIFIER_INDEX: usize = 1;
@@ -48,7 +49,7 @@ impl Waiter {
 
     fn wait_on_wall_clock(&mut self, driver: &mut Driver) -> io::Result<Limits> {
         let now = driver.clock.get_time();
-        let send_time = driver.process.network.transport.get_resume_time().unwrap_or(Nanos::MAX);
+        let send_time = driver.process.network.transport.get_pacing_delay().map_or(Nanos::MAX, |delay| now + delay);
         let wake_time = driver.queue.get_wake_time().min(send_time);
         let should_block = wake_time > now && !driver.process.control.has_buffered_command();
         let expiry = clock::convert_to_unix(wake_time);
@@ -66,7 +67,8 @@ impl Waiter {
     }
 
     /// Senders announce each message with its timestamp, so the node sleeps until the keeper finds an input due. It
-    /// watches the sockets only while the kernel has not taken or delivered a message.
+    /// watches the sockets only while the kernel has not taken or delivered a message, or if other hosts send to it,
+    /// which cannot reserve space in its buffers.
     fn wait_on_protocol_clock(&mut self, driver: &mut Driver) -> io::Result<Limits> {
         let (jobs, queue, resume_time) = (&driver.jobs, &driver.queue, driver.resume_time);
         let next_time = queue.get_next_time().min(jobs.get_next_time()).max(resume_time);
@@ -80,9 +82,15 @@ impl Waiter {
             participant.request_read(peer, driver.now);
             has_unsent_frames = true;
         }
-        participant.publish_times(next_time, active_time);
-        if let Some(wait) = wait.filter(|_| !driver.process.control.has_buffered_command()) {
-            let should_watch_sockets = has_unsent_frames || (participant.is_missing_message() && wait != Wait::Worker);
+        let pacing_delay = network.transport.get_pacing_delay();
+        // No fault may end the node before its announced datagrams have left.
+        participant.publish_times(pacing_delay.map_or(next_time, |_| next_time.min(driver.now)), active_time);
+        if let Some(delay) = wait.and(pacing_delay) {
+            std::thread::sleep(Duration::from_nanos(delay as u64));
+        } else if let Some(wait) = wait.filter(|_| !driver.process.control.has_buffered_command()) {
+            let should_watch_sockets = has_unsent_frames
+                || participant.get_table().get_host_count() > 1
+                || (participant.is_missing_message() && wait != Wait::Worker);
             let descriptor_count = if should_watch_sockets { self.descriptors.len() } else { TRANSPORT_INDEX };
             participant.begin_wait(wait);
             sys::poll_descriptors(&mut self.descriptors[..descriptor_count], true)?;
@@ -91,6 +99,7 @@ impl Waiter {
         driver.poll_attachment();
         let limits = driver.get_protocol_limits();
         driver.process.network.get_participant_mut().take_announcements();
+        driver.process.network.close_stale_connections();
         sys::poll_descriptors(&mut self.descriptors, false)?;
         self.receive_messages(driver)?;
         Ok(limits)

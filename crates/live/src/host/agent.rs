@@ -15,7 +15,6 @@ use slotsim_clock::get_monotonic_time;
 use slotsim_scenario::{Scenario, TimedNodeAction};
 use slotsim_types::{MILLISECOND, Nanos, NodeId, derive_random};
 
-use super::clock::ProtocolClock;
 use super::jobs::{JobContext, NodeProcess};
 use super::node::{ExitCause, HostedNode, NodeState, RestartBlocker, RunningNode};
 use super::reporter::Report;
@@ -42,6 +41,7 @@ pub enum AgentEvent {
     ChildChanged,
     BarrierReached,
     StopRequested,
+    Failed(anyhow::Error),
 }
 
 pub struct Agent {
@@ -70,9 +70,9 @@ pub struct Agent {
 
 impl Agent {
     pub fn new(
-        mut context: JobContext,
+        context: JobContext,
         scenario: Scenario,
-        mut plan: Plan,
+        plan: Plan,
         host_index: usize,
         coordinator_pid: Option<Pid>,
         event_sender: Sender<AgentEvent>,
@@ -82,9 +82,6 @@ impl Agent {
         let late_start_time = plan.get_time().filter(|&time| time >= 0);
         let active_at = late_start_time.or(plan.interrupted_at);
         let ids = plan.list_host_nodes(&context.config, host_index);
-        context.clock =
-            ProtocolClock::create(&context.config, &scenario, &plan, &ids).context("cannot create the clock")?;
-        plan.clock_table = context.clock.as_ref().map(|clock| clock.table.clone());
         let clock_table_path = plan.clock_table.as_ref().map(|table| table.get_path());
         let mut nodes: BTreeMap<_, _> =
             ids.into_iter().map(|id| (id, HostedNode::new(id, active_at.is_some()))).collect();
@@ -252,6 +249,7 @@ impl Agent {
             AgentEvent::ClockMeasured(figures) => self.state.clock = Some(figures?),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
             AgentEvent::StopRequested => self.begin_stop()?,
+            AgentEvent::Failed(error) => return Err(error),
         }
         Ok(())
     }

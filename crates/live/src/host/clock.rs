@@ -5,9 +5,9 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -26,18 +26,22 @@ const STEP_DIVISOR: Nanos = 600;
 
 pub struct ProtocolClock {
     pub table: Arc<ClockTable>,
-    settings: KeeperSettings,
+    pub settings: KeeperSettings,
+    /// Set when the clock starts, for the keeper of one of several hosts.
+    pub start_signal: OnceLock<()>,
     notifiers: BTreeMap<NodeId, Notifier>,
+    has_peers: bool,
     is_stopped: AtomicBool,
 }
 
 impl ProtocolClock {
-    /// Returns a clock that stands at the start of this attempt; `None` for a run on the wall clock.
+    /// Returns a clock that stands at the start of this attempt or at a later `min_time`; `None` for a run on the wall clock.
     pub fn create(
         config: &Config,
         scenario: &Scenario,
         plan: &Plan,
-        nodes: &[NodeId],
+        host_index: usize,
+        min_time: Nanos,
     ) -> io::Result<Option<Arc<Self>>> {
         if plan.clock == ClockMode::Wall {
             return Ok(None);
@@ -50,10 +54,19 @@ impl ProtocolClock {
             lookahead: scenario.get_topology().get_min_latency(),
             is_paced: plan.clock == ClockMode::Paced,
         };
-        let start_time = config.get_slot_start(plan.get_start_slot(config));
-        let table = Arc::new(ClockTable::create(config.get_node_count(), start_time)?);
+        let start_time = config.get_slot_start(plan.get_start_slot(config)).max(min_time);
+        let table =
+            ClockTable::create_for_host(config.get_node_count(), (host_index, plan.get_host_count()), start_time);
+        let (table, nodes) = (Arc::new(table?), plan.list_host_nodes(config, host_index));
         let notifiers = nodes.iter().map(|&node| Ok((node, Notifier::new()?))).collect::<io::Result<_>>()?;
-        Ok(Some(Arc::new(ProtocolClock { table, settings, notifiers, is_stopped: AtomicBool::new(false) })))
+        Ok(Some(Arc::new(ProtocolClock {
+            table,
+            settings,
+            notifiers,
+            has_peers: !plan.hosts.is_empty(),
+            start_signal: OnceLock::new(),
+            is_stopped: AtomicBool::new(false),
+        })))
     }
 
     /// Makes the process of `command` inherit the descriptor that wakes `node`.
@@ -71,20 +84,37 @@ impl ProtocolClock {
 
     /// Starts the keeper, which sends an event whenever the clock has reached the agent's barrier.
     pub fn start_keeper(self: &Arc<Self>, events: Sender<AgentEvent>) -> io::Result<()> {
+        if self.has_peers {
+            self.start_signal.get_or_init(|| ());
+            return Ok(());
+        }
         let clock = self.clone();
         let run = move || {
             let mut keeper = Keeper::new(clock.table.clone(), clock.settings, get_monotonic_time());
             let mut reported_barrier = None;
-            while !clock.is_stopped.load(Ordering::Relaxed) {
-                let delay = keeper.advance_clock(get_monotonic_time(), |node| clock.notifiers[&node].set_readable());
-                let barrier = clock.table.find_reached_barrier();
-                if barrier.is_some() && std::mem::replace(&mut reported_barrier, barrier) != barrier {
-                    let _ = events.send(AgentEvent::BarrierReached);
-                }
+            while !clock.is_stopped() {
+                let delay = keeper.advance_clock(get_monotonic_time(), |node| clock.wake_node(node));
+                clock.report_reached_barrier(&mut reported_barrier, &events);
                 thread::sleep(Duration::from_nanos(delay as u64));
             }
         };
         thread::Builder::new().name("keeper".into()).spawn(run).map(drop)
+    }
+
+    pub fn wake_node(&self, node: NodeId) {
+        self.notifiers[&node].set_readable();
+    }
+
+    /// Sends an event if the clock has reached a barrier other than `reported_barrier`, and updates that.
+    pub fn report_reached_barrier(&self, reported_barrier: &mut Option<Nanos>, events: &Sender<AgentEvent>) {
+        let barrier = self.table.find_reached_barrier();
+        if barrier.is_some() && std::mem::replace(reported_barrier, barrier) != barrier {
+            let _ = events.send(AgentEvent::BarrierReached);
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
     }
 
     pub fn stop_keeper(&self) {

@@ -7,6 +7,7 @@ use slotsim_results::Measurement;
 use slotsim_types::{Nanos, NodeId};
 
 use super::jobs::JobContext;
+use super::time_bound::read_time_bound;
 use crate::plan::{HostPhase, HostState, Restart};
 
 const READ_ENTRY_LIMIT: usize = 1024;
@@ -35,7 +36,9 @@ impl Interruption {
         };
         let log_end_times: Vec<_> = nodes.par_iter().map(read_end_time).collect::<Result<_>>()?;
         let time = log_end_times.iter().map(|&(_, time)| time).fold(state.time, Nanos::max);
-        Ok(Interruption { time, log_end_times, is_orderly: state.phase == HostPhase::Stopped })
+        let is_orderly = state.phase == HostPhase::Stopped;
+        let time = if is_orderly { time } else { time.max(read_time_bound(&context.layout)?) };
+        Ok(Interruption { time, log_end_times, is_orderly })
     }
 
     /// Records the end of every node in its event log, no earlier than the checker still reads.

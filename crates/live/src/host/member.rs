@@ -1,18 +1,23 @@
 //! One of several hosts: the host agent, with the services that connect it to the rest of the run.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use slotsim_node::EventLogWriter;
 
 use super::Host;
 use super::agent::AgentEvent;
+use super::cluster_keeper::ClusterKeeper;
 use super::directory::HostDirectory;
 use super::interruption::Interruption;
+use super::jobs::JobContext;
+use super::time_bound::read_time_bound;
 use crate::layout::{Durability, write_json};
 use crate::plan::{HostPhase, HostState, Plan};
 use crate::preflight::{self, Preflight};
@@ -40,6 +45,17 @@ pub fn run_cluster_host(
         .with_context(|| format!("on host {host_index}"))
 }
 
+/// Waits until `is_met` accepts the plan. Returns false if a stop is requested first.
+fn wait_unless_stopped(plan: &Mutex<Plan>, is_met: impl Fn(&Plan) -> bool) -> bool {
+    while !is_met(&plan.lock()) {
+        if plan.lock().is_stop_requested {
+            return false;
+        }
+        sleep(POLL_INTERVAL);
+    }
+    true
+}
+
 fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
     let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
     let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
@@ -56,22 +72,29 @@ fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linge
     directory.check_data(&plan)?;
 
     let (scenario, nodes) = (parse_scenario(&bundle.genesis.scenario)?, plan.list_host_nodes(config, host_index));
-    let late_start_time = plan.get_time().filter(|&time| time >= 0);
     let first_time = match plan.get_pending_restart() {
         Some(restart) => directory.read_stored_time()?.max(restart.watermark),
-        None => late_start_time.unwrap_or(0),
+        None => plan.get_time().map_or_else(|| directory.read_stored_time(), |time| Ok(time.max(0)))?,
     };
     let preflight = Preflight::estimate(&scenario, &nodes, config.get_slot_at(first_time), &directory.root)?;
     preflight.check_requirements(plan.is_overload_allowed)?;
 
     let layout = directory.create_layout()?;
-    let host = Host::open(layout.clone(), host_index, bundle.genesis.clone())?;
+    let mut host = Host::open(layout.clone(), host_index, bundle.genesis.clone())?;
     directory.unpack_bundle(&layout, &plan)?;
     write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
-    // Both also truncate the event logs that a power loss has torn, before the service reads them.
-    if let Some(time) = late_start_time.filter(|_| !plan.has_ended(config, &scenario)) {
-        nodes.par_iter().try_for_each(|&node| host.context.record_host_restart(node, time))?;
+    // Both truncate the event logs that a power loss has torn, before the service reads them.
+    let is_late = plan.genesis_unix_nanos.is_some();
+    if is_late {
+        let open_log = |&node| EventLogWriter::open(&layout.get_node_arguments(config, node).event_log).map(drop);
+        nodes.par_iter().try_for_each(open_log)?;
     }
+    let record_restart = |context: &JobContext, plan: &Plan| {
+        let time = plan.get_time().filter(|&time| is_late && time >= 0 && !plan.has_ended(config, &scenario));
+        time.map_or(Ok(()), |time| nodes.par_iter().try_for_each(|&node| context.record_host_restart(node, time)))
+    };
+    // The time of the protocol clock is known only further down.
+    record_restart(&host.context, &plan)?;
     let state = HostState::read(&layout, host_index)?;
     let interruption =
         plan.get_pending_restart().map(|_| Interruption::read(&host.context, &nodes, &state)).transpose()?;
@@ -82,22 +105,38 @@ fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linge
         last_active_time: interruption.as_ref().map(|interruption| interruption.time),
         ..HostReport::default()
     }));
-    let service = DataService::start(cluster, (&layout, config), host_index, shared_plan.clone(), report.clone())
-        .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
+    let (report_sender, reports) = mpsc::channel();
+    let service = DataService::start(
+        cluster,
+        (&layout, config, &scenario),
+        host_index,
+        shared_plan.clone(),
+        report.clone(),
+        report_sender,
+    )
+    .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
     let event_sender = host.event_sender.clone();
-    follower.start_following(layout, move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
+    follower
+        .start_following(layout.clone(), move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
     if let Some((interruption, restart)) = interruption.zip(plan.get_pending_restart()) {
         let is_pending =
             |plan: &Plan| plan.restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending);
-        while is_pending(&shared_plan.lock()) {
-            if shared_plan.lock().is_stop_requested {
-                return Ok(());
-            }
-            sleep(POLL_INTERVAL);
+        if !wait_unless_stopped(&shared_plan, |plan| !is_pending(plan)) {
+            return Ok(());
         }
         interruption.record_outages(&host.context, restart, host_index)?;
     }
-    let plan = shared_plan.lock().clone();
+    let mut plan = shared_plan.lock().clone();
+    host.create_clock(&mut plan, if is_late { read_time_bound(&layout)? } else { 0 })?;
+    if let Some(clock) = host.context.clock.clone() {
+        let keeper = ClusterKeeper { clock, reports, events: host.event_sender.clone() };
+        let is_synchronized = keeper.start_thread(cluster, (&layout, config), &plan)?;
+        // After the end of the run no node starts, and the host only serves its data.
+        wait_unless_stopped(&shared_plan, |_| is_synchronized.load(Ordering::SeqCst));
+        plan = Plan { clock_table: plan.clock_table, ..shared_plan.lock().clone() };
+        record_restart(&host.context, &plan)?;
+        shared_plan.lock().clock_table.clone_from(&plan.clock_table);
+    }
     let (_lock, events) = host.run_agent(plan, Some(report))?;
 
     // Nodes that stopped before the end of the run were stopped by a signal.

@@ -6,12 +6,14 @@
 
 mod agent;
 mod clock;
+mod cluster_keeper;
 mod directory;
 mod interruption;
 mod jobs;
 mod member;
 mod node;
 mod reporter;
+mod time_bound;
 mod timeline;
 
 use std::io::{self, BufRead, BufReader};
@@ -27,9 +29,10 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use slotsim_node::{DecodedGenesis, Genesis, READY_PREFIX};
 use slotsim_scenario::Scenario;
-use slotsim_types::NodeId;
+use slotsim_types::{Nanos, NodeId};
 
 use self::agent::{Agent, AgentEvent};
+use self::clock::ProtocolClock;
 use self::jobs::JobContext;
 pub use self::member::run_cluster_host;
 use self::reporter::Reporter;
@@ -44,9 +47,10 @@ use crate::setup::parse_scenario;
 pub fn run_local_host(directory: &Path) -> Result<()> {
     let layout = Layout::new(directory)?;
     let genesis = Genesis::read_file(&layout.get_genesis_path())?;
-    let host = Host::open(layout, 0, genesis)?;
-    let plan = Plan::read(&host.context.layout)?;
+    let mut host = Host::open(layout, 0, genesis)?;
+    let mut plan = Plan::read(&host.context.layout)?;
     ensure!(plan.hosts.is_empty(), "{} is a run on several hosts, which start from bundle.json", directory.display());
+    host.create_clock(&mut plan, 0)?;
     host.run_agent(plan, None).map(drop)
 }
 
@@ -75,6 +79,14 @@ impl Host {
         let context =
             JobContext { layout, config: genesis.config.clone(), genesis_cache_path, ready_pipe, clock: None };
         Ok(Host { lock, index, scenario: parse_scenario(&genesis.scenario)?, genesis, context, event_sender, events })
+    }
+
+    /// Gives `plan` its protocol clock, if it has one. That stands at the attempt's start, or at `min_time` if later.
+    fn create_clock(&mut self, plan: &mut Plan, min_time: Nanos) -> Result<()> {
+        let clock = ProtocolClock::create(&self.context.config, &self.scenario, plan, self.index, min_time);
+        self.context.clock = clock.context("cannot create the clock")?;
+        plan.clock_table = self.context.clock.as_ref().map(|clock| clock.table.clone());
+        Ok(())
     }
 
     /// Runs the nodes until they have stopped. Returns the host's lock, and the events that follow.

@@ -2,10 +2,10 @@
 //!
 //! Each end opens with [`GREETING`] and a random nonce, and the session key is derived from the service key and both
 //! nonces. A frame is a 32-bit length, a Borsh body and a MAC over the direction, the frame's number and the body, so
-//! a frame cannot be replayed, reordered or reflected.
+//! a frame cannot be replayed, reordered or reflected. A notification is a request that gets no response.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use nix::sys::socket::{setsockopt, sockopt::TcpUserTimeout};
 use serde::{Deserialize, Serialize};
 
 /// The magic number, then the protocol version.
-const GREETING: &[u8; 8] = b"slothst\x01";
-const MAX_REQUEST_BYTES: usize = 64 << 10;
+const GREETING: &[u8; 8] = b"slothst\x02";
+const MAX_REQUEST_BYTES: usize = 1 << 20;
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// Further connections to a service are closed at once.
 const MAX_CONNECTION_COUNT: usize = 4096;
@@ -43,7 +44,7 @@ pub fn generate_random_bytes<const LENGTH: usize>() -> Result<[u8; LENGTH]> {
 }
 
 struct Channel {
-    stream: TcpStream,
+    stream: BufReader<TcpStream>,
     session_key: [u8; 32],
     /// Requests have even numbers and responses odd ones.
     frame_number: u64,
@@ -52,6 +53,8 @@ struct Channel {
 impl Channel {
     fn open(mut stream: TcpStream, key: ServiceKey, is_client: bool) -> Result<Channel> {
         stream.set_nodelay(true)?;
+        // A sender of notifications reads nothing, and would otherwise wait out the retransmission delays of a partition.
+        setsockopt(&stream, TcpUserTimeout, &(IO_TIMEOUT.as_millis() as u32))?;
         stream.set_read_timeout(Some(IO_TIMEOUT))?;
         stream.set_write_timeout(Some(IO_TIMEOUT))?;
         let own_greeting = [GREETING.as_slice(), &generate_random_bytes::<32>()?].concat();
@@ -60,7 +63,11 @@ impl Channel {
         stream.read_exact(&mut peer_greeting)?;
         ensure!(peer_greeting.starts_with(GREETING), "the peer is not a slotsim service of version {}", GREETING[7]);
         let greetings = if is_client { [own_greeting, peer_greeting] } else { [peer_greeting, own_greeting] };
-        Ok(Channel { stream, session_key: blake3::keyed_hash(&key.0, &greetings.concat()).into(), frame_number: 0 })
+        Ok(Channel {
+            stream: BufReader::new(stream),
+            session_key: blake3::keyed_hash(&key.0, &greetings.concat()).into(),
+            frame_number: 0,
+        })
     }
 
     fn compute_next_mac(&mut self, body: &[u8]) -> blake3::Hash {
@@ -72,7 +79,7 @@ impl Channel {
     fn send_frame(&mut self, message: &impl BorshSerialize) -> Result<()> {
         let body = borsh::to_vec(message)?;
         let (length, mac) = (u32::try_from(body.len())?.to_le_bytes(), self.compute_next_mac(&body));
-        Ok(self.stream.write_all(&[length.as_slice(), &body, mac.as_bytes()].concat())?)
+        Ok(self.stream.get_mut().write_all(&[length.as_slice(), &body, mac.as_bytes()].concat())?)
     }
 
     fn receive_frame<T: BorshDeserialize>(&mut self, max_bytes: usize) -> Result<T> {
@@ -80,7 +87,7 @@ impl Channel {
         self.stream.read_exact(&mut length).context("the peer did not answer; it may be down or of another run")?;
         let length = u32::from_le_bytes(length);
         ensure!(length as usize <= max_bytes, "a frame of {length} bytes exceeds the limit of {max_bytes}");
-        (&self.stream).take(length.into()).read_to_end(&mut body)?;
+        (&mut self.stream).take(length.into()).read_to_end(&mut body)?;
         self.stream.read_exact(&mut mac)?;
         // `blake3::Hash` compares in constant time.
         ensure!(self.compute_next_mac(&body) == mac, "the peer does not have this run's service key");
@@ -100,12 +107,24 @@ impl Client {
         Client { address, key, channel: None }
     }
 
-    pub fn send_request<T: BorshDeserialize>(&mut self, request: &impl BorshSerialize) -> Result<T> {
+    /// Returns the channel, which the caller puts back unless it fails.
+    fn send_frame(&mut self, request: &impl BorshSerialize, needs_response: bool) -> Result<Channel> {
         let mut channel = match self.channel.take() {
             Some(channel) => channel,
             None => Channel::open(TcpStream::connect_timeout(&self.address, CONNECT_TIMEOUT)?, self.key, true)?,
         };
-        channel.send_frame(request)?;
+        channel.send_frame(&(request, needs_response))?;
+        Ok(channel)
+    }
+
+    pub fn send_notification(&mut self, request: &impl BorshSerialize) -> Result<()> {
+        let channel = self.send_frame(request, false)?;
+        self.channel.insert(channel).frame_number += 1;
+        Ok(())
+    }
+
+    pub fn send_request<T: BorshDeserialize>(&mut self, request: &impl BorshSerialize) -> Result<T> {
+        let mut channel = self.send_frame(request, true)?;
         let response: Result<Vec<u8>, String> = channel.receive_frame(MAX_RESPONSE_BYTES)?;
         self.channel = Some(channel);
         Ok(borsh::from_slice(&response.map_err(|message| anyhow!(message))?)?)
@@ -137,9 +156,15 @@ fn serve_connection<T: BorshDeserialize>(
 ) -> Result<()> {
     let mut channel = Channel::open(stream, key, false)?;
     loop {
-        let response = handle_request(channel.receive_frame(MAX_REQUEST_BYTES)?);
-        channel.send_frame(&response.map_err(|error| format!("{error:#}")))?;
-        channel.stream.set_read_timeout(Some(IDLE_TIMEOUT))?;
+        let (request, needs_response): (T, bool) = channel.receive_frame(MAX_REQUEST_BYTES)?;
+        if channel.frame_number == 1 {
+            channel.stream.get_ref().set_read_timeout(Some(IDLE_TIMEOUT))?;
+        }
+        let response = handle_request(request);
+        match needs_response {
+            true => channel.send_frame(&response.map_err(|error| format!("{error:#}")))?,
+            false => channel.frame_number += 1,
+        }
     }
 }
 
@@ -169,7 +194,9 @@ mod tests {
 
         let mut client = Client::new(address, key);
         assert_eq!(client.send_request::<u32>(&u32::MAX).unwrap_err().to_string(), "overflow");
+        client.send_notification(&1u32).unwrap();
         assert_eq!(client.send_request::<u32>(&21u32).unwrap(), 42);
+        assert_eq!(request_count.load(Ordering::SeqCst), 3);
     }
 
     #[test]
@@ -180,14 +207,14 @@ mod tests {
         let receive_response = |channel: &mut Channel| channel.receive_frame::<Result<Vec<u8>, String>>(100);
 
         let mut channel = open_channel();
-        channel.send_frame(&1u32).unwrap();
+        channel.send_frame(&(1u32, true)).unwrap();
         assert!(receive_response(&mut channel).is_ok());
         channel.frame_number = 0;
-        channel.send_frame(&1u32).unwrap();
+        channel.send_frame(&(1u32, true)).unwrap();
         assert!(receive_response(&mut channel).is_err());
 
         let mut channel = open_channel();
-        channel.stream.write_all(&u32::MAX.to_le_bytes()).unwrap();
+        channel.stream.get_mut().write_all(&u32::MAX.to_le_bytes()).unwrap();
         assert!(receive_response(&mut channel).is_err());
         assert_eq!(request_count.load(Ordering::SeqCst), 1);
     }

@@ -2,20 +2,23 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use slotsim_clock::ClockReport;
+use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::channel::{generate_random_bytes, serve_requests};
 use super::fleet::Fleet;
-use super::messages::{EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
+use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
 use crate::injection::SharedPlan;
 use crate::layout::Layout;
-use crate::plan::{Plan, get_unix_nanos};
+use crate::plan::{HostPhase, Plan, get_unix_nanos};
 use crate::tail::LogTail;
 
 /// The longest time span of one batch of events.
@@ -54,11 +57,13 @@ pub fn serve_plan(fleet: Arc<Fleet>, plan: Arc<SharedPlan>) -> Result<()> {
 pub struct DataService {
     layout: Layout,
     config: Arc<Config>,
+    scenario: Scenario,
     nodes: Vec<NodeId>,
     stores: LocalStores,
     process_id: [u8; 8],
     plan: Arc<Mutex<Plan>>,
     report: Arc<Mutex<HostReport>>,
+    clock_reports: Sender<ClockReport>,
     reader: Mutex<Option<EventReader>>,
     events_requested_at: Mutex<Instant>,
 }
@@ -74,10 +79,11 @@ impl DataService {
     /// Serves host `host_index` until the process ends.
     pub fn start(
         cluster: &ClusterSettings,
-        (layout, config): (&Layout, &Arc<Config>),
+        (layout, config, scenario): (&Layout, &Arc<Config>, &Scenario),
         host_index: usize,
         plan: Arc<Mutex<Plan>>,
         report: Arc<Mutex<HostReport>>,
+        clock_reports: Sender<ClockReport>,
     ) -> Result<Arc<DataService>> {
         let nodes = plan.lock().list_host_nodes(config, host_index);
         let service = Arc::new(DataService {
@@ -85,11 +91,13 @@ impl DataService {
             process_id: generate_random_bytes()?,
             layout: layout.clone(),
             config: config.clone(),
+            scenario: scenario.clone(),
             reader: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
             nodes,
             plan,
             report,
+            clock_reports,
         });
         // The audit never takes more than one core from the nodes.
         service.stores.set_parallel(false);
@@ -106,7 +114,13 @@ impl DataService {
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
         Ok(match request {
             Request::Plan => encode_plan(self.plan.lock().clone())?,
-            Request::Events { from } => borsh::to_vec(&self.read_events(from)?)?,
+            Request::Events { from, checker_limit } => borsh::to_vec(&self.read_events(from, checker_limit)?)?,
+            Request::Clock { attempt, report } => {
+                if attempt == self.plan.lock().attempt {
+                    self.clock_reports.send(report)?;
+                }
+                Vec::new()
+            }
             Request::Chain { node, after_slot, limit } => {
                 borsh::to_vec(&self.stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
             }
@@ -124,7 +138,13 @@ impl DataService {
         })
     }
 
-    fn read_events(&self, cursor: EventCursor) -> Result<EventBatch> {
+    fn read_events(&self, cursor: EventCursor, checker_limit: CheckerLimit) -> Result<EventBatch> {
+        let plan = self.plan.lock().clone();
+        if let Some(table) = &plan.clock_table
+            && table.get_applied_command_count() >= checker_limit.fault_command_count
+        {
+            table.set_checker_limit(checker_limit.time);
+        }
         *self.events_requested_at.lock() = Instant::now();
         let mut reader = self.reader.lock();
         if let Some(reader) = reader.as_ref().filter(|reader| reader.cursor == cursor) {
@@ -140,11 +160,19 @@ impl DataService {
         };
         // The report is read first, so that a batch of a stopped host never misses a later entry.
         let report = Json(self.report.lock().clone());
-        let now = self.plan.lock().get_time().map_or(Nanos::MIN, |time| time - LOG_WRITE_DELAY);
+        let time = plan.get_time();
+        let now = time.map_or(Nanos::MIN, |time| match &plan.clock_table {
+            // The clock has stopped with the nodes, whose logs are complete.
+            Some(_) if report.0.state.phase == HostPhase::Stopped && plan.has_ended(&self.config, &self.scenario) => {
+                cursor.time.max(time) + SECOND
+            }
+            Some(table) => table.get_watermark(),
+            None => time - LOG_WRITE_DELAY,
+        });
         let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
         let has_later_entries = tail.consume_until(end_time, |node, entry| entries.push((node, entry)))?;
-        let batch = EventBatch { process_id: self.process_id, report, entries, end_time, has_later_entries };
+        let batch = EventBatch { process_id: self.process_id, report, entries, end_time, has_later_entries, time };
         *reader = Some(EventReader { tail, cursor, batch: batch.clone() });
         Ok(batch)
     }

@@ -86,12 +86,14 @@ fn gather_events(fleet: &Fleet, host_index: usize, buffer: &Mutex<HostBuffer>, m
             true => client.send_request::<PlanResponse>(&Request::Plan).map(|_| None),
             false => Ok(Some(())),
         };
-        let request_batch = |()| client.send_request::<EventBatch>(&Request::Events { from: cursor });
+        let checker_limit = *fleet.checker_limit.lock();
+        let request_batch = |()| client.send_request::<EventBatch>(&Request::Events { from: cursor, checker_limit });
         let mut is_behind = false;
         match response.and_then(|is_needed| is_needed.map(request_batch).transpose()) {
             Err(error) => fleet.get_contact(host_index).failure = Some((Instant::now(), format!("{error:#}"))),
             Ok(None) => fleet.get_contact(host_index).answered_at = Instant::now(),
             Ok(Some(batch)) => {
+                batch.time.into_iter().for_each(|time| fleet.clock_mirror.mirror_time(time));
                 let mut buffer = buffer.lock();
                 if process_id.replace(batch.process_id).is_some_and(|id| id != batch.process_id) && cursor.time >= 0 {
                     buffer.add_measurement(Measurement::NodeUnobserved);

@@ -11,11 +11,12 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use slotsim_clock::ClockTable;
 use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, Slot};
 
 use super::bundle::ClusterSettings;
 use super::channel::Client;
-use super::messages::{HostReport, Request};
+use super::messages::{CheckerLimit, HostReport, Request};
 use crate::audit::{ShardSearch, Stores};
 
 const MAX_PARALLEL_REQUEST_COUNT: usize = 128;
@@ -41,6 +42,10 @@ impl HostContact {
 
 pub struct Fleet {
     pub cluster: ClusterSettings,
+    /// Reads the latest time that any host has reported.
+    pub clock_mirror: Arc<ClockTable>,
+    /// Goes to the hosts with each request for events.
+    pub checker_limit: Mutex<CheckerLimit>,
     /// A host that has not answered for this long counts as lost, and the check continues without it.
     host_timeout: Duration,
     contacts: Vec<Mutex<HostContact>>,
@@ -65,6 +70,8 @@ impl Fleet {
             contacts: addresses.iter().map(create_contact).collect(),
             store_clients: addresses.iter().map(|&address| Mutex::new(Client::new(address, cluster.key))).collect(),
             pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
+            clock_mirror: Arc::new(ClockTable::create(0, 0)?),
+            checker_limit: Mutex::default(),
             is_interrupted,
             has_abandoned_read: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),

@@ -177,7 +177,8 @@ impl Follower {
             // The run was resumed without this host, whose slot clock is now wrong.
             Ordering::Greater => return plan.release_hosts(),
             Ordering::Equal if source_plan.revision > plan.revision => {
-                *plan = Plan { genesis_unix_nanos: plan.genesis_unix_nanos, ..source_plan }
+                let clock_table = plan.clock_table.take();
+                *plan = Plan { genesis_unix_nanos: plan.genesis_unix_nanos, clock_table, ..source_plan }
             }
             Ordering::Equal => {}
         }

@@ -5,6 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use slotsim_clock::ClockReport;
 use slotsim_node::LogEntry;
 use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
 
@@ -18,7 +19,7 @@ pub enum Request {
     /// Returns a [`PlanResponse`].
     Plan,
     /// Returns an [`EventBatch`] that starts at `from`. Repeating a request returns the same batch.
-    Events { from: EventCursor },
+    Events { from: EventCursor, checker_limit: CheckerLimit },
     /// Returns an `Option<ChainSegment>`.
     Chain { node: NodeId, after_slot: Slot, limit: u32 },
     /// Returns a `Bitmap` of those of `validators` that hold their shard.
@@ -31,6 +32,16 @@ pub enum Request {
     Release,
     /// Returns a `Vec<PayloadId>` of the certified snapshots of `validators`.
     Snapshots { validators: Bitmap },
+    /// A notification from another host's keeper.
+    Clock { attempt: u32, report: ClockReport },
+}
+
+/// How far the protocol clock may run before it waits for the checker.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct CheckerLimit {
+    pub time: Nanos,
+    /// Only a host that has applied this many fault commands takes `time`, so it cannot pass one that it lacks.
+    pub fault_command_count: usize,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,6 +70,8 @@ pub struct EventBatch {
     /// The time of the next request's cursor.
     pub end_time: Nanos,
     pub has_later_entries: bool,
+    /// The reading of the host's clock.
+    pub time: Option<Nanos>,
 }
 
 /// What a host last reported.

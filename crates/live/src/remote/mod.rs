@@ -11,6 +11,7 @@
 
 mod bundle;
 mod channel;
+mod clock_link;
 mod cluster;
 mod data_service;
 mod events;
@@ -21,6 +22,7 @@ mod messages;
 mod restart;
 
 pub use bundle::{Bundle, ClusterSettings, assign_addresses};
+pub use clock_link::ClockLinks;
 pub use cluster::ClusterHosts;
 pub use data_service::{DataService, serve_plan};
 pub use events::RemoteEvents;

@@ -13,7 +13,7 @@ use std::{mem, ops::Range};
 const MAC_BYTES: usize = 16;
 
 /// The bytes of the MAC and the header.
-pub const PREFIX_BYTES: usize = MAC_BYTES + 32;
+pub const PREFIX_BYTES: usize = MAC_BYTES + 40;
 
 /// The largest frame, besides the padding of a proof. It holds a snapshot or a sync response.
 const MIN_FRAME_LIMIT: usize = 8 << 20;
@@ -28,6 +28,8 @@ pub struct Stamp {
     pub arrival: Nanos,
     /// The delay that hosts added to this message and to those that caused it.
     pub host_delay: Nanos,
+    /// The number by which the protocol clock of another host waits for this message, or else 0.
+    pub sequence: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -99,7 +101,7 @@ impl Codec {
 
     /// Returns the frame that opens a stream: it has no body, and the true time `now` in place of the arrival.
     pub fn encode_handshake(&self, to: NodeId, now: Nanos) -> Frame {
-        let header = Header { from: self.node, stamp: Stamp { arrival: now, host_delay: 0 }, ..Header::default() };
+        let header = Header { from: self.node, stamp: Stamp { arrival: now, ..Stamp::default() }, ..Header::default() };
         Frame([self.seal_prefix(to, header, vec![0; PREFIX_BYTES]), Bytes::new(), Bytes::new()])
     }
 

@@ -16,6 +16,7 @@ use crate::TransportKey;
 use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES, estimate_buffer_bytes};
 use frame::Codec;
 use libc::{POLLIN, POLLOUT, pollfd};
+use slotsim_clock::get_monotonic_time;
 use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage};
 use std::{io, net::SocketAddr};
 use stream::Streams;
@@ -85,13 +86,18 @@ impl Transport {
     }
 
     pub fn send_queued_messages(&mut self, now: Nanos) {
-        self.datagrams.send_queued_frames(now);
+        self.datagrams.send_queued_frames(get_monotonic_time());
         self.streams.send_queued_frames(now);
     }
 
-    /// Returns when [`Transport::send_queued_messages`] must be called again, if paced datagrams wait.
-    pub fn get_resume_time(&self) -> Option<Nanos> {
-        self.datagrams.get_resume_time()
+    /// Returns the wall time after which [`Transport::send_queued_messages`] must be called again, if paced datagrams wait.
+    pub fn get_pacing_delay(&self) -> Option<Nanos> {
+        self.datagrams.get_resume_time().map(|time| (time - get_monotonic_time()).max(0))
+    }
+
+    /// Closes the outbound connections to the peers that `is_affected` selects, and drops their queued frames.
+    pub fn close_connections(&mut self, is_affected: impl Fn(NodeId) -> bool) {
+        self.streams.close_connections(is_affected);
     }
 
     /// Iterates over the peers whose frames wait until they read their streams.

@@ -128,6 +128,10 @@ impl Streams {
         self.outbound.iter().filter(|(_, connection)| connection.queued_bytes > 0).map(|(&peer, _)| peer)
     }
 
+    pub fn close_connections(&mut self, is_affected: impl Fn(NodeId) -> bool) {
+        self.outbound.retain(|&peer, _| !is_affected(peer));
+    }
+
     fn write_connection(&mut self, peer: NodeId, now: Nanos) {
         if self.outbound.get_mut(&peer).is_some_and(|connection| connection.write_queue(now).is_err()) {
             self.outbound.remove(&peer);

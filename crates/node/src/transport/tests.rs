@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 const KEY: TransportKey = TransportKey([1; 32]);
 const FOREIGN_KEY: TransportKey = TransportKey([2; 32]);
-const STAMP: Stamp = Stamp { arrival: 5, host_delay: 7 };
+const STAMP: Stamp = Stamp { arrival: 5, host_delay: 7, sequence: 9 };
 const SENDER: NodeId = NodeId(0);
 const RECIPIENT: NodeId = NodeId(1);
 
