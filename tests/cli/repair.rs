@@ -1,5 +1,7 @@
 //! Replacing the disks of a live cluster.
 
+use std::fs;
+
 use nix::sys::signal::Signal;
 
 use crate::cluster::{Workspace, assert_output, get_text, wait_until};
@@ -13,6 +15,44 @@ fn erasing_each_disk_once_the_previous_validator_is_ready_loses_no_payload() {
 #[ignore = "takes two minutes"]
 fn erasing_each_disk_after_1500_slots_loses_no_payload() {
     replace_disks(1500);
+}
+
+#[test]
+fn data_directory_that_the_operator_erases_counts_as_a_lost_disk() {
+    let workspace = Workspace::new(40, "");
+    let get_data_path = |index: usize| workspace.get_path(&format!("out/nodes/validator-{index}/data"));
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 4);
+    assert_output(&workspace.execute("fault out crash --validators 0"), 0, "accepted");
+    wait_until("validator 0 is down", || workspace.read_pid(0).is_none());
+    fs::remove_dir_all(get_data_path(0)).unwrap();
+    assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
+    wait_until("validator 0 is ready", || {
+        workspace.fetch_json(0, "/v1/status").is_some_and(|status| status["ready"] == true)
+    });
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+
+    fs::remove_dir_all(get_data_path(1)).unwrap();
+    fs::create_dir(get_data_path(1)).unwrap();
+    workspace.assert_promises_hold(&workspace.execute("resume out"));
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+}
+
+#[test]
+fn erasing_five_data_directories_before_resume_loses_payloads() {
+    let workspace = Workspace::new(16, "");
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 4);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    (0..5).for_each(|index| {
+        fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap()
+    });
+
+    assert_output(&workspace.execute("resume out"), 1, "payload lost");
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert!(summary.lost_payload_count > 0 && summary.fault_model_exceeded_in_slot.is_some());
 }
 
 fn replace_disks(history_slot_count: u64) {

@@ -197,6 +197,7 @@ impl Agent {
 
     fn update_nodes(&mut self) {
         let now = self.plan.get_time().unwrap_or(0);
+        let start_time = self.plan.get_time().or(self.plan.interrupted_at);
         for node in self.nodes.values_mut() {
             let (id, context, events) = (node.id, &self.context, &self.event_sender);
             match (&mut node.state, self.stop_requested_at) {
@@ -217,7 +218,10 @@ impl Agent {
                 (NodeState::Down, None) if !node.faults.is_crashed && node.restart_blocker.is_none() => {
                     let (context, events) = (context.clone(), events.clone());
                     (node.state, node.is_kill_due) = (NodeState::Spawning { is_listening: false }, false);
-                    self.pool.spawn_fifo(move || drop(events.send(AgentEvent::Spawned(id, context.spawn_node(id)))));
+                    let restart_time = start_time.filter(|&time| node.has_run && time > 0);
+                    self.pool.spawn_fifo(move || {
+                        let _ = events.send(AgentEvent::Spawned(id, context.spawn_node(id, restart_time)));
+                    });
                 }
                 _ => {}
             }

@@ -1,7 +1,7 @@
 //! The blocking steps of a node's life cycle. They run on a thread pool, so that they never delay a signal.
 
 use std::fs::{self, OpenOptions};
-use std::io::PipeWriter;
+use std::io::{ErrorKind, PipeWriter};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -42,7 +42,12 @@ pub struct JobContext {
 }
 
 impl JobContext {
-    pub fn spawn_node(&self, node: NodeId) -> Result<NodeProcess> {
+    /// Starts `node`. If it restarts at `restart_time` without a store, the loss of its disk is recorded first: an operator
+    /// can erase a disk without a `crash` fault.
+    pub fn spawn_node(&self, node: NodeId, restart_time: Option<Nanos>) -> Result<NodeProcess> {
+        if let Some(time) = restart_time.filter(|_| self.is_store_missing(node)) {
+            self.record_outage(node, time, false, &[DiskFault::Empty])?;
+        }
         let stderr_path = self.layout.get_stderr_path(&self.config, node);
         let stderr = (OpenOptions::new().create(true).append(true).open(&stderr_path))
             .with_context(|| format!("cannot open {}", stderr_path.display()))?;
@@ -85,8 +90,15 @@ impl JobContext {
 
     /// Records that `node` ended with the host's previous process, and whether its store is gone too.
     pub fn record_host_restart(&self, node: NodeId, time: Nanos) -> Result<()> {
-        let has_store = self.layout.get_node_arguments(&self.config, node).data_directory.exists();
-        self.record_outage(node, time, true, if has_store { &[] } else { &[DiskFault::Empty] })
+        self.record_outage(node, time, true, if self.is_store_missing(node) { &[DiskFault::Empty] } else { &[] })
+    }
+
+    /// Returns true if the data directory of `node` is absent or empty.
+    fn is_store_missing(&self, node: NodeId) -> bool {
+        match fs::read_dir(self.layout.get_node_arguments(&self.config, node).data_directory) {
+            Ok(mut entries) => entries.next().is_none(),
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        }
     }
 
     /// Returns the end of what `process` wrote to its standard error.
