@@ -131,7 +131,7 @@ impl Auditor {
 }
 
 /// Returns the distinct certified snapshots up to `max_slot`, highest first.
-fn list_snapshots(audit: &mut dyn Audit, max_slot: Slot) -> Vec<PayloadId> {
+pub(crate) fn list_snapshots(audit: &mut dyn Audit, max_slot: Slot) -> Vec<PayloadId> {
     let snapshots: std::collections::BTreeSet<_> = audit.list_snapshots().into_iter().collect();
     snapshots.into_iter().rev().filter(|snapshot| snapshot.slot <= max_slot).collect()
 }

@@ -5,6 +5,7 @@
 
 use crate::{
     Audit,
+    auditor::list_snapshots,
     checker::{Checker, DiskLoss, MAX_RETRIEVAL_SLOTS},
     evidence::{CustodyAudit, PayloadAudit},
 };
@@ -95,22 +96,30 @@ impl CustodyAuditor {
     }
 
     /// Moves each cursor to the first shard that its validators lack. A validator is repaired once its cursor has passed
-    /// the slot of its loss, which also requires a later block with a vote certificate.
+    /// the slot of its loss, which also requires a later block with a vote certificate. Under a retention limit, the
+    /// shards of the certified snapshot and of all later payloads are required too, expired or not (C4).
     fn advance_cursors(&mut self, checker: &Checker, audit: &mut dyn Audit) {
         let last_slot = checker.saved_slot.min(checker.chain.get_last_slot());
         let mut pending = std::mem::take(&mut self.cursors);
+        let needs_snapshot = checker.config.custody_retention_slots.is_some() && !pending.is_empty();
+        let snapshot = needs_snapshot.then(|| list_snapshots(audit, last_slot).first().copied()).flatten();
         while let Some((slot, validators)) = pending.pop_first() {
             let validators: Bitmap =
                 validators.iter().filter(|&node| slot <= checker.get_disk_loss_slot(node)).collect();
             if validators.is_empty() {
                 continue;
             }
-            let is_required = checker.is_retained(slot) && !checker.custody.lost_slots.contains(&slot);
-            let holders = match checker.chain.get_proven_payload(slot) {
+            let follows_snapshot = snapshot.is_none_or(|snapshot| slot >= snapshot.slot);
+            let is_required =
+                (checker.is_retained(slot) || follows_snapshot) && !checker.custody.lost_slots.contains(&slot);
+            let mut holders = match checker.chain.get_proven_payload(slot) {
                 _ if slot > last_slot => Bitmap::default(),
                 Some(payload) if is_required => audit.filter_shard_holders(&validators, payload),
                 _ => validators.clone(),
             };
+            if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.slot == slot) {
+                holders = audit.filter_shard_holders(&holders, snapshot);
+            }
             if holders.len() < validators.len() {
                 self.cursors.insert(slot, validators.subtract(&holders));
             }

@@ -77,3 +77,15 @@ fn checker_reports_a_state_that_disk_losses_have_destroyed() {
     assert_eq!(summary.get_exit_status(), 1);
     assert!(summary.to_string().contains("state lost"), "{summary}");
 }
+
+#[test]
+fn validator_without_its_snapshot_shard_counts_as_faulty() {
+    // The loss destroys the snapshot, and the builders' attack prevents another. Payloads alone expire.
+    let crash_validators = format_fault("crash", "62", "validators = \"0-7\"\ndisk = \"empty\"");
+    for (attack_slots, last_slots) in [("62-160", 160..=162), ("62-100", 100..=120)] {
+        let summary =
+            run_faults(&[crash_validators.clone(), format_fault("withhold-snapshot", attack_slots, "")]).summary;
+        let (first_slot, last_slot) = summary.fault_model_excesses[0].slots.last_range.unwrap();
+        assert!(first_slot <= 63 && last_slots.contains(&last_slot), "{first_slot} to {last_slot}\n{summary}");
+    }
+}
