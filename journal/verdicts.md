@@ -43,7 +43,8 @@ finding then: a late proof that only slow clocks had on time, in a run whose slo
 ## Failed retrievals
 
 The old rule excused every failure for 16 slots after any of six fault kinds. The new one counts the holders that the asked node
-could reach during that retrieval. A `delay` counts beyond the delay bound, and `loss` at three standard deviations: with the mean
+could reach during that retrieval. A `delay` counts beyond half a slot per round trip (the delay bound at first, but among 100
+validators retrievals succeed with 1.2 s added, and start to fail at 1.4 s), and `loss` at three standard deviations: with the mean
 alone, about 1 rebuild in 500 among 4 validators at 30% loss would fail by chance (computed).
 
 The first version took the holders from the disks at the end of the slot. 4 of 50,000 fuzz seeds then failed, each with W or

@@ -115,7 +115,7 @@ impl ScheduleReader {
     }
 
     /// Returns, for each validator, the lowest probability during `times` that the injected faults let it answer a
-    /// request of `node`. An answer that they delay by more than the delay bound counts as none.
+    /// request of `node`. An answer that they delay by more than half a slot counts as none.
     pub fn list_answer_probabilities(&self, node: NodeId, times: Range<Nanos>) -> Vec<f64> {
         let schedule = self.faults.load();
         let rule_sets: Vec<_> =
@@ -143,7 +143,6 @@ impl ScheduleReader {
                 }
             }
         }
-        let timing = &self.config.timing;
-        if delay > timing.slot_duration - timing.observation_deadline { 0.0 } else { probability }
+        if delay > self.config.timing.slot_duration / 2 { 0.0 } else { probability }
     }
 }
