@@ -11,9 +11,11 @@ use slotsim_types::{Backend, Nanos, NodeId, PayloadId, Slot, derive_index};
 use crate::audit::StoreAudit;
 use crate::plan::Plan;
 
-/// Requests time out after both of these, which is after the API has given up by itself.
+/// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
 const REQUEST_TIMEOUT_SLOTS: u32 = 9;
+/// The least wall time of a repeated request, in which the node must be able to send a payload that it has.
+const MIN_REPEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A paused node holds a client until that timeout, so several are needed to keep sampling.
 const CLIENT_COUNT: usize = 8;
 /// Nodes that are drawn for one retrieval, until one is up and has the record.
@@ -38,13 +40,11 @@ impl RetrievalProbe {
         let (result_sender, receiver) = mpsc::channel();
         let slot_duration = Duration::from_nanos(genesis.config.timing.slot_duration as u64);
         let timeout = MIN_REQUEST_TIMEOUT.max(REQUEST_TIMEOUT_SLOTS * slot_duration);
-        let config =
-            ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(timeout));
-        let agent = config.build().new_agent();
+        let agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
         let start_client = |_| {
             let ((sender, requests), result_sender) = (mpsc::sync_channel(0), result_sender.clone());
             let (genesis, backend, audit, agent) = (genesis.clone(), backend.clone(), audit.clone(), agent.clone());
-            let mut client = Client { genesis, plan: plan.clone(), backend, audit, agent };
+            let mut client = Client { genesis, plan: plan.clone(), backend, audit, agent, timeout };
             std::thread::spawn(move || {
                 let mut results = requests.iter().filter_map(|(saved_slot, number)| {
                     (0..ATTEMPT_COUNT).find_map(|attempt| client.retrieve_payload(saved_slot, [number, attempt]))
@@ -80,6 +80,7 @@ struct Client {
     backend: Arc<dyn Backend>,
     audit: StoreAudit,
     agent: ureq::Agent,
+    timeout: Duration,
 }
 
 impl Client {
@@ -97,10 +98,7 @@ impl Client {
         let url = format!("http://{}/v1/slots/{}/payload", self.genesis.addresses[node.as_usize()].api, payload.slot);
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
         let requested_at = self.plan.get_time()?;
-        let response = self.agent.get(url).call().and_then(|response| {
-            let is_success = response.status().is_success();
-            Ok((is_success, response.into_body().into_with_config().limit(size_limit).read_to_vec()?))
-        });
+        let response = fetch_url(&self.agent, &url, size_limit, self.timeout, || self.plan.get_time());
         let ended_at = self.plan.get_time()?;
         let result = match response {
             Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
@@ -123,7 +121,75 @@ impl Client {
     }
 }
 
+/// Returns whether the status is a success, and the body. It times out once `timeout` has passed on both the wall clock
+/// and `get_time`.
+///
+/// A socket's timeout is in wall time, so the request is repeated while run time remains. The node's retrieval
+/// continues meanwhile.
+fn fetch_url(
+    agent: &ureq::Agent,
+    url: &str,
+    size_limit: u64,
+    timeout: Duration,
+    get_time: impl Fn() -> Option<Nanos>,
+) -> Result<(bool, Vec<u8>), ureq::Error> {
+    let deadline = get_time().map(|time| time + timeout.as_nanos() as Nanos);
+    let mut wall_timeout = timeout;
+    loop {
+        let response = agent.get(url).config().timeout_global(Some(wall_timeout)).build().call().and_then(|response| {
+            let is_success = response.status().is_success();
+            Ok((is_success, response.into_body().into_with_config().limit(size_limit).read_to_vec()?))
+        });
+        match (&response, deadline.zip(get_time()).map(|(deadline, time)| deadline - time)) {
+            (Err(ureq::Error::Timeout(_)), Some(remaining @ 1..)) => {
+                wall_timeout = MIN_REPEAT_TIMEOUT.max(Duration::from_nanos(remaining as u64));
+            }
+            _ => return response,
+        }
+    }
+}
+
 fn is_unpromised(error_body: &[u8]) -> bool {
     let error: serde_json::Value = serde_json::from_slice(error_body).unwrap_or_default();
     UNPROMISED_ERRORS.iter().any(|code| error["error"] == *code)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use slotsim_types::MILLISECOND;
+
+    use super::*;
+
+    /// Fetches with a timeout of 200 ms from a server that sends `first_response` and stalls, and answers later requests
+    /// in full. The run's clock advances by `clock_step` between two readings.
+    fn fetch_from_stalling_server(first_response: &'static str, clock_step: Nanos) -> Result<Vec<u8>, ureq::Error> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let responses = [first_response, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"];
+            let _streams = responses.map(|response| {
+                let mut stream = listener.accept().unwrap().0;
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                _ = stream.write_all(response.as_bytes());
+                stream
+            });
+        });
+        let (agent, time) = (ureq::Agent::config_builder().proxy(None).build().new_agent(), Cell::new(0));
+        let get_time = || Some(time.replace(time.get() + clock_step));
+        fetch_url(&agent, &url, 10, Duration::from_millis(200), get_time).map(|(_, body)| body)
+    }
+
+    #[test]
+    fn request_times_out_only_after_the_timeout_has_passed_on_the_run_clock() {
+        for first_response in ["", "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\no"] {
+            assert_eq!(fetch_from_stalling_server(first_response, 0).unwrap(), b"ok");
+            assert_eq!(fetch_from_stalling_server(first_response, 199 * MILLISECOND).unwrap(), b"ok");
+            let result = fetch_from_stalling_server(first_response, 200 * MILLISECOND);
+            assert!(matches!(result, Err(ureq::Error::Timeout(_))), "{result:?}");
+        }
+    }
 }
