@@ -1,107 +1,168 @@
-//! The memory of the payloads that are being retrieved, sent or cached.
+//! The bytes of the payloads that are being sent or cached.
 //!
-//! A response reads its buffer in parts and does not pin it. Otherwise a few stalled clients could hold every buffer
-//! and deny all other payloads (journal/promise-audit.md).
+//! A response copies its buffer in parts and does not pin it, so the pool can move the least recently read buffer from
+//! memory to a file, and evict it from there, without waiting for any client (journal/downloads.md).
 
-use axum::{
-    body::Body,
-    http::header::{CONTENT_LENGTH, CONTENT_TYPE},
-    response::{IntoResponse, Response},
-};
+use crate::spill::SpillFile;
 use bytes::Bytes;
-use futures_util::stream;
 use parking_lot::Mutex;
 use std::{
+    path::PathBuf,
     sync::{Arc, Weak},
-    time::{Duration, Instant},
+    time::Instant,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const MAX_BUFFERS: usize = 8;
+/// Payloads that are being retrieved or written to a file.
+const MAX_RETRIEVALS: usize = 8;
+const MAX_MEMORY_BUFFERS: usize = 8;
 /// What a stalled response holds besides the shared buffer.
-const PART_BYTES: usize = 32_768;
-/// While a request waits, a buffer is evicted once no response has read it for this long, or at [`MAX_AGE`].
-const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
-const MAX_AGE: Duration = Duration::from_secs(5);
-const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const PART_BYTES: usize = 32_768;
 
-struct Contents {
-    bytes: Vec<u8>,
-    read_at: Instant,
-    _permit: OwnedSemaphorePermit,
+enum Contents {
+    Memory(Bytes),
+    File(SpillFile),
+    Evicted,
 }
 
 pub(crate) struct Buffer {
-    length: usize,
-    created_at: Instant,
-    /// `None` after the eviction.
-    contents: Mutex<Option<Contents>>,
+    contents: Mutex<Contents>,
+    read_at: Mutex<Instant>,
 }
 
 impl Buffer {
     pub fn is_evicted(&self) -> bool {
-        self.contents.lock().is_none()
+        matches!(*self.contents.lock(), Contents::Evicted)
     }
 
-    fn read_part(&self, offset: usize) -> Result<Bytes, &'static str> {
+    /// Returns `None` if the buffer is evicted, which a failed read of its file also causes.
+    pub fn read_part(&self, part_index: usize) -> Option<Bytes> {
+        *self.read_at.lock() = Instant::now();
         let mut contents = self.contents.lock();
-        let contents = contents.as_mut().ok_or("the payload's buffer was evicted")?;
-        contents.read_at = Instant::now();
-        Ok(Bytes::copy_from_slice(&contents.bytes[offset..self.length.min(offset + PART_BYTES)]))
+        let part = match &*contents {
+            Contents::Memory(bytes) => bytes.chunks(PART_BYTES).nth(part_index).map(Bytes::copy_from_slice),
+            Contents::File(file) => file.read_part(part_index),
+            Contents::Evicted => None,
+        };
+        if part.is_none() {
+            *contents = Contents::Evicted;
+        }
+        part
     }
 
-    /// The response keeps `owner` alive. After an eviction it closes the connection short of its Content-Length.
-    pub fn create_response(self: Arc<Self>, owner: impl Send + 'static) -> Response {
-        let headers = [(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_LENGTH, self.length.to_string())];
-        let parts = (0..self.length).step_by(PART_BYTES).map(move |offset| {
-            let _owner = &owner;
-            self.read_part(offset)
-        });
-        (headers, Body::from_stream(stream::iter(parts))).into_response()
+    /// Blocks on the disk. The buffer is evicted if the file cannot be written.
+    fn move_to_file(&self, directory: PathBuf) {
+        let bytes = match &*self.contents.lock() {
+            Contents::Memory(bytes) => bytes.clone(),
+            _ => return,
+        };
+        let file = SpillFile::create(&directory, &bytes);
+        let mut contents = self.contents.lock();
+        if matches!(*contents, Contents::Memory(_)) {
+            *contents = file.map_or(Contents::Evicted, Contents::File);
+        }
+    }
+}
+
+/// A bounded set of the buffers that are still in use.
+struct Tier {
+    capacity: usize,
+    buffers: Mutex<Vec<Weak<Buffer>>>,
+}
+
+impl Tier {
+    fn new(capacity: usize) -> Tier {
+        Tier { capacity, buffers: Mutex::default() }
+    }
+
+    /// Removes and returns the least recently read buffer if the insertion exceeds the capacity.
+    fn insert_buffer(&self, buffer: &Arc<Buffer>) -> Option<Arc<Buffer>> {
+        let mut buffers = self.buffers.lock();
+        buffers.retain(|buffer| buffer.upgrade().is_some_and(|buffer| !buffer.is_evicted()));
+        buffers.push(Arc::downgrade(buffer));
+        if buffers.len() <= self.capacity {
+            return None;
+        }
+        let get_read_time = |&index: &usize| buffers[index].upgrade().map(|buffer| *buffer.read_at.lock());
+        let index = (0..buffers.len()).min_by_key(get_read_time)?;
+        buffers.swap_remove(index).upgrade()
     }
 }
 
 pub(crate) struct BufferPool {
     permits: Arc<Semaphore>,
-    buffers: Mutex<Vec<Weak<Buffer>>>,
-}
-
-impl Default for BufferPool {
-    fn default() -> BufferPool {
-        BufferPool { permits: Arc::new(Semaphore::new(MAX_BUFFERS)), buffers: Mutex::default() }
-    }
+    memory: Tier,
+    files: Tier,
+    spill_directory: PathBuf,
 }
 
 impl BufferPool {
-    /// Permits are granted in the order of the requests.
-    pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
-        let mut acquisition = std::pin::pin!(self.permits.clone().acquire_owned());
-        loop {
-            match tokio::time::timeout(EVICTION_INTERVAL, &mut acquisition).await {
-                Ok(permit) => return permit.expect("the semaphore is never closed"),
-                Err(_) => self.evict_buffer(),
-            }
+    pub fn new(spill_directory: PathBuf, max_file_count: usize) -> BufferPool {
+        BufferPool {
+            permits: Arc::new(Semaphore::new(MAX_RETRIEVALS)),
+            memory: Tier::new(MAX_MEMORY_BUFFERS),
+            files: Tier::new(max_file_count),
+            spill_directory,
         }
     }
 
+    /// Permits are granted in the order of the requests.
+    pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Holds `permit` until the buffer that this one displaces has left memory.
     pub fn insert_buffer(&self, bytes: Vec<u8>, permit: OwnedSemaphorePermit) -> Arc<Buffer> {
-        let (length, created_at) = (bytes.len(), Instant::now());
-        let contents = Mutex::new(Some(Contents { bytes, read_at: created_at, _permit: permit }));
-        let (buffer, mut buffers) = (Arc::new(Buffer { length, created_at, contents }), self.buffers.lock());
-        buffers.retain(|buffer| buffer.strong_count() > 0);
-        buffers.push(Arc::downgrade(&buffer));
+        let contents = Mutex::new(Contents::Memory(bytes.into()));
+        let buffer = Arc::new(Buffer { contents, read_at: Mutex::new(Instant::now()) });
+        if let Some(displaced) = self.memory.insert_buffer(&buffer) {
+            if let Some(evicted) = self.files.insert_buffer(&displaced) {
+                *evicted.contents.lock() = Contents::Evicted;
+            }
+            let directory = self.spill_directory.clone();
+            tokio::task::spawn_blocking(move || {
+                displaced.move_to_file(directory);
+                drop(permit);
+            });
+        }
         buffer
     }
 
-    /// Evicts the least recently read of the buffers that are idle or old.
-    fn evict_buffer(&self) {
-        let buffers = self.buffers.lock();
-        let candidates = buffers.iter().filter_map(Weak::upgrade).filter_map(|buffer| {
-            let read_at = buffer.contents.lock().as_ref()?.read_at;
-            (read_at.elapsed() >= MAX_IDLE_TIME || buffer.created_at.elapsed() >= MAX_AGE).then_some((read_at, buffer))
-        });
-        if let Some((_, buffer)) = candidates.min_by_key(|(read_at, _)| *read_at) {
-            buffer.contents.lock().take();
+    /// Returns the numbers of buffers in memory and in files.
+    pub fn count_buffers(&self) -> [usize; 2] {
+        let mut counts = [0; 2];
+        for tier in [&self.memory, &self.files] {
+            for buffer in tier.buffers.lock().iter().filter_map(Weak::upgrade) {
+                match *buffer.contents.lock() {
+                    Contents::Memory(_) => counts[0] += 1,
+                    Contents::File(_) => counts[1] += 1,
+                    Contents::Evicted => {}
+                }
+            }
         }
+        counts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn displaces_the_least_recently_read_buffers_to_files_and_then_evicts_them() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pool, mut buffers) = (BufferPool::new(directory.path().into(), 3), Vec::new());
+        for value in 0..13 {
+            buffers.push(pool.insert_buffer(vec![value; PART_BYTES + 1], pool.acquire_permit().await));
+            buffers[0].read_part(0).unwrap();
+        }
+        let _permits = pool.permits.acquire_many(MAX_RETRIEVALS as u32).await;
+        assert_eq!(pool.count_buffers(), [MAX_MEMORY_BUFFERS, 3]);
+        assert!(matches!(*buffers[0].contents.lock(), Contents::Memory(_)));
+        for (buffer, value) in buffers.iter().zip(0..) {
+            assert_eq!(buffer.read_part(1), (![1, 2].contains(&value)).then(|| vec![value].into()), "buffer {value}");
+        }
+        buffers.clear();
+        assert_eq!(pool.count_buffers(), [0, 0]);
     }
 }

@@ -13,6 +13,7 @@ use slotsim_store::Reader;
 use slotsim_types::{Backend, Config, Input, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status};
 use std::{
     convert::Infallible,
+    path::PathBuf,
     sync::{Arc, OnceLock, atomic::AtomicUsize},
 };
 use tokio::sync::{oneshot, watch};
@@ -23,6 +24,8 @@ pub struct ApiOptions {
     pub node: NodeId,
     pub backend: Arc<dyn Backend>,
     pub reader: Reader,
+    /// Where the payloads of slow downloads are kept, in files without a name.
+    pub spill_directory: PathBuf,
     /// Called for the first `/v1/genesis` request, so that a node need not keep the encoded keys in memory.
     pub get_public_keys: Box<dyn Fn() -> PublicKeys + Send + Sync>,
     /// Returns the reading of the run's clock. It is called only after the node has published a status.
@@ -53,9 +56,9 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(options: ApiOptions) -> Shared {
         Shared {
+            payloads: PayloadCache::new(&options),
             options,
             progress: watch::Sender::default(),
-            payloads: PayloadCache::default(),
             ledger: Mutex::default(),
             counters: Counters::default(),
             connection_count: AtomicUsize::default(),

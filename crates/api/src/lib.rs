@@ -14,6 +14,8 @@ mod proofs;
 mod records;
 mod routes;
 mod server;
+mod spill;
+mod timeout;
 mod transactions;
 
 pub use handle::{ApiHandle, ApiOptions};

@@ -30,6 +30,7 @@ pub struct Counters {
 ))]
 pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     let (progress, counters) = (shared.get_progress(), &shared.counters);
+    let [memory_buffer_count, file_buffer_count] = shared.payloads.buffers.count_buffers();
     let mut registry = Registry::with_prefix("slotsim");
     for (name, help, value) in [
         ("caught_up", "1 unless the node is recovering its chain", i64::from(progress.status.is_caught_up)),
@@ -39,6 +40,8 @@ pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoR
         ("missing_shards", "Shards of proven blocks that await repair", progress.status.missing_shard_count as i64),
         ("buffered_items", "Blocks, payloads and requests in memory", progress.status.buffered_item_count as i64),
         ("http_connections", "Open client connections", shared.connection_count.load(Ordering::Relaxed) as i64),
+        ("http_memory_payloads", "Payloads in memory for clients", memory_buffer_count as i64),
+        ("http_spilled_payloads", "Payloads in temporary files for clients", file_buffer_count as i64),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -1,41 +1,68 @@
 //! Payload downloads. All requests for one payload share one retrieval and one buffer.
 
 use crate::{
-    buffers::{Buffer, BufferPool},
+    buffers::{Buffer, BufferPool, PART_BYTES},
     error::{ApiError, ApiResult, ErrorCode, Path},
-    handle::Shared,
+    handle::{ApiOptions, Shared},
+    spill,
+    timeout::wait_while_progressing,
 };
-use axum::{extract::State, response::Response};
+use axum::{
+    body::Body,
+    extract::State,
+    http::header::{CONTENT_LENGTH, CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use futures_util::stream;
 use parking_lot::Mutex;
 use slotsim_store::is_custody_expired;
 use slotsim_types::{Input, Outcome, Payload, PayloadId, Slot};
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 use tokio::sync::{OnceCell, oneshot};
 
-/// Payloads that stay in memory after their last response.
+/// Payloads that stay buffered after their last response.
 const CACHED_BUFFERS: usize = 2;
-/// A request fails after this many slots or [`MIN_TIMEOUT`], whichever is longer.
+/// The timeout of a request is this many slots or [`MIN_TIMEOUT`], whichever is longer.
 const TIMEOUT_SLOTS: u32 = 8;
 const MIN_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The result of one retrieval. It lives while a request, a response or the cache refers to it.
-type Retrieval = OnceCell<ApiResult<Arc<Buffer>>>;
-
+/// It lives while a request, a response or the cache refers to it.
 #[derive(Default)]
+struct Retrieval {
+    result: OnceCell<ApiResult<Arc<Buffer>>>,
+    /// [`PayloadCache::success_count`] when the node was asked; `None` while the retrieval waits for a permit.
+    initial_success_count: Mutex<Option<u64>>,
+}
+
 pub(crate) struct PayloadCache {
     retrievals: Mutex<HashMap<PayloadId, Weak<Retrieval>>>,
     /// The most recently used first.
     cached: Mutex<VecDeque<Arc<Retrieval>>>,
     /// Requests that the node has yet to answer.
     pending: Mutex<HashMap<PayloadId, oneshot::Sender<Option<Payload>>>>,
-    buffers: BufferPool,
+    success_count: AtomicU64,
+    pub buffers: BufferPool,
 }
 
 impl PayloadCache {
+    pub fn new(options: &ApiOptions) -> PayloadCache {
+        let max_file_count = spill::get_max_file_count(options.config.max_payload_bytes);
+        PayloadCache {
+            retrievals: Mutex::default(),
+            cached: Mutex::default(),
+            pending: Mutex::default(),
+            success_count: AtomicU64::default(),
+            buffers: BufferPool::new(options.spill_directory.clone(), max_file_count),
+        }
+    }
+
     pub fn complete_retrieval(&self, id: PayloadId, payload: Option<Payload>) {
         if let Some(sender) = self.pending.lock().remove(&id) {
             // It fails only if every client has left.
@@ -47,7 +74,7 @@ impl PayloadCache {
         let mut retrievals = self.retrievals.lock();
         let existing = retrievals.get(&id).and_then(Weak::upgrade);
         let is_usable = |result: &ApiResult<Arc<Buffer>>| result.as_ref().is_ok_and(|buffer| !buffer.is_evicted());
-        existing.filter(|retrieval| retrieval.get().is_none_or(is_usable)).unwrap_or_else(|| {
+        existing.filter(|retrieval| retrieval.result.get().is_none_or(is_usable)).unwrap_or_else(|| {
             let retrieval = Arc::default();
             retrievals.retain(|_, retrieval| retrieval.strong_count() > 0);
             retrievals.insert(id, Arc::downgrade(&retrieval));
@@ -72,16 +99,49 @@ impl PayloadCache {
 ))]
 pub(crate) async fn get_payload(State(shared): State<Arc<Shared>>, Path(slot): Path<u64>) -> ApiResult<Response> {
     let id = find_payload_id(&shared, Slot(slot))?;
+    let source = wait_for_buffer(&shared, id).await?;
+    shared.payloads.mark_used(&source.retrieval);
+    let part_count = (id.length as usize).div_ceil(PART_BYTES);
+    let parts = stream::try_unfold((shared, source, 0), move |(shared, mut source, part_index)| async move {
+        if part_index == part_count {
+            return Ok::<_, String>(None);
+        }
+        loop {
+            if let Some(part) = source.buffer.read_part(part_index) {
+                return Ok(Some((part, (shared, source, part_index + 1))));
+            }
+            // The buffer was evicted. An error closes the connection short of its Content-Length.
+            source =
+                wait_for_buffer(&shared, id).await.map_err(|_| format!("cannot retrieve slot {} again", id.slot))?;
+        }
+    });
+    let headers = [(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_LENGTH, id.length.to_string())];
+    Ok((headers, Body::from_stream(parts)).into_response())
+}
+
+/// What a response reads from.
+struct Source {
+    buffer: Arc<Buffer>,
+    /// Lets other requests find the buffer.
+    retrieval: Arc<Retrieval>,
+}
+
+async fn wait_for_buffer(shared: &Shared, id: PayloadId) -> ApiResult<Source> {
     let retrieval = shared.payloads.join_retrieval(id);
     let slot_duration = Duration::from_nanos(shared.options.config.timing.slot_duration.unsigned_abs());
     let timeout = MIN_TIMEOUT.max(TIMEOUT_SLOTS * slot_duration);
-    let result = tokio::time::timeout(timeout, retrieval.get_or_init(|| retrieve_payload(&shared, id))).await;
-    let create_timeout_error = |_| create_unavailable_error(id, &format!("it took more than {timeout:?}"));
+    // The successes of other retrievals are progress only for one that is queued behind them.
+    let get_progress = || {
+        let initial_count = *retrieval.initial_success_count.lock();
+        initial_count.unwrap_or_else(|| shared.payloads.success_count.load(Ordering::Relaxed))
+    };
+    let result = retrieval.result.get_or_init(|| retrieve_payload(shared, &retrieval, id));
+    let result = wait_while_progressing(result, timeout, &shared.options.get_time, get_progress).await;
+    let create_timeout_error = || Err(create_unavailable_error(id, &format!("it took more than {timeout:?}")));
     // A retry cannot help if the payload has expired during the retrieval.
-    let buffer = (result.map_err(create_timeout_error).and_then(Clone::clone))
-        .or_else(|error| check_custody(&shared, id.slot).and(Err(error)))?;
-    shared.payloads.mark_used(&retrieval);
-    Ok(buffer.create_response(retrieval))
+    let buffer = (result.map_or_else(create_timeout_error, Clone::clone))
+        .or_else(|error| check_custody(shared, id.slot).and(Err(error)))?;
+    Ok(Source { buffer, retrieval })
 }
 
 fn find_payload_id(shared: &Shared, slot: Slot) -> ApiResult<PayloadId> {
@@ -109,8 +169,11 @@ fn check_custody(shared: &Shared, slot: Slot) -> ApiResult<()> {
     Ok(())
 }
 
-async fn retrieve_payload(shared: &Shared, id: PayloadId) -> ApiResult<Arc<Buffer>> {
+async fn retrieve_payload(shared: &Shared, retrieval: &Retrieval, id: PayloadId) -> ApiResult<Arc<Buffer>> {
+    // Another request starts the retrieval again if the one that started it has ended.
+    *retrieval.initial_success_count.lock() = None;
     let permit = shared.payloads.buffers.acquire_permit().await;
+    *retrieval.initial_success_count.lock() = Some(shared.payloads.success_count.load(Ordering::Relaxed));
     let (sender, receiver) = oneshot::channel();
     {
         let mut pending = shared.payloads.pending.lock();
@@ -129,6 +192,7 @@ async fn retrieve_payload(shared: &Shared, id: PayloadId) -> ApiResult<Arc<Buffe
     if !is_valid {
         return Err(create_unavailable_error(id, "the result does not match the commitment"));
     }
+    shared.payloads.success_count.fetch_add(1, Ordering::Relaxed);
     Ok(shared.payloads.buffers.insert_buffer(backend.get_payload_bytes(&payload), permit))
 }
 

@@ -12,15 +12,20 @@ use slotsim_types::{Write, *};
 use std::{
     io::{BufRead, BufReader, Read as _, Write as _},
     net::{SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, mpsc},
-    time::Duration,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+        mpsc,
+    },
+    time::{Duration, Instant},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const BUILDER: NodeId = NodeId(4);
+const LARGE_PAYLOAD_COUNT: u64 = 12;
 
 /// A server whose chain has a block in slots 1 to 200 except slot 3. Slot 2 is a no-op. Slots 4 and 11 to
-/// 19 have real bytes.
+/// 22 have real bytes.
 struct TestNode {
     api: ApiHandle,
     address: SocketAddr,
@@ -28,20 +33,25 @@ struct TestNode {
     backend: Arc<RealBackend>,
     chain: Vec<Arc<Block>>,
     payload: Payload,
-    /// Those of slots 11 to 19, each larger than the socket buffers.
+    /// Those of slots 11 to 22, each larger than the socket buffers.
     large_payloads: Vec<Payload>,
     _store: (Store, tempfile::TempDir),
 }
 
 impl TestNode {
     fn start(node: NodeId) -> TestNode {
+        TestNode::start_with(node, |_| {})
+    }
+
+    fn start_with(node: NodeId, edit_options: impl FnOnce(&mut ApiOptions)) -> TestNode {
         let config = Arc::new(Config { custody_retention_slots: Some(100), ..Config::new_uniform(4, 1) });
         let backend = Arc::new(RealBackend::from_seed(config.clone()).unwrap());
         let state = backend.create_genesis_state();
         let build_payload =
             |slot, length| backend.build_payload(&*state, Slot(slot), BUILDER, length, &[]).get_payload();
         let payload = build_payload(4, 150_000);
-        let large_payloads: Vec<_> = (11..=19).map(|slot| build_payload(slot, 2_000_000)).collect();
+        let large_payloads: Vec<_> =
+            (11..11 + LARGE_PAYLOAD_COUNT).map(|slot| build_payload(slot, 2_000_000)).collect();
         let mut chain = vec![create_genesis(&config)];
         for slot in (1..=200).filter(|&slot| slot != 3) {
             let real_payload = large_payloads.iter().chain([&payload]).find(|payload| payload.id.slot.0 == slot);
@@ -55,15 +65,17 @@ impl TestNode {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, (sender, inputs)) = (listener.local_addr().unwrap(), mpsc::channel());
         let public_keys = KeySet::derive(&config, config.seed).public_keys;
-        let options = ApiOptions {
+        let mut options = ApiOptions {
             config,
             node,
             backend: backend.clone(),
             reader: store.get_reader(),
+            spill_directory: directory.path().into(),
             get_public_keys: Box::new(move || public_keys.clone()),
             get_time: Box::new(|| 7_500_000_000),
             submit_input: Box::new(move |input| sender.send(input).is_ok()),
         };
+        edit_options(&mut options);
         let api = start_server(listener, options).unwrap();
         TestNode { api, address, inputs, backend, chain, payload, large_payloads, _store: (store, directory) }
     }
@@ -112,6 +124,44 @@ impl TestNode {
             panic!("expected a request")
         };
         self.api.complete_retrieval(id, payload);
+    }
+
+    fn request_payload(&self, payload: &Payload) -> BufReader<TcpStream> {
+        self.send_request("GET", &format!("/v1/slots/{}/payload", payload.id.slot), "", "")
+    }
+
+    fn assert_download(&self, client: BufReader<TcpStream>, payload: &Payload) {
+        assert!(read_response(client) == (200, self.backend.get_payload_bytes(payload)), "slot {}", payload.id.slot);
+    }
+
+    /// Requests every large payload, and stops reading each response after its first bytes.
+    fn start_stalled_downloads(&self) -> Vec<BufReader<TcpStream>> {
+        self.publish_status(true, 30);
+        let start_download = |payload: &Payload| {
+            let mut client = self.request_payload(payload);
+            self.answer_retrieval(Some(payload.clone()));
+            client.fill_buf().unwrap();
+            client
+        };
+        self.large_payloads.iter().map(start_download).collect()
+    }
+
+    fn read_metric(&self, name: &str) -> u64 {
+        let metrics = String::from_utf8(read_response(self.send_request("GET", "/metrics", "", "")).1).unwrap();
+        metrics.lines().find_map(|line| line.strip_prefix(&format!("slotsim_{name} "))).unwrap().parse().unwrap()
+    }
+
+    fn wait_for_metric(&self, name: &str, expected: u64) {
+        let start = Instant::now();
+        while self.read_metric(name) != expected {
+            assert!(start.elapsed() < 2 * TIMEOUT, "{name} is {}, expected {expected}", self.read_metric(name));
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn wait_for_buffer_counts(&self, memory_count: u64, file_count: u64) {
+        self.wait_for_metric("http_memory_payloads", memory_count);
+        self.wait_for_metric("http_spilled_payloads", file_count);
     }
 }
 
@@ -271,23 +321,59 @@ fn concurrent_payload_requests_share_one_retrieval() {
 }
 
 #[test]
-fn stalled_downloads_do_not_keep_another_payload_from_being_served() {
+fn stalled_downloads_move_to_files_and_complete_without_another_retrieval() {
     let node = TestNode::start(NodeId(0));
-    node.publish_status(true, 20);
-    let request_payload = |payload: &Payload| {
-        let client = node.send_request("GET", &format!("/v1/slots/{}/payload", payload.id.slot), "", "");
-        node.answer_retrieval(Some(payload.clone()));
-        client
-    };
-    let mut clients: Vec<_> = node.large_payloads.iter().map(request_payload).collect();
-    let last_response = read_response(clients.pop().unwrap());
-    assert!(last_response == (200, node.backend.get_payload_bytes(&node.large_payloads[8])));
-    // One download was cut short of its Content-Length. None got wrong bytes.
-    let bodies: Vec<_> = clients.into_iter().map(|client| read_response(client).1).collect();
-    assert!(bodies.iter().any(|body| body.len() < 2_000_000));
-    for (body, payload) in bodies.iter().zip(&node.large_payloads) {
-        assert!(node.backend.get_payload_bytes(payload).starts_with(body));
+    let clients = node.start_stalled_downloads();
+    node.wait_for_buffer_counts(8, LARGE_PAYLOAD_COUNT - 8);
+    // A new request shares the file of a stalled one.
+    node.assert_download(node.request_payload(&node.large_payloads[0]), &node.large_payloads[0]);
+    clients
+        .into_iter()
+        .zip(&node.large_payloads)
+        .rev()
+        .for_each(|(client, payload)| node.assert_download(client, payload));
+    assert_eq!(node.read_metric("payload_retrievals_total"), LARGE_PAYLOAD_COUNT);
+    // Only the two cached payloads remain, which are those of the last two requests.
+    node.wait_for_buffer_counts(1, 1);
+}
+
+#[test]
+fn evicted_download_continues_after_another_retrieval_or_ends_short() {
+    let node = TestNode::start_with(NodeId(0), |options| options.spill_directory.push("missing"));
+    let mut clients = node.start_stalled_downloads().into_iter();
+    node.wait_for_buffer_counts(8, 0);
+    for (payload, is_available) in node.large_payloads.iter().zip([true, false]) {
+        let client = clients.next().unwrap();
+        let download = std::thread::spawn(|| read_response(client));
+        node.answer_retrieval(is_available.then(|| payload.clone()));
+        let ((status, body), expected) = (download.join().unwrap(), node.backend.get_payload_bytes(payload));
+        assert_eq!((status, expected.starts_with(&body), body.len() == expected.len()), (200, true, is_available));
     }
+}
+
+#[test]
+fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
+    let time = Arc::new(AtomicI64::new(0));
+    let node = TestNode::start_with(NodeId(0), |options| {
+        let time = time.clone();
+        options.get_time = Box::new(move || time.load(Ordering::Relaxed));
+    });
+    node.publish_status(true, 30);
+    let mut clients: Vec<_> = (node.large_payloads[..8].iter())
+        .map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()).0)
+        .collect();
+    let queued_client = node.request_payload(&node.large_payloads[8]);
+    // The request is queued once a later connection has been answered.
+    assert_eq!(node.read_metric("payload_retrievals_total"), 8);
+    // The timeout of 10 s passes on the wall clock only.
+    time.store(9_900 * MILLISECOND, Ordering::Relaxed);
+    std::thread::sleep(Duration::from_millis(10_500));
+    node.api.complete_retrieval(node.large_payloads[0].id, Some(node.large_payloads[0].clone()));
+    node.assert_download(clients.remove(0), &node.large_payloads[0]);
+    time.store(10 * SECOND, Ordering::Relaxed);
+    clients.into_iter().for_each(|client| assert_eq!(read_json(client).1["error"], "payload_unavailable"));
+    node.answer_retrieval(Some(node.large_payloads[8].clone()));
+    node.assert_download(queued_client, &node.large_payloads[8]);
 }
 
 #[test]
@@ -434,14 +520,6 @@ fn closes_a_connection_whose_client_accepts_no_data() {
     let _stalled_client = node.send_request("GET", "/v1/slots/11/payload", "", "");
     node.answer_retrieval(Some(node.large_payloads[0].clone()));
     // The count includes the connection of this request.
-    let has_connection_count = |count: usize| {
-        let metrics = String::from_utf8(read_response(node.send_request("GET", "/metrics", "", "")).1).unwrap();
-        metrics.contains(&format!("slotsim_http_connections {count}\n"))
-    };
-    assert!(has_connection_count(2));
-    let start = std::time::Instant::now();
-    while !has_connection_count(1) {
-        assert!(start.elapsed() < 2 * TIMEOUT, "the stalled connection is still open");
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    assert_eq!(node.read_metric("http_connections"), 2);
+    node.wait_for_metric("http_connections", 1);
 }

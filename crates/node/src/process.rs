@@ -142,6 +142,7 @@ impl Process {
             node: id,
             backend: backend.clone(),
             reader,
+            spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
             get_time: Box::new(move || api_clock.get_time()),
             submit_input: Box::new(move |input| {

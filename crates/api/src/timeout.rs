@@ -1,0 +1,71 @@
+//! Timeouts on the run's clock, which need not keep pace with the wall clock.
+
+use slotsim_types::Nanos;
+use std::time::Duration;
+
+/// Bounds the polling of a clock that has stopped just before a deadline.
+const MIN_SLEEP: Duration = Duration::from_millis(50);
+
+/// Returns the output of `future`, or `None` after a period of `timeout` in which `get_progress` has not changed.
+///
+/// A period ends when `timeout` has passed on both `get_time` and the wall clock. The run's clock waits for the nodes
+/// but not for the server's thread, so one that skips idle time must not shorten it.
+pub(crate) async fn wait_while_progressing<T>(
+    future: impl Future<Output = T>,
+    timeout: Duration,
+    get_time: impl Fn() -> Nanos,
+    get_progress: impl Fn() -> u64,
+) -> Option<T> {
+    let expiry = async {
+        loop {
+            let (progress, deadline) = (get_progress(), get_time() + timeout.as_nanos() as Nanos);
+            tokio::time::sleep(timeout).await;
+            while let remaining @ 1.. = deadline - get_time() {
+                tokio::time::sleep(MIN_SLEEP.max(Duration::from_nanos(remaining as u64))).await;
+            }
+            if get_progress() == progress {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        output = future => Some(output),
+        () = expiry => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::SECOND;
+    use tokio::time::{Instant, sleep};
+
+    /// Waits with a timeout of 10 s for a future that takes 1,000 s. Both functions take wall seconds. Returns the wall
+    /// seconds until the timeout, if any.
+    async fn measure_timeout(get_run_seconds: fn(u64) -> u64, get_progress: fn(u64) -> u64) -> Option<u64> {
+        let start = Instant::now();
+        let get_seconds = || start.elapsed().as_secs();
+        let get_time = || get_run_seconds(get_seconds()) as Nanos * SECOND;
+        let (future, timeout) = (sleep(Duration::from_secs(1000)), Duration::from_secs(10));
+        wait_while_progressing(future, timeout, get_time, || get_progress(get_seconds()))
+            .await
+            .is_none()
+            .then(get_seconds)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn expires_once_the_timeout_has_passed_on_both_clocks() {
+        assert_eq!(measure_timeout(|seconds| seconds, |_| 0).await, Some(10));
+        assert_eq!(measure_timeout(|seconds| seconds / 20, |_| 0).await, Some(200));
+        assert_eq!(measure_timeout(|seconds| seconds * 20, |_| 0).await, Some(10));
+        assert_eq!(measure_timeout(|seconds| seconds.saturating_sub(300), |_| 0).await, Some(310));
+        assert_eq!(measure_timeout(|seconds| seconds.min(9), |_| 0).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn expires_only_after_a_period_without_progress() {
+        assert_eq!(measure_timeout(|seconds| seconds, |seconds| seconds.min(45)).await, Some(60));
+        assert_eq!(measure_timeout(|seconds| seconds, |seconds| seconds / 9).await, None);
+    }
+}
