@@ -10,7 +10,7 @@ mod workload;
 use slotsim_scenario::{Overrides, Scenario, ScenarioError};
 use slotsim_types::{Config, Digest};
 
-const VOTING_RULES: [&str; 3] = ["view-merge", "frozen-only", "committee"];
+const VOTING_RULES: [&str; 4] = ["view-merge", "view-merge-unsigned", "frozen-only", "committee"];
 
 fn create_overrides(assignments: &[&str]) -> Overrides {
     Overrides { assignments: assignments.iter().map(ToString::to_string).collect(), ..Overrides::default() }
