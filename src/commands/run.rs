@@ -90,7 +90,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     }
 
     let ClusterArguments { hosts, launcher, first_port, host_directory, host_timeout } = cluster;
-    let clock = clock.unwrap_or(if hosts.is_empty() { ClockMode::Paced } else { ClockMode::Wall });
+    let clock = clock.unwrap_or_default();
     let deployment = Deployment {
         clock,
         hosts,

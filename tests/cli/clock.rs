@@ -75,14 +75,14 @@ fn nodes_that_are_stopped_from_outside_are_released_once_and_invalidate_the_timi
     assert_output(&run.wait_for_output(), 3, "TIMING INVALID");
     let summary = workspace.open_run().read_summary().unwrap();
     assert!(summary.complete && !summary.timing_valid);
-    // The stopped nodes report the release when they continue.
-    assert!((1..=2).contains(&summary.forced_release_slots.slot_count), "{:?}", summary.forced_release_slots);
+    // Every slot without the nodes counts, and none after their return.
+    assert!((3..38).contains(&summary.forced_release_slots.slot_count), "{:?}", summary.forced_release_slots);
     assert_eq!(workspace.open_run().read_rows().unwrap()[39].timely_count, 7);
 }
 
 #[test]
 fn injected_faults_and_resume_work_on_the_fast_clock() {
-    let workspace = Workspace::new(1_000_000, "");
+    let workspace = Workspace::new(100_000, "");
     let run = workspace.spawn("run small.toml --output out --clock fast");
     workspace.wait_for_saved_slot(0, 1);
     assert_output(&workspace.execute("fault out crash --validators 5 --duration 1s"), 0, "accepted");

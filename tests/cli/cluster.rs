@@ -167,15 +167,31 @@ impl Workspace {
     pub fn assert_promises_hold(&self, output: &Output) -> Vec<SlotRow> {
         assert_promises_hold(&self.open_run(), output)
     }
+
+    /// The same for a run in which a host failed. Only the clock's forced releases may invalidate its timing.
+    #[track_caller]
+    pub fn assert_promises_hold_after_outage(&self, output: &Output) -> Vec<SlotRow> {
+        assert_run_is_checked(&self.open_run(), output, |summary| summary.forced_release_slots.slot_count > 0)
+    }
 }
 
 #[track_caller]
 pub fn assert_promises_hold(directory: &RunDirectory, output: &Output) -> Vec<SlotRow> {
+    assert_run_is_checked(directory, output, |_| false)
+}
+
+#[track_caller]
+fn assert_run_is_checked(
+    directory: &RunDirectory,
+    output: &Output,
+    may_be_invalid: fn(&Summary) -> bool,
+) -> Vec<SlotRow> {
     let text = get_text(output);
     let summary: Summary = directory.read_summary().unwrap_or_else(|error| panic!("{error}: {text}"));
     assert!(summary.complete, "{text}");
     assert!(summary.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds), "{text}");
-    assert!(summary.timing_valid || matches!(summary.clock.as_deref(), None | Some("wall")), "{text}");
+    let is_on_wall_clock = matches!(summary.clock.as_deref(), None | Some("wall"));
+    assert!(summary.timing_valid || is_on_wall_clock || may_be_invalid(&summary), "{text}");
     assert_eq!(output.status.code(), Some(if summary.timing_valid { 0 } else { 3 }), "{text}");
     let rows = directory.read_rows().unwrap();
     assert!(rows.iter().map(|row| row.slot).eq(1..=summary.slot_count), "{text}");

@@ -8,7 +8,7 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use slotsim_results::{PromiseStatus, RowOutcome};
 
-use crate::cluster::{Process, Workspace, assert_output, get_process_state, get_text, lock_machine, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_process_state, get_text, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 
 /// Waits until validator 0 has saved `slot_count` more slots than `records` holds, and replaces them with its records.
@@ -52,7 +52,7 @@ fn copy_directory(workspace: &Workspace, source: &str, destination: &str) {
 
 #[test]
 fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machines() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(32, ""), create_host_options());
+    let (workspace, (options, _ports)) = (Workspace::new(32, ""), create_host_options());
     write_launcher(&workspace, "");
     let mut records = Vec::new();
     let run = workspace.spawn(&format!("run small.toml --output out {options} --launcher ./launch"));
@@ -81,7 +81,7 @@ fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machin
 
 #[test]
 fn resume_refuses_absent_foreign_and_old_host_data_and_continues_without_a_lost_host() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(24, ""), create_host_options());
+    let (workspace, (options, _ports)) = (Workspace::new(24, ""), create_host_options());
     write_launcher(&workspace, "");
     let create_command = |output: &str, host_directory: &str| {
         format!("run small.toml --output {output} {options} --launcher ./launch --host-directory {host_directory}")
@@ -116,7 +116,7 @@ fn resume_refuses_absent_foreign_and_old_host_data_and_continues_without_a_lost_
 
 #[test]
 fn stop_of_all_hosts_is_no_loss_of_their_disks_and_hosts_may_start_before_resume() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(16, ""), create_host_options());
+    let (workspace, (options, _ports)) = (Workspace::new(16, ""), create_host_options());
     let ((run, hosts), mut records) = (spawn_cluster(&workspace, &format!("{options} --host-timeout 4s")), Vec::new());
     wait_for_progress(&workspace, &mut records, 3);
     hosts.iter().for_each(|host| host.send_signal(Signal::SIGKILL));
@@ -131,7 +131,7 @@ fn stop_of_all_hosts_is_no_loss_of_their_disks_and_hosts_may_start_before_resume
 
 #[test]
 fn resume_replaces_hosts_that_linger_after_an_interruption() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(16, ""), create_host_options());
+    let (workspace, (options, _ports)) = (Workspace::new(16, ""), create_host_options());
     write_launcher(&workspace, "");
     let ((run, hosts), mut records) = (spawn_cluster(&workspace, &options), Vec::new());
     wait_for_progress(&workspace, &mut records, 3);

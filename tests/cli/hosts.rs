@@ -43,7 +43,7 @@ pub fn kill_process(process: Process) {
 
 #[test]
 fn hosts_finish_without_the_coordinator_and_without_one_host() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(14, ""), create_host_options());
+    let (workspace, (options, _ports)) = (Workspace::new(14, ""), create_host_options());
     let (run, [hosts @ .., last_host]) = spawn_cluster(&workspace, &format!("{options} --host-timeout 5s"));
     workspace.wait_for_saved_slot(0, 2);
     assert_output(&workspace.execute("host out/bundle.json --index 5"), 2, "the run has 5 hosts");
@@ -52,7 +52,7 @@ fn hosts_finish_without_the_coordinator_and_without_one_host() {
     [run, last_host].into_iter().for_each(kill_process);
     workspace.wait_for_saved_slot(0, 14);
     let output = workspace.execute("resume out");
-    workspace.assert_promises_hold(&output);
+    workspace.assert_promises_hold_after_outage(&output);
     assert!(get_text(&output).contains("host 4 (127.0.0.5) is lost"), "{}", get_text(&output));
     // The hosts share one clock, so the measured offset is within the method's error bound.
     let clock = &workspace.open_run().read_summary().unwrap().engine_figures["host_clocks"][1];
@@ -63,9 +63,21 @@ fn hosts_finish_without_the_coordinator_and_without_one_host() {
 }
 
 #[test]
-fn hosts_rejoin_with_an_old_and_an_empty_disk_without_the_coordinator() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(30, ""), create_host_options());
-    let (run, [_other_hosts @ .., old_disk_host, empty_disk_host]) = spawn_cluster(&workspace, &options);
+fn hosts_rejoin_on_the_protocol_clock() {
+    assert_hosts_rejoin("paced");
+}
+
+#[test]
+fn hosts_rejoin_on_the_wall_clock() {
+    let _lock = lock_machine();
+    assert_hosts_rejoin("wall");
+}
+
+/// Restarts a host with its old disk and one with an empty disk, without the coordinator.
+fn assert_hosts_rejoin(clock: &str) {
+    let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
+    let (run, [_other_hosts @ .., old_disk_host, empty_disk_host]) =
+        spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
     workspace.wait_for_saved_slot(0, 3);
     [run, old_disk_host, empty_disk_host].into_iter().for_each(kill_process);
     wait_until("the host's nodes have ended", || workspace.fetch_json(4, "/v1/status").is_none());
@@ -73,17 +85,17 @@ fn hosts_rejoin_with_an_old_and_an_empty_disk_without_the_coordinator() {
 
     let _restarted_hosts = [3, 4].map(|index| spawn_host(&workspace, index));
     workspace.wait_for_saved_slot(4, 6);
-    workspace.assert_promises_hold(&workspace.execute("resume out"));
+    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     // The two hosts have validators 3 and 4, and builder 1.
     assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["caught_up_nodes"], 3);
 }
 
 #[test]
 fn launcher_passes_the_bundle_on_standard_input() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(6, ""), create_host_options());
+    let (workspace, (options, _ports)) = (Workspace::new(6, ""), create_host_options());
     write_launcher(&workspace, "");
     workspace.assert_promises_hold(
-        &workspace.execute(&format!("run small.toml --output out {options} --launcher ./launch")),
+        &workspace.execute(&format!("run small.toml --output out {options} --launcher ./launch --clock fast")),
     );
     assert!(get_text(&workspace.execute("check out")).contains("payloads read again"));
     assert_eq!(fs::metadata(workspace.get_path("out/bundle.json")).unwrap().permissions().mode() & 0o777, 0o600);
@@ -91,8 +103,9 @@ fn launcher_passes_the_bundle_on_standard_input() {
 
 #[test]
 fn host_that_cannot_start_ends_the_run_with_its_cause() {
-    let (_lock, workspace, (options, _ports)) = (lock_machine(), Workspace::new(6, ""), create_host_options());
-    let command = format!("run small.toml --output out {options} --launcher ./launch --host-directory disks");
+    let (workspace, (options, _ports)) = (Workspace::new(6, ""), create_host_options());
+    let command =
+        format!("run small.toml --output out {options} --launcher ./launch --host-directory disks --clock fast");
     for (prelude, extra_options, expected_texts) in [
         ("[ $i = 3 ] && sleep 1 && ulimit -n 100", "", ["host 3 (127.0.0.4) cannot start", "needs 265, has 100"]),
         ("[ $i = 2 ] && exit 127", "--host-timeout 3s", ["host 2 (127.0.0.3)", "not answered within --host-timeout"]),

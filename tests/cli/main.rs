@@ -8,6 +8,7 @@ mod clock;
 mod cluster;
 mod compatibility;
 mod faults;
+mod host_clock;
 mod host_interruption;
 mod hosts;
 mod input;

@@ -204,7 +204,8 @@ impl Exchange {
         self.finish_round(has_majority, now);
         let Bounds { next_time, active_time, barrier } = self.agreed_bounds;
         let max_horizon = self.get_minority_limit(has_majority, now).min(max_time);
-        let limits = RemoteLimits { next_time, active_time, barrier, max_horizon };
+        let is_host_excluded = self.peers.iter().filter(|peer| peer.is_member()).count() + 1 < self.peers.len();
+        let limits = RemoteLimits { next_time, active_time, barrier, max_horizon, is_host_excluded };
         let scan_delay = self.keeper.advance_clock_within(limits, now, wake_node);
 
         let elapsed = now - self.reported_at;

@@ -42,6 +42,8 @@ pub(crate) struct RemoteLimits {
     pub active_time: Nanos,
     pub barrier: Nanos,
     pub max_horizon: Nanos,
+    /// Whether the clock runs without a host, whose nodes may be running.
+    pub is_host_excluded: bool,
 }
 
 pub struct Keeper {
@@ -82,7 +84,8 @@ impl Keeper {
     /// that must run. Returns the time until the next call.
     pub fn advance_clock(&mut self, now: Nanos, wake_node: impl FnMut(NodeId)) -> Nanos {
         let (next_time, active_time, barrier, max_horizon) = [Nanos::MAX; 4].into();
-        self.advance_clock_within(RemoteLimits { next_time, active_time, barrier, max_horizon }, now, wake_node)
+        let remote = RemoteLimits { next_time, active_time, barrier, max_horizon, is_host_excluded: false };
+        self.advance_clock_within(remote, now, wake_node)
     }
 
     /// Lets a paced clock read `time` at the monotonic time `now`.
@@ -110,7 +113,10 @@ impl Keeper {
         let open_limit = minima.next_time.saturating_add(window).min(pace).min(remote.max_horizon);
         let limit = open_limit.min(self.get_checker_limit(open_limit, interval));
         let horizon = (limit - limit.rem_euclid(step)).min(barrier - 1).max(table.get_time());
-        self.record_slot_starts(horizon, now);
+        let is_released = |(_, entry): (_, &Entry)| entry.membership.load(SeqCst) == membership::RELEASED;
+        if self.record_slot_starts(horizon, now) && (remote.is_host_excluded || iter_entries(&table).any(is_released)) {
+            header.forced_release_count.fetch_add(1, SeqCst);
+        }
         header.horizon.store(horizon, SeqCst);
         let gate = minima.active_time.saturating_add(lookahead).min(horizon).max(header.gate.load(SeqCst));
         header.gate.store(gate, SeqCst);
@@ -176,14 +182,15 @@ impl Keeper {
         limit
     }
 
-    fn record_slot_starts(&mut self, horizon: Nanos, now: Nanos) {
+    /// Returns whether a slot has started.
+    fn record_slot_starts(&mut self, horizon: Nanos, now: Nanos) -> bool {
         let slot = Slot((horizon.max(0) / self.settings.slot_duration) as u64);
         for started in self.next_slot.0.max(slot.0.saturating_sub(SLOT_HISTORY_LENGTH as u64))..=slot.0 {
             let (known_slot, time) = &self.table.get_header().slot_starts[started as usize % SLOT_HISTORY_LENGTH];
             time.store(now, SeqCst);
             known_slot.store(started, SeqCst);
         }
-        self.next_slot = slot + 1;
+        std::mem::replace(&mut self.next_slot, slot + 1) <= slot
     }
 
     /// Releases the nodes that have not answered when the watermark has been held for [`HOLD_TIMEOUT`]. Returns true
@@ -201,15 +208,30 @@ impl Keeper {
         }
         if let Some(heartbeats) = self.probed_heartbeats.take_if(|_| self.node_hold >= HOLD_TIMEOUT) {
             self.node_hold = 0;
-            let silent = entries.iter().zip(heartbeats).filter(|(entry, count)| entry.heartbeat.load(SeqCst) == *count);
-            let release =
-                |state| matches!(state, membership::JOINING | membership::ATTACHED).then_some(membership::RELEASED);
-            if silent.filter(|(entry, _)| entry.membership.fetch_update(SeqCst, SeqCst, release).is_ok()).count() > 0 {
+            let watermark = self.table.get_watermark();
+            let released =
+                entries.iter().zip(heartbeats).filter(|&(entry, count)| release_node(entry, count, watermark));
+            if released.count() > 0 {
                 self.table.get_header().forced_release_count.fetch_add(1, SeqCst);
             }
         }
         false
     }
+}
+
+/// Stops waiting for a node whose heartbeat is still `heartbeat`. One that only misses a message attaches itself again
+/// at `watermark`, which writes the message off and skips none of its inputs. Returns whether either applies.
+fn release_node(entry: &Entry, heartbeat: u64, watermark: Nanos) -> bool {
+    let state = if entry.heartbeat.load(SeqCst) == heartbeat {
+        membership::RELEASED
+    } else if entry.is_missing_message.load(SeqCst) {
+        entry.join_time.store(watermark, SeqCst);
+        membership::JOINING
+    } else {
+        return false;
+    };
+    let change = |previous| matches!(previous, membership::JOINING | membership::ATTACHED).then_some(state);
+    entry.membership.fetch_update(SeqCst, SeqCst, change).is_ok()
 }
 
 /// Iterates over the nodes of this host.

@@ -172,6 +172,7 @@ impl Participant {
     pub fn publish_times(&self, next_time: Nanos, active_time: Nanos) {
         self.get_entry().next_time.store(next_time.min(self.inbox_time), SeqCst);
         self.get_entry().active_time.store(active_time.min(self.inbox_time), SeqCst);
+        self.get_entry().is_missing_message.store(self.is_missing_message(), SeqCst);
     }
 
     /// Asks the keeper for a wake-up, after which the node may sleep.
@@ -185,9 +186,7 @@ impl Participant {
         entry.wake_horizon.store(wake_horizon, SeqCst);
         entry.wake_gate.store(wake_gate, SeqCst);
         entry.is_waiting.store(true, SeqCst);
-        if !self.is_missing_message() {
-            self.table.record_heartbeat(self.node);
-        }
+        self.table.record_heartbeat(self.node);
     }
 }
 

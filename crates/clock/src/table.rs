@@ -72,6 +72,8 @@ pub(crate) struct Entry {
     pub heartbeat: AtomicU64,
     pub membership: AtomicU8,
     pub is_waiting: AtomicBool,
+    /// Whether the sockets have not delivered a message that was announced.
+    pub is_missing_message: AtomicBool,
     /// The number of messages that senders have announced.
     pub announced_count: AtomicU64,
     /// The buffer space of the datagrams that were sent since the node last read its sockets.
@@ -241,7 +243,8 @@ impl ClockTable {
         self.get_entry(node).membership.store(membership::DETACHED, SeqCst);
     }
 
-    /// Returns how often the clock has given up waiting for a node or a message.
+    /// Returns how often the clock has given up waiting for a node, a host or a message. It also increases with every
+    /// slot that begins without one of the first two.
     pub fn get_forced_release_count(&self) -> u64 {
         self.get_header().forced_release_count.load(SeqCst)
     }

@@ -136,7 +136,8 @@ fn stopped_nodes_hold_the_clock_once_and_rejoin_at_its_time() {
     host.run_for(HOLD_TIMEOUT, &[2]);
     assert_eq!((host.get_time_ms(), host.table.get_forced_release_count()), (104, 0));
     host.run_for(SECOND, &[2]);
-    assert_eq!((host.table.get_time(), host.table.get_forced_release_count()), (host.wall_time, 1));
+    // The release counts, and so does each of the two scans that begin slots without the nodes.
+    assert_eq!((host.table.get_time(), host.table.get_forced_release_count()), (host.wall_time, 3));
     assert_eq!(
         [0, 1, 2].map(|index| host.nodes[index].poll_attachment()),
         [Some(6 * SECOND + 1), Some(6 * SECOND + 1), None]
@@ -151,8 +152,12 @@ fn lost_message_holds_the_clock_until_the_timeout() {
     host.nodes[1].take_announcements();
     host.wait_for_timer(1, 3_600_000);
     host.run_for(HOLD_TIMEOUT + SECOND, &[0, 1, 2]);
+    // The clock skips none of the node's inputs.
+    assert_eq!((host.get_time_ms(), host.table.get_forced_release_count()), (24, 1));
+    assert_eq!(host.nodes[1].poll_attachment(), Some(20 * MILLISECOND));
+    host.wait_for_timer(1, 3_600_000);
+    host.run_for(SECOND, &[0, 1, 2]);
     assert_eq!((host.table.get_time(), host.table.get_forced_release_count()), (host.wall_time, 1));
-    assert!(host.nodes[1].poll_attachment().is_some() && !host.nodes[1].is_missing_message());
 }
 
 #[test]

@@ -1,0 +1,76 @@
+//! The protocol clock over several hosts, all on loopback.
+
+use nix::sys::signal::Signal;
+use slotsim_results::RowOutcome;
+
+use crate::cluster::{Workspace, assert_output, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
+
+fn read_saved_slot(workspace: &Workspace) -> u64 {
+    workspace.fetch_json(0, "/v1/status").unwrap()["saved_slot"].as_u64().unwrap()
+}
+
+#[test]
+fn hosts_have_the_outcomes_of_the_virtual_engine() {
+    // The deadline is at 375 ms, and the proofs of slots 2 and 3 miss it by 10 ms on either side.
+    let settings = r#"prover.overrides = [{ slots = "2", cost = "365ms" }, { slots = "3", cost = "385ms" }]
+    faults = [
+        { kind = "crash", validators = "0-2", slots = "7", offset = "100ms" },
+        { kind = "pause", validators = "3", slots = "13", offset = "100ms" },
+    ]"#;
+    let (host_options, _ports) = create_host_options();
+    let [expected, actual] = ["--engine virtual".into(), format!("{host_options} --launcher ./launch --clock fast")]
+        .map(|options| {
+            let workspace = Workspace::new(16, settings);
+            write_launcher(&workspace, "");
+            let output = workspace.execute(&format!("run small.toml --output out {options}"));
+            workspace
+                .assert_promises_hold(&output)
+                .iter()
+                .map(|row| (row.outcome, row.timely_count))
+                .collect::<Vec<_>>()
+        });
+    assert_eq!(expected[1..3], [(RowOutcome::Proven, 7), (RowOutcome::Noop, 0)]);
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn injected_fault_reaches_every_host_in_time_on_the_fast_clock() {
+    let (workspace, (options, _ports)) = (Workspace::new(100_000, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
+    workspace.wait_for_saved_slot(0, 1);
+    assert_output(&workspace.execute("fault out crash --validators 1-2 --duration 1s"), 0, "accepted");
+    workspace.wait_for_saved_slot(0, read_saved_slot(&workspace) + 20);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    let (summary, rows) = (workspace.open_run().read_summary().unwrap(), workspace.open_run().read_rows().unwrap());
+    assert!(summary.timing_valid && summary.promises.iter().all(|(_, promise)| promise.violation_count == 0));
+    assert_eq!(rows.iter().filter(|row| row.fault == "crash" && row.down_validator_count == 2).count(), 2);
+}
+
+#[test]
+fn host_that_stops_answering_is_excluded_and_jumps_forward_when_it_continues() {
+    let (workspace, (options, _ports)) = (Workspace::new(40, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &options);
+    workspace.wait_for_saved_slot(0, 2);
+    hosts[4].send_signal(Signal::SIGSTOP);
+    workspace.wait_for_saved_slot(0, read_saved_slot(&workspace) + 8);
+    hosts[4].send_signal(Signal::SIGCONT);
+    let output = run.wait_for_output();
+    assert_output(&output, 3, "TIMING INVALID");
+    assert_eq!(workspace.assert_promises_hold_after_outage(&output)[39].timely_count, 7);
+}
+
+#[test]
+fn all_hosts_restart_beside_a_running_coordinator_without_repeating_a_slot() {
+    let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
+    workspace.wait_for_saved_slot(0, 5);
+    hosts.into_iter().for_each(kill_process);
+    wait_until("the nodes have ended", || (0..9).all(|index| workspace.fetch_json(index, "/v1/status").is_none()));
+
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    let rows = workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+    assert_eq!((rows[59].outcome, rows[59].timely_count), (RowOutcome::Proven, 7));
+    assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["restarts"], 9);
+}
