@@ -49,7 +49,7 @@ on host delay. The response is therefore reused for 20 times as long as it took 
 
 ## What the studies found in the simulator
 
-The figures in `docs/studies.md` are from commit 3787939.
+These are from the first studies, at commit 3787939.
 
 1. `view-merge-unsigned` lost 16.7% of the slots under an even split with no delay at all, and the same with 400 ms. Builders
    followed their frozen view, which is right for the other rules but leaves out this rule's merge. With builders carrying any
@@ -64,6 +64,11 @@ The figures in `docs/studies.md` are from commit 3787939.
 
 A wrong guess: that a deadline after the bid cutoff (90%) would lose many slots. Builders bid again when evidence arrives,
 and no slot is lost up to 95%.
+
+The figures now in `docs/studies.md` were simulated at commit 8c7b4cd, and their intervals computed at 9dd9260. Study 2 needed a new
+delay. Its two windows followed the old path of evidence, from validators to builders; evidence now goes to the proposer, which waits into
+the next slot, so retries would have escaped them. One delay on every message favours no rule. It ends at 125 ms, because the block itself
+then needs 280 of the 300 ms before the prevote deadline. Retries make such a slot up to six times as costly to simulate, so the runs are half as long.
 
 ## Identity, size and resubmission of a sweep
 
