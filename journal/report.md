@@ -68,7 +68,7 @@ and no slot is lost up to 95%.
 The figures now in `docs/studies.md` were simulated at commit 8c7b4cd, and their intervals computed at 9dd9260. Study 2 needed a new
 delay. Its two windows followed the old path of evidence, from validators to builders; evidence now goes to the proposer, which waits into
 the next slot, so retries would have escaped them. One delay on every message favours no rule. It ends at 125 ms, because the block itself
-then needs 280 of the 300 ms before the prevote deadline. Retries make such a slot up to six times as costly to simulate, so the runs are half as long.
+then needs 280 of the 300 ms before the prevote deadline. Such a slot takes about six times as long to simulate, so the runs are half as long.
 
 ## Identity, size and resubmission of a sweep
 
