@@ -117,12 +117,13 @@ pub struct Deployment {
 /// Fails if the slots from `first_slot` on cannot run on this machine alone, with their data in `directory`.
 fn check_local_host(
     scenario: &Scenario,
+    clock: ClockMode,
     first_slot: Slot,
     directory: &Path,
     is_overload_allowed: bool,
 ) -> Result<Preflight> {
     let nodes: Vec<_> = iter_nodes(&create_unkeyed_config(scenario)).collect();
-    let preflight = Preflight::estimate(scenario, &nodes, first_slot, directory)?;
+    let preflight = Preflight::estimate(scenario, &nodes, clock, first_slot, directory)?;
     preflight.check_requirements(is_overload_allowed)?;
     Ok(preflight)
 }
@@ -145,8 +146,13 @@ impl PreparedRun {
         deployment.is_overload_allowed |= deployment.clock != ClockMode::Wall;
         let (config, started_at) = (create_unkeyed_config(&scenario), Instant::now());
         let (addresses, local, cluster) = if deployment.hosts.is_empty() {
-            let preflight =
-                check_local_host(&scenario, Slot::GENESIS, output_directory, deployment.is_overload_allowed)?;
+            let preflight = check_local_host(
+                &scenario,
+                deployment.clock,
+                Slot::GENESIS,
+                output_directory,
+                deployment.is_overload_allowed,
+            )?;
             let ports = reserve_loopback_ports(&config)?;
             (ports.get_addresses().to_vec(), Some((preflight, ports)), None)
         } else {

@@ -12,6 +12,7 @@ use nix::unistd::Pid;
 use procfs::sys::{fs as kernel_files, kernel};
 use procfs::{Current, LoadAverage};
 use serde::Serialize;
+use slotsim_clock::ClockMode;
 use slotsim_node::BUFFERED_PAYLOAD_COUNT;
 use slotsim_scenario::{Scenario, remove_workload_tables};
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
@@ -36,7 +37,9 @@ const BUILDER_MEMORY_BYTES: f64 = 60e6;
 const MEMORY_BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
 const SUPERVISOR_MEMORY_BYTES: f64 = 200e6;
 const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
-const THREADS_PER_NODE: f64 = 7.0;
+/// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
+const THREADS_PER_NODE: f64 = 3.05;
+const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
 /// The threads of the coordinator and the host agent, besides a pool of one thread a core in each.
 const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
 const DESCRIPTORS_PER_NODE: f64 = 100.0;
@@ -112,7 +115,13 @@ pub struct Preflight {
 
 impl Preflight {
     /// Estimates the needs of `nodes` from `first_slot` on. `directory`, which need not exist, will hold their data.
-    pub fn estimate(scenario: &Scenario, nodes: &[NodeId], first_slot: Slot, directory: &Path) -> Result<Preflight> {
+    pub fn estimate(
+        scenario: &Scenario,
+        nodes: &[NodeId],
+        clock: ClockMode,
+        first_slot: Slot,
+        directory: &Path,
+    ) -> Result<Preflight> {
         raise_soft_limits()?;
         let config = create_unkeyed_config(scenario);
         let slot_count = (scenario.get_final_slot() - first_slot.0).0;
@@ -143,7 +152,8 @@ impl Preflight {
             + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT;
 
         let pool_thread_count = std::thread::available_parallelism()?.get() as f64;
-        let thread_count = node_count * THREADS_PER_NODE + SUPERVISOR_THREAD_COUNT + 2.0 * pool_thread_count;
+        let threads_per_node = if clock == ClockMode::Wall { WALL_CLOCK_THREADS_PER_NODE } else { THREADS_PER_NODE };
+        let thread_count = node_count * threads_per_node + SUPERVISOR_THREAD_COUNT + 2.0 * pool_thread_count;
 
         let requirements = [
             (Limit::Cores, cores, get_allowed_core_count()?),

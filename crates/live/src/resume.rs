@@ -104,7 +104,8 @@ impl InterruptedRun<'_, '_> {
         }
         check.record_nodes_down(iter_nodes(&config), time);
         let (start_slot, root) = (self.plan.get_start_slot(&config), self.layout.get_root());
-        check_local_host(&self.scenario, start_slot, root, self.plan.is_overload_allowed).map_err(StartError::from)?;
+        check_local_host(&self.scenario, self.plan.clock, start_slot, root, self.plan.is_overload_allowed)
+            .map_err(StartError::from)?;
         self.run_plan(faults, check, None, None)
     }
 

@@ -6,14 +6,16 @@
 //! 3. The supervisor sends [`Command::Start`]. It may do so before the node is ready.
 //! 4. The node exits with status 0 at the end of its standard input, and otherwise as [`NodeError`] describes.
 
+use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::FaultCommand;
 use std::{ffi::OsString, io, path::PathBuf};
 
 pub const READY_PREFIX: &str = "ready ";
 
-/// A node that has `--clock-table` inherits an `eventfd` with this number, through which the keeper wakes it.
-pub const WAKE_DESCRIPTOR: std::os::fd::RawFd = 3;
+/// The keeper wakes a node that has `--clock-table` with this signal, which needs no descriptor for each node. Any other
+/// process ignores it.
+pub const WAKE_SIGNAL: Signal = Signal::SIGURG;
 
 /// The exit status after a failed write or flush (R4).
 pub const DISK_FAILURE_EXIT_STATUS: u8 = 4;

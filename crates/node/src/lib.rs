@@ -29,7 +29,6 @@ mod workers;
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use genesis_cache::DecodedGenesis;
-pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX, WAKE_DESCRIPTOR};
+pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX, WAKE_SIGNAL};
 pub use ports::{NodeAddress, PortReservation};
 pub use process::{BUFFERED_PAYLOAD_COUNT, run_node};
-pub use sys::Notifier;

@@ -4,7 +4,9 @@ use crate::driver::Driver;
 use crate::event_loop::{EventLoop, LoopExit};
 use crate::scheduling;
 use crate::sys::{self, Notifier};
-use crate::{Command, DecodedGenesis, EventLogWriter, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets};
+use crate::{
+    Command, DecodedGenesis, EventLogWriter, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, WAKE_SIGNAL,
+};
 use crate::{
     clock::{self, Clock},
     control::ControlPipe,
@@ -13,6 +15,7 @@ use crate::{
     transport::Transport,
 };
 use anyhow::{Context, Result, anyhow};
+use nix::sys::signal::SigSet;
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
 use slotsim_clock::{ClockTable, Participant};
@@ -49,9 +52,8 @@ pub struct Process {
 
 /// Runs a node in this process until its standard input ends. [`crate::launch`] describes the sequence.
 pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
-    // This comes first, before another file can take the descriptor's number.
-    let notifier = if arguments.clock_table.is_some() { Notifier::inherit() } else { Notifier::new() };
-    let notifier = Arc::new(notifier.context("cannot open the wake descriptor")?);
+    // Later threads inherit the mask, so the signal stays pending until the event loop reads it.
+    SigSet::from(WAKE_SIGNAL).thread_block().context("cannot block the wake signal")?;
     let clock = match &arguments.clock_table {
         Some(path) => Clock::Protocol(Arc::new(
             ClockTable::open(path).with_context(|| format!("cannot open {}", path.display()))?,
@@ -81,7 +83,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(address.api).with_context(|| format!("cannot listen on {}", address.api))?;
     let (mut store, mut recovered) = open_store()?;
-    let mut process = Process::create(arguments, genesis, listener, store.get_reader(), &clock, notifier)?;
+    let mut process = Process::create(arguments, genesis, listener, store.get_reader(), &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
     let Some(mut is_restart) = process.wait_for_start()? else { return Ok(()) };
 
@@ -116,7 +118,6 @@ impl Process {
         listener: TcpListener,
         reader: Reader,
         clock: &Clock,
-        notifier: Arc<Notifier>,
     ) -> Result<Process> {
         let (id, config) = (NodeId(arguments.id), genesis.config);
         let secrets = Secrets::read_file(&arguments.secrets)?;
@@ -134,6 +135,7 @@ impl Process {
             Clock::Protocol(table) => Some(Participant::new(table.clone(), id)),
         };
 
+        let notifier = Arc::new(Notifier::new()?);
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
         let (api_notifier, api_clock) = (notifier.clone(), clock.clone());
         let keys = genesis.keys;

@@ -130,7 +130,7 @@ impl AsRawFd for WakeTimer {
     }
 }
 
-/// An `eventfd`, with which other threads and the clock's keeper end the event loop's wait.
+/// An `eventfd`, with which other threads end the event loop's wait.
 pub struct Notifier(File);
 
 impl Notifier {
@@ -138,13 +138,6 @@ impl Notifier {
         // SAFETY: `eventfd` takes no pointer.
         let descriptor = adopt_descriptor(unsafe { libc::eventfd(0, libc::EFD_CLOEXEC | libc::EFD_NONBLOCK) })?;
         Ok(Notifier(descriptor.into()))
-    }
-
-    /// Takes the `eventfd` that the parent process has put at [`crate::WAKE_DESCRIPTOR`]. Call it at most once.
-    pub(crate) fn inherit() -> io::Result<Notifier> {
-        // SAFETY: `F_GETFD` takes no pointer.
-        check_status(unsafe { libc::fcntl(crate::WAKE_DESCRIPTOR, libc::F_GETFD) })?;
-        Ok(Notifier(adopt_descriptor(crate::WAKE_DESCRIPTOR)?.into()))
     }
 
     pub fn set_readable(&self) {

@@ -1,24 +1,28 @@
 //! Sleeps until the node has work, on either clock, and reads the sockets.
 
+use crate::WAKE_SIGNAL;
 use crate::clock::{self, Clock};
 use crate::driver::Driver;
 use crate::readiness::Limits;
 use crate::sys::{self, WakeTimer};
 use crate::transport::Received;
 use libc::{POLLIN, pollfd};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
 use slotsim_clock::Wait;
 use slotsim_types::Nanos;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-/// Indices of the descriptors that the loop waits for. The timer is at 0.
+/// Indices of the descriptors that the loop waits for. The first is the timer, or on the protocol clock the signal.
+const WAKE_INDEX: usize = 0;
 const NOTIFIER_INDEX: usize = 1;
 const CONTROL_INDEX: usize = 2;
 const TRANSPORT_INDEX: usize = 3;
 
 pub struct Waiter {
     timer: WakeTimer,
+    wake_signal: SignalFd,
     /// A Unix time.
     timer_expiry: Nanos,
     descriptors: Vec<pollfd>,
@@ -28,7 +32,14 @@ pub struct Waiter {
 
 impl Waiter {
     pub fn new() -> io::Result<Waiter> {
-        Ok(Waiter { timer: WakeTimer::new()?, timer_expiry: 0, descriptors: Vec::new(), received: Vec::new() })
+        let wake_signal = SignalFd::with_flags(&WAKE_SIGNAL.into(), SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
+        Ok(Waiter {
+            timer: WakeTimer::new()?,
+            wake_signal,
+            timer_expiry: 0,
+            descriptors: Vec::new(),
+            received: Vec::new(),
+        })
     }
 
     pub fn is_notified(&self) -> bool {
@@ -95,6 +106,9 @@ impl Waiter {
             participant.begin_wait(wait);
             sys::poll_descriptors(&mut self.descriptors[..descriptor_count], true)?;
         }
+        if self.descriptors[WAKE_INDEX].revents != 0 {
+            self.wake_signal.read_signal()?;
+        }
 
         driver.poll_attachment();
         let limits = driver.get_protocol_limits();
@@ -107,7 +121,11 @@ impl Waiter {
 
     fn list_descriptors(&mut self, driver: &Driver, should_watch_streams: bool) {
         let process = &*driver.process;
-        let own_descriptors = [self.timer.as_raw_fd(), process.notifier.as_raw_fd(), process.control.get_descriptor()];
+        let wake_descriptor = match driver.clock {
+            Clock::Wall => self.timer.as_raw_fd(),
+            Clock::Protocol(_) => self.wake_signal.as_raw_fd(),
+        };
+        let own_descriptors = [wake_descriptor, process.notifier.as_raw_fd(), process.control.get_descriptor()];
         self.descriptors.clear();
         self.descriptors.extend(own_descriptors.map(|fd| pollfd { fd, events: POLLIN, revents: 0 }));
         process.network.transport.append_descriptors(&mut self.descriptors, should_watch_streams);

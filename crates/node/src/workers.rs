@@ -1,4 +1,7 @@
-//! The threads that keep blocking work off the event loop: fsync, reads, proving and shard repair.
+//! The blocking work of a node: fsync, reads, proving and shard repair.
+//!
+//! On the wall clock each kind has a thread. The protocol clock waits for a disk job in any case and charges it as
+//! modelled, so there the event loop does it, which saves the wake-ups and three threads. Only the prover has its own.
 
 use crate::background::BackgroundTask;
 use crate::sys::{self, Notifier};
@@ -53,13 +56,14 @@ struct FlushRequest {
     injected_delay: Nanos,
 }
 
-/// The worker threads of one start of a node. All but the flusher start with their first job.
+/// The workers of one start of a node. All threads but the flusher start with their first job.
 pub struct Workers {
     clock: Clock,
     completion_sender: CompletionSender,
     completions: Receiver<Completion>,
-    flush_requests: Sender<FlushRequest>,
-    flush_thread: JoinHandle<()>,
+    flusher: Flusher,
+    /// `None` on the protocol clock.
+    flush_thread: Option<(Sender<FlushRequest>, JoinHandle<()>)>,
     reader: Reader,
     read_requests: Option<SyncSender<(ReadPurpose, Read)>>,
     prover_jobs: Option<Sender<ProverJob>>,
@@ -77,20 +81,22 @@ impl Workers {
     ) -> io::Result<Workers> {
         let (sender, completions) = mpsc::channel();
         let completion_sender = CompletionSender { sender, notifier };
-        let (flush_requests, requests) = mpsc::channel();
-        let sender = completion_sender.clone();
-        let nice_increment = priority_thread.get_flusher_nice_increment();
-        let flusher_clock = clock.clone();
-        let run = move || {
-            sys::lower_priority(nice_increment);
-            run_flusher(&flusher_clock, &flusher, &requests, &sender)
-        };
-        let flush_thread = priority_thread.run_job(|| spawn_thread("flusher", run))?;
+        let mut flush_thread = None;
+        if matches!(clock, Clock::Wall) {
+            let (flush_requests, requests) = mpsc::channel();
+            let (flusher, sender) = (flusher.clone(), completion_sender.clone());
+            let nice_increment = priority_thread.get_flusher_nice_increment();
+            let run = move || {
+                sys::lower_priority(nice_increment);
+                run_flusher(&flusher, &requests, &sender)
+            };
+            flush_thread = Some((flush_requests, priority_thread.run_job(|| spawn_thread("flusher", run))?));
+        }
         Ok(Workers {
             clock,
             completion_sender,
             completions,
-            flush_requests,
+            flusher,
             flush_thread,
             reader,
             read_requests: None,
@@ -104,22 +110,26 @@ impl Workers {
         self.completions.try_recv().ok()
     }
 
-    /// Makes every earlier append durable, `injected_delay` later than the disk does.
+    /// Makes every earlier append durable, on the wall clock `injected_delay` later than the disk does.
     pub fn request_flush(&self, flush_count: usize, injected_delay: Nanos) {
-        // The thread ends early only after it has reported a failure.
-        let _ = self.flush_requests.send(FlushRequest { flush_count, injected_delay });
+        match &self.flush_thread {
+            // The thread ends early only after it has reported a failure.
+            Some((requests, _)) => _ = requests.send(FlushRequest { flush_count, injected_delay }),
+            None => self.completion_sender.send(run_flush(&self.clock, &self.flusher, flush_count)),
+        }
     }
 
     pub fn request_read(&mut self, purpose: ReadPurpose, read: Read) -> io::Result<()> {
+        if matches!(self.clock, Clock::Protocol(_)) {
+            self.completion_sender.send(run_read(&self.clock, &self.reader, purpose, read));
+            return Ok(());
+        }
         if self.read_requests.is_none() {
             let (read_requests, requests) = mpsc::sync_channel(MAX_QUEUED_READS);
             let (clock, reader, sender) = (self.clock.clone(), self.reader.clone(), self.completion_sender.clone());
             spawn_thread("reader", move || {
                 for (purpose, read) in requests {
-                    sender.send(match reader.read(read) {
-                        Ok(result) => Completion::Read { purpose, result, finished_at: clock.get_time() },
-                        Err(error) => Completion::Failed(error),
-                    });
+                    sender.send(run_read(&clock, &reader, purpose, read));
                 }
             })?;
             self.read_requests = Some(read_requests);
@@ -129,19 +139,17 @@ impl Workers {
 
     /// The node bounds its outstanding jobs.
     pub fn start_background_task(&mut self, task: BackgroundTask) -> io::Result<()> {
+        if matches!(self.clock, Clock::Protocol(_)) {
+            self.completion_sender.send(run_background_task(&self.clock, &self.reader, task));
+            return Ok(());
+        }
         if self.background_tasks.is_none() {
             let (background_tasks, tasks) = mpsc::channel::<BackgroundTask>();
             let (clock, reader, sender) = (self.clock.clone(), self.reader.clone(), self.completion_sender.clone());
             spawn_thread("background", move || {
-                // The protocol clock waits for a job, and charges no other input for the core that it takes.
-                if matches!(clock, Clock::Wall) {
-                    sys::use_idle_scheduling();
-                }
+                sys::use_idle_scheduling();
                 for task in tasks {
-                    sender.send(match task.run(&reader) {
-                        Ok(result) => Completion::Background { result, finished_at: clock.get_time() },
-                        Err(error) => Completion::Failed(error),
-                    });
+                    sender.send(run_background_task(&clock, &reader, task));
                 }
             })?;
             self.background_tasks = Some(background_tasks);
@@ -172,8 +180,10 @@ impl Workers {
     /// Cancels the proof and waits for the last flush, after which the store may be opened again.
     pub fn stop(self) {
         self.is_proof_cancelled.store(true, Ordering::Relaxed);
-        drop(self.flush_requests);
-        self.flush_thread.join().expect("the flusher does not panic");
+        if let Some((requests, thread)) = self.flush_thread {
+            drop(requests);
+            thread.join().expect("the flusher does not panic");
+        }
     }
 }
 
@@ -193,14 +203,31 @@ fn run_prover(clock: &Clock, node: NodeId, job: &ProverJob) -> Nanos {
     used_cpu_time
 }
 
+fn run_read(clock: &Clock, reader: &Reader, purpose: ReadPurpose, read: Read) -> Completion {
+    let complete = |result| Completion::Read { purpose, result, finished_at: clock.get_time() };
+    reader.read(read).map_or_else(Completion::Failed, complete)
+}
+
+fn run_background_task(clock: &Clock, reader: &Reader, task: BackgroundTask) -> Completion {
+    let complete = |result| Completion::Background { result, finished_at: clock.get_time() };
+    task.run(reader).map_or_else(Completion::Failed, complete)
+}
+
+fn run_flush(clock: &Clock, flusher: &Flusher, flush_count: usize) -> Completion {
+    let complete = |()| Completion::Flushed { flush_count, finished_at: clock.get_time() };
+    flusher.flush().map_or_else(Completion::Failed, complete)
+}
+
 /// Serves all waiting requests with one fsync, until the first failure (R4).
-fn run_flusher(clock: &Clock, flusher: &Flusher, requests: &Receiver<FlushRequest>, sender: &CompletionSender) {
+fn run_flusher(flusher: &Flusher, requests: &Receiver<FlushRequest>, sender: &CompletionSender) {
     while let Ok(first) = requests.recv() {
         let flush_count = first.flush_count + requests.try_iter().map(|request| request.flush_count).sum::<usize>();
         thread::sleep(Duration::from_nanos(first.injected_delay as u64));
-        if let Err(error) = flusher.flush() {
-            return sender.send(Completion::Failed(error));
+        let completion = run_flush(&Clock::Wall, flusher, flush_count);
+        let has_failed = matches!(completion, Completion::Failed(_));
+        sender.send(completion);
+        if has_failed {
+            return;
         }
-        sender.send(Completion::Flushed { flush_count, finished_at: clock.get_time() });
     }
 }

@@ -234,6 +234,7 @@ impl Agent {
                 let node = self.nodes.get_mut(&id).context("a job reported a node of another host")?;
                 let is_listening = matches!(node.state, NodeState::Spawning { is_listening: true });
                 node.state = NodeState::Running(RunningNode::new(process?, is_listening));
+                self.context.clock.iter().for_each(|clock| clock.set_pid(id, node.get_pid()));
                 self.is_report_due |= is_listening;
                 // Its SIGCHLD may have preceded this event.
                 self.reap_node(id)?;
@@ -264,7 +265,10 @@ impl Agent {
         let NodeState::Running(running) = &mut node.state else { return Ok(()) };
         let Some(status) = running.process.child.try_wait()? else { return Ok(()) };
         let now = self.plan.get_time().unwrap_or(0);
-        self.plan.clock_table.iter().for_each(|table| table.detach_node(id));
+        if let Some(clock) = &self.context.clock {
+            clock.table.detach_node(id);
+            clock.set_pid(id, None);
+        }
         let is_stopping = self.stop_requested_at.is_some();
         let has_disk_full_fault = node.faults.is_disk_full || self.timeline.is_disk_full_near(id, now);
         let cause = ExitCause::classify(status, running.is_killed, is_stopping, has_disk_full_fault);

@@ -1,19 +1,16 @@
-//! A host's protocol clock: its table, the descriptors that wake its nodes, and the keeper's thread.
+//! A host's protocol clock: its table, the processes that it wakes, and the keeper's thread.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
-use nix::libc;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use slotsim_clock::{ClockMode, ClockTable, Keeper, KeeperSettings, get_monotonic_time};
-use slotsim_node::{Notifier, WAKE_DESCRIPTOR};
+use slotsim_node::WAKE_SIGNAL;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, Nanos, NodeId};
 
@@ -29,7 +26,8 @@ pub struct ProtocolClock {
     pub settings: KeeperSettings,
     /// Set when the clock starts, for the keeper of one of several hosts.
     pub start_signal: OnceLock<()>,
-    notifiers: BTreeMap<NodeId, Notifier>,
+    /// By node; 0 for one without a process on this host.
+    pids: Vec<AtomicI32>,
     has_peers: bool,
     is_stopped: AtomicBool,
 }
@@ -57,29 +55,18 @@ impl ProtocolClock {
         let start_time = config.get_slot_start(plan.get_start_slot(config)).max(min_time);
         let table =
             ClockTable::create_for_host(config.get_node_count(), (host_index, plan.get_host_count()), start_time);
-        let (table, nodes) = (Arc::new(table?), plan.list_host_nodes(config, host_index));
-        let notifiers = nodes.iter().map(|&node| Ok((node, Notifier::new()?))).collect::<io::Result<_>>()?;
         Ok(Some(Arc::new(ProtocolClock {
-            table,
+            table: Arc::new(table?),
             settings,
-            notifiers,
+            pids: (0..config.get_node_count()).map(|_| AtomicI32::new(0)).collect(),
             has_peers: !plan.hosts.is_empty(),
             start_signal: OnceLock::new(),
             is_stopped: AtomicBool::new(false),
         })))
     }
 
-    /// Makes the process of `command` inherit the descriptor that wakes `node`.
-    pub fn pass_wake_descriptor(&self, node: NodeId, command: &mut Command) {
-        // The agent has opened other files before, so this is not `WAKE_DESCRIPTOR` itself, and the copy survives `exec`.
-        let descriptor = self.notifiers[&node].as_raw_fd();
-        let duplicate = move || {
-            // SAFETY: `dup2` takes no pointer, and the descriptor that it replaces would be closed by `exec`.
-            nix::errno::Errno::result(unsafe { libc::dup2(descriptor, WAKE_DESCRIPTOR) })?;
-            Ok(())
-        };
-        // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
-        unsafe { command.pre_exec(duplicate) };
+    pub fn set_pid(&self, node: NodeId, pid: Option<Pid>) {
+        self.pids[node.as_usize()].store(pid.map_or(0, Pid::as_raw), Ordering::Relaxed);
     }
 
     /// Starts the keeper, which sends an event whenever the clock has reached the agent's barrier.
@@ -102,7 +89,11 @@ impl ProtocolClock {
     }
 
     pub fn wake_node(&self, node: NodeId) {
-        self.notifiers[&node].set_readable();
+        let pid = self.pids[node.as_usize()].load(Ordering::Relaxed);
+        if pid > 0 {
+            // The process may have just ended.
+            let _ = kill(Pid::from_raw(pid), WAKE_SIGNAL);
+        }
     }
 
     /// Sends an event if the clock has reached a barrier other than `reported_barrier`, and updates that.

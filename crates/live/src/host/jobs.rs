@@ -56,12 +56,8 @@ impl JobContext {
         commands.set_write_timeout(Some(COMMAND_TIMEOUT))?;
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.genesis_cache_path.clone());
-        let mut command = create_child_command("node");
-        if let Some(clock) = &self.clock {
-            arguments.clock_table = Some(clock.table.get_path());
-            clock.pass_wake_descriptor(node, &mut command);
-        }
-        let child = command
+        arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
+        let child = create_child_command("node")
             .args(arguments.to_command_line())
             .stdin(OwnedFd::from(stdin))
             .stdout(self.ready_pipe.try_clone()?)

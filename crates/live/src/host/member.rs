@@ -76,7 +76,8 @@ fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linge
         Some(restart) => directory.read_stored_time()?.max(restart.watermark),
         None => plan.get_time().map_or_else(|| directory.read_stored_time(), |time| Ok(time.max(0)))?,
     };
-    let preflight = Preflight::estimate(&scenario, &nodes, config.get_slot_at(first_time), &directory.root)?;
+    let preflight =
+        Preflight::estimate(&scenario, &nodes, plan.clock, config.get_slot_at(first_time), &directory.root)?;
     preflight.check_requirements(plan.is_overload_allowed)?;
 
     let layout = directory.create_layout()?;
