@@ -96,3 +96,7 @@ there has no counterpart yet.
   the single queue of its links looked like the cause. Without any repair it takes 292 ms. Letting background messages yield
   there removes only the other 15 ms.
 - Preferring fast rebuilders was expected to matter at every size. It gained 8 to 20% with 7 validators, and nothing with 100.
+- Timeouts followed the latency from a request's first attempt, which includes the timeouts themselves. After message loss they
+  grew to 12 slots, and the last batches waited that long on a healthy network (fuzz seed 518632). They now follow the latest
+  attempt. Of 200 seeds of that case, those that needed 11 or more slots after the loss fell from 44 to 1 at 18% loss, and from
+  78 to 10 at 30%. Four repairs without loss, of 7 and 1,000 validators, ended in the same slot as before.

@@ -6,7 +6,7 @@
 use super::backlog::Backlog;
 use super::loss::LossSurvey;
 use super::priority::PrioritySurvey;
-use super::window::{MAX_WINDOW_BYTES, MIN_WINDOW_SIZE, Window, compute_cost};
+use super::window::{Latency, MAX_WINDOW_BYTES, MIN_WINDOW_SIZE, Window, compute_cost};
 use super::{Batch, send_message};
 use crate::follower::Follower;
 use slotsim_types::{
@@ -65,7 +65,8 @@ impl Requester {
     pub fn remove_payload(&mut self, context: &Context, payload: &PayloadId) {
         self.backlog.remove(payload.slot);
         if let Some(request) = self.remove_batch_if_complete(Batch::from_slot(payload.slot)) {
-            self.window.record_latency(context.now - request.first_sent_at);
+            let (total, last_attempt) = (context.now - request.first_sent_at, context.now - request.sent_at);
+            self.window.record_latency(Latency { total, last_attempt });
         }
     }
 
@@ -259,7 +260,7 @@ impl Requester {
     fn get_timeout(&self, context: &Context, is_acknowledged: bool) -> Nanos {
         let timing = &context.config.timing;
         let (min_timeout, latency) =
-            (4 * timing.relay_timeout, self.window.get_latency().min(4 * timing.slot_duration));
+            (4 * timing.relay_timeout, self.window.get_attempt_latency().min(4 * timing.slot_duration));
         if is_acknowledged { (8 * min_timeout).max(3 * latency) } else { min_timeout.max(latency / 2) }
     }
 

@@ -16,19 +16,27 @@ pub fn compute_cost(config: &Config, payloads: &[PayloadId]) -> usize {
     payloads.iter().map(|payload| config.get_shard_length(payload.length).div_ceil(UNIT_BYTES) as usize).sum()
 }
 
+/// How long a request took to complete.
+#[derive(Clone, Copy)]
+pub struct Latency {
+    pub total: Nanos,
+    /// From its latest retry. Timeouts follow this, because `total` includes them: message loss would raise both in turn.
+    pub last_attempt: Nanos,
+}
+
 pub struct Window {
     size: usize,
     /// The latencies of the requests that completed since the last adjustment.
-    latencies: Vec<Nanos>,
-    /// Their median at the last adjustment.
-    latency: Nanos,
-    /// The lowest median, which estimates the latency without queueing.
+    latencies: Vec<Latency>,
+    /// The median of [`Latency::last_attempt`] at the last adjustment.
+    attempt_latency: Nanos,
+    /// The lowest median of [`Latency::total`], which estimates the latency without queueing.
     base_latency: Nanos,
 }
 
 impl Default for Window {
     fn default() -> Window {
-        Window { size: INITIAL_WINDOW_SIZE, latencies: Vec::new(), latency: 0, base_latency: Nanos::MAX }
+        Window { size: INITIAL_WINDOW_SIZE, latencies: Vec::new(), attempt_latency: 0, base_latency: Nanos::MAX }
     }
 }
 
@@ -37,12 +45,12 @@ impl Window {
         self.size
     }
 
-    pub fn get_latency(&self) -> Nanos {
-        self.latency
+    pub fn get_attempt_latency(&self) -> Nanos {
+        self.attempt_latency
     }
 
-    pub fn record_latency(&mut self, latency: Nanos) {
-        self.latencies.push(latency.max(1));
+    pub fn record_latency(&mut self, latency: Latency) {
+        self.latencies.push(latency);
     }
 
     pub fn halve(&mut self) {
@@ -56,13 +64,16 @@ impl Window {
             return self.halve();
         }
         let median_index = self.latencies.len() / 2;
-        self.latency = *self.latencies.select_nth_unstable(median_index).1;
+        let mut find_median = |get_time: fn(&Latency) -> Nanos| {
+            get_time(self.latencies.select_nth_unstable_by_key(median_index, get_time).1).max(1)
+        };
+        let latency = find_median(|latency| latency.total);
+        self.attempt_latency = find_median(|latency| latency.last_attempt);
         self.latencies.clear();
         // The smallest window causes no queueing, so it also detects that the network has become slower.
-        self.base_latency =
-            if self.size == MIN_WINDOW_SIZE { self.latency } else { self.base_latency.min(self.latency) };
+        self.base_latency = if self.size == MIN_WINDOW_SIZE { latency } else { self.base_latency.min(latency) };
         let target_latency = idle_duration.max(self.base_latency * 3 / 2);
-        let size = (self.size as Nanos).saturating_mul(target_latency) / self.latency;
+        let size = (self.size as Nanos).saturating_mul(target_latency) / latency;
         self.size = (size as usize).clamp(self.size / 2, self.size * 2).clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
     }
 
@@ -79,7 +90,8 @@ mod tests {
     fn get_final_size(get_latency: impl Fn(Nanos) -> Nanos) -> usize {
         let mut window = Window::default();
         for _ in 0..20 {
-            window.record_latency(get_latency(window.size as Nanos));
+            let total = get_latency(window.size as Nanos);
+            window.record_latency(Latency { total, last_attempt: total });
             window.adjust_size(600);
         }
         window.size
