@@ -105,8 +105,9 @@ pub enum Message {
         validators: Arc<Bitmap>,
     },
     Repair(RepairMessage),
-    /// From the holder of a shard of a coded snapshot to a collector (C3).
-    SnapshotAttestation(Attestation),
+    /// From the holder of a shard of a coded snapshot to a collector (C3). It is boxed because a second variant of the
+    /// largest size would enlarge every message.
+    SnapshotAttestation(Box<Attestation>),
     SnapshotCertificateRequest,
     /// From a collector to every validator, or the response to a request; `None` if the sender has no certificate.
     SnapshotCertificate(Option<Arc<SnapshotCertificate>>),

@@ -15,6 +15,8 @@ pub struct PendingEvent {
     pub kind: EventKind,
 }
 
+const _: () = assert!(size_of::<PendingEvent>() <= 128, "PendingEvent exceeds 128 bytes: box the new variant of Input");
+
 /// Fills the `input` of free slab entries and of events that have none. It owns no memory.
 pub const NO_INPUT: Input = Input::Flushed;
 

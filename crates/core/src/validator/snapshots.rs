@@ -183,10 +183,10 @@ impl SnapshotKeeper {
         if slot > snapshot_slot + window && slot.0.is_multiple_of(COLLECTION_SLOT_COUNT) {
             let index = derive_index(config.seed, "snapshot collector", &[slot.0], config.validator_count as usize);
             let message = durable_snapshot.map_or(Message::SnapshotCertificateRequest, |snapshot| {
-                Message::SnapshotAttestation(*certification.attestation.get_or_insert_with(|| {
+                Message::SnapshotAttestation(Box::new(*certification.attestation.get_or_insert_with(|| {
                     let statement = SnapshotCertificate::create_statement(&snapshot);
                     Attestation { statement, signature: context.sign_statement(&statement) }
-                }))
+                })))
             });
             context.send(NodeId(index as u32), message);
         }
@@ -196,7 +196,7 @@ impl SnapshotKeeper {
     pub fn handle_message(&mut self, context: &mut Context, follower: &mut Follower, from: NodeId, message: Message) {
         match message {
             Message::Snapshot(snapshot) => self.import_snapshot(context, follower, from, &snapshot),
-            Message::SnapshotAttestation(attestation) => self.add_attestation(context, follower, from, attestation),
+            Message::SnapshotAttestation(attestation) => self.add_attestation(context, follower, from, *attestation),
             Message::SnapshotCertificateRequest => {
                 // A snapshot that too few validators hold must not hide the earlier one that the others still hold.
                 if self.stored_certificate != self.latest_certificate && context.config.is_builder(from) {

@@ -181,7 +181,7 @@ fn invalid_attestation_does_not_prevent_the_certificate() {
     cluster.run_until_slot(21);
     let snapshot = cluster.hosts[0].disk.snapshot_custody.shards[0].payload;
     let statement = SnapshotCertificate::create_statement(&snapshot);
-    let message = Message::SnapshotAttestation(Attestation { statement, signature: BlsSignature([0; 48]) });
+    let message = Message::SnapshotAttestation(Box::new(Attestation { statement, signature: BlsSignature([0; 48]) }));
     for validator in (0..7).map(NodeId) {
         let (from, received_at, message) = (NodeId(6), cluster.now, message.clone());
         cluster.deliver_input(validator, Input::Message { from, received_at, message });
