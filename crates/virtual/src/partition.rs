@@ -49,8 +49,8 @@ pub struct Partition<'a> {
     client_requests: Vec<client::ClientRequest>,
     pub collector: Collector,
     observer: Option<Observer<'a>>,
-    /// The events until the next batch of prefetches.
-    prefetch_countdown: usize,
+    /// For each stage of prefetching, the value that `event_count` has at the last event that the stage has loaded.
+    prefetch_ends: [u64; prefetch::STAGE_COUNT],
     event_count: u64,
     sent_byte_count: u64,
     sent_message_count: u64,
@@ -82,7 +82,7 @@ impl<'a> Partition<'a> {
             client_requests: Vec::new(),
             collector,
             observer,
-            prefetch_countdown: 0,
+            prefetch_ends: Default::default(),
             event_count: 0,
             sent_byte_count: 0,
             sent_message_count: 0,
@@ -93,13 +93,11 @@ impl<'a> Partition<'a> {
 
     /// Handles every event before `horizon`.
     pub fn run_until(&mut self, horizon: Nanos) {
-        loop {
-            let is_new_bucket = self.schedule.queue.peek_keys().is_empty();
-            let Some(key) = self.schedule.queue.pop_before(horizon) else { return };
+        while let Some(key) = self.schedule.queue.pop_before(horizon) {
             debug_assert!(key.time >= self.now, "event at {} ns precedes the time {} ns", key.time, self.now);
             self.now = key.time;
             self.event_count += 1;
-            self.prefetch_events(is_new_bucket);
+            self.prefetch_events();
             self.handle_event(key);
         }
     }

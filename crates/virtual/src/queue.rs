@@ -14,6 +14,12 @@ const MIN_DISTRIBUTED_KEY_COUNT: usize = 24;
 const BIN_COUNT: usize = 256;
 const MAX_BIN_LENGTH: u32 = 32;
 
+/// The queue sorts further buckets until it has this many keys in order, so that their events can be prefetched.
+const MIN_SORTED_KEY_COUNT: usize = 32;
+
+/// It stops this far ahead of the lowest key, because a push among the sorted keys moves the later ones.
+const MAX_SORTED_DURATION: Nanos = 6 << FINE_SHIFT;
+
 /// Orders events by `time`, then by `order`, which is unique and does not depend on the partitioning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EventKey {
@@ -77,12 +83,13 @@ impl Wheel {
         None
     }
 
-    /// Moves bucket `number` into the empty vector `keys`.
+    /// Moves the keys of bucket `number` to the end of `keys`.
     #[inline]
     fn take_bucket(&mut self, number: i64, keys: &mut Vec<EventKey>) {
         let index = number as usize % BUCKET_COUNT;
         if !self.buckets[index].is_empty() {
-            self.spare_buckets.push(std::mem::replace(keys, std::mem::take(&mut self.buckets[index])));
+            keys.append(&mut self.buckets[index]);
+            self.spare_buckets.push(std::mem::take(&mut self.buckets[index]));
         }
         self.occupancy[index / 64] &= !(1 << (index % 64));
     }
@@ -90,8 +97,9 @@ impl Wheel {
 
 /// A priority queue for keys that are mostly pushed shortly ahead of the last key popped.
 pub struct EventQueue {
-    /// The keys of all fine buckets up to `fine_number`, in decreasing order.
+    /// The keys of all fine buckets up to `fine_number`, in increasing order. The first `popped_count` are removed.
     current: Vec<EventKey>,
+    popped_count: usize,
     fine_number: i64,
     /// Keys less than `BUCKET_COUNT` fine buckets ahead of `fine_number`.
     fine: Wheel,
@@ -107,6 +115,7 @@ impl EventQueue {
     pub fn new(start_time: Nanos) -> EventQueue {
         EventQueue {
             current: Vec::new(),
+            popped_count: 0,
             fine_number: start_time >> FINE_SHIFT,
             fine: Wheel::new(),
             coarse: Wheel::new(),
@@ -122,14 +131,17 @@ impl EventQueue {
         if (1..BUCKET_COUNT as i64).contains(&(number - self.fine_number)) {
             self.fine.push(number, key)
         } else {
-            self.push_outside_fine_wheel(key)
+            self.push_outside_fine_wheel(key.time, key.order, key.node_index, key.event_index)
         }
     }
 
-    fn push_outside_fine_wheel(&mut self, key: EventKey) {
+    /// Takes the fields, so that the caller's key stays in registers. Copying it from the stack stalls on the stores.
+    #[inline(never)]
+    fn push_outside_fine_wheel(&mut self, time: Nanos, order: u64, node_index: u32, event_index: u32) {
+        let key = EventKey { time, order, node_index, event_index };
         if key.time >> FINE_SHIFT <= self.fine_number {
-            let index = self.current.partition_point(|other| other.get_rank() > key.get_rank());
-            self.current.insert(index, key);
+            let index = self.peek_keys().partition_point(|other| other.get_rank() < key.get_rank());
+            self.current.insert(self.popped_count + index, key);
         } else {
             self.distant_time = self.distant_time.min(key.time);
             if (key.time >> COARSE_SHIFT) - self.get_coarse_number() < BUCKET_COUNT as i64 {
@@ -143,21 +155,25 @@ impl EventQueue {
     /// Removes and returns the lowest key if its time is below `horizon`.
     #[inline]
     pub fn pop_before(&mut self, horizon: Nanos) -> Option<EventKey> {
-        if self.current.is_empty() {
-            self.advance(horizon);
+        while self.current.len() - self.popped_count < MIN_SORTED_KEY_COUNT
+            && let Some(number) = self.find_next_bucket(horizon)
+        {
+            self.sort_bucket(number);
         }
-        self.current.pop_if(|key| key.time < horizon)
+        let key = *self.current.get(self.popped_count).filter(|key| key.time < horizon)?;
+        self.popped_count += 1;
+        Some(key)
     }
 
-    /// Returns keys that are likely to be popped next, in reverse order.
+    /// Returns keys that are likely to be popped next, in that order.
     #[inline]
     pub fn peek_keys(&self) -> &[EventKey] {
-        &self.current
+        &self.current[self.popped_count..]
     }
 
     /// Returns the lowest time in the queue, or `Nanos::MAX` if it is empty.
     pub fn get_next_time(&self) -> Nanos {
-        if let Some(key) = self.current.last() {
+        if let Some(key) = self.peek_keys().first() {
             return key.time;
         }
         let fine_keys = self.fine.find_occupied(self.fine_number + 1).into_iter();
@@ -170,51 +186,31 @@ impl EventQueue {
         self.fine_number >> (COARSE_SHIFT - FINE_SHIFT)
     }
 
-    /// Fills `current` from the next occupied bucket. It never passes `horizon`, because keys may still be pushed there.
-    fn advance(&mut self, horizon: Nanos) {
-        let fine_number = self.fine.find_occupied(self.fine_number + 1).unwrap_or(i64::MAX);
-        let distant_number = self.distant_time >> FINE_SHIFT;
-        let number = fine_number.min(distant_number);
-        if number << FINE_SHIFT >= horizon || (number == distant_number && self.distant_time == Nanos::MAX) {
-            return;
+    /// Returns the next occupied fine bucket, unless it starts at or after `horizon` or too far after the lowest key.
+    #[inline]
+    fn find_next_bucket(&self, horizon: Nanos) -> Option<i64> {
+        let limit =
+            self.peek_keys().first().map_or(horizon, |key| horizon.min(key.time.saturating_add(MAX_SORTED_DURATION)));
+        if (self.fine_number + 1) << FINE_SHIFT >= limit {
+            return None;
         }
-        self.fine_number = number;
-        self.fine.take_bucket(number, &mut self.current);
-        if number == distant_number {
-            self.cascade();
-        }
-        self.sort_current();
+        let distant_number = if self.distant_time == Nanos::MAX { i64::MAX } else { self.distant_time >> FINE_SHIFT };
+        let number = self.fine.find_occupied(self.fine_number + 1).unwrap_or(i64::MAX).min(distant_number);
+        (number <= (limit - 1) >> FINE_SHIFT).then_some(number)
     }
 
-    /// Sorts `current`, which is one fine bucket. A long one is first distributed by time, which takes linear time.
-    fn sort_current(&mut self) {
-        let sort_keys = |keys: &mut [EventKey]| keys.sort_unstable_by_key(|key| Reverse(key.get_rank()));
-        if self.current.len() < MIN_DISTRIBUTED_KEY_COUNT {
-            return sort_keys(&mut self.current);
+    /// Appends the keys of the next occupied fine bucket, `number`, to `current`.
+    fn sort_bucket(&mut self, number: i64) {
+        if self.popped_count >= 4 * MIN_SORTED_KEY_COUNT {
+            self.current.drain(..std::mem::take(&mut self.popped_count));
         }
-        let get_bin = |key: &EventKey| (!key.time >> (FINE_SHIFT - BIN_COUNT.ilog2())) as usize % BIN_COUNT;
-        let (mut offsets, mut total, mut max_bin_length) = ([0u32; BIN_COUNT], 0, 0);
-        self.current.iter().for_each(|key| offsets[get_bin(key)] += 1);
-        for offset in &mut offsets {
-            max_bin_length = max_bin_length.max(*offset);
-            total += std::mem::replace(offset, total);
+        let start = self.current.len();
+        self.fine_number = number;
+        self.fine.take_bucket(number, &mut self.current);
+        if number == self.distant_time >> FINE_SHIFT {
+            self.cascade();
         }
-        if max_bin_length > MAX_BIN_LENGTH {
-            return sort_keys(&mut self.current);
-        }
-        self.scratch.extend_from_slice(&self.current);
-        for key in self.scratch.drain(..) {
-            let offset = &mut offsets[get_bin(&key)];
-            self.current[*offset as usize] = key;
-            *offset += 1;
-        }
-        for end in 1..self.current.len() {
-            let mut index = end;
-            while index > 0 && self.current[index - 1].get_rank() < self.current[index].get_rank() {
-                self.current.swap(index - 1, index);
-                index -= 1;
-            }
-        }
+        sort_keys(&mut self.current[start..], &mut self.scratch);
     }
 
     /// Moves the distant keys of the current coarse bucket to the fine wheel.
@@ -237,6 +233,36 @@ impl EventQueue {
         let coarse_keys = coarse_keys.flat_map(|number| &self.coarse.buckets[number as usize % BUCKET_COUNT]);
         let overflow_time = self.overflow.peek().map_or(Nanos::MAX, |key| key.0.time);
         self.distant_time = coarse_keys.fold(overflow_time, |time, key| time.min(key.time));
+    }
+}
+
+/// Sorts the keys of one fine bucket. Many keys are first distributed by time, which takes linear time.
+fn sort_keys(keys: &mut [EventKey], scratch: &mut Vec<EventKey>) {
+    if keys.len() >= MIN_DISTRIBUTED_KEY_COUNT {
+        let get_bin = |key: &EventKey| (key.time >> (FINE_SHIFT - BIN_COUNT.ilog2())) as usize % BIN_COUNT;
+        let (mut offsets, mut total, mut max_bin_length) = ([0u32; BIN_COUNT], 0, 0);
+        keys.iter().for_each(|key| offsets[get_bin(key)] += 1);
+        for offset in &mut offsets {
+            max_bin_length = max_bin_length.max(*offset);
+            total += std::mem::replace(offset, total);
+        }
+        if max_bin_length > MAX_BIN_LENGTH {
+            return keys.sort_unstable_by_key(EventKey::get_rank);
+        }
+        scratch.extend_from_slice(keys);
+        for key in scratch.drain(..) {
+            let offset = &mut offsets[get_bin(&key)];
+            keys[*offset as usize] = key;
+            *offset += 1;
+        }
+    }
+    for end in 1..keys.len() {
+        let (key, mut index) = (keys[end], end);
+        while index > 0 && keys[index - 1].get_rank() > key.get_rank() {
+            keys[index] = keys[index - 1];
+            index -= 1;
+        }
+        keys[index] = key;
     }
 }
 

@@ -11,28 +11,28 @@ const BATCH_LENGTH: usize = 8;
 /// The events between the last stage and the handler, at least.
 const MIN_DISTANCE: usize = 1;
 
+pub(super) const STAGE_COUNT: usize = 3;
+
 impl Partition<'_> {
-    /// Call after popping an event. `is_new_bucket` says that no stage has seen the next keys yet.
+    /// Call after popping and counting an event.
     #[inline(always)]
-    pub(super) fn prefetch_events(&mut self, is_new_bucket: bool) {
-        if is_new_bucket || self.prefetch_countdown == 0 {
-            self.prefetch_countdown = BATCH_LENGTH;
-            self.prefetch_batches(is_new_bucket);
+    pub(super) fn prefetch_events(&mut self) {
+        if self.prefetch_ends[0] <= self.event_count + MIN_DISTANCE as u64 {
+            self.prefetch_batches();
         }
-        self.prefetch_countdown -= 1;
     }
 
     #[inline(never)]
-    fn prefetch_batches(&self, is_new_bucket: bool) {
+    fn prefetch_batches(&mut self) {
         let keys = self.schedule.queue.peek_keys();
-        let iter_batch = |batch_index: usize| {
-            let distance = MIN_DISTANCE + batch_index * BATCH_LENGTH;
-            let end = if is_new_bucket { keys.len() } else { keys.len().saturating_sub(distance) };
-            keys[keys.len().saturating_sub(distance + BATCH_LENGTH)..end].iter().rev()
-        };
-        iter_batch(2).for_each(|key| self.prefetch_event(key));
-        iter_batch(1).for_each(|key| self.prefetch_node(key, PrefetchStage::Fields));
-        iter_batch(0).for_each(|key| self.prefetch_node(key, PrefetchStage::Buffers));
+        let batches: [_; STAGE_COUNT] = std::array::from_fn(|index| {
+            let end = keys.len().min(MIN_DISTANCE + (index + 1) * BATCH_LENGTH);
+            let previous_end = std::mem::replace(&mut self.prefetch_ends[index], self.event_count + end as u64);
+            &keys[end.min(previous_end.saturating_sub(self.event_count) as usize)..end]
+        });
+        batches[2].iter().for_each(|key| self.prefetch_event(key));
+        batches[1].iter().for_each(|key| self.prefetch_node(key, PrefetchStage::Fields));
+        batches[0].iter().for_each(|key| self.prefetch_node(key, PrefetchStage::Buffers));
     }
 
     #[inline(always)]
