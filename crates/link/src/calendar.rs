@@ -70,7 +70,12 @@ impl Calendar {
     /// Returns the index of the first interval that ends after `time`.
     #[inline]
     fn find_index(&self, time: Nanos) -> usize {
-        self.intervals.partition_point(|interval| interval.end <= time)
+        match self.intervals[..] {
+            // A sender with a backlog asks for the first interval, and one without for the end.
+            [first, ..] if first.end > time => 0,
+            [.., last] if last.end <= time => self.intervals.len(),
+            _ => self.intervals.partition_point(|interval| interval.end <= time),
+        }
     }
 }
 

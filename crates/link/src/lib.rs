@@ -12,6 +12,7 @@
 mod calendar;
 mod conditions;
 mod connection;
+mod connection_table;
 mod fair_queue;
 mod profile;
 mod queue;

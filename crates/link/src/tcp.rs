@@ -8,9 +8,9 @@ use crate::{
     Topology,
     calendar::Calendar,
     connection::{Connection, Recovery},
+    connection_table::ConnectionTable,
     queue::LEVEL_COUNT,
 };
-use rustc_hash::FxHashMap;
 use slotsim_types::{Nanos, NodeId, SEGMENT_BYTES};
 
 /// The idle connections whose windows a node remembers. It closes those that it has used least recently.
@@ -27,7 +27,7 @@ pub(crate) struct TcpSender {
     /// For each priority level, the reservations of that and the higher levels. One that is not active is out of date.
     calendars: [Calendar; LEVEL_COUNT],
     /// Keyed by recipient and level. Each level has its own connection, so that it never waits for a lower one's window.
-    connections: FxHashMap<(NodeId, u32), Connection>,
+    connections: ConnectionTable,
     /// The size of `connections` that causes the next sweep.
     sweep_count: usize,
     /// When the last message that overtook the sockets of other connections leaves the uplink.
@@ -67,8 +67,9 @@ impl TcpSender {
         if self.connections.len() >= self.sweep_count {
             self.remove_idle_connections(topology, now);
         }
-        let connection = (self.connections.entry((to, level as u32)))
-            .or_insert_with(|| Connection::new(topology.get_latency(from, to) + topology.get_latency(to, from), now));
+        let connection = self.connections.get_or_insert((to, level as u32), || {
+            Connection::new(topology.get_latency(from, to) + topology.get_latency(to, from), now)
+        });
         connection.advance_to(topology, now);
         let (calendar, lower_calendars) = self.calendars[level..].split_first_mut()?;
         let latest_start = match message.is_sparse {
@@ -141,10 +142,11 @@ impl TcpSender {
         });
         if self.connections.len() > MAX_IDLE_CONNECTION_COUNT {
             let idle_connections = self.connections.iter().filter(|(_, connection)| connection.is_idle(now));
-            let mut keys: Vec<_> = idle_connections.map(|(&key, connection)| (connection.sent_until, key)).collect();
-            keys.sort_unstable();
-            for (_, key) in keys.iter().rev().skip(MAX_IDLE_CONNECTION_COUNT) {
-                self.connections.remove(key);
+            let mut ranks: Vec<_> = idle_connections.map(|(key, connection)| (connection.sent_until, key)).collect();
+            if let Some(removed_count) = ranks.len().checked_sub(MAX_IDLE_CONNECTION_COUNT) {
+                let min_rank = *ranks.select_nth_unstable(removed_count).1;
+                self.connections
+                    .retain(|key, connection| !connection.is_idle(now) || (connection.sent_until, key) >= min_rank);
             }
         }
         self.sweep_count = (2 * self.connections.len()).max(MIN_SWEEP_COUNT);
