@@ -19,8 +19,8 @@ use mesh::Graph;
 use router::Router;
 use segmented::{Forest, Segmented};
 use slotsim_types::{
-    Config, Context, GossipMessage, GossipMode, GossipTimer, Nanos, NodeId, Payload, PayloadId, PrefetchStage, Slot,
-    prefetch_value,
+    Config, Context, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, Nanos, NodeId, Payload,
+    PayloadId, PrefetchStage, Slot, prefetch_value,
 };
 use std::sync::Arc;
 use whole::Whole;
@@ -128,10 +128,12 @@ impl PayloadGossip {
 
     /// See [`slotsim_types::Node::prefetch_state`].
     #[inline]
-    pub fn prefetch_state(&self, stage: PrefetchStage) {
+    pub fn prefetch_state(&self, input: &Input, stage: PrefetchStage) {
+        // A timer visits every payload in memory, and a message nearly always names the latest.
+        let entry_count = if matches!(input, Input::Timer(_)) { INITIAL_BUFFER_CAPACITY } else { 1 };
         match stage {
             PrefetchStage::Fields => prefetch_value(self),
-            PrefetchStage::Buffers => dispatch!(&self.0, router => router.prefetch_last_entry()),
+            PrefetchStage::Buffers => dispatch!(&self.0, router => router.prefetch_entries(entry_count)),
         }
     }
 

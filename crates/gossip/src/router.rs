@@ -185,8 +185,8 @@ impl<S: Strategy> Router<S> {
     }
 
     #[inline]
-    pub fn prefetch_last_entry(&self) {
-        self.entries.last().into_iter().for_each(slotsim_types::prefetch_value);
+    pub fn prefetch_entries(&self, entry_count: usize) {
+        self.entries.iter().rev().take(entry_count).for_each(slotsim_types::prefetch_value);
     }
 
     #[inline]

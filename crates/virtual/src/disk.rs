@@ -83,6 +83,7 @@ impl Disk {
                 prefetch_queue(&self.journal.unsynced_writes, 3);
                 prefetch_queue(&self.journal.flush_targets, 1);
                 if completes_flush {
+                    self.working_set.tip.iter().for_each(|tip| prefetch_vector(&tip.blocks));
                     prefetch_vector(&self.working_set.blocks);
                     prefetch_vector(&self.working_set.certificates);
                     prefetch_vector(&self.working_set.timely_views);

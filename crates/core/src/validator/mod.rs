@@ -240,7 +240,7 @@ impl Node for Validator {
         let Follower { chain, payloads, .. } = &self.follower;
         match (input, stage) {
             (Input::Message { message: Message::Gossip(_), .. } | Input::Timer(Timer::Gossip(_)), _) => {
-                payloads.gossip.prefetch_state(stage);
+                payloads.gossip.prefetch_state(input, stage);
                 prefetch_value(&payloads.results);
                 prefetch_value(&self.proposer);
             }
@@ -251,7 +251,7 @@ impl Node for Validator {
             }
             (_, PrefetchStage::Buffers) => {
                 chain.prefetch_buffers();
-                payloads.gossip.prefetch_state(stage);
+                payloads.gossip.prefetch_state(input, stage);
                 self.relay.prefetch_buffers();
                 self.custody.prefetch_buffers();
             }
