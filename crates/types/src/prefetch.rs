@@ -63,3 +63,15 @@ pub fn prefetch_line<T>(address: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
+
+/// Starts taking the cache line at `address`, which need not be valid, from other cores for a write.
+#[inline(always)]
+pub fn prefetch_line_for_write<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: `prefetchw` never faults, and x86-64 processors that do not implement it ignore it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags))
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}

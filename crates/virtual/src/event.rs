@@ -4,7 +4,7 @@ use crate::{
     queue::{EventKey, EventQueue},
     slab::EventSlab,
 };
-use slotsim_types::{Input, Nanos, Priority};
+use slotsim_types::{Input, Nanos, Priority, prefetch_bytes, prefetch_line_for_write};
 
 /// Something that will happen to one node. It is laid out as the handler takes it, in two cache lines, because
 /// repacking a message on the way cost more than most handlers (`journal/virtual-engine.md`).
@@ -54,6 +54,9 @@ impl EventClass {
     }
 }
 
+/// The processor's own prefetcher follows a longer outbox.
+const MAX_PREFETCHED_EVENT_COUNT: usize = 12;
+
 /// The events on their way to another partition.
 #[derive(Default)]
 pub struct Outbox {
@@ -67,7 +70,27 @@ impl Outbox {
     #[inline(always)]
     pub fn push(&mut self, time: Nanos, order: u64, node_index: u32, kind: EventKind) -> &mut Input {
         self.keys.push(EventKey { time, order, node_index, event_index: self.events.len() as u32 });
+        self.prefetch_free_entry(1);
         &mut self.events.push_mut(PendingEvent { input: NO_INPUT, kind }).input
+    }
+
+    /// Starts taking the memory of the entry `distance` after the last from the core that has read it.
+    #[inline(always)]
+    pub fn prefetch_free_entry(&self, distance: usize) {
+        let index = self.events.len() + distance;
+        if index < self.events.capacity() {
+            let event = self.events.as_ptr().wrapping_add(index);
+            prefetch_line_for_write(event);
+            prefetch_line_for_write(event.wrapping_byte_add(size_of::<PendingEvent>() / 2));
+            prefetch_line_for_write(self.keys.as_ptr().wrapping_add(index));
+        }
+    }
+
+    /// Starts loading the first events, which another core has written.
+    pub fn prefetch_events(&self) {
+        let event_count = self.events.len().min(MAX_PREFETCHED_EVENT_COUNT);
+        prefetch_bytes(self.keys.as_ptr(), event_count * size_of::<EventKey>());
+        prefetch_bytes(self.events.as_ptr(), event_count * size_of::<PendingEvent>());
     }
 }
 

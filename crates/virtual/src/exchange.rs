@@ -7,7 +7,7 @@
 use crate::event::Outbox;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, prefetch_line_for_write};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 /// The most workers of a run: one bit each in `Bulletin::recipients`.
@@ -60,16 +60,23 @@ impl Exchange {
     pub fn publish(&self, worker: usize, round: u64, notice: Notice, outboxes: &mut [Outbox]) {
         let parity = round as usize % 2;
         let mut recipients = 0;
-        for (recipient, outbox) in outboxes.iter_mut().enumerate().filter(|(_, outbox)| !outbox.keys.is_empty()) {
-            let mailbox = &self.mailboxes[worker * self.bulletins.len() + recipient][parity];
-            std::mem::swap(&mut *mailbox.lock(), outbox);
+        for (recipient, _) in outboxes.iter().enumerate().filter(|(_, outbox)| !outbox.keys.is_empty()) {
+            prefetch_line_for_write(self.get_mailbox(worker, recipient, parity));
             recipients |= 1 << recipient;
+        }
+        for recipient in iter_workers(recipients) {
+            std::mem::swap(&mut *self.get_mailbox(worker, recipient, parity).lock(), &mut outboxes[recipient]);
         }
         let bulletin = &self.bulletins[worker][parity];
         bulletin.next_time.store(notice.next_time, Ordering::Relaxed);
         bulletin.requests_stop.store(notice.requests_stop, Ordering::Relaxed);
         bulletin.recipients.store(recipients, Ordering::Relaxed);
         bulletin.round.store(round, Ordering::Release);
+        iter_workers(recipients).for_each(|recipient| outboxes[recipient].prefetch_free_entry(0));
+    }
+
+    fn get_mailbox(&self, sender: usize, recipient: usize, parity: usize) -> &Mutex<Outbox> {
+        &self.mailboxes[sender * self.bulletins.len() + recipient][parity]
     }
 
     /// Passes the outboxes of `round` for `worker` to `receive`, which empties them, and
@@ -82,10 +89,9 @@ impl Exchange {
         let mut attempt_count = 0;
         loop {
             let was_closed = attempt_count > SPIN_COUNT && self.is_closed.load(Ordering::Acquire);
-            let mut senders = pending_senders;
-            while senders != 0 {
-                let sender = senders.trailing_zeros() as usize;
-                senders &= senders - 1;
+            // Each of the three passes starts the next one's loads from other cores, so that their latencies overlap.
+            let mut ready_senders = 0;
+            for sender in iter_workers(pending_senders) {
                 let bulletin = &self.bulletins[sender][parity];
                 if bulletin.round.load(Ordering::Acquire) != round {
                     continue;
@@ -94,10 +100,14 @@ impl Exchange {
                 notice.next_time = notice.next_time.min(bulletin.next_time.load(Ordering::Relaxed));
                 notice.requests_stop |= bulletin.requests_stop.load(Ordering::Relaxed);
                 if bulletin.recipients.load(Ordering::Relaxed) >> worker & 1 == 1 {
-                    let mailbox = &self.mailboxes[sender * worker_count + worker][parity];
-                    receive(&mut mailbox.lock());
+                    prefetch_line_for_write(self.get_mailbox(sender, worker, parity));
+                    ready_senders |= 1 << sender;
                 }
             }
+            let iter_outboxes =
+                || iter_workers(ready_senders).map(|sender| self.get_mailbox(sender, worker, parity).lock());
+            iter_outboxes().for_each(|outbox| outbox.prefetch_events());
+            iter_outboxes().for_each(|mut outbox| receive(&mut outbox));
             if pending_senders == 0 {
                 return Some(notice);
             } else if was_closed {
@@ -107,4 +117,13 @@ impl Exchange {
             if attempt_count > SPIN_COUNT { std::thread::yield_now() } else { std::hint::spin_loop() }
         }
     }
+}
+
+/// Iterates over the indices of the set bits of `workers`.
+fn iter_workers(mut workers: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let worker = workers.trailing_zeros() as usize;
+        workers &= workers.checked_sub(1)?;
+        Some(worker)
+    })
 }
