@@ -11,13 +11,16 @@ const BATCH_LENGTH: usize = 8;
 /// The events between the last stage and the handler, at least.
 const MIN_DISTANCE: usize = 1;
 
+/// A node takes about 5 kB, so fewer nodes stay in a core's own cache, and prefetching them only costs time.
+const MIN_NODE_COUNT: usize = 160;
+
 pub(super) const STAGE_COUNT: usize = 3;
 
 impl Partition<'_> {
     /// Call after popping and counting an event.
     #[inline(always)]
     pub(super) fn prefetch_events(&mut self) {
-        if self.prefetch_ends[0] <= self.event_count + MIN_DISTANCE as u64 {
+        if self.machines.len() >= MIN_NODE_COUNT && self.prefetch_ends[0] <= self.event_count + MIN_DISTANCE as u64 {
             self.prefetch_batches();
         }
     }
