@@ -8,6 +8,9 @@ use std::cmp::Reverse;
 /// Larger clusters give a longer lookahead, but their nodes are busy at the same times, which unbalances the windows.
 const MIN_CLUSTERS_PER_PARTITION: usize = 2;
 
+/// Clusters must multiply the lookahead by this much to make up for that imbalance.
+const MIN_LOOKAHEAD_FACTOR: Nanos = 2;
+
 /// Where a node is simulated. It takes four bytes, because every send looks one up at random.
 #[derive(Clone, Copy, Default)]
 pub struct Location(u32);
@@ -40,7 +43,8 @@ pub struct Placement {
 
 impl Placement {
     /// Joins the nearest nodes into clusters until one would grow too large, then packs the clusters into at most
-    /// `partition_count` partitions. The latency at which the joining stopped is the lookahead.
+    /// `partition_count` partitions. The latency at which the joining stopped is the lookahead. If that gains
+    /// less than [`MIN_LOOKAHEAD_FACTOR`], the nodes are assigned one by one.
     pub fn new(topology: &Topology, partition_count: usize) -> Placement {
         let node_count = topology.get_node_count();
         let nodes = (0..node_count as u32).map(NodeId);
@@ -49,13 +53,17 @@ impl Placement {
         }
         let max_cluster_size = node_count.div_ceil(partition_count * MIN_CLUSTERS_PER_PARTITION);
         // The spanning tree takes quadratic time, so it starts with only the nodes that have the lowest latencies.
-        let mut latency_limit = topology.get_min_latency();
-        let (mut clusters, lookahead) = loop {
+        let min_latency = topology.get_min_latency();
+        let mut latency_limit = min_latency;
+        let (mut clusters, mut lookahead) = loop {
             latency_limit = latency_limit.saturating_mul(2);
             if let Some(result) = join_clusters(topology, max_cluster_size, latency_limit) {
                 break result;
             }
         };
+        if lookahead < MIN_LOOKAHEAD_FACTOR * min_latency {
+            (clusters, lookahead) = (nodes.map(|node| vec![node]).collect(), min_latency);
+        }
         clusters.retain(|cluster| !cluster.is_empty());
         // Nodes of one region and link class are busy at the same times, so they are dealt out in turn.
         clusters.sort_by_key(|cluster| {
@@ -138,10 +146,11 @@ mod tests {
     fn lookahead_is_the_lowest_latency_between_partitions_or_less() {
         let scenario = Scenario::load("standard", &Overrides::default(), &["view-merge"]).unwrap();
         let topology = scenario.get_topology();
-        for partition_count in [2, 5, 24] {
+        for (partition_count, has_clusters) in [(2, true), (5, true), (16, false), (24, false)] {
             let Placement { partitions, lookahead, .. } = Placement::new(topology, partition_count);
             let max_cluster_size = topology.get_node_count().div_ceil(partition_count * MIN_CLUSTERS_PER_PARTITION);
-            assert_eq!(lookahead, join_clusters(topology, max_cluster_size, Nanos::MAX).unwrap().1);
+            let cluster_latency = join_clusters(topology, max_cluster_size, Nanos::MAX).unwrap().1;
+            assert_eq!(lookahead, if has_clusters { cluster_latency } else { topology.get_min_latency() });
             for (index, nodes) in partitions.iter().enumerate() {
                 for &other in partitions[..index].iter().flatten() {
                     assert!(nodes.iter().all(|&node| topology.get_latency(node, other) >= lookahead));
