@@ -4,7 +4,7 @@
 use super::{Checker, describe_node, nodes::NodeState};
 use crate::{
     RetrievalResult,
-    evidence::{Frame, RetrievalAudit},
+    evidence::{CounterKind, Frame, RetrievalAudit},
 };
 use slotsim_types::{NodeId, Slot};
 
@@ -19,12 +19,17 @@ pub(super) struct Retrievals {
     pending_failures: Vec<(NodeId, Slot)>,
     /// The last slot with a fault that drops or holds messages.
     disruption_slot: Option<Slot>,
+    /// The last slot in which the protocol clock ran without some nodes. The evidence does not name them.
+    forced_release_slot: Option<Slot>,
 }
 
 impl Checker {
     pub(super) fn check_retrievals(&mut self, frame: &Frame) {
         if frame.faults.iter_kinds().any(|kind| matches!(kind, "partition" | "delay" | "loss" | "pause")) {
             self.retrievals.disruption_slot = Some(frame.slot);
+        }
+        if frame.counters.contains_key(&(frame.slot, CounterKind::ForcedReleases)) {
+            self.retrievals.forced_release_slot = Some(frame.slot);
         }
         for &(node, slot, result) in frame.retrievals.iter().filter(|(node, ..)| !self.byzantine.contains(*node)) {
             self.promises.availability.add_examined("client_retrievals", 1);
@@ -43,6 +48,10 @@ impl Checker {
         let failures = &mut self.retrievals.pending_failures;
         let Some(index) = failures.iter().position(|&failure| failure == (audit.node, audit.slot)) else { return };
         failures.remove(index);
+        // A released node is paused in effect, and it may be the asked one.
+        if self.retrievals.forced_release_slot >= Some(audit.first_slot) {
+            return self.add_failure(audit.node, audit.slot, None);
+        }
         let is_cut_off = |node: NodeId| self.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
         let is_reachable = |&holder: &NodeId| {
             holder == audit.node

@@ -371,6 +371,21 @@ fn retrieval_may_fail_only_while_faults_leave_fewer_than_w_holders_reachable() {
 }
 
 #[test]
+fn forced_release_excuses_a_failed_retrieval_only_in_its_slots_and_the_one_before() {
+    // Status 3 is invalid timing, and 1 is a violation.
+    let (failed, wrong) = (RetrievalResult::Failed, RetrievalResult::Wrong);
+    for (slot, result, exit_status) in
+        [(8, failed, 1), (9, failed, 3), (11, failed, 3), (12, failed, 1), (10, wrong, 1)]
+    {
+        let mut run = Run::new(OUTCOMES);
+        run.add_measurement(get_time(slot, 0), 1, Measurement::ForcedRelease);
+        add_retrieval(&mut run, result);
+        let summary = run.check().0;
+        assert_eq!(summary.get_exit_status(), exit_status, "release in slot {slot}: {summary}");
+    }
+}
+
+#[test]
 fn retrieval_needs_w_holders_that_are_up_and_whose_links_drop_nothing() {
     let create_drops = |node| Measurement::QueueDrops { node, retrieval_slot: Some(Slot(2)), message_count: 1 };
     let measurements: [fn(NodeId) -> Measurement; 2] = [create_drops, Measurement::NodeUnreachable];
