@@ -41,6 +41,8 @@ pub(crate) struct Header {
     /// The earliest time that a node has put into any entry since the keeper's scan began. The scan may have passed
     /// that entry already.
     pub earliest_change: Padded<AtomicI64>,
+    /// The monotonic time at which the host's datagrams so far will have left at the paced rate.
+    paced_time: Padded<AtomicI64>,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
     pub slot_starts: [(AtomicU64, AtomicI64); SLOT_HISTORY_LENGTH],
 }
@@ -185,6 +187,14 @@ impl ClockTable {
 
     pub(crate) fn iter_host_nodes(&self, host_index: usize) -> impl Iterator<Item = NodeId> + use<> {
         (host_index as u32..self.get_entries().len() as u32).step_by(self.get_host_count()).map(NodeId)
+    }
+
+    /// Reserves `duration` of the host's network interface at the monotonic time `now`, and returns how long the caller
+    /// must wait so that at most `burst_duration` of earlier reservations is ahead of it.
+    pub fn reserve_send_time(&self, now: Nanos, duration: Nanos, burst_duration: Nanos) -> Nanos {
+        let paced_time = &self.get_header().paced_time.0;
+        paced_time.fetch_max(now, SeqCst);
+        (paced_time.fetch_add(duration, SeqCst) - burst_duration - now).max(0)
     }
 
     /// Moves a table that no keeper advances, and that only mirrors other hosts' clocks, forward to `time`.

@@ -174,3 +174,9 @@ fn messages_that_a_host_lost_in_its_restart_hold_nothing() {
     cluster.hosts[1].socket.push((NodeId(0), sequence));
     assert_eq!(cluster.run_for(SECOND), [5 * SECOND - 1; 3]);
 }
+
+#[test]
+fn nodes_of_a_host_send_in_turn_beyond_the_burst() {
+    let table = ClockTable::create(2, 0).unwrap();
+    assert_eq!([100, 100, 100, 105, 1000].map(|now| table.reserve_send_time(now, 10, 15)), [0, 0, 5, 10, 0]);
+}

@@ -57,13 +57,14 @@ pub struct Network {
 
 impl Network {
     pub fn new(
-        transport: Transport,
+        mut transport: Transport,
         participant: Option<Participant>,
         config: Arc<Config>,
         topology: Arc<Topology>,
         node: NodeId,
         api: Arc<ApiHandle>,
     ) -> Network {
+        participant.iter().for_each(|participant| transport.share_pacing(participant.get_table().clone()));
         let (uplink, downlink) = (Uplink::new(node), Downlink::new(node));
         Network {
             transport,

@@ -3,6 +3,7 @@
 use super::frame::{Codec, Frame};
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
+use slotsim_clock::{ClockTable, get_monotonic_time};
 use slotsim_types::Nanos;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::collections::VecDeque;
@@ -10,6 +11,7 @@ use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
+use std::{sync::Arc, thread, time::Duration};
 
 /// Longer frames use a stream. A shard of 2 MB fits from 400 validators up.
 pub const MAX_DATAGRAM_BYTES: usize = 16 * 1024;
@@ -23,6 +25,10 @@ const SEND_BATCH_SIZE: usize = 64;
 /// them without an error, and a builder sends one to every validator at once (`journal/multi-host.md`).
 const PACING_INTERVAL: Nanos = 30_000;
 const PACING_BURST_COUNT: Nanos = 1024;
+
+/// On the protocol clock all nodes of a host share that rate and this burst, because each lost datagram holds the clock
+/// and a wait costs no protocol time (`journal/multi-host-clock.md`).
+const HOST_BURST_COUNT: Nanos = 256;
 
 /// Batches that one call reads from a socket, so that a flood cannot starve timers.
 const MAX_RECEIVE_BATCHES: usize = 256;
@@ -52,6 +58,8 @@ pub struct DatagramSockets {
     /// When the datagrams sent so far would have left at the paced rate.
     paced_time: Nanos,
     is_throttled: bool,
+    /// Where the nodes of a host on the protocol clock take turns.
+    pub host_pacer: Option<Arc<ClockTable>>,
 }
 
 impl DatagramSockets {
@@ -79,6 +87,7 @@ impl DatagramSockets {
             pacing_interval,
             paced_time: 0,
             is_throttled: false,
+            host_pacer: None,
         })
     }
 
@@ -108,20 +117,28 @@ impl DatagramSockets {
             .then(|| self.paced_time - (PACING_BURST_COUNT - SEND_BATCH_SIZE as Nanos) * self.pacing_interval)
     }
 
-    /// Sends queued frames until the send buffer is full or the burst is used up.
+    /// Sends queued frames until the send buffer is full or the burst is used up. With a `host_pacer` it sleeps
+    /// for its turns instead.
     pub fn send_queued_frames(&mut self, now: Nanos) {
         let burst_end = now + PACING_BURST_COUNT * self.pacing_interval;
         // The upper bound matters after the clock has stepped back.
         self.paced_time = self.paced_time.clamp(now, burst_end + SEND_BATCH_SIZE as Nanos * self.pacing_interval);
         self.is_throttled = false;
         while let Some(queue) = self.send_queues.iter_mut().find(|queue| !queue.is_empty()) {
-            self.is_throttled = self.paced_time > burst_end;
+            self.is_throttled = self.host_pacer.is_none() && self.paced_time > burst_end;
             if self.is_throttled {
                 return;
             }
             let batch: Vec<_> = (queue.iter().take(SEND_BATCH_SIZE))
                 .map(|(address, frame)| (SockAddr::from(*address), frame.0.each_ref().map(|part| IoSlice::new(part))))
                 .collect();
+            if let Some(table) = self.host_pacer.as_ref().filter(|_| self.pacing_interval > 0) {
+                let [duration, burst] =
+                    [batch.len() as Nanos, HOST_BURST_COUNT].map(|count| count * self.pacing_interval);
+                thread::sleep(Duration::from_nanos(
+                    table.reserve_send_time(get_monotonic_time(), duration, burst) as u64
+                ));
+            }
             let finished_count = match sys::send_datagrams(&self.sockets[0], &batch) {
                 Ok(sent_count) => sent_count,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,

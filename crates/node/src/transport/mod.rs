@@ -1,7 +1,7 @@
 //! Authenticated, unreliable delivery of messages between the nodes of a run.
 //!
 //! Small messages go between arbitrary pairs, so they are datagrams. Chunks and other large messages use streams.
-//! Nothing here blocks, and a full queue drops. Each `now` is a true time. `journal/transport.md` compares the options.
+//! Only shared pacing blocks, and a full queue drops. Each `now` is a true time. `journal/transport.md` compares the options.
 
 mod connection;
 mod datagram;
@@ -16,9 +16,9 @@ use crate::TransportKey;
 use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES, estimate_buffer_bytes};
 use frame::Codec;
 use libc::{POLLIN, POLLOUT, pollfd};
-use slotsim_clock::get_monotonic_time;
+use slotsim_clock::{ClockTable, get_monotonic_time};
 use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage};
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, sync::Arc};
 use stream::Streams;
 
 /// The kernel buffer that a socket asks for in each direction. It holds a wave of shards or a stripe of a payload.
@@ -55,6 +55,11 @@ impl Transport {
         let streams = Streams::bind(addresses[node.as_usize()])?;
         let datagrams = DatagramSockets::bind(addresses[node.as_usize()])?;
         Ok(Transport { codec: Codec::new(config, node, key), addresses, datagrams, streams })
+    }
+
+    /// Makes datagrams wait for those of the other nodes that use `table`.
+    pub fn share_pacing(&mut self, table: Arc<ClockTable>) {
+        self.datagrams.host_pacer = Some(table);
     }
 
     /// Queues `message` for [`Transport::send_queued_messages`]. Returns false if it was dropped.
