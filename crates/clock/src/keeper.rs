@@ -204,6 +204,7 @@ impl Keeper {
         let entries = self.table.get_entries();
         if self.probed_heartbeats.is_none() && self.node_hold >= HOLD_TIMEOUT / 2 {
             self.probed_heartbeats = Some(entries.iter().map(|entry| entry.heartbeat.load(SeqCst)).collect());
+            self.table.get_header().probe_count.fetch_add(1, SeqCst);
             return true;
         }
         if let Some(heartbeats) = self.probed_heartbeats.take_if(|_| self.node_hold >= HOLD_TIMEOUT) {

@@ -28,6 +28,7 @@ pub struct Participant {
     received_count: u64,
     remote_receipts: Vec<Receipts>,
     reconnection_count: u64,
+    probe_count: u64,
     /// The earliest arrival among announced messages, until all of them have been received.
     inbox_time: Nanos,
 }
@@ -35,7 +36,15 @@ pub struct Participant {
 impl Participant {
     pub fn new(table: Arc<ClockTable>, node: NodeId) -> Participant {
         let remote_receipts = vec![Receipts::default(); table.get_host_count()];
-        Participant { table, node, received_count: 0, remote_receipts, reconnection_count: 0, inbox_time: Nanos::MAX }
+        Participant {
+            table,
+            node,
+            received_count: 0,
+            remote_receipts,
+            reconnection_count: 0,
+            probe_count: 0,
+            inbox_time: Nanos::MAX,
+        }
     }
 
     pub fn get_table(&self) -> &Arc<ClockTable> {
@@ -139,14 +148,21 @@ impl Participant {
         self.inbox_time = self.inbox_time.min(taken.unwrap_or(Nanos::MAX));
     }
 
-    /// Counts the messages that the node has taken from its sockets, given as their senders and sequence numbers.
-    pub fn record_receipts(&mut self, messages: impl IntoIterator<Item = (NodeId, u64)>) {
-        for (sender, sequence) in messages {
-            match self.table.find_remote_host(sender) {
-                Some(host_index) => self.remote_receipts[host_index].record_sequence(sequence),
-                None => self.received_count += 1,
-            }
-        }
+    /// Returns whether the clock has been held since the previous call, so that a datagram to another host may be lost.
+    pub fn take_resend_request(&mut self) -> bool {
+        let count = self.table.get_header().probe_count.load(SeqCst);
+        std::mem::replace(&mut self.probe_count, count) != count
+    }
+
+    /// Counts a message that the node has taken from its sockets. Returns false if it is a copy of an earlier one.
+    pub fn record_receipt(&mut self, sender: NodeId, sequence: u64) -> bool {
+        let remote_host = self.table.find_remote_host(sender);
+        self.received_count += u64::from(remote_host.is_none());
+        remote_host.is_none_or(|host_index| self.remote_receipts[host_index].record_sequence(sequence))
+    }
+
+    /// Ends the hold of the announced messages if all have been received. Must follow each read of the sockets.
+    pub fn finish_receipts(&mut self) {
         let announced_count = self.get_entry().announced_count.load(SeqCst);
         // There is a surplus if messages arrive that an attachment has written off.
         self.received_count = announced_count.min(self.received_count);

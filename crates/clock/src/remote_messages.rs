@@ -66,30 +66,41 @@ impl ClockTable {
 /// The sequence numbers that a node has received from one host.
 #[derive(Clone, Default)]
 pub(crate) struct Receipts {
-    /// No message up to this one is awaited.
+    written_off_sequence: u64,
+    /// Every message after `written_off_sequence` and up to this one was received.
     contiguous_sequence: u64,
     out_of_order: BTreeSet<u64>,
 }
 
 impl Receipts {
-    pub fn record_sequence(&mut self, sequence: u64) {
-        if sequence == self.contiguous_sequence + 1 {
-            self.skip_to_sequence(sequence);
-        } else if sequence > self.contiguous_sequence {
-            self.out_of_order.insert(sequence);
-            if self.out_of_order.len() > MAX_OUT_OF_ORDER_COUNT {
-                self.out_of_order.pop_first();
-            }
+    /// Returns false for a message that is known to have been received before.
+    pub fn record_sequence(&mut self, sequence: u64) -> bool {
+        if sequence <= self.contiguous_sequence {
+            return sequence <= self.written_off_sequence;
         }
+        let is_new = sequence == self.contiguous_sequence + 1 || self.out_of_order.insert(sequence);
+        if sequence == self.contiguous_sequence + 1 {
+            self.advance_to_sequence(sequence);
+        } else if self.out_of_order.len() > MAX_OUT_OF_ORDER_COUNT {
+            self.out_of_order.pop_first();
+        }
+        is_new
     }
 
     /// Stops awaiting the messages up to `sequence`, and returns the last one before the first that is missing.
     pub fn skip_to_sequence(&mut self, sequence: u64) -> u64 {
-        self.contiguous_sequence = self.contiguous_sequence.max(sequence);
+        if sequence > self.contiguous_sequence {
+            self.written_off_sequence = sequence;
+            self.advance_to_sequence(sequence);
+        }
+        self.contiguous_sequence
+    }
+
+    fn advance_to_sequence(&mut self, sequence: u64) {
+        self.contiguous_sequence = sequence;
         while let Some(&first) = self.out_of_order.first().filter(|&&first| first <= self.contiguous_sequence + 1) {
             self.out_of_order.pop_first();
             self.contiguous_sequence = self.contiguous_sequence.max(first);
         }
-        self.contiguous_sequence
     }
 }

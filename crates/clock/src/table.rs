@@ -32,6 +32,8 @@ pub(crate) struct Header {
     pub added_command_count: AtomicU64,
     pub applied_command_count: AtomicU64,
     pub forced_release_count: AtomicU64,
+    /// Increases when the keeper wakes every node because the watermark is held.
+    pub probe_count: AtomicU64,
     /// Increases after `needs_reconnection` of any [`Source`] was set.
     pub reconnection_count: AtomicU64,
     /// These three never change. Node `i` runs on host `i` modulo `host_count`.

@@ -90,10 +90,11 @@ fn message_holds_the_clock_from_its_announcement_until_its_receipt() {
     assert_eq!((host.scan_after(0), host.get_time_ms()), (vec![1], 124));
     // The sockets are still empty.
     host.nodes[1].take_announcements();
-    host.nodes[1].record_receipts([]);
+    host.nodes[1].finish_receipts();
     host.wait_for_timer(1, 5000);
     assert_eq!((host.scan_after(0), host.get_time_ms()), (vec![], 124));
-    host.nodes[1].record_receipts([(NodeId(0), 0)]);
+    host.nodes[1].record_receipt(NodeId(0), 0);
+    host.nodes[1].finish_receipts();
     host.wait_for_timer(1, 5000);
     assert_eq!((host.scan_after(0), host.get_time_ms()), (vec![0, 1, 2], 5004));
 }

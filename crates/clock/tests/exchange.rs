@@ -36,7 +36,8 @@ impl Host {
     fn run_node(&mut self) {
         self.node.poll_attachment();
         self.node.take_announcements();
-        self.node.record_receipts(self.socket.drain(..));
+        self.socket.drain(..).for_each(|(sender, sequence)| assert!(self.node.record_receipt(sender, sequence)));
+        self.node.finish_receipts();
         self.node.publish_times(self.input_time, self.input_time);
         self.node.begin_wait(Wait::Horizon(self.input_time));
     }
@@ -119,6 +120,23 @@ fn message_that_overtakes_its_announcement_does_not_hide_an_earlier_one() {
     cluster.hosts[1].socket.push((NodeId(0), first));
     assert_eq!(cluster.run_for(SECOND), [4 * SECOND + WINDOW; 3]);
     assert_eq!(cluster.get_release_counts(), [0; 3]);
+}
+
+#[test]
+fn lost_datagram_is_requested_again_before_a_release_and_copies_are_recognized() {
+    let mut cluster = Cluster::new(false);
+    cluster.hosts[2].input_time = 2 * SECOND;
+    let sequences = [(); 3].map(|()| cluster.hosts[0].node.announce_message(NodeId(1), SECOND));
+    cluster.hosts[1].socket.extend([(NodeId(0), sequences[0]), (NodeId(0), sequences[2])]);
+    cluster.run_for(SECOND);
+    assert!(!cluster.hosts[0].node.take_resend_request());
+    assert_eq!(cluster.run_for(HOLD_TIMEOUT / 2), [SECOND + WINDOW; 3]);
+    assert!(cluster.hosts[0].node.take_resend_request());
+    assert_eq!(
+        sequences.map(|sequence| cluster.hosts[1].node.record_receipt(NodeId(0), sequence)),
+        [false, true, false]
+    );
+    assert_eq!((cluster.run_for(SECOND), cluster.get_release_counts()), ([2 * SECOND + WINDOW; 3], [0; 3]));
 }
 
 #[test]

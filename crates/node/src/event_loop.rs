@@ -77,7 +77,7 @@ impl<'a, 'process> EventLoop<'a, 'process> {
     }
 
     fn queue_received_messages(&mut self) {
-        self.driver.process.network.record_receipts(&self.waiter.received);
+        self.driver.process.network.record_receipts(&mut self.waiter.received);
         for received in self.waiter.received.drain(..) {
             if let Some(in_flight) = self.driver.process.network.hold_message(received, &self.driver.clock) {
                 if assigns_duty(&in_flight.envelope.message) {

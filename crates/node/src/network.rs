@@ -139,11 +139,14 @@ impl Network {
         self.participant.as_mut().expect("the node is on the protocol clock")
     }
 
-    /// Must follow each read of the sockets.
-    pub fn record_receipts(&mut self, received: &[Received]) {
-        if let Some(participant) = &mut self.participant {
-            participant.record_receipts(received.iter().map(|item| (item.envelope.from, item.envelope.stamp.sequence)));
-        }
+    /// Must follow each read of the sockets. On the protocol clock it removes copies from `received`, and queues the
+    /// datagrams again that another host may have lost.
+    pub fn record_receipts(&mut self, received: &mut Vec<Received>) {
+        let Some(participant) = &mut self.participant else { return };
+        received.retain(|Received { envelope, .. }| participant.record_receipt(envelope.from, envelope.stamp.sequence));
+        participant.finish_receipts();
+        let should_resend = participant.take_resend_request();
+        self.transport.update_retained_datagrams(participant.get_table().get_watermark(), should_resend);
     }
 
     /// Counts a message toward [`MAX_HELD_BYTES`] until it leaves the downlink, or drops it.

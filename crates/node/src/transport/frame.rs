@@ -50,6 +50,7 @@ pub struct Envelope {
 }
 
 /// An encoded frame. The fragment's data and the padding are shared, not copied.
+#[derive(Clone)]
 pub struct Frame(pub [Bytes; 3]);
 
 impl Frame {

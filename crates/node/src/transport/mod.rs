@@ -14,11 +14,11 @@ pub use frame::{Envelope, Stamp};
 
 use crate::TransportKey;
 use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES, estimate_buffer_bytes};
-use frame::Codec;
+use frame::{Codec, Frame};
 use libc::{POLLIN, POLLOUT, pollfd};
 use slotsim_clock::{ClockTable, get_monotonic_time};
 use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage};
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc};
 use stream::Streams;
 
 /// The kernel buffer that a socket asks for in each direction. It holds a wave of shards or a stripe of a payload.
@@ -45,6 +45,8 @@ pub struct Transport {
     /// Indexed by node id.
     addresses: Vec<SocketAddr>,
     datagrams: DatagramSockets,
+    /// The datagrams for which another host's clock may still wait, with their modelled arrivals.
+    retained_datagrams: VecDeque<(Nanos, SocketAddr, Frame)>,
     streams: Streams,
 }
 
@@ -54,7 +56,13 @@ impl Transport {
         // The listener is first because it is exclusive: the UDP sockets would share their port with another process.
         let streams = Streams::bind(addresses[node.as_usize()])?;
         let datagrams = DatagramSockets::bind(addresses[node.as_usize()])?;
-        Ok(Transport { codec: Codec::new(config, node, key), addresses, datagrams, streams })
+        Ok(Transport {
+            codec: Codec::new(config, node, key),
+            addresses,
+            datagrams,
+            retained_datagrams: VecDeque::new(),
+            streams,
+        })
     }
 
     /// Makes datagrams wait for those of the other nodes that use `table`.
@@ -86,7 +94,18 @@ impl Transport {
         {
             self.streams.queue_frame(&self.codec, (to, address), frame, is_repair_shard, now)
         } else {
+            self.retained_datagrams.extend((stamp.sequence != 0).then(|| (stamp.arrival, address, frame.clone())));
             self.datagrams.queue_frame(address, frame, is_control)
+        }
+    }
+
+    /// Forgets the datagrams to other hosts that arrive before `watermark`, and queues the others again if `should_resend`.
+    pub fn update_retained_datagrams(&mut self, watermark: Nanos, should_resend: bool) {
+        while self.retained_datagrams.pop_front_if(|(arrival, ..)| *arrival < watermark).is_some() {}
+        if should_resend {
+            for (_, address, frame) in self.retained_datagrams.iter().filter(|(arrival, ..)| *arrival >= watermark) {
+                self.datagrams.queue_frame(*address, frame.clone(), false);
+            }
         }
     }
 

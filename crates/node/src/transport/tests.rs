@@ -317,3 +317,14 @@ fn chunk_overtakes_queued_repair_shards() {
     pair.poll_until(|pair| pair.received.len() == 17);
     assert_eq!(pair.received[0].envelope.message, create_chunk(0));
 }
+
+#[test]
+fn resends_datagrams_until_the_watermark_passes_their_arrival() {
+    let mut pair = Pair::new();
+    pair.expect_only_valid_traffic();
+    pair.sender.update_retained_datagrams(STAMP.arrival, true);
+    pair.sender.send_queued_messages(0);
+    pair.expect_messages(&[create_block()]);
+    pair.sender.update_retained_datagrams(STAMP.arrival + 1, true);
+    pair.expect_only_valid_traffic();
+}
