@@ -12,7 +12,6 @@ use slotsim_clock::Wait;
 use slotsim_types::Nanos;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 /// Indices of the descriptors that the loop waits for. The first is the timer, or on the protocol clock the signal.
 const WAKE_INDEX: usize = 0;
@@ -93,12 +92,8 @@ impl Waiter {
             participant.request_read(peer, driver.now);
             has_unsent_frames = true;
         }
-        let pacing_delay = network.transport.get_pacing_delay();
-        // No fault may end the node before its announced datagrams have left.
-        participant.publish_times(pacing_delay.map_or(next_time, |_| next_time.min(driver.now)), active_time);
-        if let Some(delay) = wait.and(pacing_delay) {
-            std::thread::sleep(Duration::from_nanos(delay as u64));
-        } else if let Some(wait) = wait.filter(|_| !driver.process.control.has_buffered_command()) {
+        participant.publish_times(next_time, active_time);
+        if let Some(wait) = wait.filter(|_| !driver.process.control.has_buffered_command()) {
             let should_watch_sockets = has_unsent_frames
                 || participant.get_table().get_host_count() > 1
                 || (participant.is_missing_message() && wait != Wait::Worker);
