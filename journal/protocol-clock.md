@@ -57,6 +57,19 @@ The first run, at a load average of 100 to 200 from other programs, already had 
 
 - A restarted node took its start time from the horizon, which can be a window past the barrier. A restart at a slot boundary then got R1's r
   one slot higher in some runs. A test that compares both modes with the virtual engine failed once under load, and showed it.
+- A node whose disk was full exited with announced messages still in its queue, and each such exit held the clock for 5 s. The robustness
+  case `restarts` found it. The node now sends them first.
+- The API's and the probe's timeouts were in wall time, so a hold of 10 s turned a retrieval that was on schedule into a violation.
+- The history checker converted wall times to slots linearly, and placed failed requests of a partition before that partition. Statuses now
+  carry the clock's reading.
+- Only the first slot of a forced release counted as distorted, so nodes that were stopped for 150 slots left the timing valid.
+
+## Threads and descriptors
+
+The first version kept the flusher, reader and background threads, and woke each node through an inherited `eventfd`. 10,000 nodes then
+needed 40,000 threads or more, where `pid_max` was 32,768, and 20,080 descriptors in the agent, where the limit was 20,000. On this clock a
+node waits for its disk jobs in any case, so its event loop now does them, and the keeper wakes it with `SIGURG`, read from a `signalfd`. The
+effect on CPU time was not measured by itself.
 
 ## Scheduling
 

@@ -1,0 +1,134 @@
+//! Carries out a handler's outputs.
+
+use super::{Driver, Item, TimedInput};
+use crate::background::BackgroundTask;
+use crate::jobs::Job;
+use crate::process::Process;
+use crate::queue::Urgency;
+use crate::{LogEntry, LogItem, NodeError};
+use anyhow::Context as _;
+use slotsim_backend::{FSYNC_DURATION, READ_DURATION, get_background_duration, scale_duration};
+use slotsim_results::Measurement;
+use slotsim_types::{BackgroundJob, Event, Input, Nanos, Outcome, Output};
+use std::mem;
+
+/// A message enters the modelled uplink at most the slot length divided by this before it is really sent.
+const DEPARTURE_CREDIT_DIVISOR: Nanos = 50;
+
+impl Driver<'_> {
+    pub(super) fn handle_output(&mut self, output: Output, timing: &HandlerTiming) -> Result<(), NodeError> {
+        let now = self.now;
+        let process = &mut *self.process;
+        match output {
+            Output::Send { to, message } if to == process.id => {
+                let input = Input::Message { from: to, received_at: self.modelled_finish, message };
+                let input = TimedInput { input, host_delay: timing.host_delay };
+                self.queue.push(self.modelled_finish, Urgency::Prompt, Item::Input(input));
+            }
+            Output::Send { to, message } => {
+                let credit = process.config.timing.slot_duration / DEPARTURE_CREDIT_DIVISOR;
+                let departure = self.modelled_finish.max(now - credit);
+                let host_delay = timing.host_delay.saturating_add(departure - self.modelled_finish);
+                let conditions = process.environment.get_network_conditions(now);
+                process.network.queue_message(conditions, (to, message), departure, host_delay, now);
+            }
+            Output::SetTimer { at, timer } => {
+                // A timer for a time that had passed before the handler's input was due is not late.
+                let earliest = self.modelled_finish.min(timing.started_at);
+                self.queue_input(at.saturating_sub(timing.clock_offset).max(earliest), Input::Timer(timer));
+            }
+            Output::Write(write) => {
+                self.store.set_disk_full(process.environment.is_disk_full(now));
+                self.store.append(write).map_err(|error| NodeError::Disk(error.into()))?;
+                for payload in self.store.take_found_shards() {
+                    self.queue_input(self.modelled_finish, Input::ShardFound(payload));
+                }
+            }
+            Output::Flush => {
+                let environment = &mut process.environment;
+                let duration =
+                    scale_duration(FSYNC_DURATION, environment.work_time_factor) + environment.get_flush_delay(now);
+                let modelled_finish = self.jobs.flush_timer.start_flush(now, duration);
+                self.jobs
+                    .flushes
+                    .push_back(Job { modelled_finish, host_delay: timing.host_delay + now - self.modelled_finish });
+                self.unrequested_flush_count += 1;
+            }
+            Output::WriteSnapshot(snapshot) => self.store.write_snapshot(snapshot),
+            Output::Read { purpose, read } => {
+                let modelled_finish = now + scale_duration(READ_DURATION, process.environment.work_time_factor);
+                self.jobs.reads.push_back(Job { modelled_finish, host_delay: timing.host_delay });
+                self.workers.request_read(purpose, read).context("cannot start a read")?
+            }
+            Output::Prove { block, cpu_time } => {
+                self.jobs.proof =
+                    Some(Job { modelled_finish: self.modelled_finish.saturating_add(cpu_time), host_delay: 0 });
+                self.jobs.proof_block = block;
+                self.workers.start_proof(process.id, block, cpu_time).context("cannot start the prover")?;
+            }
+            Output::Background(job) => self.start_background_job(job)?,
+            Output::PayloadRetrieved { id, payload } => self.retrievals.push((id, payload)),
+            Output::Work(_) => {}
+            Output::Report(event) => {
+                if let Event::Saved(record) = &event
+                    && record.outcome != Outcome::Empty
+                    && record.slot >= self.start_slot
+                    && let Some(duration) = self.clock.measure_wall_time_since(&process.config, record.slot + 1)
+                {
+                    let item = LogItem::Measurement(Measurement::WallTimeToSave { slot: record.slot, duration });
+                    process.log.append_entry(&LogEntry { time: now, item });
+                }
+                process.log.append_entry(&LogEntry { time: now, item: LogItem::Event(event) })
+            }
+        }
+        Ok(())
+    }
+
+    fn start_background_job(&mut self, job: BackgroundJob) -> Result<(), NodeError> {
+        let Process { environment, backend, .. } = &mut *self.process;
+        let mut duration = scale_duration(get_background_duration(&job), environment.work_time_factor);
+        if matches!(job, BackgroundJob::StoreShards(_)) {
+            duration +=
+                scale_duration(FSYNC_DURATION, environment.work_time_factor) + environment.get_flush_delay(self.now);
+            self.store.set_disk_full(environment.is_disk_full(self.now));
+        }
+        let start = self.jobs.background.back().map_or(self.now, |job| job.modelled_finish.max(self.now));
+        self.jobs.background.push_back(Job { modelled_finish: start + duration, host_delay: 0 });
+        let task = BackgroundTask::new(job, &self.store, backend).map_err(|error| NodeError::Disk(error.into()))?;
+        Ok(self.workers.start_background_task(task).context("cannot start a background job")?)
+    }
+
+    /// Makes the outputs of a batch of inputs visible to peers and clients, after their events are in the log.
+    pub fn release_effects(&mut self) -> Result<(), NodeError> {
+        self.stopwatch.finish_batch();
+        let now = self.clock.select_time(self.now, || self.clock.get_time());
+        let process = &mut *self.process;
+        process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
+        process.network.transport.send_queued_messages(now);
+        if self.unrequested_flush_count > 0 {
+            let flush_count = mem::take(&mut self.unrequested_flush_count);
+            // On the protocol clock a slow disk is part of the flush's timestamp, and costs no wall time.
+            self.workers
+                .request_flush(flush_count, self.clock.select_time(0, || process.environment.get_flush_delay(now)));
+            process.api.get_counters().flushes.inc_by(flush_count as u64);
+        }
+        if mem::take(&mut self.has_handled_input) {
+            if let Some(snapshot) = self.node.get_saved_state() {
+                process.api.publish_saved_state(snapshot);
+            }
+            let slot = process.config.get_slot_at(now + process.environment.get_clock_offset(now));
+            let mut status = self.node.get_status();
+            status.is_ready &= self.store.is_custody_verified();
+            process.api.publish_status(status, slot);
+            self.retrievals.drain(..).for_each(|(id, payload)| process.api.complete_retrieval(id, payload));
+        }
+        Ok(())
+    }
+}
+
+/// The times of one call of the handler.
+pub(super) struct HandlerTiming {
+    pub started_at: Nanos,
+    pub clock_offset: Nanos,
+    pub host_delay: Nanos,
+}
