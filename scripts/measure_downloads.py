@@ -85,8 +85,8 @@ def run_load(address: str, load: str, paths: list[str]) -> str:
         time.sleep(1)
         latencies = format_latencies(address, sample_paths) if is_slow else f"{len(set(paths))} payloads"
         downloads = [future.result() for future in futures]
-        megabits_per_second = 8e-6 * sum(download.byte_count for download in downloads) / (time.monotonic() - start)
     seconds = sorted(download.seconds for download in downloads)
+    megabits_per_second = 8e-6 * sum(download.byte_count for download in downloads) / seconds[-1]
     return (
         f"{sum(download.is_complete for download in downloads)} of {len(paths)} downloads complete, "
         f"p50 {statistics.median(seconds):.2f} s, p99 {seconds[len(seconds) * 99 // 100]:.2f} s, "

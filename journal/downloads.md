@@ -1,0 +1,63 @@
+# Payload downloads
+
+## The problem
+
+A node had 8 payload buffers, and a retrieval needed a free one. A waiting request evicted a buffer that was idle for 1 s or
+5 s old, which closed its downloads ([promise-audit.md](promise-audit.md)). That bounded memory, but 40 stalled downloads were
+served 8 a second ahead of everyone else, and a download that needed more than 5 s could not finish beside others. The
+timeout of 10 s also counted the wait for a buffer, so a burst that the link could not carry in 10 s was refused in part.
+
+## Method
+
+`scripts/measure_downloads.py` against validator 0 of `max-payload` with 16 validators and 2 builders on the wall clock, with
+the ideal transport. The client of the bursts was in another network namespace, behind a veth pair with `tc tbf` and a queue
+of 20 ms. 0.2.0 and the new version alternated three times. The host had 32 cores and a load average of about 80, so
+the ranges are wide.
+
+A link of 1 Gbit/s carries 956 Mbit/s of TCP payload, so 600 MB need 5.0 s. At 300 Mbit/s they need 16.7 s.
+
+| Load | 0.2.0 | Files |
+|---|---|---|
+| None: the first of nine fetches | 97, 166, 99 ms | 135, 93, 80 ms |
+| The same beside 40 stalled downloads | 4,826, 4,804, 4,661 ms | 95, 106, 92 ms |
+| The same beside 20 downloads at 250 kB/s | 9,359, 9,535, 9,329 ms | 148, 86, 102 ms |
+| Those of the 20 that complete | 5, 5, 5 | 20, 20, 20 |
+| 300 fetches of one payload at 1 Gbit/s, p99 | 5.19, 5.11, 5.10 s | 5.11, 5.15, 5.09 s |
+| 300 payloads at 1 Gbit/s, p99 | 8.00, 7.08, 5.47 s | 7.36, 7.97, 5.41 s |
+| Those that complete | 298, 299, 300 | 300, 300, 300 |
+| 300 payloads at 300 Mbit/s, those that complete | 180, 182, 182 | 300, 300, 300, with a p99 of 16.9, 17.0, 16.8 s |
+| The validator's peak resident memory | 66 MB | 81 MB |
+
+## Options
+
+| Option | Result |
+|---|---|
+| A buffer in memory for every download | Not built. 300 payloads are 600 MB, and 1,280 of 16 MB are 20 GB. Any smaller pool fails with that many more clients. |
+| Evict at once, and retrieve the payload again when its client reads on (`MAX_FILES = 0`) | By itself this removes the waits and the closed downloads: 20 of 20 complete, and a fetch beside them takes 82 ms. But that load with its nine fetches took 202 retrievals, and each one costs the cluster a rebuild or a transfer. |
+| Move the displaced payload to an unnamed file first (chosen) | The same times with 28 retrievals, one a payload. The previous option remains for a full or failing disk and past the limit on files. |
+| Write every payload to a file | Not built. A slow or full disk would delay or deny the common case, a few fast clients. |
+| 16 retrievals at a time instead of 8, with 24 instead of 16 in the core | No gain. 130 payloads at 1 Gbit/s had a p99 of 2.27 to 2.41 s against 2.29 to 2.47 s, in four alternating runs. |
+
+Files have a checksum for each part, because the commitment is verified only before the write.
+
+## Wrong guesses and what remains
+
+- The send path looked like the limit of 300 fetches. It was not: 0.2.0 already filled 1 Gbit/s with one payload, and at 10 Gbit/s
+  the new version has a p99 of 0.9 s, with a Python client.
+- The number of concurrent retrievals was the next guess. Without any rate limit, both 8 and 16 give 910 to 930 Mbit/s for distinct
+  payloads. That matches a home validator's modelled downlink, 100 Mbit/s times the time scale of 10, which every payload must
+  cross first. Both versions had runs of 7 to 8 s on the overloaded host; they were not repeated on an idle one.
+- In one run of 0.2.0 at 200 Mbit/s, with a full drop-tail queue on the sending host, the kernel aborted one of 300 connections
+  (`TCPAbortOnTimeout`). It did not recur in the other runs, and nothing in this design prevents it.
+
+## Timeouts on the protocol clock
+
+With the clock held for 10 s, the API answered `payload_unavailable` and the checker's probe recorded a failure, although the retrieval
+was on schedule in protocol time. A timeout on the run's clock alone would be wrong under `--clock fast`, because that clock
+waits for the nodes but not for the API's thread or the probe. A timeout therefore has to pass on both clocks. The probe's HTTP
+client has only wall timeouts, so it repeats its request while run time remains.
+
+That left one false violation: a node that is stopped from outside and released by the clock is paused in effect, but the checker knew
+only scheduled pauses. The evidence has the slots of such releases and not the nodes, so a failure in one of them is excused,
+as under a pause of the asked node. The rule is in the checker and not in the probe, so the failure stays in the evidence and
+is counted, and it also works on several hosts, where the coordinator cannot read the clock's count of releases.
