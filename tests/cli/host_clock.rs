@@ -1,6 +1,8 @@
 //! The protocol clock over several hosts, all on loopback.
 
 use nix::sys::signal::Signal;
+use nix::sys::stat::Mode;
+use nix::unistd::mkfifo;
 use slotsim_results::RowOutcome;
 
 use crate::cluster::{Workspace, assert_output, wait_until};
@@ -59,6 +61,17 @@ fn host_that_stops_answering_is_excluded_and_jumps_forward_when_it_continues() {
     let output = run.wait_for_output();
     assert_output(&output, 3, "TIMING INVALID");
     assert_eq!(workspace.assert_promises_hold_after_outage(&output)[39].timely_count, 7);
+}
+
+#[test]
+fn host_whose_disk_hangs_does_not_stop_the_clock_for_good() {
+    let (workspace, (options, _ports)) = (Workspace::new(100_000, ""), create_host_options());
+    let _processes = spawn_cluster(&workspace, &format!("{options} --clock fast"));
+    workspace.wait_for_saved_slot(0, 2);
+    // Opening a FIFO that has no reader blocks.
+    let path = workspace.get_path("disks/host-4/time-bound.json.tmp");
+    wait_until("the FIFO exists", || mkfifo(&path, Mode::S_IRWXU).is_ok());
+    workspace.wait_for_saved_slot(0, read_saved_slot(&workspace) + 12);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use slotsim_clock::{ClockReport, Exchange, get_monotonic_time};
-use slotsim_types::{Config, Nanos};
+use slotsim_types::Config;
 
 use super::agent::AgentEvent;
 use super::clock::ProtocolClock;
@@ -37,7 +37,7 @@ impl ClusterKeeper {
         let ClusterKeeper { clock, reports, events } = self;
         let (is_late, validator_count) = (plan.genesis_unix_nanos.is_some(), config.validator_count as usize);
         let (links, failure_events) = (ClockLinks::open(cluster, plan.attempt)?, events.clone());
-        let time_bound = TimeBound::start(layout.clone(), config.timing.slot_duration, move |error| {
+        let mut time_bound = TimeBound::start(layout.clone(), config.timing.slot_duration, move |error| {
             let _ = failure_events.send(AgentEvent::Failed(error.context("cannot store the clock's bound")));
         })?;
         let is_synchronized = Arc::new(AtomicBool::new(!is_late));
@@ -55,11 +55,16 @@ impl ClusterKeeper {
                     table.set_barrier(table.get_time() + 1);
                 }
                 let max_time = if exchange.is_synchronized() { time_bound.renew_bound(table.get_time()) } else { 0 };
-                let delay: Nanos = exchange.advance_clock(
+                let delay = exchange.advance_clock(
                     get_monotonic_time(),
                     max_time,
                     |node| clock.wake_node(node),
-                    |host_index, report| links.send_report(host_index, report),
+                    // A host whose disk hangs falls silent, so that the others exclude it instead of waiting for good.
+                    |host_index, report| {
+                        if !time_bound.is_stalled() {
+                            links.send_report(host_index, report)
+                        }
+                    },
                 );
                 shared_flag.store(exchange.is_synchronized(), Ordering::SeqCst);
                 clock.report_reached_barrier(&mut reported_barrier, &events);

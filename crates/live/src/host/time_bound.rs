@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
 use anyhow::Result;
+use slotsim_clock::{HOLD_TIMEOUT, get_monotonic_time};
 use slotsim_types::Nanos;
 
 use crate::layout::{Durability, Layout, read_json, sync_path, write_json};
@@ -22,6 +23,8 @@ pub struct TimeBound {
     slot_duration: Nanos,
     synced_bound: Arc<AtomicI64>,
     requests: SyncSender<Nanos>,
+    /// The monotonic time at which the latest write was requested, while a later bound is needed.
+    requested_at: Option<Nanos>,
 }
 
 impl TimeBound {
@@ -38,17 +41,24 @@ impl TimeBound {
             sync_path(layout.get_root()).map(|()| shared_bound.store(bound, Ordering::SeqCst))
         };
         thread::spawn(move || receiver.iter().try_for_each(write_bound).map_err(on_failure));
-        Ok(TimeBound { slot_duration, synced_bound, requests })
+        Ok(TimeBound { slot_duration, synced_bound, requests, requested_at: None })
     }
 
     /// Returns the time that the clock must not pass, and has a later one written if `time` is close to it.
-    pub fn renew_bound(&self, time: Nanos) -> Nanos {
+    pub fn renew_bound(&mut self, time: Nanos) -> Nanos {
         let synced_bound = self.synced_bound.load(Ordering::SeqCst);
         let bound = (time / self.slot_duration + BOUND_LEAD_SLOTS) * self.slot_duration - 1;
-        if bound > synced_bound {
-            // This fails while a write is in progress, and the next call repeats it.
-            let _ = self.requests.try_send(bound);
+        // Sending fails while a write is in progress, and the next call repeats it.
+        if bound <= synced_bound {
+            self.requested_at = None;
+        } else if self.requests.try_send(bound).is_ok() {
+            self.requested_at = Some(get_monotonic_time());
         }
         synced_bound
+    }
+
+    /// Returns whether a write has been in progress for [`HOLD_TIMEOUT`].
+    pub fn is_stalled(&self) -> bool {
+        self.requested_at.is_some_and(|time| get_monotonic_time() - time >= HOLD_TIMEOUT)
     }
 }
