@@ -7,7 +7,7 @@ use crate::Topology;
 use slotsim_types::{Nanos, NodeId};
 use std::collections::VecDeque;
 
-/// Takes the place of [`Downlink`](crate::Downlink) if [`Topology::has_fair_downlinks`]. `T` stands for a message.
+/// Replaces [`Downlink`](crate::Downlink) if [`Topology::has_fair_downlinks`]. `T` stands for a message.
 pub struct FairQueue<T> {
     /// When the message that was popped last is delivered.
     busy_until: Nanos,

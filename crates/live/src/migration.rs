@@ -10,8 +10,8 @@ use crate::StartError;
 use crate::audit::{LocalStores, ShardSearch, Stores};
 use crate::layout::Layout;
 
-/// Gives the builders the checker's state if the payloads after their own snapshots are gone. Fails if those after
-/// the checker's state are gone too, because the chain could then never continue.
+/// Gives the builders the checker's state if the payloads after their own snapshots were deleted. Fails if those after
+/// the checker's state were deleted too, because the chain could then never continue.
 pub fn restore_builder_states(directory: &RunDirectory, layout: &Layout, genesis: &Genesis) -> Result<()> {
     let config = &genesis.config;
     if config.custody_retention_slots.is_none() || directory.read_manifest()?.build_id.is_some() {

@@ -40,7 +40,7 @@ pub fn check_stores(
     }
     let omissions = [
         (expired_count, "have expired and were not audited again"),
-        (unexecuted_count, "were not executed again, because they or earlier ones are gone"),
+        (unexecuted_count, "were not executed again, because they or earlier ones are missing"),
     ];
     let omissions = omissions.iter().filter(|(count, _)| *count > 0);
     omissions.map(|(count, omission)| format!("{count} of {payload_count} payloads {omission}")).collect()
