@@ -48,10 +48,6 @@ impl Checker {
         let failures = &mut self.retrievals.pending_failures;
         let Some(index) = failures.iter().position(|&failure| failure == (audit.node, audit.slot)) else { return };
         failures.remove(index);
-        // A released node is paused in effect, and it may be the asked one.
-        if self.retrievals.forced_release_slot >= Some(audit.first_slot) {
-            return self.add_failure(audit.node, audit.slot, None);
-        }
         let is_cut_off = |node: NodeId| self.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
         let is_reachable = |&holder: &NodeId| {
             holder == audit.node
@@ -67,7 +63,15 @@ impl Checker {
         let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
         let circumstance =
             format!("although it could reach {reachable_count} holders and needed {}", self.witness_threshold);
-        self.add_failure(audit.node, audit.slot, (reachable_count >= self.witness_threshold).then_some(&circumstance));
+        let could_retrieve = reachable_count >= self.witness_threshold;
+        // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
+        let is_undecidable = self.retrievals.forced_release_slot >= Some(audit.first_slot);
+        if could_retrieve && is_undecidable && self.is_retrievable(audit.slot) {
+            let name = describe_node(&self.config, audit.node);
+            let message = format!("{name} failed to return the payload while the clock ran without some nodes");
+            return self.promises.availability.add_missing_data(audit.slot, message);
+        }
+        self.add_failure(audit.node, audit.slot, could_retrieve.then_some(&circumstance));
     }
 
     /// Judges the failures that have no audit, as in evidence before version 3. Their holders, duration and links are
@@ -88,9 +92,13 @@ impl Checker {
         }
     }
 
+    fn is_retrievable(&self, slot: Slot) -> bool {
+        self.chain.get_proven_payload(slot).is_some() && self.is_retained(slot)
+    }
+
     /// `circumstance` is `None` if the node could not reach W holders.
     fn add_failure(&mut self, node: NodeId, slot: Slot, circumstance: Option<&str>) {
-        match circumstance.filter(|_| self.chain.get_proven_payload(slot).is_some() && self.is_retained(slot)) {
+        match circumstance.filter(|_| self.is_retrievable(slot)) {
             Some(circumstance) => {
                 let name = describe_node(&self.config, node);
                 let message =

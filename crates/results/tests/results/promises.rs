@@ -371,8 +371,8 @@ fn retrieval_may_fail_only_while_faults_leave_fewer_than_w_holders_reachable() {
 }
 
 #[test]
-fn forced_release_excuses_a_failed_retrieval_only_in_its_slots_and_the_one_before() {
-    // Status 3 is invalid timing, and 1 is a violation.
+fn forced_release_leaves_a_failed_retrieval_undecided_only_in_its_slots_and_the_one_before() {
+    // A long run's timing stays valid after one release, so the promise itself must not hold.
     let (failed, wrong) = (RetrievalResult::Failed, RetrievalResult::Wrong);
     for (slot, result, exit_status) in
         [(8, failed, 1), (9, failed, 3), (11, failed, 3), (12, failed, 1), (10, wrong, 1)]
@@ -382,6 +382,7 @@ fn forced_release_excuses_a_failed_retrieval_only_in_its_slots_and_the_one_befor
         add_retrieval(&mut run, result);
         let summary = run.check().0;
         assert_eq!(summary.get_exit_status(), exit_status, "release in slot {slot}: {summary}");
+        assert_ne!(summary.promises.availability.status, PromiseStatus::Holds, "release in slot {slot}");
     }
 }
 
