@@ -89,6 +89,8 @@ impl Outbound {
 pub struct Inbound {
     pub stream: TcpStream,
     pub is_authenticated: bool,
+    /// The sender has been asked to close the connection.
+    pub is_closing: bool,
     /// When the connection was accepted, or last completed a frame.
     pub active_at: Nanos,
     /// The prefix and the body length of the frame whose body is being read.
@@ -103,6 +105,7 @@ impl Inbound {
         Inbound {
             stream,
             is_authenticated: false,
+            is_closing: false,
             active_at: now,
             current_frame: None,
             body: Vec::new(),

@@ -9,10 +9,18 @@ use slotsim_types::{Nanos, NodeId, SECOND};
 use socket2::{Domain, Socket, Type};
 use std::collections::HashMap;
 use std::os::fd::{AsRawFd, RawFd};
-use std::{io, mem, net::SocketAddr, time::Duration};
+use std::{
+    io, mem,
+    net::{Shutdown, SocketAddr},
+    time::Duration,
+};
 
 /// Connections in each direction. A shard that exceeds a datagram implies fewer validators than this, at 2 MB.
 pub const MAX_CONNECTION_COUNT: usize = 400;
+
+/// Further inbound connections that may wait for their senders to close them. Closing one here instead would lose the
+/// frame that its sender is just writing, for which the protocol clock would wait in vain.
+const MAX_CLOSING_COUNT: usize = 200;
 
 /// Accepted connections that have not completed the handshake. A further one replaces the oldest.
 pub const MAX_UNAUTHENTICATED_COUNT: usize = 64;
@@ -57,7 +65,7 @@ impl Streams {
         Ok(Streams {
             poll,
             // One call returns the events of every socket.
-            events: Events::with_capacity(2 * MAX_CONNECTION_COUNT + MAX_UNAUTHENTICATED_COUNT + 1),
+            events: Events::with_capacity(2 * MAX_CONNECTION_COUNT + MAX_CLOSING_COUNT + MAX_UNAUTHENTICATED_COUNT + 1),
             listener,
             outbound: HashMap::new(),
             inbound: HashMap::new(),
@@ -112,8 +120,9 @@ impl Streams {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut connection.stream, Token(to.as_usize()), interest)?;
         connection.queue_frame(codec.encode_handshake(to, now), false, now);
+        // The recipient keeps few connections without a handshake.
+        connection.write_queue(now)?;
         self.outbound.insert(to, connection);
-        self.unsent_peers.push(to);
         Ok(())
     }
 
@@ -153,10 +162,12 @@ impl Streams {
                 if connection.is_some_and(|end| end.read_frames(codec, now, received).is_err()) || is_closed {
                     self.inbound.remove(&token);
                 }
-            } else if is_closed {
-                self.outbound.remove(&NodeId(token.0 as u32));
             } else {
-                self.write_connection(NodeId(token.0 as u32), now);
+                let peer = NodeId(token.0 as u32);
+                self.write_connection(peer, now);
+                if is_closed && self.outbound.get(&peer).is_some_and(|connection| connection.queued_bytes == 0) {
+                    self.outbound.remove(&peer);
+                }
             }
         }
         Ok(())
@@ -173,8 +184,21 @@ impl Streams {
             {
                 self.inbound.insert(token, connection);
                 self.evict_inbound(false, MAX_UNAUTHENTICATED_COUNT, codec, now, received);
-                self.evict_inbound(true, MAX_CONNECTION_COUNT, codec, now, received);
+                self.evict_inbound(true, MAX_CONNECTION_COUNT + MAX_CLOSING_COUNT, codec, now, received);
+                self.request_close();
             }
+        }
+    }
+
+    /// Asks the sender of the least recently active connection to close it, if there are too many.
+    fn request_close(&mut self) {
+        let open: Vec<_> = self.inbound.iter_mut().filter(|(_, end)| end.is_authenticated && !end.is_closing).collect();
+        if open.len() > MAX_CONNECTION_COUNT
+            && let Some((_, end)) = open.into_iter().min_by_key(|(token, end)| (end.active_at, **token))
+        {
+            end.is_closing = true;
+            // It fails only for a connection that is already closed.
+            let _ = end.stream.shutdown(Shutdown::Write);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The wire format against corrupt input, and transports on loopback against slow, dead and foreign peers.
 
 use super::frame::{Frame, PREFIX_BYTES};
-use super::stream::{MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
+use super::stream::{MAX_CONNECTION_COUNT, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
 use super::*;
 use crate::{PortReservation, sys};
 use slotsim_types::*;
@@ -282,6 +282,24 @@ fn bounds_and_expires_silent_connections() {
     pair.recipient.expire_connections(sys::get_unix_time() + STALL_TIMEOUT, &mut pair.received);
     assert_eq!(pair.recipient.streams.get_inbound_count(), 1);
     pair.expect_only_valid_traffic();
+}
+
+#[test]
+fn reads_a_frame_that_is_written_to_an_evicted_connection() {
+    let mut pair = Pair::new();
+    let codec = Codec::new(&create_config(), SENDER, KEY);
+    let handshake = join_parts(codec.encode_handshake(RECIPIENT, sys::get_unix_time()));
+    let mut streams = Vec::new();
+    for count in 1..=MAX_CONNECTION_COUNT + 1 {
+        streams.push(TcpStream::connect(pair.get_recipient_address()).unwrap());
+        streams[count - 1].write_all(&handshake).unwrap();
+        pair.poll_until(|pair| pair.recipient.streams.get_inbound_count() == count);
+    }
+    assert_eq!(std::io::Read::read(&mut streams[0], &mut [0]).unwrap(), 0);
+    streams[0].write_all(&join_parts(codec.encode_frame(RECIPIENT, STAMP, create_block()))).unwrap();
+    pair.expect_messages(&[create_block()]);
+    drop(streams.remove(0));
+    pair.poll_until(|pair| pair.recipient.streams.get_inbound_count() == MAX_CONNECTION_COUNT);
 }
 
 #[test]
