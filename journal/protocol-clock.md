@@ -59,6 +59,8 @@ The first run, at a load average of 100 to 200 from other programs, already had 
   one slot higher in some runs. A test that compares both modes with the virtual engine failed once under load, and showed it.
 - A node whose disk was full exited with announced messages still in its queue, and each such exit held the clock for 5 s. The robustness
   case `restarts` found it. The node now sends them first.
+- `restarts` later had one forced release during a repair. The cause was not confirmed. A rebuilder has more than 400 inbound connections,
+  and closing one can lose a frame that its sender is just writing, so the sender now closes it.
 - The API's and the probe's timeouts were in wall time, so a hold of 10 s turned a retrieval that was on schedule into a violation.
 - The history checker converted wall times to slots linearly, and placed failed requests of a partition before that partition. Statuses now
   carry the clock's reading.

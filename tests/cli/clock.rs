@@ -72,7 +72,7 @@ fn nodes_that_are_stopped_from_outside_are_released_once_and_invalidate_the_timi
     let saved_slot = workspace.fetch_json(0, "/v1/status").unwrap()["saved_slot"].as_u64().unwrap();
     workspace.wait_for_saved_slot(0, saved_slot + 4);
     pids.into_iter().for_each(|pid| kill(pid, Signal::SIGCONT).unwrap());
-    assert_output(&run.wait_for_output(), 3, "TIMING INVALID");
+    assert_output(&run.wait_for_output(), 3, "stopped waiting for a node or a message");
     let summary = workspace.open_run().read_summary().unwrap();
     assert!(summary.complete && !summary.timing_valid);
     // Every slot without the nodes counts, and none after their return.
