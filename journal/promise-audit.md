@@ -123,3 +123,33 @@ It does not verify signatures, payload commitments, state roots or the arrival t
 - Both summaries say that the fault model was exceeded in slot 0, although the first validator fault is in slot 18 and no slot has
   more than 33 Byzantine validators. A validator that is Byzantine in any slot counts as faulty for the whole run (`results.md`), here 67 of them.
   The run's own recovery check therefore covered 39 nodes; the figures above cover all 106.
+
+## Check of 0.3.0
+
+A separate recorder and checker in Python, not in the repository, ran 21 live clusters at once on a busy machine. Each had 7 to 100
+validators, 3 builders, 29 clients that drew nodes and slots with a probability of about 1/rank, and a status poll of every node. The checker
+recomputes commitments, verifies proofs and vote certificates, executes the downloaded payloads, and compares the records with the run's
+`slots.csv`, verdicts, exit status and `check`. It detected each of 16 alterations of a history. It cannot see when a proof arrived, so it
+requires that a slot whose proof or payload was withheld beyond the deadline is not proven.
+
+| Cases | Faults |
+|---|---|
+| Disks | Every disk erased in turn after `ready`, by `fault` and from outside, and then every payload fetched, once from exactly W validators; `ready` while holders are down; five of seven disks lost, which must exit with 1 |
+| Retention | Every builder loses its disk, repeatedly, beside false and withheld snapshots |
+| Builders | Withheld, late, invalid and replayed proofs, one recipient of a proof, and seven splits; first alone, then with a Byzantine third |
+| Signals | SIGKILL and SIGSTOP of nodes, SIGSTOP of the whole run for 60 s, SIGKILL of `run` and `resume`, on all three clocks |
+| Random | Disk modes, power losses, pauses, partitions, full disks and `resume`, each as soon as every validator is `ready` |
+
+On commit 8b26bcf, seed 4108, nodes answered 651,522 of 683,881 requests across 1,130 restarts: 599,729 copies of records, 122,823 events on 6,465
+streams, 61,505 proofs and certificates, and 51,811 payloads, of which 8,834 distinct ones were executed. No run of any commit gave a client a
+fork, a gap, a rollback or a wrong byte, or lost a payload within the fault model. Every finding was a wrong verdict:
+
+| Finding | Cause | Action |
+|---|---|---|
+| Exit 1, `rollback`, after a data directory was erased from outside | Only a `crash` fault recorded a lost disk. | Fixed in 8d70b01 |
+| Exit 1, availability, under `disk-full` | A failed node exited with announced messages unsent, which held the clock for 5 s at a time, and the probe timed out on the wall clock. | Fixed in 8ddb60f and a8e7270 |
+| Exit 1, availability, after every process was stopped for 12 s | The same timeout | Fixed in a8e7270 |
+| Valid timing, although stopped nodes cost 37 fault-free slots | Only the slot of a forced release counted as distorted. | Fixed: every slot counts until the node rejoins. |
+| Exit 1, availability, when the probe asked a node that was stopped from outside | The checker knew only scheduled pauses. | Fixed for `paced` and `fast` in ce1e532 and 58716db. Open under `wall`. |
+
+A stall that nodes stopped from outside cause is still described as "the proposers were up and proposed no block".
