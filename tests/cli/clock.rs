@@ -48,6 +48,18 @@ fn wall_clock_keeps_the_promises() {
 }
 
 #[test]
+fn node_that_is_stopped_from_outside_invalidates_the_timing_on_the_wall_clock() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(20, ""));
+    let run = workspace.spawn("run small.toml --output out --clock wall");
+    workspace.wait_for_saved_slot(0, 1);
+    let pid = Pid::from_raw(workspace.read_pid(6).unwrap());
+    kill(pid, Signal::SIGSTOP).unwrap();
+    workspace.wait_for_saved_slot(0, 14);
+    kill(pid, Signal::SIGCONT).unwrap();
+    assert_output(&run.wait_for_output(), 3, "stopped waiting for a node or a message");
+}
+
+#[test]
 fn stopping_every_process_loses_no_slot() {
     let workspace = Workspace::new(12, "");
     let run = workspace.spawn_run();

@@ -148,6 +148,11 @@ impl StreamingCheck {
         Ok(self.tail.get_latest_time().max(self.recorder.get_watermark()).max(0))
     }
 
+    /// Records that the wall clock ran without a node during the open slot, as the protocol clock does after a release.
+    pub fn record_stopped_node(&mut self) {
+        self.collector.record_measurement(self.recorder.get_watermark(), Measurement::ForcedRelease);
+    }
+
     /// Records the end of nodes whose host could not record it.
     pub fn record_nodes_down(&mut self, nodes: impl IntoIterator<Item = NodeId>, time: Nanos) {
         nodes.into_iter().for_each(|node| self.collector.record_measurement(time, Measurement::NodeDown(node)));

@@ -211,6 +211,9 @@ impl Coordinator<'_> {
             if hosts.hosts.have_stopped()? && hosts.states.iter().all(|state| state.time < slot_end) {
                 return Ok(false);
             }
+            if hosts.states.iter().any(|state| state.has_stopped_node) {
+                self.check.record_stopped_node();
+            }
             self.check.check_open_slot()?;
             let results = self.check.get_progress();
             let has_ended = slot_end >= end_time || (slot >= final_slot && results.is_settled);

@@ -217,6 +217,9 @@ pub struct HostState {
     /// The same interval on the wall clock.
     #[serde(default)]
     pub measured_wall_duration: Nanos,
+    /// On the wall clock: a node is stopped, and no `pause` fault explains it.
+    #[serde(default)]
+    pub has_stopped_node: bool,
     /// Where other processes of the machine can open the protocol clock of this attempt.
     #[serde(default)]
     pub clock_table_path: Option<PathBuf>,

@@ -354,6 +354,8 @@ impl Agent {
             return Ok(());
         }
         self.is_report_due = false;
+        self.state.has_stopped_node =
+            self.context.clock.is_none() && self.nodes.values().any(HostedNode::is_stopped_from_outside);
         let pids = self.nodes.values().map(|node| (node.id, node.get_pid().filter(|_| node.is_listening()))).collect();
         self.report_sender.send(Report { state: self.state.clone(), pids }).ok().context("the reporter thread ended")
     }

@@ -5,6 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS};
 use slotsim_scenario::{DiskMode, NodeAction};
@@ -123,6 +124,12 @@ impl HostedNode {
             NodeState::Running(running) => Some(running.get_pid()),
             _ => None,
         }
+    }
+
+    pub fn is_stopped_from_outside(&self) -> bool {
+        let flags = WaitPidFlag::WSTOPPED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
+        matches!(&self.state, NodeState::Running(running)
+            if !running.is_paused && matches!(waitid(Id::Pid(running.get_pid()), flags), Ok(WaitStatus::Stopped(..))))
     }
 
     pub fn is_listening(&self) -> bool {
