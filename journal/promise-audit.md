@@ -140,8 +140,8 @@ requires that a slot whose proof or payload was withheld beyond the deadline is 
 | Signals | SIGKILL and SIGSTOP of nodes, SIGSTOP of the whole run for 60 s, SIGKILL of `run` and `resume`, on all three clocks |
 | Random | Disk modes, power losses, pauses, partitions, full disks and `resume`, each as soon as every validator is `ready` |
 
-On commit 8b26bcf, seed 4108, nodes answered 651,522 of 683,881 requests across 1,130 restarts: 599,729 copies of records, 122,823 events on 6,465
-streams, 61,505 proofs and certificates, and 51,811 payloads, of which 8,834 distinct ones were executed. No run of any commit gave a client a
+On commit b1538d0, seed 4109, nodes answered 639,489 of 673,159 requests across 1,256 restarts: 603,724 copies of records, 122,805 events on 6,318
+streams, 59,948 proofs and certificates, and 50,505 payloads, of which 8,793 distinct ones were executed. No run of any commit gave a client a
 fork, a gap, a rollback or a wrong byte, or lost a payload within the fault model. Every finding was a wrong verdict:
 
 | Finding | Cause | Action |
