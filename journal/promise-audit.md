@@ -150,6 +150,6 @@ fork, a gap, a rollback or a wrong byte, or lost a payload within the fault mode
 | Exit 1, availability, under `disk-full` | A failed node exited with announced messages unsent, which held the clock for 5 s at a time, and the probe timed out on the wall clock. | Fixed in 8ddb60f and a8e7270 |
 | Exit 1, availability, after every process was stopped for 12 s | The same timeout | Fixed in a8e7270 |
 | Valid timing, although stopped nodes cost 37 fault-free slots | Only the slot of a forced release counted as distorted. | Fixed: every slot counts until the node rejoins. |
-| Exit 1, availability, when the probe asked a node that was stopped from outside | The checker knew only scheduled pauses. | Fixed for `paced` and `fast` in ce1e532 and 58716db. Open under `wall`. |
+| Exit 1, availability, when the probe asked a node that was stopped from outside | The checker knew only scheduled pauses. | Fixed in ce1e532 and 58716db, and under `wall` in ab2bb1a, after which that case held too. |
 
 A stall that nodes stopped from outside cause is still described as "the proposers were up and proposed no block".
