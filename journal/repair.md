@@ -83,9 +83,10 @@ roofline, a full round at the deadline would run 200 ms or more into the next sl
 | Live on the protocol clock, 1,000 validators and 1,000 clients, 333 empty disks | No such clock | Every slot proven whose proposer was up |
 | Live on the protocol clock, 100 of 1,000 disks erased in slots 40 and 180 | No such clock | The same |
 
-The live runs shared their host with other programs, and both runs of 200 validators had invalid timing. A run of 1,000
-validators on the wall clock lost almost every slot on that host before any fault, so the stall of 16 slots that 0.2.0 showed
-there has no counterpart yet.
+The live runs shared their host with other programs, and both runs of 200 validators had invalid timing. On an idle host with 32 cores, 333 of 1,000
+disks were erased after 41 payloads of 2 MB, on the wall clock and under 1,000 clients. In three alternating runs each, 0.2.0 and ab2bb1a both
+lost only the four slots whose proposer was down. That history is too short, or that host too quiet, to reproduce the stall of 16 slots, so
+this shows no regression and no fix.
 
 ## Wrong guesses
 
