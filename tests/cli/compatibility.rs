@@ -9,7 +9,7 @@ use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, compute_perce
 
 use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
 
-const VERSIONS: [&str; 2] = ["0.1.0", "0.2.0"];
+const VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 fn get_fixture_path(version: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version).join(name)
@@ -72,7 +72,9 @@ fn finished_runs_keep_their_verdicts_and_results() {
             workspace.assert_promises_hold(&output);
             // Only a live run has stores, from which `check` rebuilds the payloads.
             assert_eq!(get_text(&output).contains("payloads read again"), name == "live-finished", "{name}");
-            assert_eq!(get_text(&output).contains("excused retrievals"), name == "virtual-overloaded", "{name}");
+            // No retrieval failed in the run of 0.3.0.
+            let has_excused_retrievals = (version, name) == ("0.2.0", "virtual-overloaded");
+            assert_eq!(get_text(&output).contains("excused retrievals"), has_excused_retrievals, "{name}");
             assert_report_is_written(&workspace, "out");
             workspace.assert_promises_hold(&workspace.execute("resume out"));
             assert!(read_results() == expected_results, "{name}");
@@ -114,6 +116,18 @@ fn interrupted_live_run_continues_from_its_node_data() {
 }
 
 #[test]
+fn interrupted_run_with_retention_continues_from_its_snapshot() {
+    let (_lock, workspace) = (lock_machine(), extract_run("0.3.0", "live-retention"));
+    let earlier_rows = check_interrupted_run(&workspace, "out");
+    // The only builder must retrieve the state from the validators' snapshot shards.
+    fs::remove_dir_all(workspace.get_path("out/nodes/builder-0/data")).unwrap();
+    let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+    assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.outcome == earlier_row.outcome));
+    assert!(rows[40..].iter().any(|row| row.outcome == RowOutcome::Proven));
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+}
+
+#[test]
 fn interrupted_virtual_run_finishes_and_loses_no_row() {
     for version in VERSIONS {
         // Another proving cost stands for nodes that behave differently, whether or not today's nodes do.
@@ -139,12 +153,15 @@ fn interrupted_virtual_run_finishes_and_loses_no_row() {
 
 #[test]
 fn sweep_still_has_a_report() {
-    let workspace = extract_run("0.2.0", "sweep");
-    assert_report_is_written(&workspace, "out");
+    for version in &VERSIONS[1..] {
+        assert_report_is_written(&extract_run(version, "sweep"), "out");
+    }
 }
 
 #[test]
 fn client_history_keeps_its_verdict() {
-    let history = read_history(&extract_run("0.2.0", "history").get_path("out/history.jsonl")).unwrap();
-    assert_eq!(check_history(&history, &CheckOptions::default()).unwrap().get_exit_status(), 0);
+    for version in &VERSIONS[1..] {
+        let history = read_history(&extract_run(version, "history").get_path("out/history.jsonl")).unwrap();
+        assert_eq!(check_history(&history, &CheckOptions::default()).unwrap().get_exit_status(), 0);
+    }
 }
