@@ -109,7 +109,7 @@ fn interrupted_live_run_continues_from_its_node_data() {
             assert_eq!(*row, SlotRow { proof_delay_ms: row.proof_delay_ms, loss_cause: row.loss_cause, ..earlier_row });
         }
         let manifest = workspace.open_run().read_manifest().unwrap();
-        assert_eq!((manifest.build_id, manifest.resume_build_ids.len()), (None, 1));
+        assert_eq!((manifest.build_id.is_some(), manifest.resume_build_ids.len()), (version >= "0.3.0", 1));
         assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
         workspace.assert_promises_hold(&workspace.execute("check out"));
     }
@@ -131,7 +131,8 @@ fn interrupted_run_with_retention_continues_from_its_snapshot() {
 fn interrupted_virtual_run_finishes_and_loses_no_row() {
     for version in VERSIONS {
         // Another proving cost stands for nodes that behave differently, whether or not today's nodes do.
-        for is_changed in [false, true] {
+        // Since 0.3.0 the evidence seals the scenario, so that edit is a violation.
+        for is_changed in [false, true].into_iter().filter(|&is_changed| !is_changed || version < "0.3.0") {
             let workspace = extract_run(version, "virtual-interrupted");
             let earlier_rows = check_interrupted_run(&workspace, "out");
             if is_changed {
