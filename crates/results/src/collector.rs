@@ -2,7 +2,7 @@
 
 use crate::{
     Measurement, RetrievalResult, TraceFilter,
-    evidence::{Action, CounterKind, Milestone, MilestoneKind, SampleKind, ViewReport},
+    evidence::{Action, CounterKind, FailureReport, Milestone, MilestoneKind, SampleKind, ViewReport},
     histogram::BinScale,
     open_frame::OpenFrame,
 };
@@ -168,6 +168,9 @@ impl Collector {
                 )));
             }
             Measurement::NodeUnreachable(node) => frame.add_action(node, Action::Unreachable, 0),
+            Measurement::UnplannedFailure { kind, node, host, wall_time_lost } => {
+                frame.failures.push(FailureReport { kind, host, time, node, wall_time_lost })
+            }
             Measurement::NodeDown(node) => frame.add_action(node, Action::Down, 0),
             Measurement::DiskLost(node) => frame.add_action(node, Action::DiskLost, 0),
             Measurement::NodeUnobserved(node) => frame.add_action(node, Action::Unobserved, 0),

@@ -1,6 +1,6 @@
 //! The compact record of a run. It is the checker's only input, during the run and in `check`.
 
-use crate::{RetrievalResult, histogram::Histogram, recheck::seal::Seal};
+use crate::{FailureKind, RetrievalResult, histogram::Histogram, recheck::seal::Seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{
     Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, Statement, View,
@@ -267,4 +267,14 @@ pub(crate) struct PayloadAudit {
     pub is_rebuilt: bool,
     /// The root after re-execution; `None` if this or an earlier payload could not be rebuilt.
     pub post_state: Option<Digest>,
+}
+
+/// A [`crate::Measurement::UnplannedFailure`] with its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FailureReport {
+    pub kind: FailureKind,
+    pub host: Option<u32>,
+    pub time: Nanos,
+    pub node: Option<NodeId>,
+    pub wall_time_lost: Nanos,
 }

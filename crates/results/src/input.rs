@@ -41,6 +41,34 @@ pub enum Measurement {
     WallTimeToSave { slot: Slot, duration: Nanos },
     /// The node's host has recently failed to answer the coordinator, so other hosts may not have reached it either.
     NodeUnreachable(NodeId),
+    /// A failure that no fault asked for. The engine records one for each affected node, beside `NodeDown`, `DiskLost` and
+    /// `NodeUnobserved`, or one without a node if it affects none in particular.
+    UnplannedFailure { kind: FailureKind, node: Option<NodeId>, host: Option<u32>, wall_time_lost: Nanos },
+}
+
+/// Event logs and evidence store the index of the variant, so new variants go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FailureKind {
+    /// The clock waited for a node, a host or the checker, which returned. It marks no slot.
+    Stall,
+    /// A node's process exited.
+    NodeExit,
+    /// A node did not answer for the failover timeout, and was restarted.
+    NodeTimeout,
+    /// A host's nodes restarted from their disks.
+    HostRestart,
+    /// A host's nodes restarted with empty disks.
+    HostLost,
+    /// The run was resumed, and its nodes restarted from their disks.
+    Resume,
+    /// A node's process was stopped. Like the next two, it occurs only on the wall clock, and is recorded in each slot
+    /// while it lasts.
+    NodeStopped,
+    HostUnreachable,
+    /// A host dropped a message.
+    MessageLoss,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -2,7 +2,7 @@
 
 use crate::{
     RetrievalResult,
-    evidence::{Action, CounterKind, Frame, History, HostDelay, Milestone, SampleKind},
+    evidence::{Action, CounterKind, FailureReport, Frame, History, HostDelay, Milestone, SampleKind},
     histogram::{Histogram, get_percentile_rank},
 };
 use slotsim_types::{Bitmap, Event, FrozenView, Nanos, NodeId, Outcome, Slot};
@@ -38,6 +38,7 @@ pub(crate) struct OpenFrame {
     pub repairs: BTreeMap<Slot, Bitmap>,
     pub timely_views: Vec<(NodeId, FrozenView)>,
     pub full_queue_nodes: Bitmap,
+    pub failures: Vec<FailureReport>,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
     pub traced: Vec<(Nanos, NodeId, Event)>,
@@ -86,6 +87,7 @@ impl OpenFrame {
         other.repairs.iter().for_each(|(&slot, nodes)| self.repairs.entry(slot).or_default().union_with(nodes));
         self.timely_views.extend(other.timely_views);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
+        self.failures.extend(other.failures);
         self.proof_delays.extend(other.proof_delays);
         self.timer_delays.extend(other.timer_delays);
         self.traced.extend(other.traced);
