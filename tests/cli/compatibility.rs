@@ -63,8 +63,8 @@ fn finished_runs_keep_their_verdicts_and_results() {
             };
             let expected_results = read_results();
             let output = workspace.execute("check out");
-            // A retrieval failed on full link queues. Version 0.1.0 recorded no drops, so nothing excuses it.
-            if (version, name) == ("0.1.0", "virtual-overloaded") {
+            // A retrieval failed on full link queues, which these versions excused.
+            if matches!((version, name), ("0.1.0" | "0.2.0", "virtual-overloaded")) {
                 assert_output(&output, 1, "failed to return the payload");
                 assert_report_is_written(&workspace, "out");
                 continue;
@@ -72,9 +72,7 @@ fn finished_runs_keep_their_verdicts_and_results() {
             workspace.assert_promises_hold(&output);
             // Only a live run has stores, from which `check` rebuilds the payloads.
             assert_eq!(get_text(&output).contains("payloads read again"), name == "live-finished", "{name}");
-            // No retrieval failed in the run of 0.3.0.
-            let has_excused_retrievals = (version, name) == ("0.2.0", "virtual-overloaded");
-            assert_eq!(get_text(&output).contains("excused retrievals"), has_excused_retrievals, "{name}");
+            assert!(!get_text(&output).contains("excused retrievals"), "{name}");
             assert_report_is_written(&workspace, "out");
             workspace.assert_promises_hold(&workspace.execute("resume out"));
             assert!(read_results() == expected_results, "{name}");

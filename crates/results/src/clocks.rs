@@ -2,7 +2,7 @@
 
 use crate::evidence::{Frame, MilestoneKind};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId};
+use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The arrivals of a view lie within this many latest steps of its clock, and concern one of this many latest releases.
@@ -47,6 +47,16 @@ impl ClockHistory {
     /// Returns the validators whose clock was behind by more than `clock_skew` at `time` or later.
     pub fn list_slow_clocks(&self, time: Nanos) -> Bitmap {
         self.steps.keys().copied().filter(|&validator| self.was_slow_since(validator, time)).collect()
+    }
+
+    /// Yields `slot`, and the slots that an injected offset made the clock of `validator` show during it.
+    pub fn iter_shown_slots(&self, config: &Config, validator: NodeId, slot: Slot) -> impl Iterator<Item = Slot> {
+        let intervals = self.iter_intervals(validator).filter_map(move |(step, end)| {
+            let times = step.start.max(config.get_slot_start(slot))..end.min(config.get_slot_start(slot + 1));
+            (!times.is_empty() && step.error != self.scenario.get_clock_skew(validator))
+                .then(|| [times.start, times.end - 1].map(|time| config.get_slot_at(time + step.error)))
+        });
+        std::iter::once(slot).chain(intervals.flatten())
     }
 
     fn was_slow_since(&self, validator: NodeId, time: Nanos) -> bool {

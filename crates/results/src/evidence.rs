@@ -94,7 +94,7 @@ impl SlotFaults {
 /// What the fault schedule says about single nodes during a slot.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SlotConditions {
-    /// Byzantine validators whose first fault is yet to come.
+    /// Those of [`SlotFaults::byzantine`] that have no fault now. Version 3 lists them only before their first fault.
     pub dormant_byzantine: Bitmap,
     pub paused: Bitmap,
     /// Validators whose clock was behind by more than `clock_skew`.

@@ -32,8 +32,8 @@ pub(crate) struct ScheduleReader {
     clocks: ClockHistory,
     /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
     pause_ends: BTreeMap<NodeId, Nanos>,
-    /// The Byzantine validators that have not misbehaved since the schedule last changed.
-    dormant_byzantine: Bitmap,
+    /// The validators that have a Byzantine fault in any slot.
+    byzantine: Bitmap,
 }
 
 impl ScheduleReader {
@@ -45,7 +45,7 @@ impl ScheduleReader {
             node_actions: NodeActionCursor::new(options.faults.load().clone()),
             clocks: ClockHistory::new(options.scenario.clone()),
             pause_ends: BTreeMap::new(),
-            dormant_byzantine: Bitmap::default(),
+            byzantine: Bitmap::default(),
         }
     }
 
@@ -68,11 +68,9 @@ impl ScheduleReader {
         if !self.described_schedule.as_ref().is_some_and(|described| Arc::ptr_eq(described, &schedule)) {
             self.described_schedule = Some(Arc::clone(&schedule));
             faults.byzantine = config.iter_validators().filter(|&node| schedule.is_byzantine_validator(node)).collect();
-            self.dormant_byzantine = faults.byzantine.clone();
+            self.byzantine.union_with(&faults.byzantine);
             self.node_actions.replace_schedule(Arc::clone(&schedule));
         }
-        let is_dormant = |&node: &NodeId| schedule.get_validator_faults(frame.slot, node) == ValidatorFaults::default();
-        self.dormant_byzantine = self.dormant_byzantine.iter().filter(is_dormant).collect();
         for timed in self.node_actions.take_actions(config.get_slot_start(frame.slot + 1) - 1) {
             match timed.action {
                 NodeAction::SetClockOffset(offset) if config.is_validator(timed.node) => {
@@ -102,8 +100,14 @@ impl ScheduleReader {
         {
             late_views.entry(view.block).or_default().insert(*validator);
         }
+        let schedule = self.faults.load();
+        // A fault applies while the validator's own clock is in one of its slots.
+        let is_dormant = |&node: &NodeId| {
+            let mut slots = self.clocks.iter_shown_slots(&self.config, node, frame.slot);
+            slots.all(|slot| schedule.get_validator_faults(slot, node) == ValidatorFaults::default())
+        };
         SlotConditions {
-            dormant_byzantine: self.dormant_byzantine.clone(),
+            dormant_byzantine: self.byzantine.iter().filter(is_dormant).collect(),
             paused: self.pause_ends.keys().copied().filter(|&node| self.was_paused_since(node, start)).collect(),
             slow_clocks: self.clocks.list_slow_clocks(start),
             late_views,

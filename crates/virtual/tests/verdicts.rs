@@ -3,7 +3,7 @@
 mod common;
 
 use common::{create_scenario, format_fault};
-use slotsim_results::{ExcessCause, PromiseStatus, StallCause, Summary};
+use slotsim_results::{ExcessCause, PromiseStatus, Reason, RowOutcome, StallCause, Summary};
 use slotsim_types::{BackgroundJob, Context, Input, Message, Node, Output, Slot, Status};
 use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
 use std::sync::Arc;
@@ -101,6 +101,32 @@ fn disk_loss_counts_until_its_shards_are_repaired() {
 fn byzantine_validators_exceed_the_model_from_their_first_fault() {
     let summary = run_faults(&[format_fault("false-sync", "15-20", "validators = '0-3'")], None);
     assert_eq!(summary.fault_model_exceeded_in_slot, Some(15));
+}
+
+#[test]
+fn validators_that_are_byzantine_in_other_slots_make_no_proof_late() {
+    for (first_slots, second_slots, expected_excess_slot) in [("2-4", "30-32", None), ("2-4", "5-8", Some(5))] {
+        let faults = [
+            format_fault("false-observation", first_slots, "validators = '0-2'"),
+            format_fault("false-observation", second_slots, "validators = '3-5'"),
+            format_fault("split-view", "15", "recipients = '0-4'"),
+        ];
+        let run = run_in_memory(&create_scenario(1, 10, &faults.concat()), RunOptions::default()).unwrap();
+        let summary = run.summary;
+        assert_eq!((summary.get_exit_status(), summary.fault_model_exceeded_in_slot), (0, expected_excess_slot));
+        assert_eq!((run.rows[14].outcome, run.rows[14].reason), (RowOutcome::Proven, Reason::SplitView));
+    }
+}
+
+#[test]
+fn byzantine_fault_follows_the_clock_of_its_validator() {
+    let faults = [
+        format_fault("clock-offset", "15-30", "validators = '0-2'\namount = '-12s'"),
+        format_fault("equivocate", "10-12", "validators = '0-2'"),
+        format_fault("equivocate", "20", "validators = '3-3'"),
+    ];
+    let summary = run_faults(&faults, None);
+    assert_eq!((summary.get_exit_status(), summary.fault_model_exceeded_in_slot), (0, Some(20)), "{summary}");
 }
 
 /// The deadline is at 900 ms. The clocks step at `step_time`, and the proof is released at `release_time`.

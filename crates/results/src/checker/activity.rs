@@ -25,6 +25,10 @@ pub(super) struct SlotActivity {
     pub host_delay: Option<HostDelay>,
     /// The slot during which an honest node first saved this one.
     pub saved_in_slot: Option<Slot>,
+    /// The slot during which a validator first froze a view. It is an earlier one if clocks are ahead.
+    pub first_view_slot: Option<Slot>,
+    /// The validators that were faulty at any time from then until the slot was saved.
+    pub faulty_validators: Bitmap,
     /// More than one only if the proposer equivocated.
     pub blocks: Vec<BlockActivity>,
     pub samples: [Histogram; SampleKind::COUNT],
@@ -49,9 +53,9 @@ pub(super) struct BlockActivity {
     pub viewers: Bitmap,
     /// Validators that froze a `timely` view.
     pub timely: Bitmap,
-    /// Those of `timely` whose recorded arrival times are all within the deadline.
+    /// Those of `timely` that had no Byzantine fault then, and whose arrival times are all within the deadline.
     pub confirmed_timely: Bitmap,
-    /// Validators that signed a `timely` observation.
+    /// Validators that signed a `timely` observation while they had no Byzantine fault.
     pub timely_observers: Bitmap,
     pub payload_on_time_count: usize,
     pub proof_on_time_count: usize,
@@ -132,12 +136,13 @@ impl Checker {
     }
 
     fn add_action(&mut self, action: &Action, nodes: &Bitmap) -> Option<()> {
+        let honest_nodes = nodes.subtract(&self.byzantine_faults.active);
         match action {
             Action::Attested(statement) => {
                 let block = self.get_block_activity(statement.block)?;
                 match statement.kind {
                     StatementKind::Prevote => block.prevoters.union_with(nodes),
-                    StatementKind::Observation(View::Timely) => block.timely_observers.union_with(nodes),
+                    StatementKind::Observation(View::Timely) => block.timely_observers.union_with(&honest_nodes),
                     StatementKind::Observation(View::Late) | StatementKind::UncertifiedView(_) => {}
                     StatementKind::Vote => {
                         block.voters.union_with(nodes);
@@ -160,6 +165,8 @@ impl Checker {
             }
             Action::ViewFrozen(report) => {
                 let is_confirmed = self.check_view(report, nodes);
+                let current_slot = self.current_slot;
+                self.get_activity(report.block.slot)?.first_view_slot.get_or_insert(current_slot);
                 let block = self.get_block_activity(report.block)?;
                 block.viewers.union_with(nodes);
                 block.payload_on_time_count += nodes.len() * usize::from(report.is_payload_on_time);
@@ -169,7 +176,7 @@ impl Checker {
                     block.timely.union_with(nodes);
                 }
                 if is_confirmed {
-                    block.confirmed_timely.union_with(nodes);
+                    block.confirmed_timely.union_with(&honest_nodes);
                 }
             }
             _ => {}

@@ -82,7 +82,8 @@ impl Checker {
             return;
         }
         let lost_disks = self.list_validators(|node, state| state.has_lost_disk_since(slot) && !holders.contains(node));
-        let faulty_count = self.count_honest(&lost_disks) + self.byzantine.len();
+        let faulty_count =
+            self.count_honest(&self.list_faulty_validators(slot).subtract(holders)) + self.byzantine.len();
         let required_count = self.witness_threshold + third.saturating_sub(faulty_count);
         if self.excesses.is_empty() {
             self.check_faulty_validators(&lost_disks, &Bitmap::default());

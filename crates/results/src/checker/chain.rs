@@ -164,7 +164,10 @@ impl Checker {
         let current_slot = self.current_slot;
         while self.saved_slot < slot.min(self.quorum_vote_slot.max(current_slot)) {
             self.saved_slot = self.saved_slot + 1;
+            let first_view_slot = self.activities.get(&self.saved_slot).and_then(|activity| activity.first_view_slot);
+            let faulty_validators = first_view_slot.map(|slot| self.list_faulty_validators(slot));
             if let Some(activity) = self.get_activity(self.saved_slot) {
+                activity.faulty_validators = faulty_validators.unwrap_or_default();
                 activity.saved_in_slot = Some(current_slot);
             }
         }

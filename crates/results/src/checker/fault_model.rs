@@ -7,7 +7,6 @@ use slotsim_types::Bitmap;
 impl Checker {
     /// Counts the validators that are faulty at the end of the current frame.
     pub(super) fn check_fault_model(&mut self) {
-        self.active_byzantine.union_with(&self.byzantine.subtract(&self.conditions.dormant_byzantine));
         let lost_disks = self.list_validators(|node, state| {
             state.has_lost_disk_since(self.current_slot)
                 || state.has_unrecovered_disk_loss()
@@ -18,7 +17,7 @@ impl Checker {
 
     /// Records an excess if W validators are Byzantine, in `lost_disks` or in `slow_clocks`.
     pub(super) fn check_faulty_validators(&mut self, lost_disks: &Bitmap, slow_clocks: &Bitmap) {
-        let byzantine = self.active_byzantine.clone();
+        let byzantine = self.byzantine.clone();
         let mut faulty = byzantine.clone();
         faulty.union_with(lost_disks);
         let mut groups = vec![(&byzantine, "Byzantine"), (lost_disks, "with a lost disk that was not yet repaired")];

@@ -5,6 +5,7 @@
 
 mod activity;
 mod availability;
+mod byzantine;
 mod chain;
 mod custody;
 mod delays;
@@ -27,6 +28,7 @@ use crate::{
     statistics::{Statistics, compute_percentiles},
 };
 use activity::SlotActivity;
+use byzantine::ByzantineFaults;
 pub(crate) use chain::Chain;
 use custody::Custody;
 pub(crate) use custody::DiskLoss;
@@ -73,10 +75,9 @@ pub(crate) struct Checker {
     /// Every row up to this slot is final.
     final_slot: Slot,
     nodes: Vec<NodeState>,
-    /// Validators that have a Byzantine fault in any slot. Nothing that they report is trusted.
+    /// Validators that are Byzantine during the latest frame.
     pub byzantine: Bitmap,
-    /// Those of them whose first fault has begun.
-    active_byzantine: Bitmap,
+    byzantine_faults: ByzantineFaults,
     /// Nodes whose events may be missing, because their host stopped answering.
     unobserved: Bitmap,
     /// Nodes that have a fault that offsets their clock by more than half a slot.
@@ -124,7 +125,7 @@ impl Checker {
             final_slot: Slot::GENESIS,
             nodes: vec![NodeState::default(); config.get_node_count()],
             byzantine: Bitmap::default(),
-            active_byzantine: Bitmap::default(),
+            byzantine_faults: ByzantineFaults::default(),
             unobserved: Bitmap::default(),
             clock_offset: Bitmap::default(),
             impaired_slot: None,
@@ -183,6 +184,7 @@ impl Checker {
     /// Makes the remaining rows final and runs the checks that concern the end of the run.
     pub fn finish(&mut self, report: EngineReport) -> Summary {
         self.check_unaudited_retrievals();
+        self.check_pending_conflicts();
         self.finalize_rows(Slot(u64::MAX));
         self.check_unverified_reports(report.is_complete);
         if report.is_complete {
@@ -248,7 +250,7 @@ impl Checker {
         (self.current_slot, self.next_frame_slot) = (frame.slot, frame.slot + 1);
         self.conditions = std::mem::take(&mut self.next_conditions);
         self.record_slow_clocks();
-        self.byzantine.union_with(&frame.faults.byzantine);
+        self.update_byzantine_validators(frame);
         self.clock_offset.union_with(&frame.faults.clock_offset);
         let mut absent_candidates = self.list_candidates(frame.slot, |state| state.is_absent(frame.slot));
         let silent_candidates = self.list_candidates(frame.slot + 1, |state| state.is_down);

@@ -25,8 +25,13 @@ pub(super) struct NodeState {
     pub disk_loss_slot: Option<Slot>,
     /// When the node restarted after that loss, its disk had nothing of this slot or a later one.
     pub first_absent_slot: Option<Slot>,
-    /// The last slot in which a queue of the node's modelled link dropped a message, or its host was unreachable.
+    /// The last slot in which the node's host was unreachable.
     cut_off_slot: Option<Slot>,
+    /// The last slot in which a queue of the node's modelled link dropped a message.
+    pub queue_drop_slot: Option<Slot>,
+    /// The last slot in which the validator had a Byzantine fault, and the last in which it counted as Byzantine.
+    pub fault_slot: Option<Slot>,
+    pub byzantine_slot: Option<Slot>,
     /// The first slot in which the validator signs after its latest restart.
     first_signing_slot: Slot,
     /// The highest slot of a block that the validator has signed for.
@@ -46,6 +51,10 @@ impl NodeState {
 
     pub fn was_cut_off_since(&self, slot: Slot) -> bool {
         self.is_unobserved || self.cut_off_slot >= Some(slot)
+    }
+
+    pub fn was_byzantine_since(&self, slot: Slot) -> bool {
+        self.byzantine_slot >= Some(slot)
     }
 
     pub fn has_lost_disk_since(&self, slot: Slot) -> bool {
@@ -116,7 +125,11 @@ impl Checker {
                         }
                         Action::ViewFrozen(report) if is_honest => state.signing.add_view(report.block, report.view),
                         Action::PrevoteWithheld { .. } => None,
-                        Action::QueueFull | Action::Unreachable => {
+                        Action::QueueFull => {
+                            state.queue_drop_slot = Some(frame.slot);
+                            None
+                        }
+                        Action::Unreachable => {
                             state.cut_off_slot = Some(frame.slot);
                             None
                         }
@@ -126,8 +139,7 @@ impl Checker {
                         }
                     };
                     if let Some(conflict) = conflict {
-                        let message = format!("{} {conflict}", describe_node(&self.config, node));
-                        self.promises.agreement.add_violation(action.get_slot(), message);
+                        self.add_conflict(node, action.get_slot(), &conflict);
                     }
                 }
             }
@@ -151,6 +163,8 @@ impl Checker {
     fn apply_lifecycle_action(&mut self, node: NodeId, action: &Action, is_honest: bool) {
         let state = &mut self.nodes[node.as_usize()];
         match *action {
+            // Of a Byzantine validator, whose records are checked from here on once its fault has ended.
+            Action::Saved(ref record) => state.saved_slot = record.slot,
             Action::Down => state.is_down = true,
             Action::Unobserved => (state.is_down, state.is_unobserved) = (true, true),
             Action::DiskLost => {

@@ -35,6 +35,17 @@ impl Checker {
         }
     }
 
+    /// Returns the clause that a finding gains if full link queues dropped messages in `slot` or later.
+    pub(super) fn describe_overload(&self, slot: Slot) -> String {
+        let node_count = self.nodes.iter().filter(|state| state.queue_drop_slot >= Some(slot)).count();
+        match node_count {
+            _ if self.queue_drop_slot < Some(slot) => String::new(),
+            // Evidence of version 2 does not name the nodes.
+            0 => "; links were overloaded".into(),
+            _ => format!("; links were overloaded, and dropped messages at {node_count} of {} nodes", self.nodes.len()),
+        }
+    }
+
     /// Notes, at the end of a frame, which nodes have caught up.
     pub(super) fn update_recovery(&mut self) {
         for state in self.nodes.iter_mut().filter(|state| state.is_catching_up && !state.is_down) {
@@ -64,7 +75,8 @@ impl Checker {
                 promises.agreement.add_missing_data(state.saved_slot + 1, message);
                 continue;
             };
-            let message = format!("{message} after its restart in slot {restart_slot}");
+            let message =
+                format!("{message} after its restart in slot {restart_slot}{}", self.describe_overload(restart_slot));
             let unimpaired_slot = restart_slot.max(self.impaired_slot.max(self.queue_drop_slot).unwrap_or_default());
             if self.saved_slot >= unimpaired_slot + RECOVERY_LIMIT_SLOTS {
                 promises.recovery.add_violation(restart_slot, message);

@@ -1,5 +1,5 @@
 //! Judges clients' retrievals. Wrong bytes are always a violation, and so is a failure of a node that could reach W
-//! holders of the payload's shards.
+//! holders of the payload's shards. Overloaded links are named as a cause, and excuse nothing.
 
 use super::{Checker, describe_node, nodes::NodeState};
 use crate::{
@@ -51,7 +51,7 @@ impl Checker {
         let is_cut_off = |node: NodeId| self.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
         let is_reachable = |&holder: &NodeId| {
             holder == audit.node
-                || !(self.byzantine.contains(holder)
+                || !(self.nodes[holder.as_usize()].was_byzantine_since(audit.first_slot)
                     || self.nodes[holder.as_usize()].was_down_since(audit.first_slot)
                     || is_cut_off(holder)
                     || is_cut_off(audit.node))
@@ -61,8 +61,11 @@ impl Checker {
         let mean: f64 = probabilities.clone().sum();
         let variance: f64 = probabilities.map(|probability| probability * (1.0 - probability)).sum();
         let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
-        let circumstance =
-            format!("although it could reach {reachable_count} holders and needed {}", self.witness_threshold);
+        let circumstance = format!(
+            "although it could reach {reachable_count} holders and needed {}{}",
+            self.witness_threshold,
+            self.describe_overload(audit.first_slot)
+        );
         let could_retrieve = reachable_count >= self.witness_threshold;
         // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
         let is_undecidable = self.retrievals.forced_release_slot >= Some(audit.first_slot);
@@ -79,16 +82,15 @@ impl Checker {
     pub(super) fn check_unaudited_retrievals(&mut self) {
         let first_slot = self.current_slot - MAX_RETRIEVAL_SLOTS;
         for (node, slot) in std::mem::take(&mut self.retrievals.pending_failures) {
-            let absent_count = self.count_validators(|validator, state| {
-                state.was_down_since(first_slot)
-                    || state.has_lost_disk_since(slot)
-                    || self.byzantine.contains(validator)
+            let absent_count = self.count_validators(|_, state| {
+                state.was_down_since(first_slot) || state.has_lost_disk_since(slot) || state.was_byzantine_since(slot)
             });
             let could_answer = |state: &NodeState| !state.was_down_since(first_slot) && state.saved_slot >= slot;
             let could_retrieve = self.nodes.get(node.as_usize()).is_some_and(could_answer)
-                && self.retrievals.disruption_slot.max(self.queue_drop_slot) < Some(first_slot)
+                && self.retrievals.disruption_slot < Some(first_slot)
                 && self.quorum >= absent_count + self.witness_threshold;
-            self.add_failure(node, slot, could_retrieve.then_some("with at most a third down"));
+            let circumstance = format!("with at most a third down{}", self.describe_overload(first_slot));
+            self.add_failure(node, slot, could_retrieve.then_some(&circumstance));
         }
     }
 

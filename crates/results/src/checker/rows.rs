@@ -52,7 +52,7 @@ impl Checker {
                 (RowOutcome::Proven, reason)
             }
             Some((Outcome::Noop, _)) => {
-                let is_dropped = self.check_noop_slot(slot, block);
+                let is_dropped = self.check_noop_slot(slot, activity, block);
                 (
                     RowOutcome::Noop,
                     if is_dropped { Reason::TimelyProofDropped } else { explain_noop(&self.config, activity, block) },

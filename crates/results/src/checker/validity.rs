@@ -71,8 +71,8 @@ impl Checker {
         block: &BlockActivity,
     ) -> bool {
         let reference = BlockRef { slot: record.slot, id: block.id };
-        let is_on_time = self.count_honest(&self.list_timely_validators(reference, block)) > 0
-            || self.has_restored_view(record.slot, block);
+        let is_on_time =
+            !self.list_timely_validators(reference, block).is_empty() || self.has_restored_view(record.slot, block);
         if !is_on_time {
             self.add_late_proof(record.slot, block);
         }
@@ -93,7 +93,7 @@ impl Checker {
 
     fn add_late_proof(&mut self, slot: Slot, block: &BlockActivity) {
         let slow_clocks = self.list_validators(|node, state| {
-            (block.timely.contains(node) || block.timely_observers.contains(node))
+            (block.confirmed_timely.contains(node) || block.timely_observers.contains(node))
                 && state.slow_clock_slot >= Some(slot)
         });
         let cause = match slow_clocks.is_empty() {
@@ -125,11 +125,9 @@ impl Checker {
     }
 
     /// Checks a no-op slot, and returns whether Q non-faulty validators had its proof on time.
-    pub(super) fn check_noop_slot(&mut self, slot: Slot, block: &BlockActivity) -> bool {
+    pub(super) fn check_noop_slot(&mut self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> bool {
         let timely = self.list_timely_validators(BlockRef { slot, id: block.id }, block);
-        let timely_count = self.count_validators(|node, state| {
-            timely.contains(node) && !self.byzantine.contains(node) && !state.has_lost_disk_since(slot)
-        });
+        let timely_count = timely.subtract(&activity.faulty_validators).len();
         let is_dropped = timely_count >= self.quorum;
         if is_dropped && self.config.voting_rule.name == VIEW_MERGE {
             let message = format!("timely proof dropped: {timely_count} non-faulty validators were timely");
@@ -145,8 +143,7 @@ impl Checker {
             block.get_milestone_time(MilestoneKind::ProofPublished) > Some(self.config.get_observation_deadline(slot));
         block.timely_observers.iter().any(|node| {
             let state = &self.nodes[node.as_usize()];
-            let is_trusted =
-                !(self.byzantine.contains(node) || is_released_late && state.slow_clock_slot >= Some(slot));
+            let is_trusted = !(is_released_late && state.slow_clock_slot >= Some(slot));
             is_trusted && state.restart_slot >= Some(slot) && !block.viewers.contains(node)
         })
     }

@@ -104,6 +104,57 @@ fn agreement_ignores_byzantine_validator() {
     assert_holds(run);
 }
 
+fn create_run_with_byzantine(validators: &str, slots: &str) -> Run {
+    create_run_with_settings(&format!(
+        "[[faults]]\nkind = 'equivocate'\nvalidators = '{validators}'\nslots = '{slots}'"
+    ))
+}
+
+#[test]
+fn validator_is_checked_before_its_fault_and_once_a_later_block_is_committed() {
+    // Slot 5 is empty, so a fault in slot 4 counts until the end of slot 6. One in slot 7 may begin early by clock skew.
+    for (fault_slot, is_excused) in [("3", false), ("4", true), ("6", true), ("7", true), ("8", false)] {
+        let mut run = create_run_with_byzantine("3", fault_slot);
+        let prevote = Statement::new_prevote(BlockRef { slot: Slot(6), id: OTHER_DIGEST });
+        run.add_event(get_time(6, 1199), 3, Event::Attested(prevote));
+        match is_excused {
+            true => assert_holds(run),
+            false => assert_violation(run, "agreement", 6, "validator 3 prevoted"),
+        }
+    }
+    let mut run = create_run_with_byzantine("3", "2,10");
+    alter_record(&mut run, 3, 6, |record| record.post_state = OTHER_DIGEST);
+    assert_violation(run, "agreement", 6, "validator 3");
+}
+
+#[test]
+fn view_counts_unless_its_validator_was_byzantine_in_that_slot() {
+    let create_run = |fault_slots| {
+        let mut run = create_run_with_byzantine("0", fault_slots);
+        set_views(&mut run, 2, 1..10, View::Late);
+        run
+    };
+    assert_holds(create_run("1,3-12"));
+    assert_violation(create_run("2"), "validity", 2, "late proof accepted");
+}
+
+#[test]
+fn only_faults_until_the_save_excuse_a_dropped_proof() {
+    let check_run = |mut run: Run, is_excused| {
+        set_views(&mut run, 3, 0..7, View::Timely);
+        assert_eq!(run.check().0.slots.timely_proofs_dropped == 0, is_excused);
+    };
+    // Slot 3 is saved in slot 4.
+    for (fault_slot, is_excused) in [("1", false), ("4", true), ("5", false)] {
+        check_run(create_run_with_byzantine("0", fault_slot), is_excused);
+    }
+    for (loss_slot, is_excused) in [(4, true), (6, false)] {
+        let mut run = Run::new(OUTCOMES);
+        run.restart_node(0, loss_slot, loss_slot, 0, true);
+        check_run(run, is_excused);
+    }
+}
+
 #[test]
 fn agreement_requires_quorum_of_reported_votes() {
     let create_run = |voter_count| {
@@ -361,7 +412,9 @@ fn retrieval_may_fail_only_while_faults_leave_fewer_than_w_holders_reachable() {
         ("delay", "10", "amount = '300ms'", false),
         ("loss", "10", "amount = '30%'", true),
         ("loss", "10", "amount = '5%'", false),
-        ("false-sync", "1", "validators = '1-7'", true),
+        ("false-sync", "10", "validators = '1-7'", true),
+        ("false-sync", "1", "validators = '1-7'", false),
+        ("false-sync", "12", "validators = '0-7'", false),
         ("clock-offset", "10", "validators = 'all'\namount = '1s'", false),
         ("slow-disk", "10", "validators = 'all'\namount = '1s'", false),
     ] {
@@ -387,9 +440,23 @@ fn forced_release_leaves_a_failed_retrieval_undecided_only_in_its_slots_and_the_
 }
 
 #[test]
-fn retrieval_needs_w_holders_that_are_up_and_whose_links_drop_nothing() {
-    let create_drops = |node| Measurement::QueueDrops { node, retrieval_slot: Some(Slot(2)), message_count: 1 };
-    let measurements: [fn(NodeId) -> Measurement; 2] = [create_drops, Measurement::NodeUnreachable];
+fn overload_is_named_as_the_cause_of_a_failed_retrieval_and_does_not_excuse_it() {
+    for (nodes, slot, expected_text) in
+        [(0..1, 10, "at 1 of 12 nodes"), (1..10, 10, "at 9 of 12 nodes"), (0..10, 8, "and needed 4")]
+    {
+        let mut run = Run::new(OUTCOMES);
+        for node in nodes.map(NodeId) {
+            let drops = Measurement::QueueDrops { node, retrieval_slot: Some(Slot(2)), message_count: 1 };
+            run.add_measurement(get_time(slot, 0), node.0, drops);
+        }
+        add_retrieval(&mut run, RetrievalResult::Failed);
+        let violation = run.check().0.promises.availability.first_violation.expect("availability holds");
+        assert!(violation.message.ends_with(expected_text), "{violation:?}");
+    }
+}
+
+#[test]
+fn retrieval_needs_w_holders_that_are_up_and_whose_hosts_answer() {
     // Validators 0 to 6 hold a shard.
     let cases = [
         (0..1, 10, true),
@@ -399,15 +466,13 @@ fn retrieval_needs_w_holders_that_are_up_and_whose_links_drop_nothing() {
         (0..10, 8, false),
         (0..10, 12, false),
     ];
-    for (create_measurement, (nodes, slot, is_excused)) in
-        measurements.into_iter().flat_map(|it| cases.clone().map(|case| (it, case)))
-    {
+    for (nodes, slot, is_excused) in cases {
         let create_run = || {
             let mut run = Run::new(OUTCOMES);
             run.disks.holders.insert(Slot(2), create_bitmap(0..7));
-            nodes
-                .clone()
-                .for_each(|node| run.add_measurement(get_time(slot, 0), node, create_measurement(NodeId(node))));
+            nodes.clone().for_each(|node| {
+                run.add_measurement(get_time(slot, 0), node, Measurement::NodeUnreachable(NodeId(node)))
+            });
             run
         };
         assert_retrieval_verdicts(create_run, is_excused);

@@ -1,0 +1,64 @@
+//! Follows which validators are Byzantine at each time.
+//!
+//! A validator is Byzantine from the start of a fault until a block after the fault's last slot has a vote certificate.
+//! Until then, what it signed can still decide an outcome.
+
+use super::{Checker, describe_node};
+use crate::evidence::Frame;
+use slotsim_types::{Bitmap, NodeId, Slot};
+
+#[derive(Default)]
+pub(super) struct ByzantineFaults {
+    /// Validators that have a Byzantine fault in any slot.
+    scheduled: Bitmap,
+    /// Those that have one during the current frame.
+    pub active: Bitmap,
+    /// Conflicts that scheduled validators signed during the latest frame. A fault follows the validator's clock, so
+    /// `clock_skew` lets it begin before its slot does.
+    pending_conflicts: Vec<(NodeId, Slot, String)>,
+}
+
+impl Checker {
+    /// Takes the faults of `frame`, before any of its events.
+    pub(super) fn update_byzantine_validators(&mut self, frame: &Frame) {
+        let faults = &mut self.byzantine_faults;
+        faults.scheduled.union_with(&frame.faults.byzantine);
+        faults.active = faults.scheduled.subtract(&self.conditions.dormant_byzantine);
+        // `clock_skew` also lets a fault end after its slot does.
+        let settled_slot = self.saved_slot.min(frame.slot - 2);
+        self.byzantine = Bitmap::default();
+        for node in faults.scheduled.iter() {
+            let Some(state) = self.nodes.get_mut(node.as_usize()) else { continue };
+            if faults.active.contains(node) {
+                state.fault_slot = Some(frame.slot);
+            }
+            if faults.active.contains(node) || state.fault_slot > Some(settled_slot) {
+                (state.byzantine_slot, state.signing) = (Some(frame.slot), Default::default());
+                self.byzantine.insert(node);
+            }
+        }
+        self.check_pending_conflicts();
+    }
+
+    /// Records that `node`, which is not Byzantine during the current frame, contradicted itself about `slot`.
+    pub(super) fn add_conflict(&mut self, node: NodeId, slot: Slot, conflict: &str) {
+        let message = format!("{} {conflict}", describe_node(&self.config, node));
+        match self.byzantine_faults.scheduled.contains(node) {
+            true => self.byzantine_faults.pending_conflicts.push((node, slot, message)),
+            false => self.promises.agreement.add_violation(slot, message),
+        }
+    }
+
+    pub(super) fn check_pending_conflicts(&mut self) {
+        for (node, slot, message) in std::mem::take(&mut self.byzantine_faults.pending_conflicts) {
+            if !self.byzantine.contains(node) {
+                self.promises.agreement.add_violation(slot, message);
+            }
+        }
+    }
+
+    /// Returns the validators that have been Byzantine or lost disk contents in `slot` or later.
+    pub(super) fn list_faulty_validators(&self, slot: Slot) -> Bitmap {
+        self.list_validators(|_, state| state.was_byzantine_since(slot) || state.has_lost_disk_since(slot))
+    }
+}
