@@ -107,10 +107,14 @@ impl Follower {
     pub fn poll_change(&mut self, context: &mut Context) -> Option<ChainChange> {
         let change = self.chain.changes.pop_front()?;
         match change {
-            ChainChange::Imported { payload, builder } if payload.slot + 1 >= context.get_slot() => {
+            ChainChange::Imported { block, payload, builder } if payload.slot + 1 >= context.get_slot() => {
                 let completion = self.payloads.gossip.expect_payload(context, payload, builder);
                 self.handle_completion(context, completion);
-                if self.chain.tree.find_payload_entry(&payload).is_some_and(|entry| entry.proof.is_some()) {
+                // Two bids of one builder name the same payload if their pre-states are equal.
+                if let Some(time) = self.chain.tree.find_payload_entry(&payload).and_then(|it| it.payload_received_at) {
+                    self.chain.tree.mark_payload_received(&payload, time);
+                }
+                if self.chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some()) {
                     proofs::schedule_forwarding(context, payload.slot);
                 }
             }

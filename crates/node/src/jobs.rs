@@ -1,7 +1,7 @@
 //! The flushes, reads, background jobs and proof that the workers have not finished, with the times at which the model finishes them.
 
 use slotsim_backend::FlushTimer;
-use slotsim_types::{BlockRef, Nanos};
+use slotsim_types::{BlockRef, Nanos, Slot};
 use std::collections::VecDeque;
 
 #[derive(Clone, Copy, Debug)]
@@ -17,9 +17,9 @@ pub struct PendingJobs {
     pub flushes: VecDeque<Job>,
     pub reads: VecDeque<Job>,
     pub background: VecDeque<Job>,
-    pub proof: Option<Job>,
-    /// The block of the latest proof. A proof of another block is cancelled, even if its burn has ended.
-    pub proof_block: BlockRef,
+    pub proofs: Vec<(BlockRef, Job)>,
+    /// The slot of the latest proof. A proof of another slot is cancelled, even if its burn has ended.
+    pub proof_slot: Slot,
 }
 
 impl PendingJobs {
@@ -30,7 +30,8 @@ impl PendingJobs {
 
     /// The same without flushes, which lead only to attestations and records.
     pub fn get_active_time(&self) -> Nanos {
-        let jobs = self.reads.front().into_iter().chain(self.background.front()).chain(&self.proof);
+        let proofs = self.proofs.iter().map(|(_, job)| job);
+        let jobs = self.reads.front().into_iter().chain(self.background.front()).chain(proofs);
         jobs.map(|job| job.modelled_finish).min().unwrap_or(Nanos::MAX)
     }
 }

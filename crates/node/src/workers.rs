@@ -1,7 +1,7 @@
 //! The blocking work of a node: fsync, reads, proving and shard repair.
 //!
 //! On the wall clock each kind has a thread. The protocol clock waits for a disk job in any case and charges it as
-//! modelled, so there the event loop does it, which saves the wake-ups and three threads. Only the prover has its own.
+//! modelled, so there the event loop does it, which saves the wake-ups and three threads. Only a proof has its own.
 
 use crate::background::BackgroundTask;
 use crate::sys::{self, Notifier};
@@ -30,7 +30,6 @@ pub enum Completion {
 }
 
 /// One call of the prover.
-#[derive(Clone)]
 pub struct ProverJob {
     pub block: BlockRef,
     pub cpu_time: Nanos,
@@ -66,7 +65,6 @@ pub struct Workers {
     flush_thread: Option<(Sender<FlushRequest>, JoinHandle<()>)>,
     reader: Reader,
     read_requests: Option<SyncSender<(ReadPurpose, Read)>>,
-    prover_jobs: Option<Sender<ProverJob>>,
     background_tasks: Option<Sender<BackgroundTask>>,
     is_proof_cancelled: Arc<AtomicBool>,
 }
@@ -100,7 +98,6 @@ impl Workers {
             flush_thread,
             reader,
             read_requests: None,
-            prover_jobs: None,
             background_tasks: None,
             is_proof_cancelled: Arc::default(),
         })
@@ -158,26 +155,22 @@ impl Workers {
         tasks.send(task).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
-    /// Cancels the unfinished job, if there is one, and starts another.
-    pub fn start_proof(&mut self, node: NodeId, block: BlockRef, cpu_time: Nanos) -> io::Result<()> {
-        if self.prover_jobs.is_none() {
-            let (prover_jobs, jobs) = mpsc::channel::<ProverJob>();
-            let (clock, sender) = (self.clock.clone(), self.completion_sender.clone());
-            spawn_thread("prover", move || {
-                crate::scheduling::enter_prover_cores();
-                for job in jobs {
-                    let used_cpu_time = run_prover(&clock, node, &job);
-                    sender.send(Completion::Proved { job, used_cpu_time });
-                }
-            })?;
-            self.prover_jobs = Some(prover_jobs);
-        }
+    pub fn cancel_proofs(&mut self) {
         std::mem::take(&mut self.is_proof_cancelled).store(true, Ordering::Relaxed);
-        let job = ProverJob { block, cpu_time, is_cancelled: self.is_proof_cancelled.clone() };
-        self.prover_jobs.iter().try_for_each(|jobs| jobs.send(job.clone())).map_err(io::Error::other)
     }
 
-    /// Cancels the proof and waits for the last flush, after which the store may be opened again.
+    pub fn start_proof(&mut self, node: NodeId, block: BlockRef, cpu_time: Nanos) -> io::Result<()> {
+        let (clock, sender) = (self.clock.clone(), self.completion_sender.clone());
+        let job = ProverJob { block, cpu_time, is_cancelled: self.is_proof_cancelled.clone() };
+        let run = move || {
+            crate::scheduling::enter_prover_cores();
+            let used_cpu_time = run_prover(&clock, node, &job);
+            sender.send(Completion::Proved { job, used_cpu_time });
+        };
+        spawn_thread("prover", run).map(drop)
+    }
+
+    /// Cancels the proofs and waits for the last flush, after which the store may be opened again.
     pub fn stop(self) {
         self.is_proof_cancelled.store(true, Ordering::Relaxed);
         if let Some((requests, thread)) = self.flush_thread {

@@ -60,7 +60,7 @@ pub enum Input {
         purpose: ReadPurpose,
         result: ReadResult,
     },
-    /// The prover finished the latest [`Output::Prove`].
+    /// The prover finished an [`Output::Prove`] that was not cancelled.
     ProofComputed(BlockRef),
     /// A client asks for the payload of a proven record. The answer is one [`Output::PayloadRetrieved`], which may
     /// serve several requests.
@@ -97,7 +97,8 @@ pub enum Output {
         purpose: ReadPurpose,
         read: Read,
     },
-    /// Burns `cpu_time` on the prover's own core. It cancels an unfinished earlier job.
+    /// Burns `cpu_time` on a core of its own, and cancels the unfinished jobs of other slots. Jobs of one slot run in
+    /// parallel, because an equivocating proposer decides only later which of a builder's blocks is certified.
     Prove {
         block: BlockRef,
         cpu_time: Nanos,

@@ -39,7 +39,7 @@ pub struct Machine {
 #[derive(Default)]
 pub struct ColdState {
     pub fair_queue: FairQueue<EventKey>,
-    pub prover_job: Option<ProverJob>,
+    pub prover_jobs: Vec<ProverJob>,
     /// When the latest background job finishes.
     pub background_finish_time: Nanos,
     /// The inputs that wait for the end of a pause.

@@ -59,9 +59,8 @@ impl Bidder {
         slot == self.bid_slot + 1
     }
 
-    pub fn take_payload(&mut self, id: &PayloadId) -> Option<Arc<dyn EncodedPayload>> {
-        let index = self.payloads.iter().position(|(_, payload)| payload.get_id() == *id)?;
-        Some(self.payloads.swap_remove(index).1)
+    pub fn find_payload(&self, id: &PayloadId) -> Option<Arc<dyn EncodedPayload>> {
+        self.payloads.iter().map(|(_, payload)| payload).find(|payload| payload.get_id() == *id).cloned()
     }
 
     pub fn add_evidence(&mut self, context: &mut Context, follower: &Follower, aggregates: &[Arc<Aggregate>]) {

@@ -82,11 +82,11 @@ impl Builder {
     fn advance(&mut self, context: &mut Context) {
         let follower = &mut self.follower;
         while let Some(change) = follower.poll_change(context) {
-            let ChainChange::Imported { payload, builder } = change else { continue };
+            let ChainChange::Imported { block, payload, builder } = change else { continue };
             if builder != context.node {
                 prefetch::schedule_prefetch(context, payload.slot);
-            } else if let Some(encoded) = self.bidder.take_payload(&payload) {
-                self.publisher.publish_payload(context, follower, encoded);
+            } else if let Some(encoded) = self.bidder.find_payload(&payload) {
+                self.publisher.publish_block(context, follower, block, encoded);
             }
         }
         // Each part looks for the payloads that it needs, and requests them again at a later input if they are absent.

@@ -13,27 +13,29 @@ use std::sync::Arc;
 #[derive(Default)]
 pub struct Publisher {
     unsent_shards: Vec<(BlockRef, Arc<dyn EncodedPayload>)>,
-    /// The block that the prover works on, until the next observation deadline.
-    unproven_block: Option<BlockRef>,
-    proof_broadcast: Option<Broadcast>,
+    /// The blocks that the prover works on, until the next observation deadline.
+    unproven_blocks: Vec<BlockRef>,
+    /// One for each proven block of the latest slot.
+    proof_broadcasts: Vec<(Slot, Broadcast)>,
+    proof_count: u64,
     /// The latest slot for whose proposer shards were pushed. One request a slot bounds what a faulty proposer causes.
     push_slot: Slot,
 }
 
 impl Publisher {
-    /// Starts the prover and publishes `encoded`, which a block in the tree names.
-    pub fn publish_payload(
+    /// A7: starts to prove `block`, and publishes its payload `encoded`.
+    pub fn publish_block(
         &mut self,
         context: &mut Context,
         follower: &mut Follower,
+        block: BlockRef,
         encoded: Arc<dyn EncodedPayload>,
     ) {
         let id = encoded.get_id();
-        let Some(entry) = follower.chain.tree.find_payload_entry(&id) else { return };
-        let block = entry.reference;
+        let Some(entry) = follower.chain.tree.find_entry(&block) else { return };
         let cpu_time = follower.protocol.workload.get_proving_time(context.node, entry.block.proving_cost);
         context.outputs.push(Output::Prove { block, cpu_time });
-        self.unproven_block = Some(block);
+        self.unproven_blocks.push(block);
         context.report(Event::PayloadPublished(block));
         follower.payloads.gossip.publish(context, &encoded.get_payload());
         follower.payloads.insert_encoded(context, encoded.clone());
@@ -77,7 +79,7 @@ impl Publisher {
     }
 
     pub fn handle_deadline(&mut self, context: &mut Context) {
-        if let Some(block) = self.unproven_block.take() {
+        for block in self.unproven_blocks.drain(..) {
             context.report(Event::ProofOverdue(block));
         }
     }
@@ -89,7 +91,7 @@ impl Publisher {
         executor: &mut Executor,
         reference: &BlockRef,
     ) {
-        self.unproven_block = None;
+        self.unproven_blocks.retain(|block| block != reference);
         let Some(block) = follower.chain.tree.find_entry(reference).map(|entry| entry.block.clone()) else { return };
         let Some(post_state) = executor.execute_block(context, follower, &block) else { return };
         let claim = Hashed::new(ProofClaim {
@@ -103,12 +105,14 @@ impl Publisher {
         let proof = Arc::new(Proof { signature: context.sign(SigningDomain::Proof, claim.get_digest()), claim });
         context.report(Event::ProofPublished(proof.clone()));
         let announcement = Announcement::Proof(proof.clone());
+        self.proof_broadcasts.retain(|&(slot, _)| slot == block.slot);
+        self.proof_count += 1;
         // A proof near the deadline has no time for a retry, and nothing answers it, so it starts with a spare relay.
-        let (id, relay_count) = (BroadcastId(reference.slot.0), context.config.relay_count as usize + 1);
+        let (id, relay_count) = (BroadcastId(self.proof_count), context.config.relay_count as usize + 1);
         let responsive = follower.chain.tree.get_head_certificate().signers.clone();
         let groups = &follower.protocol.groups;
-        self.proof_broadcast =
-            Some(Broadcast::start(context, groups, id, announcement.clone(), responsive, relay_count, None));
+        let broadcast = Broadcast::start(context, groups, id, announcement.clone(), responsive, relay_count, None);
+        self.proof_broadcasts.push((block.slot, broadcast));
         let node = context.node;
         for builder in context.config.iter_builders().filter(|&builder| builder != node) {
             context.send(builder, Message::Announcement(announcement.clone()));
@@ -117,14 +121,14 @@ impl Publisher {
     }
 
     pub fn handle_acknowledgement(&mut self, follower: &Follower, relay: NodeId, id: BroadcastId) {
-        if let Some(broadcast) = self.proof_broadcast.as_mut().filter(|broadcast| broadcast.id == id) {
+        if let Some((_, broadcast)) = self.proof_broadcasts.iter_mut().find(|(_, broadcast)| broadcast.id == id) {
             broadcast.handle_acknowledgement(&follower.protocol.groups, relay);
         }
     }
 
     pub fn handle_broadcast_timer(&mut self, context: &mut Context, follower: &Follower, id: BroadcastId) {
-        self.proof_broadcast.take_if(|broadcast| {
-            broadcast.id == id && !broadcast.handle_timer(context, &follower.protocol.groups, None)
+        self.proof_broadcasts.retain_mut(|(_, broadcast)| {
+            broadcast.id != id || broadcast.handle_timer(context, &follower.protocol.groups, None)
         });
     }
 }

@@ -83,7 +83,8 @@ impl Chain {
             return false;
         }
         let reference = block.get_ref();
-        self.changes.push_back(ChainChange::Imported { payload: block.get_payload_id(), builder: block.builder });
+        let (payload, builder) = (block.get_payload_id(), block.builder);
+        self.changes.push_back(ChainChange::Imported { block: reference, payload, builder });
         self.tree.insert_entry(Entry { proposer, ..Entry::new(block, received_at) });
         while let Some(index) = self.early_proofs.iter().position(|(proof, _)| proof.claim.block == reference) {
             let (proof, proof_received_at) = self.early_proofs.remove(index);

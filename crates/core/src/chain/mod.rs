@@ -9,8 +9,8 @@ pub mod validation;
 pub use tree::{BlockTree, Entry};
 
 use slotsim_types::{
-    Aggregate, Block, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof, Record, Slot,
-    Statement, View, WorkingSet, Write,
+    Aggregate, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof,
+    Record, Slot, Statement, View, WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -29,6 +29,7 @@ pub enum FlushAction {
 #[derive(Clone, Copy)]
 pub enum ChainChange {
     Imported {
+        block: BlockRef,
         payload: PayloadId,
         builder: NodeId,
     },

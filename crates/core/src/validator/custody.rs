@@ -22,7 +22,8 @@ pub struct Custody {
     pub repair: Repair,
     /// Written shards of blocks whose outcome is not yet saved.
     shards: Vec<HeldShard>,
-    /// Verified shards that precede their block: the latest of each builder.
+    /// Verified shards that precede their block: the latest two of each builder, because an equivocating
+    /// proposer can sign both of its bids.
     early_shards: Vec<(NodeId, HeldShard)>,
     /// Peers that requested a shard of the current slot before it arrived.
     waiting_peers: Vec<(PayloadId, NodeId)>,
@@ -91,7 +92,9 @@ impl Custody {
         if is_known {
             self.store_shard(context, held);
         } else {
-            self.early_shards.retain(|&(builder, _)| builder != from);
+            let previous = self.early_shards.extract_if(.., |(builder, _)| *builder == from);
+            let other = previous.filter(|(_, other)| other.shard.payload != payload).last();
+            self.early_shards.extend(other);
             self.early_shards.push((from, held));
         }
     }

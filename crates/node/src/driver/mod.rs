@@ -181,7 +181,8 @@ impl<'process> Driver<'process> {
                 Completion::Proved { job, used_cpu_time } => {
                     self.log_measurement(Measurement::ProverCpu { slot: job.block.slot, cpu_time: used_cpu_time });
                     // A wait for a core shows as host delay when the proof departs.
-                    let due = self.jobs.proof.take().expect("a proof is pending").modelled_finish;
+                    let pending = self.jobs.proofs.extract_if(.., |(block, _)| *block == job.block).next();
+                    let due = pending.expect("the proof is pending").1.modelled_finish;
                     self.queue_input(due, Input::ProofComputed(job.block));
                 }
                 Completion::Background { result, finished_at } => {
@@ -235,7 +236,9 @@ impl<'process> Driver<'process> {
 
     pub fn handle_item(&mut self, due: Nanos, item: Item) -> Result<(), NodeError> {
         match item {
-            Item::Input(TimedInput { input: Input::ProofComputed(block), .. }) if block != self.jobs.proof_block => {
+            Item::Input(TimedInput { input: Input::ProofComputed(block), .. })
+                if block.slot != self.jobs.proof_slot =>
+            {
                 Ok(())
             }
             Item::Input(input) => self.handle_input(due, input),

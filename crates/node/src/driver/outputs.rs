@@ -61,9 +61,12 @@ impl Driver<'_> {
                 self.workers.request_read(purpose, read).context("cannot start a read")?
             }
             Output::Prove { block, cpu_time } => {
-                self.jobs.proof =
-                    Some(Job { modelled_finish: self.modelled_finish.saturating_add(cpu_time), host_delay: 0 });
-                self.jobs.proof_block = block;
+                if std::mem::replace(&mut self.jobs.proof_slot, block.slot) != block.slot {
+                    self.jobs.proofs.clear();
+                    self.workers.cancel_proofs();
+                }
+                let job = Job { modelled_finish: self.modelled_finish.saturating_add(cpu_time), host_delay: 0 };
+                self.jobs.proofs.push((block, job));
                 self.workers.start_proof(process.id, block, cpu_time).context("cannot start the prover")?;
             }
             Output::Background(job) => self.start_background_job(job)?,

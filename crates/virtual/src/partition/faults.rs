@@ -94,7 +94,7 @@ impl Partition<'_> {
         machine.incarnation += 1;
         machine.uplink.close_connections();
         machine.busy_until = machine.busy_until.min(machine.crash_time).max(self.now);
-        (machine.cold.prover_job, machine.cold.background_finish_time) = (None, 0);
+        (machine.cold.prover_jobs, machine.cold.background_finish_time) = (Vec::new(), 0);
         machine.cold.held_inputs = Vec::new();
         self.collector.record_measurement(machine.busy_until, Measurement::NodeDown(machine.id));
     }
@@ -104,9 +104,12 @@ impl Partition<'_> {
         let machine = &mut self.machines[node_index as usize];
         machine.is_paused = false;
         let held_inputs = std::mem::take(&mut machine.cold.held_inputs);
-        if let Some(job) = &mut machine.cold.prover_job {
+        let mut completions = Vec::new();
+        for job in &mut machine.cold.prover_jobs {
             job.finish_time = job.finish_time.saturating_add(self.now - machine.cold.paused_at);
-            let (finish_time, block) = (job.finish_time, job.block);
+            completions.push((job.finish_time, job.block));
+        }
+        for (finish_time, block) in completions {
             self.schedule_completion(node_index, finish_time, Input::ProofComputed(block));
         }
         for input in held_inputs {

@@ -68,7 +68,8 @@ impl Partition<'_> {
                 }
                 &mut Output::Prove { block, cpu_time } => {
                     let finish_time = time.saturating_add(self.setup.config.timing.round_to_tick(cpu_time.max(0)));
-                    machine.cold.prover_job = Some(ProverJob { block, cpu_time, finish_time });
+                    machine.cold.prover_jobs.retain(|job| job.block.slot == block.slot);
+                    machine.cold.prover_jobs.push(ProverJob { block, cpu_time, finish_time });
                     self.schedule_completion(node_index, finish_time, Input::ProofComputed(block));
                 }
                 Output::Background(job) => self.start_background_job(node_index, job),
