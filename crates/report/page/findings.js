@@ -19,21 +19,33 @@ const FINDING_LANES = [
   { label: EXCESS_LANE, color: COLORS.green },
 ];
 
+function createStall([first_slot, last_slot], { cause = null, message = UNKNOWN_CAUSE, faults = "" } = {}) {
+  return { first_slot, last_slot, slot_count: last_slot - first_slot + 1, cause, message, faults };
+}
+
+/** A summary of version 0.3.0 has the causes of the first 200 stalls, and of the later ones only the last range. */
+function listStalls(stalls, { ranges, last_range }) {
+  const knownRanges = [...ranges, ...(last_range ? [last_range] : [])];
+  const unlistedRanges = knownRanges.filter(
+    ([first], index) => first > Math.max(stalls.at(-1)?.last_slot ?? 0, knownRanges[index - 1]?.[1] ?? 0),
+  );
+  return [
+    ...stalls.map((stall) => createStall([stall.first_slot, stall.last_slot], stall)),
+    ...unlistedRanges.map((range) => createStall(range)),
+  ];
+}
+
 /** A summary of format version 1 lists only the first violation, and no cause of a stall or an excess. */
 function listFindings({ promises, stalls, finality_stalls, fault_model_excesses, fault_model_exceeded_in_slot }) {
   const listViolations = ([promise, { violations, first_violation }]) =>
     (violations.length > 0 ? violations : [first_violation ?? []].flat()).map((found) => ({ ...found, promise }));
-  const createStall = ([first_slot, last_slot], index) => {
-    const { cause = null, message = UNKNOWN_CAUSE, faults = "" } = stalls[index] ?? {};
-    return { first_slot, last_slot, slot_count: last_slot - first_slot + 1, cause, message, faults };
-  };
   const first_slot = fault_model_exceeded_in_slot ?? null;
   const message = "a third or more of the validators were faulty";
   const firstExcess =
     first_slot === null ? [] : [{ first_slot, message, slots: { ranges: [[first_slot, first_slot]] } }];
   return {
     violations: d3.sort(Object.entries(promises).flatMap(listViolations), ({ slot }) => slot),
-    stalls: finality_stalls.ranges.map(createStall),
+    stalls: listStalls(stalls, finality_stalls),
     excesses: fault_model_excesses.length > 0 ? fault_model_excesses : firstExcess,
   };
 }
@@ -61,7 +73,7 @@ function collectFindings({ summary, findings, columns, parameters }) {
 function createSlotLink(slot, showSlot, lastSlot = slot) {
   const text =
     lastSlot > slot ? `Slots ${formatNumber(slot)} to ${formatNumber(lastSlot)}` : `Slot ${formatNumber(slot)}`;
-  return createButton(text, () => showSlot(slot));
+  return createButton(text, () => showSlot(slot), { className: "slot-link" });
 }
 
 function describeStalls({ findings: { finality_stalls: totals, stalls }, state, ended_slot }, showSlot) {
@@ -70,16 +82,14 @@ function describeStalls({ findings: { finality_stalls: totals, stalls }, state, 
     `${text}${message}. `,
     createSlotLink(first_slot, showSlot, last_slot),
   ];
-  const [first_slot, last_slot] = totals.last_range;
-  const unlistedStall = { first_slot, last_slot, slot_count: last_slot - first_slot + 1, message: UNKNOWN_CAUSE };
-  const latest = totals.range_count > stalls.length ? unlistedStall : stalls.at(-1);
-  const longest = d3.greatest(stalls, (stall) => stall.slot_count);
+  const latest = stalls.at(-1);
+  const longest = stalls.find((stall) => stall.slot_count === totals.longest_range_slots);
   // The findings can be one slot behind the evidence.
   const isOpen = state === "live" && latest.last_slot >= ended_slot - 1;
   const total = `Finality stalled ${formatCount(totals.range_count, "time")}, for at most ${formatCount(totals.longest_range_slots, "slot")}: `;
   return [
     isOpen && createStallText(`Finality is stalled, for ${formatCount(latest.slot_count, "slot")} so far: `, latest),
-    (!isOpen || stalls.length > 1) && createStallText(total, longest),
+    (!isOpen || stalls.length > 1) && (longest ? createStallText(total, longest) : `${total}${UNKNOWN_CAUSE}.`),
   ];
 }
 
@@ -135,7 +145,7 @@ function createFindingSections({ promises, violations, stalls, finality_stalls }
       title: "Finality stalls",
       caption:
         finality_stalls?.range_count > stalls.length &&
-        `The table and the lane have the first ${stalls.length} of ${formatCount(finality_stalls.range_count, "stall")}.`,
+        `This run recorded only ${stalls.length} of its ${formatCount(finality_stalls.range_count, "stall")}.`,
       rows: stalls,
       columns: [
         { title: "Slots", getValue: (stall) => createSlotLink(stall.first_slot, showSlot, stall.last_slot) },

@@ -11,7 +11,7 @@ const FIRST_SAVE_SLOT: Slot = Slot(2);
 #[derive(Default)]
 pub(super) struct Stalls {
     pub slots: SlotSet,
-    /// Parallel to `slots.ranges`.
+    /// One for each range of `slots`, also beyond those that `slots.ranges` lists.
     pub listed: Vec<Stall>,
     /// The highest saved slot at the end of the previous frame.
     saved_slot: Slot,
@@ -51,10 +51,10 @@ impl Checker {
         }
         slots.push(slot.0 - 1);
         slots.push(slot.0);
-        if let Some(&(first_slot, last_slot)) = slots.ranges.last().filter(|range| range.1 == slot.0) {
+        if let Some((first_slot, last_slot)) = slots.last_range {
             let cause = cause_counts.iter().rev().max_by_key(|&(_, count)| count).map_or(cause, |(&cause, _)| cause);
             let faults = fault_kinds.iter().map(String::as_str).collect::<Vec<_>>().join("+");
-            listed.truncate(slots.ranges.len() - 1);
+            listed.truncate(slots.range_count as usize - 1);
             listed.push(Stall { first_slot, last_slot, cause, message: cause.to_string(), faults });
         }
     }
