@@ -1,4 +1,4 @@
-"""Loads a sweep into pandas, and compares the values of one varied key seed by seed.
+"""Loads a sweep into pandas, and prints the means and paired differences of a metric.
 
 Usage: python3 examples/load_sweep.py DIR [METRIC]
 
@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pandas as pd
 
-FORMAT_VERSIONS = (1, 2)
+FORMAT_VERSIONS = (1, 2, 3)
 
 
 def read_varied_keys(directory: Path) -> list[str]:
@@ -32,6 +32,11 @@ def load_means(directory: Path) -> pd.DataFrame:
     return pd.read_parquet(directory / "means.parquet")
 
 
+def load_differences(directory: Path) -> pd.DataFrame:
+    """Returns each metric minus its value at the first value of each varied key, paired by seed."""
+    return pd.read_parquet(directory / "differences.parquet")
+
+
 def load_slots(directory: Path, columns: list[str]) -> pd.DataFrame:
     """Returns `columns` of every slot of every run, with the varied keys and seed."""
     runs = load_runs(directory)[[*read_varied_keys(directory), "seed", "run"]]
@@ -40,19 +45,6 @@ def load_slots(directory: Path, columns: list[str]) -> pd.DataFrame:
         for path in (directory / "runs" / name for name in runs["run"])
     ]
     return runs.merge(pd.concat(tables), on="run", suffixes=("", "_of_slot"))
-
-
-def compute_paired_differences(runs: pd.DataFrame, keys: list[str], metric: str) -> pd.DataFrame:
-    """Compares `metric` with the run that has the same seed and first value of keys[0].
-
-    Runs with one seed share their workload, so these differences vary less than the
-    runs themselves.
-    """
-    other_columns = [*keys[1:], "seed"]
-    baseline = runs[runs[keys[0]] == runs[keys[0]].iloc[0]][[*other_columns, metric]]
-    pairs = runs.merge(baseline, on=other_columns, suffixes=("", "_baseline"))
-    pairs["difference"] = pairs[metric] - pairs[f"{metric}_baseline"]
-    return pairs.groupby(keys, sort=False).agg(difference=("difference", "mean"), standard_error=("difference", "sem"))
 
 
 def main() -> None:
@@ -69,12 +61,16 @@ def main() -> None:
         parser.error(f"unknown metric {metric}; expected one of {', '.join(metrics)}")
 
     print(f"{metric}, with 95% confidence intervals")
-    print(means[means["metric"] == metric].to_string(index=False))
-    print(f"\n{metric}, minus its value at the first {keys[0]}")
-    print(compute_paired_differences(load_runs(directory), keys, metric).to_string())
+    print(means[means["metric"] == metric].sort_values(keys).to_string(index=False))
+    print(f"\n{metric}, minus its value at the baseline")
+    try:
+        differences = load_differences(directory).sort_values(["compared_key", *keys])
+        print(differences[differences["metric"] == metric].to_string(index=False))
+    except FileNotFoundError:
+        print(f"This sweep has no differences.parquet; `slotsim report {directory}` writes it.")
     print("\nSlots by reason")
     slots = load_slots(directory, ["reason"])
-    counts = slots.groupby([*keys, "reason"], sort=False).size()
+    counts = slots.groupby([*keys, "reason"]).size()
     print(counts.unstack(fill_value=0).to_string())
 
 

@@ -11,15 +11,12 @@ use slotsim_live::{ClockMode, Deployment, Notification, PreparedRun, lock_direct
 use slotsim_results::{RunDirectory, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_sweep::{
-    ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, METRICS, Run, RunResult, Runner, Share, SweepDirectory,
-    SweepResults,
+    ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, Run, Runner, Share, SweepDirectory, SweepResults,
+    describe_exit_status,
 };
 
 use crate::engine::{Engine, INCOMPLETE, register_interrupt};
 use crate::progress::SweepProgress;
-
-/// The first metrics, which the command prints for each point.
-const PRINTED_METRIC_COUNT: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -147,10 +144,15 @@ fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
         let results = SweepResults::read(directory)?;
         slotsim_sweep::write_tables(directory, &results)?;
         let report_path = slotsim_report::write_sweep_report(directory, &results)?;
-        println!("Means, with 95% confidence intervals:\n{}", format_means(directory, &results));
-        println!("tables  {}, means.csv, and both as Parquet", directory.get_path().join("runs.csv").display());
+        println!("{}", slotsim_sweep::format_results(manifest, &results));
+        print!("{}", slotsim_sweep::format_violations(directory, &manifest.list_runs())?);
+        println!(
+            "tables  {}, means.csv, differences.csv, and each as Parquet",
+            directory.get_path().join("runs.csv").display()
+        );
         println!("report  {}", report_path.display());
     } else {
+        print!("{}", slotsim_sweep::format_violations(directory, runs)?);
         eprintln!(
             "Unfinished runs: {}. The command that finishes the last one writes the tables. Repeat this one to continue.",
             unfinished_runs.len()
@@ -162,45 +164,6 @@ fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
         }
     }
     Ok(slotsim_sweep::combine_exit_statuses(directory.read_exit_statuses(runs)?))
-}
-
-/// Returns a table of the main metrics with their 95% confidence intervals.
-fn format_means(directory: &SweepDirectory, results: &SweepResults) -> String {
-    let keys = directory.get_manifest().axes.iter().map(|axis| &*axis.key);
-    let metric_names = METRICS[..PRINTED_METRIC_COUNT].iter().map(|metric| metric.name.trim_end_matches("_percent"));
-    let header = keys.map(String::from).chain(metric_names.map(|name| format!("{name} %"))).chain(["promises".into()]);
-    let mut lines: Vec<Vec<String>> = vec![header.collect()];
-    for point in &results.points {
-        let estimates = point.estimates[..PRINTED_METRIC_COUNT].iter();
-        let cells = estimates.map(|estimate| estimate.map_or("-".into(), |estimate| estimate.to_string()));
-        lines.push(point.labels.iter().cloned().chain(cells).chain([describe_promises(&point.runs)]).collect());
-    }
-    let get_width = |index: usize| lines.iter().map(|cells| cells[index].chars().count()).max().unwrap_or(0);
-    let widths: Vec<usize> = (0..lines[0].len()).map(get_width).collect();
-    let format_line = |cells: &Vec<String>| {
-        let line: String = cells.iter().zip(&widths).map(|(cell, width)| format!("{cell:<width$}  ")).collect();
-        format!("{}\n", line.trim_end())
-    };
-    lines.iter().map(format_line).collect()
-}
-
-/// Returns the verdict of the runs of one point, with the promises that none of them exercised.
-fn describe_promises(runs: &[RunResult]) -> String {
-    let status = slotsim_sweep::combine_exit_statuses(runs.iter().map(|run| Some(run.exit_status)));
-    let mut names = runs.first().map_or(Vec::new(), |run| run.unexercised_promises.clone());
-    names.retain(|name| runs.iter().all(|run| run.unexercised_promises.contains(name)));
-    match status {
-        0 if !names.is_empty() => format!("hold; not exercised: {}", names.join(", ")),
-        _ => describe_exit_status(status).into(),
-    }
-}
-
-fn describe_exit_status(status: u8) -> &'static str {
-    match status {
-        0 => "hold",
-        INCOMPLETE => "incomplete",
-        _ => "VIOLATED",
-    }
 }
 
 struct EngineRunner<'a> {

@@ -153,7 +153,12 @@ fn interrupted_virtual_run_finishes_and_loses_no_row() {
 #[test]
 fn sweep_still_has_a_report() {
     for version in &VERSIONS[1..] {
-        assert_report_is_written(&extract_run(version, "sweep"), "out");
+        let workspace = extract_run(version, "sweep");
+        let read_file = |name: &str| fs::read(workspace.get_path("out").join(name)).unwrap();
+        let stored_table = read_file("runs.parquet");
+        assert_report_is_written(&workspace, "out");
+        assert_eq!(read_file("runs.parquet"), stored_table);
+        assert!(String::from_utf8(read_file("differences.csv")).unwrap().contains(",noop_percent,"));
     }
 }
 

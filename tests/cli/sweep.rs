@@ -33,6 +33,13 @@ fn violation_under_a_weak_rule_is_a_result() {
     let workspace = Workspace::new(10, r#"faults = [{ kind = "split-view", recipients = 0, slots = "4" }]"#);
     let command = "sweep small.toml --vary protocol.voting_rule=view-merge-unsigned,view-merge --seeds 1 --output out";
     assert_output(&workspace.execute(&format!("{command} --threads 1")), 1, "VIOLATED");
+    let output = workspace.execute(command);
+    assert_output(
+        &output,
+        1,
+        "Violation of validity with protocol.voting_rule=view-merge-unsigned, seed 1\n  slot 4: ",
+    );
+    assert_output(&output, 1, "run  out/runs/point-000-seed-1\n");
     let table = fs::read_to_string(workspace.get_path("out/runs.csv")).unwrap();
     assert!(
         table.contains("\nview-merge-unsigned,1,1,holds,violated,") && table.contains("\nview-merge,1,0,"),

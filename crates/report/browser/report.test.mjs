@@ -229,6 +229,79 @@ test("a sweep's report plots the means of its table against the chosen key", asy
   });
 });
 
+test("12 s terms scale each point's varied protocol times, and no other value", async () => {
+  const costs = 'prover.cost=100ms,3s/12s,{uniform=["0.1s","200 ms"]}';
+  const command = "sweep quickstart --seeds 1 --vary timing.clock_skew=10ms,7ms --vary timing.slot=1.2s,2.4s";
+  runSlotsim(0, `${command} --output terms --vary`, costs);
+  await inspectPage(getReportUrl("terms"), async (page) => {
+    const figure = page.locator("#noop_percent > svg");
+    const readDomain = () => figure.evaluate((svg) => svg.scale("x").domain);
+    assert.deepEqual(await readDomain(), [7, 10]);
+    await page.getByLabel("12 s terms").check();
+    assert.deepEqual(await readDomain(), [35, 100]);
+    assert.match(await figure.textContent(), /timing.clock_skew \(ms, 12 s terms\).*1.2s \(not scaled\)/s);
+    const lines = await downloadLines(page, "runs");
+    for (const [index, expected] of [
+      [1, "100ms,1.2s,1000ms,"],
+      [2, "100ms,1.2s,3s/12s,"],
+      [4, "50ms,2.4s,500ms,"],
+      [12, '35ms,2.4s,"{uniform=[""0.5s"",""1000 ms""]}",'],
+    ]) {
+      assert.ok(lines[index].startsWith(expected), lines[index]);
+    }
+  });
+});
+
+test("a sweep names the run of a violation, and plots paired differences", async () => {
+  writeScenario(
+    "rules.toml",
+    "slots = 200",
+    'faults = [{ kind = "split-view", recipients = 0, slots = "4", every = 4 }]',
+  );
+  runSlotsim(1, "sweep rules.toml --vary protocol.voting_rule=view-merge,view-merge-unsigned --seeds 2 --output rules");
+  await inspectPage(getReportUrl("rules"), async (page) => {
+    assert.match(
+      await page.innerText(".verdict"),
+      /2 of 4 runs.*point-001-seed-2 \(protocol.voting_rule = view-merge-unsigned, seed 2\) violates validity in slot 4/s,
+    );
+    assert.deepEqual(await page.locator("#violations a").allInnerTexts(), ["point-001-seed-1", "point-001-seed-2"]);
+    assert.deepEqual(await downloadLines(page, "differences-0"), readText("rules/differences.csv").trim().split("\n"));
+    await page
+      .getByRole("combobox", { name: "Show" })
+      .selectOption("Differences from protocol.voting_rule = view-merge");
+    assert.match(
+      await page.locator("#late_proof_accepted_percent svg title").textContent(),
+      /^\+25\.0 \[[\d.]+, [\d.]+\]\*\* percentage points, from 2 seeds/,
+    );
+  });
+});
+
+test("the longest of over 200 stalls has its own cause and slots, also in print", async () => {
+  const faults = [
+    '{ kind = "partition", groups = [{ validators = "50%" }], slots = "5-7", every = 10, until = 2300 }',
+    '{ kind = "crash", validators = "0-5", slots = "2400-2499" }',
+    '{ kind = "pause", builders = "all", slots = "2550-2555" }',
+  ];
+  writeScenario("stalls.toml", "slots = 2600", `faults = [${faults.join()}]`);
+  runSlotsim(0, "run stalls.toml --engine virtual --output stalls");
+  const summary = JSON.parse(readText("stalls/summary.json"));
+  await inspectPage(getReportUrl("stalls"), async (page) => {
+    assert.equal((await downloadLines(page, "stalls")).length - 1, summary.finality_stalls.range_count);
+    await page.emulateMedia({ media: "print" });
+    assert.match(await page.innerText(".verdict"), /at most 10\d slots: more than a third .* Slots 2,40\d to 2,50\d/);
+    assert.match(await page.locator("#stalls tr").last().innerText(), /^Slots 2,55\d to 2,55\d.*every builder/s);
+  });
+  // Version 0.3.0 recorded the first 200 stalls only.
+  writeFileSync(
+    join(directory, "stalls/summary.json"),
+    JSON.stringify({ ...summary, stalls: summary.stalls.slice(0, 200) }),
+  );
+  runSlotsim(0, "report stalls");
+  await inspectPage(getReportUrl("stalls"), async (page) =>
+    assert.match(await page.innerText(".verdict"), /at most 10\d slots: the cause was not recorded\./),
+  );
+});
+
 test("an unfinished sweep says that its points have different seeds, and keeps every digit of a seed", async () => {
   const seed = "9007199254740993";
   runSlotsim(0, `sweep quickstart --vary prover.cost=100ms,1s --seeds 2 --seed ${seed} --share 0/3 --output part`);

@@ -2,126 +2,14 @@
 
 /** What a varied key does in the plots. A key without one of these roles is fixed at one value. */
 const AXIS_ROLES = { x: "Horizontal axis", series: "Series", panels: "Panels" };
-/** The unit in which labels of mixed units are plotted, and the factor that converts to it. */
-const UNIT_CONVERSIONS = {
-  us: ["ms", 1e-3],
-  ms: ["ms", 1],
-  s: ["ms", 1e3],
-  b: ["MB", 1e-6],
-  kb: ["MB", 1e-3],
-  mb: ["MB", 1],
-};
-
-/** Returns `{ unit, values }` if all `labels` are distinct quantities of one kind, and otherwise null. */
-function parseQuantities(labels) {
-  let quantities = labels.map((label) => /^(-?\d+(?:\.\d+)?)\s*([a-z%/]*)$/i.exec(label));
-  if (quantities.includes(null)) return null;
-  quantities = quantities.map(([, number, unit]) => ({ value: Number(number), unit }));
-  const hasOneUnit = () => quantities.every(({ unit }) => unit === quantities[0].unit);
-  if (!hasOneUnit()) {
-    quantities = quantities.map(({ value, unit }) => {
-      const [commonUnit, factor] = UNIT_CONVERSIONS[unit.toLowerCase()] ?? [unit, 1];
-      return { value: value * factor, unit: commonUnit };
-    });
-  }
-  const values = quantities.map(({ value }) => value);
-  return hasOneUnit() && new Set(values).size === values.length ? { unit: quantities[0].unit, values } : null;
-}
-
-const describeLabels = (axes, labels) => Object.fromEntries(axes.map(({ key }, index) => [key, labels[index]]));
-
-function createMeanRow({ manifest, metrics }, point, metricIndex) {
-  const { run_count, mean, interval } = point.estimates[metricIndex] ?? { run_count: 0, mean: null };
-  const [ci_low, ci_high] = interval ?? [null, null];
-  return {
-    ...describeLabels(manifest.axes, point.labels),
-    metric: metrics[metricIndex].name,
-    run_count,
-    mean,
-    ci_low,
-    ci_high,
-  };
-}
-
-/** Returns `mean [low, high]` with two significant digits of the distance to the nearer limit. */
-function formatEstimate({ mean, ci_low, ci_high }) {
-  if (ci_low === null) return formatNumber(mean);
-  const distance = d3.min([mean - ci_low, ci_high - mean].filter((value) => value > 0)) ?? 1;
-  const format = d3.format(`,.${Math.max(0, Math.min(12, 1 - Math.floor(Math.log10(distance))))}f`);
-  return `${format(mean)} [${format(ci_low)}, ${format(ci_high)}]`;
-}
-
-/** `layout` has the axis of each role, and the `points` that match the fixed keys. */
-function createMetricFigure(sweep, metricIndex, { x, series, panels, points }) {
-  const { name, title, unit } = sweep.metrics[metricIndex];
-  const rows = points.map((point) => createMeanRow(sweep, point, metricIndex)).filter((row) => row.mean !== null);
-  const legend = (series?.labels ?? [null]).map((label, index) => ({
-    label,
-    color: PALETTE[index % PALETTE.length],
-    symbol: SYMBOLS[index % SYMBOLS.length],
-    dash: DASHES[index % DASHES.length],
-  }));
-  const quantities = parseQuantities(x.labels);
-  const getPosition = (row) => (quantities ? quantities.values[x.labels.indexOf(row[x.key])] : row[x.key]);
-  const isPartial = (row) => row.run_count < sweep.manifest.seed_count && sweep.results.unfinished_run_count > 0;
-  const createSeriesMarks = ({ label, color, symbol, dash }, index) => {
-    const data = rows.filter((row) => !series || row[series.key] === label);
-    // A small offset keeps equal values of different series visible.
-    const dx = (index - (legend.length - 1) / 2) * (quantities ? 3 : 10);
-    const position = { x: getPosition, fx: panels && ((row) => row[panels.key]), dx };
-    const title = (row) => `${formatEstimate(row)} ${unit}, from ${formatCount(row.run_count, "run")}`;
-    const dot = { ...position, y: "mean", symbol, r: 3.8, title };
-    return [
-      quantities &&
-        Plot.line(d3.sort(data, getPosition), { ...position, y: "mean", stroke: color, strokeDasharray: dash }),
-      Plot.ruleX(
-        data.filter((row) => row.ci_high > row.ci_low),
-        { ...position, y1: "ci_low", y2: "ci_high", stroke: color, marker: "tick" },
-      ),
-      Plot.dot(data.filter(isPartial), { ...dot, stroke: color, fill: "white" }),
-      Plot.dot(
-        data.filter((row) => !isPartial(row)),
-        { ...dot, fill: color },
-      ),
-    ];
-  };
-  const panelCount = panels?.labels.length ?? 1;
-  const isWide =
-    panelCount > 2 || (!quantities && panelCount * d3.sum(x.labels, (label) => measureText(label) + 16) > 450);
-  const options = { id: name, title, rows, isWide, legend: series ? legend : [], placeholder: "No run has a value." };
-  return createFigure(options, () => ({
-    marginTop: panels ? 34 : 14,
-    x: quantities
-      ? {
-          label: quantities.unit ? `${x.key} (${quantities.unit})` : x.key,
-          inset: 14,
-          ticks: quantities.values.every(Number.isInteger) ? listIntegerTicks(...d3.extent(quantities.values), 5) : 5,
-          tickFormat: formatNumber,
-        }
-      : { label: x.key, type: "point", domain: x.labels, padding: 0.5 },
-    y: {
-      label: `${title} (${unit})`,
-      nice: true,
-      zero: true,
-      ticks: 6,
-      insetBottom: 8,
-      insetTop: 6,
-      tickFormat: formatTick,
-      ...(rows.every((row) => row.mean === 0 && !row.ci_high) && { domain: [0, 1] }),
-    },
-    ...(panels && {
-      fx: { label: null, domain: panels.labels, tickFormat: (label) => `${panels.key}: ${label}`, padding: 0.06 },
-    }),
-    marks: [Plot.frame({ stroke: "#bbbbbb" }), legend.map(createSeriesMarks)],
-  }));
-}
-
-const formatTick = (value) => (Math.abs(value) >= 1e5 ? d3.format("~s")(value) : formatNumber(value));
+const MAX_VERDICT_RUN_COUNT = 3;
+const DIFFERENCE_NOTE =
+  "A difference compares runs that share a seed. The interval of a percentage holds for the networks that these seeds drew.";
 
 /** Returns the initial role of each key, as the index of the axis that has each role or -1, and the fixed values. */
 function createAxisSelection(axes) {
   const roles = Object.keys(AXIS_ROLES).map((role, index) => [role, index < axes.length ? index : -1]);
-  return { roles: Object.fromEntries(roles), fixedIndices: axes.map(() => 0) };
+  return { roles: Object.fromEntries(roles), fixedIndices: axes.map(() => 0), comparedIndex: -1 };
 }
 
 /** States which runs the means rest on. In an unfinished sweep, points may have finished different seeds. */
@@ -130,7 +18,7 @@ function describeSeeds({ points }) {
   const [minCount, maxCount] = d3.extent(points, ({ runs }) => runs.length);
   if (new Set(seedLists).size > 1) {
     const counts = minCount === maxCount ? formatCount(maxCount, "run") : `${minCount} to ${maxCount} runs`;
-    return `The points have finished different seeds (${counts} each), so their differences are not paired yet. Hollow points lack seeds.`;
+    return `The points have finished different seeds (${counts} each), and a difference uses only those that both of its points have. Hollow points lack seeds.`;
   }
   if (maxCount === 0) return "No run has finished.";
   return maxCount === 1
@@ -138,9 +26,12 @@ function describeSeeds({ points }) {
     : `Every point uses the same ${formatCount(maxCount, "seed")}.`;
 }
 
+const listComparableAxes = (axes) => axes.filter(({ labels }) => labels.length > 1);
+const describeComparison = ({ key, labels }) => `Differences from ${key} = ${labels[0]}`;
+
 /** Returns the metric plots with the controls that assign the keys to roles, which modify the selection. */
-function createMetricSection(sweep, { roles, fixedIndices }) {
-  const { axes } = sweep.manifest;
+function createMetricSection(sweep, selection) {
+  const [{ axes }, { roles, fixedIndices }] = [sweep, selection];
   const [controls, figures] = [createElement("div", { className: "controls" }), createFigureGrid()];
 
   const createSelect = (title, entries, selectedValue, setValue) => {
@@ -173,19 +64,32 @@ function createMetricSection(sweep, { roles, fixedIndices }) {
         fixedIndices[index],
         (value) => (fixedIndices[index] = value),
       );
+    const comparisons = listComparableAxes(axes).map((axis) => [axis.index, describeComparison(axis)]);
     controls.replaceChildren(
+      createSelect(
+        "Show",
+        [[-1, "Means"], ...comparisons],
+        selection.comparedIndex,
+        (index) => (selection.comparedIndex = index),
+      ),
       ...Object.entries(AXIS_ROLES).slice(0, axes.length).map(createRoleSelect),
       ...fixedAxes.map(createValueSelect),
     );
-    const points = sweep.results.points.filter(({ labels }) =>
-      fixedAxes.every((index) => labels[index] === axes[index].labels[fixedIndices[index]]),
+    const points = sweep.points.filter(({ valueIndices }) =>
+      fixedAxes.every((index) => valueIndices[index] === fixedIndices[index]),
     );
-    const layout = { x: axes[roles.x], series: axes[roles.series], panels: axes[roles.panels], points };
+    const layout = {
+      x: axes[roles.x],
+      series: axes[roles.series],
+      panels: axes[roles.panels],
+      compared: axes[selection.comparedIndex],
+      points,
+    };
     figures.replaceChildren(...sweep.metrics.map((_, index) => createMetricFigure(sweep, index, layout)));
   }
 
   drawSection();
-  const note = `Points are means over seeds, and bars are 95% confidence intervals. ${describeSeeds(sweep.results)}`;
+  const note = `Points are means over seeds, and bars are 95% confidence intervals. ${describeSeeds(sweep)} ${DIFFERENCE_NOTE}`;
   return createSection("Metrics", createMutedText(note), controls, figures);
 }
 
@@ -202,16 +106,70 @@ function createMeanTable(sweep) {
     id: "means",
     title: "Means with 95% confidence intervals",
     isWide: true,
-    rows: sweep.results.points,
-    csvRows: sweep.results.points.flatMap((point) =>
-      sweep.metrics.map((_, index) => createMeanRow(sweep, point, index)),
-    ),
+    rows: sweep.points,
+    csvRows: sweep.points.flatMap((point) => sweep.metrics.map((_, index) => createMeanRow(sweep, point, index))),
     columns: [
-      ...defineLabelColumns(sweep.manifest.axes),
+      ...defineLabelColumns(sweep.axes),
       { title: "Runs", getValue: (point) => point.runs.length, isNumeric: true },
       ...sweep.metrics.map(defineMetricColumn),
     ],
   });
+}
+
+function createDifferenceTable(sweep, axis) {
+  const defineMetricColumn = ({ title, unit }, index) => ({
+    title: `${title} (${getDifferenceUnit(unit)})`,
+    getValue: (point) => {
+      const row = createDifferenceRow(sweep, point, index, axis);
+      return row && formatDifference(row);
+    },
+    isNumeric: true,
+  });
+  const points = sweep.points.filter(({ differences }) => differences[axis.index]?.some(Boolean));
+  return createTable({
+    id: `differences-${axis.index}`,
+    title: describeComparison(axis),
+    isWide: true,
+    caption: `${DIFFERENCE_NOTE} *: it excludes zero. **: so does the interval for all seeds, which is in the CSV file.`,
+    rows: points,
+    csvRows: d3
+      .cross(points, sweep.metrics.keys(), (point, index) => createDifferenceRow(sweep, point, index, axis))
+      .filter(Boolean),
+    columns: [...defineLabelColumns(sweep.axes), ...sweep.metrics.map(defineMetricColumn)],
+    placeholder: "No pair of runs has finished.",
+  });
+}
+
+const createRunLink = ({ name }) => createElement("a", { href: `runs/${name}/report.html` }, name);
+
+/** Returns a section with the first violation of each promise in each run, or nothing if there is none. */
+function createViolationSections({ axes }, runs) {
+  const rows = runs.flatMap((run) => run.violations.map((violation) => ({ ...run, ...violation })));
+  if (rows.length === 0) return [];
+  const createCsvRow = ({ labels, seed, name, promise, slot, message }) => ({
+    ...describeLabels(axes, labels),
+    seed,
+    run: name,
+    promise,
+    slot,
+    message,
+  });
+  const table = createTable({
+    id: "violations",
+    title: "First violation of each promise in each run",
+    isWide: true,
+    rows,
+    csvRows: rows.map(createCsvRow),
+    columns: [
+      ...defineLabelColumns(axes),
+      defineTextColumn("Seed", "seed"),
+      { title: "Report", getValue: createRunLink },
+      defineTextColumn("Promise", "promise"),
+      defineNumberColumn("Slot", "slot"),
+      defineTextColumn("Finding", "message"),
+    ],
+  });
+  return [createSection("Violations", createFigureGrid(table))];
 }
 
 function describeRunResult({ exit_status, is_complete, promises }) {
@@ -222,10 +180,10 @@ function describeRunResult({ exit_status, is_complete, promises }) {
   return ["incomplete", hasMissingData ? "? incomplete" : "? invalid timing"];
 }
 
-function createRunTable({ manifest, metrics }, runs) {
+function createRunTable({ axes, metrics }, runs) {
   const createStatus = ([status, text]) => createElement("span", { className: `status ${status}` }, text);
   const createCsvRow = ({ labels, seed, exit_status, promises, values, name, digest }) => ({
-    ...describeLabels(manifest.axes, labels),
+    ...describeLabels(axes, labels),
     seed,
     exit_status,
     ...Object.fromEntries([...promises, ...metrics.map((metric, index) => [metric.name, values[index]])]),
@@ -240,15 +198,15 @@ function createRunTable({ manifest, metrics }, runs) {
     rows: runs,
     csvRows: runs.map(createCsvRow),
     columns: [
-      ...defineLabelColumns(manifest.axes),
+      ...defineLabelColumns(axes),
       defineTextColumn("Seed", "seed"),
       { title: "Promises", getValue: (run) => createStatus(describeRunResult(run)) },
-      { title: "Report", getValue: ({ name }) => createElement("a", { href: `runs/${name}/report.html` }, name) },
+      { title: "Report", getValue: createRunLink },
     ],
   });
 }
 
-function createSweepVerdict(runs, unfinishedCount) {
+function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs) {
   const counts = d3.rollup(
     runs,
     (group) => group.length,
@@ -260,12 +218,18 @@ function createSweepVerdict(runs, unfinishedCount) {
     counts.has("incomplete") &&
       `With unsaved slots, missing data or invalid timing: ${formatNumber(counts.get("incomplete"))} of ${total}.`,
   ];
+  const describeViolatedRun = (run) => [
+    createRunLink(run),
+    ` (${describePoint(axes, run.labels)}, seed ${run.seed}) violates `,
+    `${run.violations.map(({ promise, slot }) => `${promise} in slot ${formatNumber(slot)}`).join(" and ")}.`,
+  ];
+  const namedRuns = runs.filter(({ violations }) => violations.length > 0).slice(0, MAX_VERDICT_RUN_COUNT);
   if (counts.has("violated"))
-    return createVerdict(
-      "violated",
-      `A promise is violated in ${formatNumber(counts.get("violated"))} of ${total}.`,
-      details,
-    );
+    return createVerdict("violated", `A promise is violated in ${formatNumber(counts.get("violated"))} of ${total}.`, [
+      ...namedRuns.map(describeViolatedRun),
+      counts.get("violated") > namedRuns.length && "The table below has the others.",
+      ...details,
+    ]);
   if (details.some(Boolean))
     return createVerdict("incomplete", "No violation was found, but some results are incomplete.", details);
   const describeUnexercised = (name) => {
@@ -280,32 +244,10 @@ function createSweepVerdict(runs, unfinishedCount) {
   );
 }
 
-/** Returns `sweep` with its times in the terms that the page shows. Points may differ in their slot length. */
-function scaleSweepTimes(sweep) {
-  const isTime = (index) => sweep.metrics[index].unit === "ms";
-  const scalePoint = (point) => {
-    const factor = point.runs.length > 0 ? getTimeFactor(point.runs[0].slot_ms) : 1;
-    const scaleValue = (value, index) => (isTime(index) ? scaleTime(value, factor) : value);
-    const scaleEstimate = (estimate, index) =>
-      estimate && {
-        ...estimate,
-        mean: scaleValue(estimate.mean, index),
-        interval: estimate.interval?.map((limit) => scaleValue(limit, index)),
-      };
-    const runs = point.runs.map((run) => ({ ...run, values: run.values.map(scaleValue) }));
-    return { ...point, runs, estimates: point.estimates.map(scaleEstimate) };
-  };
-  return {
-    ...sweep,
-    metrics: sweep.metrics.map((metric, index) => (isTime(index) ? { ...metric, unit: getTimeUnit() } : metric)),
-    results: { ...sweep.results, points: sweep.results.points.map(scalePoint) },
-  };
-}
-
 function showSweepPage(main, recordedSweep, selection = createAxisSelection(recordedSweep.manifest.axes)) {
-  const sweep = scaleSweepTimes(recordedSweep);
-  const { manifest, results } = sweep;
-  const runs = results.points.flatMap(({ labels, runs }) => runs.map((run) => ({ ...run, labels })));
+  const sweep = prepareSweep(recordedSweep);
+  const { manifest, points } = sweep;
+  const runs = points.flatMap(({ labels, runs }) => runs.map((run) => ({ ...run, labels })));
   const facts = [
     `${manifest.engine} engine`,
     ...manifest.axes.map(({ key, labels }) => `${formatCount(labels.length, "value")} of ${key}`),
@@ -316,8 +258,16 @@ function showSweepPage(main, recordedSweep, selection = createAxisSelection(reco
   const control = createTimeScaleControl(slotDurations, () => showSweepPage(main, recordedSweep, selection));
   main.replaceChildren(
     createPageHeader(`Sweep of ${manifest.scenario}`, facts, control),
-    createSweepVerdict(runs, results.unfinished_run_count),
+    createSweepVerdict(sweep, runs),
+    ...createViolationSections(sweep, runs),
     createMetricSection(sweep, selection),
-    createSection("Tables", createFigureGrid(createMeanTable(sweep), createRunTable(sweep, runs))),
+    createSection(
+      "Tables",
+      createFigureGrid(
+        createMeanTable(sweep),
+        listComparableAxes(sweep.axes).map((axis) => createDifferenceTable(sweep, axis)),
+        createRunTable(sweep, runs),
+      ),
+    ),
   );
 }

@@ -8,10 +8,26 @@ let isInRealTerms = false;
 /** Returns the factor by which the page multiplies the protocol times of a run with slots of `slotMs`. */
 const getTimeFactor = (slotMs) => (isInRealTerms ? REAL_SLOT_MS / slotMs : 1);
 const REAL_TERMS_LABEL = "12 s terms";
+/** Marks a varied duration that keeps its value in 12 s terms. */
+const UNSCALED_LABEL = "not scaled";
 /** The unit of a protocol time in a table, or on an axis that has room for it. */
 const getTimeUnit = () => (isInRealTerms ? `ms, ${REAL_TERMS_LABEL}` : "ms");
 /** Rounds to a microsecond, so that a product has no binary remainder. */
 const scaleTime = (time, factor) => (time === null || factor === 1 ? time : Math.round(time * factor * 1000) / 1000);
+
+/** A duration of a scenario, such as `900ms` or `1m 30s`, or a ratio of two, such as `3s/12s`. */
+const DURATION_PATTERN =
+  /(?<![\w.])(?:[\d.]+(?:e[+-]?\d+)? ?(?:(?:[nuµm]|nano|micro|milli)?s(?:ec(?:ond)?s?)?|m(?:in(?:ute)?s?)?|h(?:(?:ou)?rs?)?|d(?:ays?)?)(?![a-z])(?:[ /]+(?=[\d.]))?)+/gi;
+
+/** Multiplies the fixed durations in `text` by `factor`. A ratio follows the slot, so it has no terms of its own. */
+function scaleDurationsInText(text, factor) {
+  const scaleNumber = (number) => String(Number((number * factor).toPrecision(6)));
+  return text.replace(DURATION_PATTERN, (duration) =>
+    factor === 1 || duration.includes("/") ? duration : duration.replace(/[\d.]+(?:e[+-]?\d+)?/gi, scaleNumber),
+  );
+}
+
+const containsDuration = (text) => scaleDurationsInText(text, 2) !== text;
 
 /** Fields that end in `_ms` are protocol times, except those that were measured on the host's clock. */
 const isProtocolTime = (name) => name.endsWith("_ms") && !/host_lateness|wall_/.test(name);

@@ -23,7 +23,9 @@ pub fn write_report(directory: &Path) -> Result<PathBuf> {
     if directory.join(slotsim_sweep::MANIFEST_FILE).exists() {
         let directory = SweepDirectory::open(directory)?;
         let _lock = directory.lock_files()?;
-        return write_sweep_report(&directory, &SweepResults::read(&directory)?);
+        let results = SweepResults::read(&directory)?;
+        slotsim_sweep::write_missing_tables(&directory, &results)?;
+        return write_sweep_report(&directory, &results);
     }
     ensure!(
         directory.join(slotsim_results::MANIFEST_FILE).exists(),

@@ -27,6 +27,8 @@ pub const SCRIPT: &str = concat!(
     include_str!("../page/timeline.js"),
     include_str!("../page/run-figures.js"),
     include_str!("../page/run.js"),
+    include_str!("../page/sweep-data.js"),
+    include_str!("../page/sweep-figure.js"),
     include_str!("../page/sweep.js"),
     include_str!("../page/main.js"),
     "})();\n",

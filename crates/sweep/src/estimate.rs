@@ -61,6 +61,23 @@ impl RateSample {
         100.0 * self.event_count as f64 / self.slot_count as f64
     }
 
+    /// Returns the lower limit, the mean and the upper limit of the percentage, from the slots within the runs alone.
+    /// `samples` must not be empty. The unobserved burst is `burst_factor` times as long as the observed ones.
+    pub(crate) fn estimate_percent(samples: &[RateSample], burst_factor: f64) -> [f64; 3] {
+        let rate = samples.iter().map(RateSample::get_percent).mean() / 100.0;
+        let squared_run_count = (samples.len() as f64).powi(2);
+        // The mean weights every run equally, so runs of unequal length count with their harmonic mean.
+        let slot_count = squared_run_count / samples.iter().map(|sample| 1.0 / sample.slot_count as f64).sum::<f64>();
+        let variance = samples.iter().map(RateSample::get_rate_variance).sum::<f64>() / squared_run_count;
+        let quantile_ratio =
+            get_student_quantile(samples.len() * (BATCH_COUNT - 1)) / Normal::standard().inverse_cdf(UPPER_QUANTILE);
+        // `max` also replaces the NaN of a rate of 0 or 1.
+        let dispersion = (variance * quantile_ratio.powi(2) * slot_count / (rate * (1.0 - rate))).max(1.0);
+        let burst_length = (burst_factor * dispersion).max(MIN_UNOBSERVED_BURST_LENGTH);
+        let low = 1.0 - compute_upper_limit(1.0 - rate, slot_count, dispersion, burst_length);
+        [low, rate, compute_upper_limit(rate, slot_count, dispersion, burst_length)].map(|value| 100.0 * value)
+    }
+
     fn get_rate_variance(&self) -> f64 {
         let rate = self.event_count as f64 / self.slot_count as f64;
         self.dispersion * rate * (1.0 - rate) / self.slot_count as f64
@@ -88,21 +105,21 @@ impl Estimate {
     /// the runs, which alone reflects what a seed fixes for a whole run, such as the topology.
     pub fn from_rates(samples: &[RateSample]) -> Option<Estimate> {
         let percents: Vec<f64> = samples.iter().map(RateSample::get_percent).collect();
+        let estimate = Estimate::from_run_percents(&percents, 0.0..=100.0)?;
+        let [low, _, high] = RateSample::estimate_percent(samples, 1.0);
+        Some(estimate.widen_interval(low, high))
+    }
+
+    /// Returns Student's interval with a margin for runs that are not normal.
+    pub(crate) fn from_run_percents(percents: &[f64], range: RangeInclusive<f64>) -> Option<Estimate> {
         // Student's quantile assumes normal runs. Uniform ones need 1.5 times as much with 2 runs, and 1.33 with 3.
-        let margin_factor = 1.0 + 1.0 / samples.len() as f64;
-        let estimate = Estimate::from_values_with_factor(&percents, 0.0..=100.0, margin_factor)?;
-        let (rate, squared_run_count) = (estimate.mean / 100.0, (samples.len() as f64).powi(2));
-        // The mean weights every run equally, so runs of unequal length count with their harmonic mean.
-        let slot_count = squared_run_count / samples.iter().map(|sample| 1.0 / sample.slot_count as f64).sum::<f64>();
-        let variance = samples.iter().map(RateSample::get_rate_variance).sum::<f64>() / squared_run_count;
-        let quantile_ratio =
-            get_student_quantile(samples.len() * (BATCH_COUNT - 1)) / Normal::standard().inverse_cdf(UPPER_QUANTILE);
-        // `max` also replaces the NaN of a rate of 0 or 1.
-        let dispersion = (variance * quantile_ratio.powi(2) * slot_count / (rate * (1.0 - rate))).max(1.0);
-        let low = 100.0 * (1.0 - compute_upper_limit(1.0 - rate, slot_count, dispersion));
-        let high = 100.0 * compute_upper_limit(rate, slot_count, dispersion);
-        let (student_low, student_high) = estimate.interval.unwrap_or((estimate.mean, estimate.mean));
-        Some(Estimate { interval: Some((low.min(student_low), high.max(student_high))), ..estimate })
+        Estimate::from_values_with_factor(percents, range, 1.0 + 1.0 / percents.len() as f64)
+    }
+
+    /// Returns this estimate with an interval that also contains `low` and `high`.
+    pub(crate) fn widen_interval(self, low: f64, high: f64) -> Estimate {
+        let (previous_low, previous_high) = self.interval.unwrap_or((self.mean, self.mean));
+        Estimate { interval: Some((low.min(previous_low), high.max(previous_high))), ..self }
     }
 }
 
@@ -113,8 +130,8 @@ fn get_student_quantile(degrees_of_freedom: usize) -> f64 {
 
 /// Clopper and Pearson's upper limit, counted in bursts instead of slots. Theirs adds one event to those observed;
 /// this one adds a burst, and takes the beta distribution with the resulting mean and variance.
-fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64) -> f64 {
-    let (event_count, burst_length) = (rate * slot_count, dispersion.max(MIN_UNOBSERVED_BURST_LENGTH));
+fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64, burst_length: f64) -> f64 {
+    let event_count = rate * slot_count;
     let unit = (event_count * dispersion + burst_length.powi(2)) / (event_count + burst_length);
     // The second parameter is 0, and the limit 1, if every slot is an event.
     Beta::new((event_count + burst_length) / unit, (slot_count - event_count) / unit)

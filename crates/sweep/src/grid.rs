@@ -8,7 +8,7 @@ use slotsim_types::Digest;
 use std::path::{Path, PathBuf};
 
 /// The version of `sweep.json` and of the tables.
-pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const FORMAT_VERSION: u32 = 3;
 const MAX_RUN_COUNT: u64 = 100_000;
 
 pub struct GridOptions<'a> {
@@ -96,6 +96,14 @@ impl Manifest {
             point_index / stride % axis.labels.len()
         };
         self.axes.iter().map(get_index).collect()
+    }
+
+    /// Returns the point that has the first value of the axis `axis_index`, and otherwise equals `point_index`. Returns
+    /// `None` if that is `point_index` itself.
+    pub fn get_baseline_index(&self, point_index: usize, axis_index: usize) -> Option<usize> {
+        let stride: usize = self.axes[axis_index + 1..].iter().map(|axis| axis.labels.len()).product();
+        let value_index = self.get_value_indices(point_index)[axis_index];
+        (value_index > 0).then(|| point_index - value_index * stride)
     }
 
     pub fn get_labels(&self, point_index: usize) -> Vec<&str> {
@@ -200,7 +208,11 @@ fn check_keys(options: &GridOptions) -> Result<()> {
             }
         }
         ensure!(earlier_dimensions.iter().all(|other| other.key != *key), "--vary {key} is given twice");
-        ensure!(!is_reserved_column(key), "--vary {key}: `{key}` is the name of a result column; choose another");
+        let varied_keys = options.dimensions.iter().map(|dimension| &*dimension.key);
+        ensure!(
+            !is_reserved_column(key, varied_keys),
+            "--vary {key}: `{key}` is the name of a result column; choose another"
+        );
     }
     Ok(())
 }

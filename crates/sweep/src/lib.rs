@@ -8,6 +8,7 @@
 //! supplies the engine as a [`Runner`]. `docs/sweeps.md` describes the command and the files.
 
 mod array;
+mod difference;
 mod dimension;
 mod directory;
 mod disk_usage;
@@ -15,11 +16,14 @@ mod estimate;
 mod execution;
 mod grid;
 mod metrics;
+mod quantity;
 mod results;
 mod share;
 mod tables;
+mod text;
 
 pub use array::{ArrayLayout, ArrayTask};
+pub use difference::{Difference, RatePair};
 pub use dimension::Dimension;
 pub use directory::{MANIFEST_FILE, SweepDirectory};
 pub use disk_usage::{check_disk_space, estimate_result_bytes, format_bytes};
@@ -27,6 +31,8 @@ pub use estimate::{Estimate, RateSample};
 pub use execution::{Runner, execute_runs};
 pub use grid::{Axis, Grid, GridOptions, Manifest, Run};
 pub use metrics::{METRICS, Metric};
-pub use results::{PointResult, RunResult, SweepResults, combine_exit_statuses};
+pub use quantity::{AxisType, Unit};
+pub use results::{PointResult, RunResult, SweepResults, Violation, combine_exit_statuses};
 pub use share::Share;
-pub use tables::write_tables;
+pub use tables::{write_missing_tables, write_tables};
+pub use text::{describe_exit_status, format_results, format_violations};

@@ -1,6 +1,7 @@
 //! The figures that a sweep takes from each run.
 
-use crate::{Estimate, RateSample};
+use crate::{Difference, Estimate, RatePair, RateSample};
+use fixedbitset::FixedBitSet;
 use serde::Serialize;
 use slotsim_results::{Percentiles, Reason, RowOutcome, SlotRow, SlotSet, Summary, compute_percentiles};
 use std::ops::RangeInclusive;
@@ -41,14 +42,49 @@ impl Sample {
     }
 }
 
+/// A run's [`Sample`], with what pairing it with another run needs.
+pub(crate) struct Measurement {
+    pub sample: Sample,
+    /// Which slots are events; `None` for a figure, or if the run does not list them all.
+    events: Option<FixedBitSet>,
+}
+
+/// One seed's contribution to the difference of a metric.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PairSample {
+    Rate(RatePair),
+    Figure(f64),
+}
+
+impl Measurement {
+    fn from_rate(rate: RateSample, listed_events: &[bool]) -> Measurement {
+        let mut events = FixedBitSet::with_capacity(listed_events.len());
+        events.extend((0..listed_events.len()).filter(|&index| listed_events[index]));
+        let is_complete = (events.len() as u64, events.count_ones(..) as u64) == (rate.slot_count, rate.event_count);
+        Measurement { sample: Sample::Rate(rate), events: is_complete.then_some(events) }
+    }
+
+    /// Rates whose slots cannot be matched keep their common events, which only widens the interval.
+    pub fn subtract_baseline(&self, baseline: &Measurement) -> PairSample {
+        let (Sample::Rate(added), Sample::Rate(removed)) = (self.sample, baseline.sample) else {
+            return PairSample::Figure(self.sample.get_value() - baseline.sample.get_value());
+        };
+        let match_slots = || RatePair::from_events(self.events.as_ref()?, baseline.events.as_ref()?);
+        PairSample::Rate(match_slots().unwrap_or(RatePair { added, removed }))
+    }
+}
+
 impl Metric {
-    pub(crate) fn measure_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
+    pub(crate) fn measure_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
         match self.source {
             Source::Rows(classify_row) => {
-                RateSample::from_events(&rows.iter().filter_map(classify_row).collect::<Vec<_>>()).map(Sample::Rate)
+                let events: Vec<_> = rows.iter().filter_map(classify_row).collect();
+                Some(Measurement::from_rate(RateSample::from_events(&events)?, &events))
             }
-            Source::Slots(get_slots) => measure_slot_set(get_slots(summary), summary.slot_count).map(Sample::Rate),
-            Source::Figure(compute_value, _) => compute_value(summary).map(Sample::Figure),
+            Source::Slots(get_slots) => measure_slot_set(get_slots(summary), summary.slot_count),
+            Source::Figure(compute_value, _) => {
+                Some(Measurement { sample: Sample::Figure(compute_value(summary)?), events: None })
+            }
         }
     }
 
@@ -61,9 +97,21 @@ impl Metric {
     }
 }
 
+/// `samples` are of one metric, and so all rates or all figures.
+pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> {
+    let (mut rates, mut figures) = (Vec::new(), Vec::new());
+    for &sample in samples {
+        match sample {
+            PairSample::Rate(pair) => rates.push(pair),
+            PairSample::Figure(value) => figures.push(value),
+        }
+    }
+    Difference::from_rates(&rates).or_else(|| Difference::from_values(&figures))
+}
+
 /// A set lists only its first ranges, so the slots up to the last of those give the dispersion. Its members after
 /// `slot_count`, among the extra slots, do not count.
-fn measure_slot_set(slots: &SlotSet, slot_count: u64) -> Option<RateSample> {
+fn measure_slot_set(slots: &SlotSet, slot_count: u64) -> Option<Measurement> {
     let is_cut = slots.range_count > slots.ranges.len() as u64;
     let listed_slot_count = slots.ranges.last().filter(|_| is_cut).map_or(slot_count, |range| range.1.min(slot_count));
     let mut events = vec![false; listed_slot_count as usize];
@@ -73,7 +121,7 @@ fn measure_slot_set(slots: &SlotSet, slot_count: u64) -> Option<RateSample> {
     let excess_count =
         slots.last_range.map_or(0, |(first, last)| last.saturating_sub(slot_count.max(first.max(1) - 1)));
     let event_count = (slots.slot_count - excess_count).min(slot_count);
-    Some(RateSample { event_count, slot_count, ..RateSample::from_events(&events)? })
+    Some(Measurement::from_rate(RateSample { event_count, slot_count, ..RateSample::from_events(&events)? }, &events))
 }
 
 /// Defines a figure that is never negative.

@@ -1,16 +1,19 @@
-//! The metrics of the finished runs, and their means over seeds.
+//! The metrics of the finished runs, and their means and paired differences over seeds.
 
-use crate::{Estimate, METRICS, Run, SweepDirectory, metrics::Sample};
+use crate::metrics::{Measurement, PairSample, Sample, estimate_difference};
+use crate::{AxisType, Difference, Estimate, METRICS, Run, SweepDirectory};
 use anyhow::Result;
 use serde::{Serialize, Serializer};
-use slotsim_results::{PromiseStatus, RunDirectory};
+use slotsim_results::{Finding, PromiseStatus, RunDirectory, Summary};
 use slotsim_types::Digest;
 
 const EXIT_VIOLATED: u8 = 1;
-const EXIT_INCOMPLETE: u8 = 3;
+pub(crate) const EXIT_INCOMPLETE: u8 = 3;
 
 #[derive(Debug, Serialize)]
 pub struct SweepResults {
+    /// For each varied key.
+    pub axis_types: Vec<AxisType>,
     /// In the order of the grid.
     pub points: Vec<PointResult>,
     pub unfinished_run_count: usize,
@@ -20,10 +23,51 @@ pub struct SweepResults {
 pub struct PointResult {
     /// The value of each varied key.
     pub labels: Vec<String>,
+    /// Each label in the unit of its [`AxisType`]; `None` if it has no unit, or if no run has finished.
+    pub quantities: Vec<Option<f64>>,
     /// The finished runs, by seed.
     pub runs: Vec<RunResult>,
     /// For each of [`METRICS`]; `None` if no run has a value.
     pub estimates: Vec<Option<Estimate>>,
+    /// For each varied key, the difference in each of [`METRICS`] from the point with that key's first value; `None` if
+    /// this point has the first value.
+    pub differences: Vec<Option<Vec<Option<Difference>>>>,
+}
+
+/// The first violation of one promise in a run.
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    pub promise: &'static str,
+    #[serde(flatten)]
+    pub finding: Finding,
+}
+
+pub(crate) fn list_violations(summary: &Summary) -> Vec<Violation> {
+    let promises = summary.promises.iter();
+    promises
+        .filter_map(|(promise, result)| Some(Violation { promise, finding: result.first_violation.clone()? }))
+        .collect()
+}
+
+/// The pairs of runs of a point and its baseline along one varied key.
+struct Comparison {
+    baseline_index: usize,
+    /// For each of [`METRICS`], a sample of each seed at which both points have a value.
+    samples: Vec<Vec<PairSample>>,
+}
+
+impl Comparison {
+    fn add_seed(&mut self, measurements: &[Option<Measurement>], baselines: &[Option<Measurement>]) {
+        for (samples, pair) in self.samples.iter_mut().zip(measurements.iter().zip(baselines)) {
+            if let (Some(measurement), Some(baseline)) = pair {
+                samples.push(measurement.subtract_baseline(baseline));
+            }
+        }
+    }
+
+    fn estimate_differences(self) -> Vec<Option<Difference>> {
+        self.samples.iter().map(|samples| estimate_difference(samples)).collect()
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -37,6 +81,7 @@ pub struct RunResult {
     pub slot_ms: f64,
     pub promises: Vec<(&'static str, PromiseStatus)>,
     pub unexercised_promises: Vec<&'static str>,
+    pub violations: Vec<Violation>,
     /// For each of [`METRICS`].
     pub values: Vec<Option<f64>>,
     pub digest: Digest,
@@ -51,25 +96,49 @@ fn serialize_as_text<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok,
 impl SweepResults {
     pub fn read(directory: &SweepDirectory) -> Result<SweepResults> {
         let manifest = directory.get_manifest();
-        let mut point_runs: Vec<Vec<RunResult>> = (0..manifest.get_point_count()).map(|_| Vec::new()).collect();
+        let point_count = manifest.get_point_count();
+        let create_comparison = |point_index, axis_index| {
+            let baseline_index = manifest.get_baseline_index(point_index, axis_index)?;
+            Some(Comparison { baseline_index, samples: vec![Vec::new(); METRICS.len()] })
+        };
+        let list_comparisons =
+            |point_index| (0..manifest.axes.len()).map(|index| create_comparison(point_index, index)).collect();
+        let mut points: Vec<(Vec<RunResult>, Vec<Option<Comparison>>)> =
+            (0..point_count).map(|point_index| (Vec::new(), list_comparisons(point_index))).collect();
         let mut unfinished_run_count = 0;
-        for run in manifest.list_runs() {
-            match directory.open_finished_run(run)? {
-                Some(directory) => point_runs[run.point_index].push(RunResult::read(run, &directory)?),
-                None => unfinished_run_count += 1,
+        for seed_runs in manifest.list_runs().chunks(point_count) {
+            // By point, and empty for an unfinished run. Only one seed's events are in memory at a time.
+            let mut seed_measurements: Vec<Vec<Option<Measurement>>> = Vec::new();
+            for (&run, (runs, comparisons)) in seed_runs.iter().zip(&mut points) {
+                let Some(directory) = directory.open_finished_run(run)? else {
+                    unfinished_run_count += 1;
+                    seed_measurements.push(Vec::new());
+                    continue;
+                };
+                let (result, measurements) = RunResult::read(run, &directory)?;
+                for comparison in comparisons.iter_mut().flatten() {
+                    comparison.add_seed(&measurements, &seed_measurements[comparison.baseline_index]);
+                }
+                runs.push(result);
+                seed_measurements.push(measurements);
             }
         }
-        let create_point = |(point_index, runs): (usize, Vec<RunResult>)| PointResult {
-            labels: manifest.get_labels(point_index).into_iter().map(String::from).collect(),
-            estimates: (METRICS.iter().enumerate())
-                .map(|(index, metric)| metric.estimate_mean(runs.iter().filter_map(|run| run.samples[index])))
-                .collect(),
-            runs,
-        };
-        Ok(SweepResults {
-            points: point_runs.into_iter().enumerate().map(create_point).collect(),
-            unfinished_run_count,
-        })
+        let axis_types: Vec<_> = manifest.axes.iter().map(AxisType::from_axis).collect();
+        let points = points.into_iter().enumerate().map(|(point_index, (runs, comparisons))| {
+            let labels = manifest.get_labels(point_index);
+            PointResult {
+                quantities: (axis_types.iter().zip(&labels))
+                    .map(|(axis_type, label)| axis_type.unit?.parse_value(label, runs.first()?.slot_ms))
+                    .collect(),
+                labels: labels.into_iter().map(String::from).collect(),
+                estimates: (METRICS.iter().enumerate())
+                    .map(|(index, metric)| metric.estimate_mean(runs.iter().filter_map(|run| run.samples[index])))
+                    .collect(),
+                differences: comparisons.into_iter().map(|entry| entry.map(Comparison::estimate_differences)).collect(),
+                runs,
+            }
+        });
+        Ok(SweepResults { points: points.collect(), axis_types, unfinished_run_count })
     }
 }
 
@@ -80,7 +149,7 @@ pub fn combine_exit_statuses(statuses: impl IntoIterator<Item = Option<u8>>) -> 
 }
 
 impl RunResult {
-    fn read(run: Run, directory: &RunDirectory) -> Result<RunResult> {
+    fn read(run: Run, directory: &RunDirectory) -> Result<(RunResult, Vec<Option<Measurement>>)> {
         let (summary, rows) = (directory.read_summary()?, directory.read_rows()?);
         anyhow::ensure!(
             rows.len() as u64 == summary.slot_count,
@@ -89,8 +158,9 @@ impl RunResult {
             rows.len(),
             summary.slot_count
         );
-        let samples: Vec<_> = METRICS.iter().map(|metric| metric.measure_run(&summary, &rows)).collect();
-        Ok(RunResult {
+        let measurements: Vec<_> = METRICS.iter().map(|metric| metric.measure_run(&summary, &rows)).collect();
+        let samples: Vec<_> = measurements.iter().map(|measurement| Some(measurement.as_ref()?.sample)).collect();
+        let result = RunResult {
             name: run.get_name(),
             seed: run.seed,
             exit_status: summary.get_exit_status(),
@@ -100,10 +170,12 @@ impl RunResult {
             unexercised_promises: (summary.promises.iter())
                 .filter_map(|(name, promise)| (!promise.is_exercised).then_some(name))
                 .collect(),
+            violations: list_violations(&summary),
             values: samples.iter().map(|sample| sample.map(Sample::get_value)).collect(),
             digest: summary.digest,
             samples,
-        })
+        };
+        Ok((result, measurements))
     }
 }
 

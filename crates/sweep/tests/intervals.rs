@@ -1,7 +1,8 @@
 //! The coverage of the 95% intervals, on seeded series whose true rate is known. `--nocapture` prints the figures.
 
+use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use slotsim_sweep::{Estimate, RateSample};
+use slotsim_sweep::{Difference, Estimate, RatePair, RateSample};
 
 const TRIAL_COUNT: usize = 1000;
 /// 95%, less two standard errors of a share of `TRIAL_COUNT` trials.
@@ -24,7 +25,18 @@ impl Process {
     }
 
     fn draw_sample(&self, random: &mut StdRng) -> RateSample {
-        let rate = self.rate * (1.0 + self.seed_spread * random.random_range(-1.0..1.0));
+        RateSample::from_events(&self.draw_events(self.draw_rate(random), random)).unwrap()
+    }
+
+    /// Returns the rate of one seed.
+    fn draw_rate(&self, random: &mut StdRng) -> f64 {
+        self.rate * (1.0 + self.seed_spread * random.random_range(-1.0..1.0))
+    }
+
+    fn draw_events(&self, rate: f64, random: &mut StdRng) -> Vec<bool> {
+        if rate == 0.0 {
+            return vec![false; self.slot_count];
+        }
         let end_probability = self.mean_burst_length.map_or(1.0 - rate, f64::recip);
         let start_probability = end_probability * rate / (1.0 - rate);
         let (mut events, mut is_event) = (Vec::new(), random.random_bool(rate));
@@ -34,7 +46,7 @@ impl Process {
             events.resize(self.slot_count.min(events.len() + length), is_event);
             is_event = !is_event;
         }
-        RateSample::from_events(&events).unwrap()
+        events
     }
 }
 
@@ -127,4 +139,118 @@ fn other_metrics_use_student_quantile_within_their_range() {
     assert_eq!(narrow.to_string(), "0.0000 [0.0000, 0.0012]");
     let rare = Estimate { run_count: 1, mean: 0.002, interval: Some((0.000_05, 0.3)) };
     assert_eq!(rare.to_string(), "0.0020 [0.0001, 0.3000]");
+}
+
+/// Two runs with one seed. Each has the `common` events, and its own.
+#[derive(Clone, Copy, Debug)]
+struct PairedProcess {
+    common_rate: f64,
+    added: Process,
+    removed: Process,
+}
+
+const PAIR_SLOT_COUNT: usize = 2000;
+
+impl PairedProcess {
+    /// `added` and `removed` are a rate and a mean burst length.
+    fn new(
+        common_rate: f64,
+        added: (f64, Option<f64>),
+        removed: (f64, Option<f64>),
+        seed_spread: f64,
+    ) -> PairedProcess {
+        let [added, removed] = [added, removed]
+            .map(|(rate, length)| Process { seed_spread, ..Process::new(PAIR_SLOT_COUNT, rate, length) });
+        PairedProcess { common_rate, added, removed }
+    }
+
+    /// Returns the runs of one seed, and that seed's expected difference in percentage points.
+    fn draw_pair(&self, random: &mut StdRng) -> (RatePair, f64) {
+        let common_events =
+            Process::new(PAIR_SLOT_COUNT, self.common_rate, Some(25.0)).draw_events(self.common_rate, random);
+        let [(events, rate), (baseline_events, baseline_rate)] = [self.added, self.removed].map(|process| {
+            let rate = process.draw_rate(random);
+            let own_events = process.draw_events(rate, random);
+            (create_events(|slot| common_events[slot] || own_events[slot]), rate)
+        });
+        let expected = 100.0 * (1.0 - self.common_rate) * (rate - baseline_rate);
+        (RatePair::from_events(&events, &baseline_events).unwrap(), expected)
+    }
+}
+
+fn create_events(is_event: impl Fn(usize) -> bool) -> FixedBitSet {
+    let mut events = FixedBitSet::with_capacity(PAIR_SLOT_COUNT);
+    events.extend((0..PAIR_SLOT_COUNT).filter(|&slot| is_event(slot)));
+    events
+}
+
+/// Asserts the coverage of the difference on the drawn seeds, and of that over all seeds.
+fn assert_difference_coverage(process: PairedProcess, seed_count: usize) {
+    let all_seeds_expected = 100.0 * (1.0 - process.common_rate) * (process.added.rate - process.removed.rate);
+    let (mut random, mut counts) = (StdRng::seed_from_u64(1), [0; 4]);
+    for _ in 0..TRIAL_COUNT {
+        let (pairs, expected_values): (Vec<_>, Vec<f64>) =
+            (0..seed_count).map(|_| process.draw_pair(&mut random)).unzip();
+        let Difference { estimate, all_seeds_interval, .. } = Difference::from_rates(&pairs).unwrap();
+        assert_eq!((estimate.interval.is_some(), all_seeds_interval.is_some()), (true, seed_count > 1));
+        let checks = [
+            (estimate.interval, expected_values.iter().sum::<f64>() / seed_count as f64),
+            (all_seeds_interval, all_seeds_expected),
+            (estimate.interval, 0.0),
+            (all_seeds_interval, 0.0),
+        ];
+        for (count, (interval, value)) in counts.iter_mut().zip(checks) {
+            *count += usize::from(interval.is_none_or(|(low, high)| (low..=high).contains(&value)));
+        }
+    }
+    let shares = counts.map(|count| count as f64 / TRIAL_COUNT as f64);
+    let (coverages, zero_shares) = shares.split_at(2);
+    let line = format!("{process:?}, {seed_count} seeds: coverage {coverages:.3?}, containing zero {zero_shares:.3?}");
+    println!("{line}");
+    assert!(coverages.iter().all(|&coverage| coverage >= MIN_COVERAGE), "{line}");
+}
+
+#[test]
+fn covers_a_paired_difference() {
+    for (common_rate, added, removed) in [
+        (0.0, (0.000_3, None), (0.0, None)),
+        (0.05, (0.007, Some(2.0)), (0.0, None)),
+        (0.3, (0.02, None), (0.01, None)),
+        (0.0, (0.5, None), (0.5, None)),
+        (0.0, (0.999, None), (0.001, None)),
+        (0.05, (0.003, None), (0.003, Some(8.0))),
+        (0.05, (0.01, None), (0.01, Some(8.0))),
+        (0.0, (0.01, Some(8.0)), (0.0, None)),
+        (0.1, (0.05, Some(8.0)), (0.02, Some(8.0))),
+        (0.0, (0.4, Some(25.0)), (0.2, Some(25.0))),
+    ] {
+        for seed_count in [1, 3] {
+            let process = PairedProcess::new(common_rate, added, removed, 0.0);
+            assert_difference_coverage(process, seed_count);
+        }
+    }
+}
+
+#[test]
+fn all_seeds_interval_covers_a_difference_that_depends_on_the_seed() {
+    for (added_rate, removed_rate) in [(0.007, 0.0), (0.2, 0.0), (0.2, 0.2)] {
+        for seed_count in [2, 3, 10] {
+            let process = PairedProcess::new(0.05, (added_rate, Some(2.0)), (removed_rate, None), 0.5);
+            assert_difference_coverage(process, seed_count);
+        }
+    }
+}
+
+#[test]
+fn common_events_do_not_widen_a_difference() {
+    let estimate_difference = |common_count: usize| {
+        let events = create_events(|slot| slot < common_count || (slot >= 1000 && slot % 50 == 0));
+        let pair = RatePair::from_events(&events, &create_events(|slot| slot < common_count)).unwrap();
+        Difference::from_rates(&[pair; 3]).unwrap()
+    };
+    let difference = estimate_difference(500);
+    assert_eq!(difference, estimate_difference(0));
+    assert_eq!((difference.estimate.mean, difference.higher_count, difference.lower_count), (1.0, 3, 0));
+    assert_eq!(difference.count_significant_intervals(), 2);
+    assert_eq!(Difference::from_values(&[-8.0, -10.0, -12.0]).unwrap().estimate.to_string(), "-10.00 [-14.97, -5.03]");
 }

@@ -152,8 +152,8 @@ fn refuses_a_different_grid_and_a_foreign_directory() {
         let message = open_directory(grid).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
     }
-    fs::write(output.path().join("sweep.json"), r#"{"format_version": 3}"#).unwrap();
-    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 3"));
+    fs::write(output.path().join("sweep.json"), r#"{"format_version": 4}"#).unwrap();
+    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 4"));
 }
 
 #[test]
@@ -196,6 +196,7 @@ fn validates_every_point() {
         (&[COSTS, "mode=fast(prover.cost=1ms)"], 1, "both set `prover.cost`"),
         (&["mode=a()", "mode=b()"], 1, "given twice"),
         (&["metric=a(),b()"], 1, "name of a result column"),
+        (&["prover.cost_unit=a()", COSTS], 1, "name of a result column"),
         (&[COSTS], u64::MAX, "expected 1 to 100000"),
     ] {
         let message = format!("{:#}", create_grid(dimensions, &[], seed_count).err().unwrap());
@@ -213,4 +214,53 @@ fn escapes_formulas_in_csv_but_not_in_parquet() {
     let reader = SerializedFileReader::try_from(&*output.path().join("runs.parquet")).unwrap();
     let first_row = reader.into_iter().next().unwrap().unwrap().to_string();
     assert!(first_row.starts_with(r#"{@name: "=1+1", builders.count: 2, seed: 5,"#), "{first_row}");
+}
+
+#[test]
+fn varied_quantities_are_numbers_in_parquet() {
+    let output = tempfile::tempdir().unwrap();
+    let grid = create_grid(&["prover.cost=10s,7s,25%", "payload.size=50kB"], &["timing.slot=2s"], 1).unwrap();
+    execute_sweep(&grid, output.path(), VirtualRunner::default());
+    assert_eq!(write_and_read_table(output.path(), "runs.csv")[0]["prover.cost"], "10s");
+    for (name, first_cost) in [("runs", "10000.0"), ("means", "10000.0"), ("differences", "7000.0")] {
+        let reader = SerializedFileReader::try_from(&*output.path().join(format!("{name}.parquet"))).unwrap();
+        let rows: Vec<_> = reader.into_iter().map(|row| row.unwrap().to_string()).collect();
+        assert!(rows[0].starts_with(&format!("{{prover.cost: {first_cost}, payload.size: 50000.0,")), "{}", rows[0]);
+        let labels =
+            r#"prover.cost_label: "25%", prover.cost_unit: "ms", payload.size_label: "50kB", payload.size_unit: "B"}"#;
+        let last_row = rows.last().unwrap();
+        assert!(last_row.starts_with("{prover.cost: 500.0,") && last_row.ends_with(labels), "{last_row}");
+    }
+}
+
+#[test]
+fn differences_pair_each_point_with_the_first_value_of_each_key() {
+    let output = tempfile::tempdir().unwrap();
+    execute_sweep(
+        &create_grid(&[COSTS, "builders.count=2,3,4"], &[], 2).unwrap(),
+        output.path(),
+        VirtualRunner::default(),
+    );
+    fs::remove_dir_all(output.path().join("runs/point-002-seed-5")).unwrap();
+    let differences = write_and_read_table(output.path(), "differences.csv");
+    let columns =
+        ["prover.cost", "builders.count", "compared_key", "baseline_label", "run_count", "mean", "higher_count"];
+    let noop_rows = differences.iter().filter(|row| row["metric"] == "noop_percent");
+    assert_eq!(
+        noop_rows.map(|row| columns.map(|column| &*row[column]).join(" ")).collect::<Vec<_>>(),
+        [
+            "100ms 3 builders.count 2 2 0 0",
+            "100ms 4 builders.count 2 1 0 0",
+            "2s 2 prover.cost 100ms 2 100 2",
+            "2s 3 prover.cost 100ms 2 100 2",
+            "2s 3 builders.count 2 2 0 0",
+            "2s 4 prover.cost 100ms 1 100 1",
+            "2s 4 builders.count 2 2 0 0",
+        ]
+    );
+    // Only seed 6 has both runs.
+    let (runs, metric) = (write_and_read_table(output.path(), "runs.csv"), "kilobytes_per_node_slot");
+    let read_value = |name: &str| runs.iter().find(|row| row["run"] == name).unwrap()[metric].parse::<f64>().unwrap();
+    let row = differences.iter().find(|row| row["metric"] == metric && row["builders.count"] == "4").unwrap();
+    assert_eq!(row["mean"].parse(), Ok(read_value("point-002-seed-6") - read_value("point-000-seed-6")));
 }

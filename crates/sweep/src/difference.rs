@@ -1,0 +1,94 @@
+//! Paired differences between two points, with their 95% confidence intervals. `journal/paired-differences.md`
+//! compares the methods.
+
+use crate::{Estimate, RateSample};
+use fixedbitset::FixedBitSet;
+use serde::Serialize;
+
+/// A few bursts often underestimate the burst length. In a mean's interval Student's makes up for that; here this does.
+const UNOBSERVED_BURST_FACTOR: f64 = 2.0;
+
+/// The mean over seeds of a metric at one point minus that at its baseline.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Difference {
+    /// `run_count` is the number of pairs. The interval of a rate holds for the networks that their seeds drew.
+    #[serde(flatten)]
+    pub estimate: Estimate,
+    /// The interval that also allows for the variation between the networks of different seeds; `None` with one pair.
+    pub all_seeds_interval: Option<(f64, f64)>,
+    /// The number of pairs whose difference is positive.
+    pub higher_count: usize,
+    /// The number of pairs whose difference is negative.
+    pub lower_count: usize,
+}
+
+/// Two rates whose difference is that of a run and its baseline with the same seed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RatePair {
+    pub added: RateSample,
+    pub removed: RateSample,
+}
+
+impl RatePair {
+    /// Leaves out the events that both runs have in the same slot, and so their variance. Returns `None` unless
+    /// `events` and `baseline_events` have the same, positive length.
+    pub fn from_events(events: &FixedBitSet, baseline_events: &FixedBitSet) -> Option<RatePair> {
+        let sample_excess = |included: &FixedBitSet, excluded: &FixedBitSet| {
+            let is_excess = |index| included.contains(index) && !excluded.contains(index);
+            RateSample::from_events(&(0..included.len()).map(is_excess).collect::<Vec<_>>())
+        };
+        if events.len() != baseline_events.len() {
+            return None;
+        }
+        Some(RatePair {
+            added: sample_excess(events, baseline_events)?,
+            removed: sample_excess(baseline_events, events)?,
+        })
+    }
+
+    pub fn get_percentage_points(&self) -> f64 {
+        self.added.get_percent() - self.removed.get_percent()
+    }
+}
+
+impl Difference {
+    /// `differences` has one value for each seed. Both intervals are Student's.
+    pub fn from_values(differences: &[f64]) -> Option<Difference> {
+        let estimate = Estimate::from_values(differences, f64::NEG_INFINITY..=f64::INFINITY)?;
+        Some(Difference {
+            estimate,
+            all_seeds_interval: estimate.interval,
+            higher_count: differences.iter().filter(|&&value| value > 0.0).count(),
+            lower_count: differences.iter().filter(|&&value| value < 0.0).count(),
+        })
+    }
+
+    /// Returns percentage points. `pairs` has one entry for each seed.
+    ///
+    /// The intervals of the added and of the removed events are combined by the method of variance estimates recovery.
+    pub fn from_rates(pairs: &[RatePair]) -> Option<Difference> {
+        let differences: Vec<f64> = pairs.iter().map(RatePair::get_percentage_points).collect();
+        let seed_estimate = Estimate::from_run_percents(&differences, -100.0..=100.0)?;
+        let (added, removed): (Vec<_>, Vec<_>) = pairs.iter().map(|pair| (pair.added, pair.removed)).unzip();
+        let [added_low, added, added_high] = RateSample::estimate_percent(&added, UNOBSERVED_BURST_FACTOR);
+        let [removed_low, removed, removed_high] = RateSample::estimate_percent(&removed, UNOBSERVED_BURST_FACTOR);
+        // No slot is both added and removed, so the rates correlate like two cells of a multinomial distribution.
+        // `min` also replaces the NaN of the rates 0 and 100.
+        let correlation = -(added * removed / ((100.0 - added) * (100.0 - removed))).sqrt().min(1.0);
+        let combine_margins =
+            |first: f64, second: f64| (first.powi(2) + second.powi(2) - 2.0 * correlation * first * second).sqrt();
+        let low = (seed_estimate.mean - combine_margins(added - added_low, removed_high - removed)).max(-100.0);
+        let high = (seed_estimate.mean + combine_margins(added_high - added, removed - removed_low)).min(100.0);
+        Some(Difference {
+            estimate: Estimate { interval: Some((low, high)), ..seed_estimate },
+            all_seeds_interval: seed_estimate.widen_interval(low, high).interval.filter(|_| pairs.len() > 1),
+            ..Difference::from_values(&differences)?
+        })
+    }
+
+    /// Returns how many of the two intervals exclude zero.
+    pub fn count_significant_intervals(&self) -> usize {
+        let intervals = [self.estimate.interval, self.all_seeds_interval].into_iter().flatten();
+        intervals.filter(|&(low, high)| low > 0.0 || high < 0.0).count()
+    }
+}

@@ -1,0 +1,102 @@
+//! The results of a sweep as text for a terminal.
+
+use crate::results::{EXIT_INCOMPLETE, list_violations};
+use crate::{Difference, METRICS, Manifest, Run, RunResult, SweepDirectory, SweepResults, combine_exit_statuses};
+use anyhow::Result;
+
+/// The first metrics, which are printed for each point.
+const PRINTED_METRIC_COUNT: usize = 5;
+const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
+
+/// Returns tables of the means of the main metrics, and of their differences along each varied key.
+pub fn format_results(manifest: &Manifest, results: &SweepResults) -> String {
+    let keys = manifest.axes.iter().map(|axis| axis.key.clone());
+    let metric_names = METRICS[..PRINTED_METRIC_COUNT].iter().map(|metric| metric.name.trim_end_matches("_percent"));
+    let header = keys.clone().chain(metric_names.clone().map(|name| format!("{name} %"))).chain(["promises".into()]);
+    let mut lines: Vec<Vec<String>> = vec![header.collect()];
+    for point in &results.points {
+        let estimates = point.estimates[..PRINTED_METRIC_COUNT].iter();
+        let cells = estimates.map(|estimate| estimate.map_or("-".into(), |estimate| estimate.to_string()));
+        lines.push(point.labels.iter().cloned().chain(cells).chain([describe_promises(&point.runs)]).collect());
+    }
+    let mut text = format!("Means, with 95% confidence intervals:\n{}", align_columns(&lines));
+    for (axis_index, axis) in manifest.axes.iter().enumerate().filter(|(_, axis)| axis.labels.len() > 1) {
+        let mut lines: Vec<Vec<String>> = vec![keys.clone().chain(metric_names.clone().map(String::from)).collect()];
+        for point in &results.points {
+            if let Some(differences) = &point.differences[axis_index] {
+                let cells = differences[..PRINTED_METRIC_COUNT].iter().copied().map(format_difference);
+                lines.push(point.labels.iter().cloned().chain(cells).collect());
+            }
+        }
+        let (key, baseline, table) = (&axis.key, &axis.labels[0], align_columns(&lines));
+        text += &format!("\nPaired differences from {key}={baseline}, in percentage points:\n{table}");
+    }
+    if results.points.len() > 1 {
+        text += "\n*  The 95% interval excludes zero. It holds for the networks that these seeds drew.\n\
+            ** So does the interval for all seeds, which is in differences.csv and may need more --seeds.\n";
+    }
+    text
+}
+
+fn format_difference(difference: Option<Difference>) -> String {
+    let Some(difference) = difference else { return "-".into() };
+    let sign = if difference.estimate.mean > 0.0 { "+" } else { "" };
+    format!("{sign}{}{}", difference.estimate, "*".repeat(difference.count_significant_intervals()))
+}
+
+fn align_columns(lines: &[Vec<String>]) -> String {
+    let get_width = |index: usize| lines.iter().map(|cells| cells[index].chars().count()).max().unwrap_or(0);
+    let widths: Vec<usize> = (0..lines[0].len()).map(get_width).collect();
+    let format_line = |cells: &Vec<String>| {
+        let line: String = cells.iter().zip(&widths).map(|(cell, width)| format!("{cell:<width$}  ")).collect();
+        format!("{}\n", line.trim_end())
+    };
+    lines.iter().map(format_line).collect()
+}
+
+/// Returns the verdict of the runs of one point, with the promises that none of them exercised.
+fn describe_promises(runs: &[RunResult]) -> String {
+    let status = combine_exit_statuses(runs.iter().map(|run| Some(run.exit_status)));
+    let mut names = runs.first().map_or(Vec::new(), |run| run.unexercised_promises.clone());
+    names.retain(|name| runs.iter().all(|run| run.unexercised_promises.contains(name)));
+    let matching_count = runs.iter().filter(|run| run.exit_status == status).count();
+    match status {
+        0 if names.is_empty() => "hold".into(),
+        0 => format!("hold; not exercised: {}", names.join(", ")),
+        _ => format!("{} in {matching_count} of {}", describe_exit_status(status), runs.len()),
+    }
+}
+
+/// Completes the phrase "promises ...".
+pub fn describe_exit_status(status: u8) -> &'static str {
+    match status {
+        0 => "hold",
+        EXIT_INCOMPLETE => "incomplete",
+        _ => "VIOLATED",
+    }
+}
+
+/// Returns the first violation of each promise in the finished ones of `runs`, with the run's point, seed and path.
+/// The text is empty if there is none.
+pub fn format_violations(directory: &SweepDirectory, runs: &[Run]) -> Result<String> {
+    let mut entries = Vec::new();
+    for &run in runs {
+        let Some(run_directory) = directory.open_finished_run(run)? else { continue };
+        for violation in list_violations(&run_directory.read_summary()?) {
+            entries.push(format!(
+                "Violation of {} with {}, seed {}\n  slot {}: {}\n  run  {}\n",
+                violation.promise,
+                directory.get_manifest().describe_point(run.point_index),
+                run.seed,
+                violation.finding.slot,
+                violation.finding.message,
+                run_directory.get_path().display()
+            ));
+        }
+    }
+    if entries.len() > MAX_PRINTED_VIOLATION_COUNT {
+        let omitted_count = entries.split_off(MAX_PRINTED_VIOLATION_COUNT).len();
+        entries.push(format!("Further violations: {omitted_count}. The sweep's report lists every run.\n"));
+    }
+    Ok(entries.concat())
+}
