@@ -5,8 +5,9 @@
 
 use bytes::Bytes;
 use slotsim_types::{
-    Account, Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment, NodeId,
-    Payload, PayloadId, Signature, SigningDomain, Slot, Statement, StatementKind, Transfer, View, mix_bits,
+    Account, Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment,
+    MIN_SNAPSHOT_PAGE_COUNT, NodeId, Payload, PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement,
+    StatementKind, Transfer, View, mix_bits,
 };
 use std::sync::Arc;
 
@@ -162,6 +163,10 @@ impl Backend for ModelledBackend {
         Some(Arc::new(ModelledState { root: Digest(snapshot.0[..].try_into().ok()?) }))
     }
 
+    fn verify_snapshot_page(&self, page: &SnapshotPage) -> bool {
+        ModelledState { root: page.root }.get_snapshot_page(page.index).as_ref() == Some(page)
+    }
+
     fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>> {
         let id = PayloadId { slot, commitment: *root, length: slotsim_types::SNAPSHOT_BYTES };
         (snapshot.0[..] == root.0).then(|| self.create_payload(id))
@@ -226,6 +231,18 @@ impl ExecutionState for ModelledState {
 
     fn encode_snapshot(&self) -> Blob {
         Blob(Bytes::copy_from_slice(&self.root.0))
+    }
+
+    /// Each page holds one byte of the root, and the last one the rest.
+    fn get_snapshot_page(&self, index: u32) -> Option<SnapshotPage> {
+        let (start, page_count) = (index as usize, MIN_SNAPSHOT_PAGE_COUNT as usize);
+        let end = if start + 1 == page_count { self.root.0.len() } else { start + 1 };
+        (start < page_count).then(|| SnapshotPage {
+            root: self.root,
+            index,
+            page_hashes: vec![[0; 32]; page_count],
+            data: Blob(Bytes::copy_from_slice(&self.root.0[start..end])),
+        })
     }
 
     fn get_account(&self, _account: u32) -> Option<Account> {

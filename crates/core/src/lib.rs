@@ -11,6 +11,7 @@ mod follower;
 mod payloads;
 mod proofs;
 mod protocol;
+mod state_download;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod validator;

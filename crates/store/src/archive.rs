@@ -64,7 +64,7 @@ impl Archive {
     /// Returns the shard of a proven payload or of a coded snapshot.
     pub fn get_shard(&mut self, payload: PayloadId) -> Result<Option<Fragment>> {
         let mut shard = self.get_slot_shard(payload.slot)?.filter(|shard| shard.payload == payload);
-        if shard.is_none() && self.layout.config.custody_retention_slots.is_some() {
+        if shard.is_none() {
             shard = self.snapshots.get_shard(payload.slot)?.filter(|shard| shard.payload == payload);
         }
         Ok(shard)

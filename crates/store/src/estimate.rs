@@ -19,17 +19,13 @@ pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_
         let shard_bytes = Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64;
         let slots_per_file = TableKind::Shards.get_slots_per_file(config);
         let snapshot_shard_bytes = u64::from(config.get_shard_length(SNAPSHOT_BYTES));
-        let (retained_slots, snapshot_bytes) = match config.custody_retention_slots.zip(config.get_snapshot_interval())
-        {
-            None => (u64::MAX, 0),
-            // A snapshot is replaced within half an interval of the next snapshot block, and deleted at the next
-            // checkpoint. With few validators its shard is large, and a log file that holds two of them is doubled.
-            Some((retention_slots, interval)) => (
-                retention_slots.max(2 * interval).saturating_add(slots_per_file),
-                3 * snapshot_shard_bytes
-                    + 2 * (5 * snapshot_shard_bytes).saturating_sub(get_log_capacity(config, node)),
-            ),
-        };
+        // A snapshot is replaced within half an interval of the next snapshot block, and deleted at the next
+        // checkpoint. With few validators its shard is large, and a log file that holds two of them is doubled.
+        let interval = config.get_snapshot_interval();
+        let retained_slots =
+            config.custody_retention_slots.unwrap_or(u64::MAX).max(2 * interval).saturating_add(slots_per_file);
+        let log_growth_bytes = 2 * (5 * snapshot_shard_bytes).saturating_sub(get_log_capacity(config, node));
+        let snapshot_bytes = if slot_count < interval { 0 } else { 3 * snapshot_shard_bytes + log_growth_bytes };
         slot_count.min(retained_slots).saturating_mul(entry_overhead + shard_bytes).saturating_add(snapshot_bytes)
     } else {
         SNAPSHOT_BYTES.into()

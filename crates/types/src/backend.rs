@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Aggregate, Blob, BlsSignature, Digest, Fragment, NodeId, Payload, PayloadId, Signature, SigningDomain,
-    Slot, Statement, Transfer,
+    Slot, SnapshotPage, Statement, Transfer,
 };
 use std::{fmt::Debug, sync::Arc};
 
@@ -45,6 +45,9 @@ pub trait Backend: Send + Sync {
     /// Decodes the result of [`ExecutionState::encode_snapshot`]. The state's root is recomputed from its contents.
     fn decode_snapshot(&self, snapshot: &Blob) -> Option<Arc<dyn ExecutionState>>;
 
+    /// Returns whether `page` equals the [`ExecutionState::get_snapshot_page`] of the state with `page.root`.
+    fn verify_snapshot_page(&self, page: &SnapshotPage) -> bool;
+
     /// Codes the result of [`ExecutionState::encode_snapshot`] like a payload of `slot`. Returns `None` unless it is
     /// the state with `root`.
     fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>>;
@@ -80,6 +83,9 @@ pub trait ExecutionState: Send + Sync + Debug + std::any::Any {
     fn execute(&self, payload: &Payload) -> Arc<dyn ExecutionState>;
 
     fn encode_snapshot(&self) -> Blob;
+
+    /// Returns part `index` of [`Self::encode_snapshot`]; `None` after the last one.
+    fn get_snapshot_page(&self, index: u32) -> Option<SnapshotPage>;
 
     /// Returns `None` if the account does not exist or the state is modelled.
     fn get_account(&self, account: u32) -> Option<Account>;

@@ -1,9 +1,9 @@
 //! Messages between nodes.
 
 use crate::{
-    Aggregate, Attestation, Bid, Bitmap, Blob, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, Header, NodeId, PayloadId, Proof, RepairMessage, SNAPSHOT_BYTES, Slot, SnapshotCertificate,
-    Statement, Transfer,
+    Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
+    GossipMessage, Header, NodeId, PayloadId, Proof, RepairMessage, Slot, SnapshotCertificate, SnapshotPage, Statement,
+    Transfer,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -88,9 +88,12 @@ pub enum Message {
         target: BlockRef,
     },
     SyncResponse(Arc<ChainSegment>),
-    /// Asks a builder for the state with this root.
-    SnapshotRequest(Digest),
-    Snapshot(Blob),
+    /// Asks a builder for a page of the state with this root.
+    SnapshotRequest {
+        root: Digest,
+        page_index: u32,
+    },
+    Snapshot(Box<SnapshotPage>),
     /// From the builder that a client called to the other builders.
     Transfer(Transfer),
     /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
@@ -194,8 +197,8 @@ impl Message {
                     let paddings = segment.blocks.iter().map(|block| config.get_proof_padding(block));
                     segment.get_wire_size() + paddings.sum::<usize>()
                 }
-                Message::SnapshotRequest(_) => size_of::<Digest>(),
-                Message::Snapshot(_) => SNAPSHOT_BYTES as usize,
+                Message::SnapshotRequest { .. } => size_of::<Digest>() + size_of::<u32>(),
+                Message::Snapshot(page) => page.get_wire_size(),
                 Message::SnapshotAttestation(attestation) => Statement::WIRE_SIZE + attestation.signature.0.len(),
                 Message::SnapshotCertificateRequest => 0,
                 Message::SnapshotCertificate(certificate) => certificate.as_ref().map_or(0, |it| it.get_wire_size()),

@@ -1,6 +1,6 @@
-//! Coded snapshots, which keep the state recoverable when custody of payloads expires (C1 to C5).
+//! Coded snapshots, which let builders recover the state without the payloads before them (C1 to C5).
 
-use crate::{Aggregate, BlockRef, Config, Digest, Fragment, Header, PayloadId, Slot, Statement};
+use crate::{Aggregate, Blob, BlockRef, Config, Digest, Fragment, Header, PayloadId, Slot, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -8,6 +8,10 @@ use std::sync::Arc;
 pub const SNAPSHOT_BYTES: u32 = 1_600_000;
 /// The bytes of a state with 32,768 receipts of 40 bytes.
 pub const MAX_SNAPSHOT_BYTES: u32 = SNAPSHOT_BYTES + 32_768 * 40;
+/// The bytes in a leaf of a state's Merkle tree, except in the last one.
+pub const SNAPSHOT_PAGE_BYTES: u32 = 65_536;
+pub const MIN_SNAPSHOT_PAGE_COUNT: u32 = SNAPSHOT_BYTES.div_ceil(SNAPSHOT_PAGE_BYTES);
+pub const MAX_SNAPSHOT_PAGE_COUNT: u32 = MAX_SNAPSHOT_BYTES.div_ceil(SNAPSHOT_PAGE_BYTES);
 
 /// The mean number of validators that download a snapshot from one builder in one slot, at most.
 pub const SNAPSHOT_DOWNLOADS_PER_SLOT: u32 = 32;
@@ -16,6 +20,31 @@ pub const SNAPSHOT_DOWNLOADS_PER_SLOT: u32 = 32;
 const SNAPSHOT_INTERVAL_RANGE: (u64, u64) = (16, 256);
 /// The downloads of a snapshot are spread over its interval divided by this.
 const DOWNLOAD_WINDOW_DIVISOR: u64 = 4;
+/// A download may take up to two to the power of this many intervals, and builders keep a state for each rank.
+const MAX_SNAPSHOT_RANK: u32 = 5;
+
+/// A part of an encoded state, with what verifies it against the state's root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotPage {
+    pub root: Digest,
+    pub index: u32,
+    /// The leaves of the state's Merkle tree.
+    pub page_hashes: Vec<[u8; 32]>,
+    pub data: Blob,
+}
+
+impl SnapshotPage {
+    /// Returns the length of this page in a state of [`SNAPSHOT_BYTES`].
+    pub fn get_modelled_length(&self) -> u32 {
+        SNAPSHOT_BYTES.saturating_sub(self.index.saturating_mul(SNAPSHOT_PAGE_BYTES)).min(SNAPSHOT_PAGE_BYTES)
+    }
+
+    pub fn get_wire_size(&self) -> usize {
+        (1 + MIN_SNAPSHOT_PAGE_COUNT as usize) * size_of::<Digest>()
+            + size_of::<u32>()
+            + self.get_modelled_length() as usize
+    }
+}
 
 /// C3: shows that a quorum has verified the snapshot and holds its shards durably.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,25 +112,35 @@ fn compute_custody_start(tip_slot: Slot, snapshot_slot: Slot, retention_slot_cou
 }
 
 impl Config {
-    /// Returns the number of slots between coded snapshots; `None` if shards never expire.
+    /// Returns the number of slots between coded snapshots.
     ///
     /// At half the retention, the latest certified snapshot is recent enough for shards to be deleted as they expire.
-    pub fn get_snapshot_interval(&self) -> Option<u64> {
+    pub fn get_snapshot_interval(&self) -> u64 {
         let (min_interval, max_interval) = SNAPSHOT_INTERVAL_RANGE;
-        let interval = (self.custody_retention_slots? / 2).clamp(min_interval, max_interval);
+        let interval = (self.custody_retention_slots.unwrap_or(u64::MAX) / 2).clamp(min_interval, max_interval);
         let min_window = self.validator_count.div_ceil(SNAPSHOT_DOWNLOADS_PER_SLOT * self.builder_count);
-        Some(interval.max(DOWNLOAD_WINDOW_DIVISOR * u64::from(min_window)))
+        interval.max(DOWNLOAD_WINDOW_DIVISOR * u64::from(min_window))
     }
 
-    /// Returns the number of slots over which the validators spread their downloads of a snapshot.
-    pub fn get_snapshot_window(&self) -> Option<u64> {
-        Some(self.get_snapshot_interval()? / DOWNLOAD_WINDOW_DIVISOR)
+    /// Returns the number of slots over which the validators spread the starts of their downloads of a snapshot.
+    pub fn get_snapshot_window(&self) -> u64 {
+        let validators_per_builder = self.validator_count.div_ceil(self.builder_count);
+        (self.get_snapshot_interval() / DOWNLOAD_WINDOW_DIVISOR).min(validators_per_builder.into())
     }
 
     /// C1: returns whether the committed `block` is the first of its interval, so that its pre-state is coded.
     pub fn is_snapshot_block(&self, block: &Header) -> bool {
-        self.get_snapshot_interval()
-            .is_some_and(|interval| block.slot.0 / interval > block.get_parent().slot.0 / interval)
+        let interval = self.get_snapshot_interval();
+        block.slot.0 / interval > block.get_parent().slot.0 / interval
+    }
+
+    /// C1: returns whether the snapshot of `slot` stays open when that of `later_slot` opens.
+    ///
+    /// Every second snapshot thus stays open for two intervals, every fourth for four, and so on. Validators whose
+    /// downloads take longer than an interval complete the same snapshots, without any message to agree on them.
+    pub fn outranks_snapshot(&self, slot: Slot, later_slot: Slot) -> bool {
+        let get_rank = |slot: Slot| (slot.0 / self.get_snapshot_interval()).trailing_zeros().min(MAX_SNAPSHOT_RANK);
+        get_rank(slot) > get_rank(later_slot)
     }
 
     /// C4: returns the lowest slot whose payload is in custody: it has not expired, or it follows the certified
@@ -113,6 +152,6 @@ impl Config {
 
     /// Returns the length of the largest payload or snapshot whose fragments are valid.
     pub fn get_max_coded_bytes(&self) -> u32 {
-        self.max_payload_bytes.max(self.custody_retention_slots.map_or(0, |_| MAX_SNAPSHOT_BYTES))
+        self.max_payload_bytes.max(MAX_SNAPSHOT_BYTES)
     }
 }

@@ -22,7 +22,7 @@ use merkle::TreeKind;
 use payload::RealPayload;
 use slotsim_types::{
     Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment, NodeId, Payload,
-    PayloadId, Signature, SigningDomain, Slot, Statement, Transfer,
+    PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, Transfer,
 };
 use state::AccountState;
 use std::{any::Any, collections::HashMap, sync::Arc};
@@ -166,6 +166,10 @@ impl Backend for RealBackend {
 
     fn decode_snapshot(&self, snapshot: &Blob) -> Option<Arc<dyn ExecutionState>> {
         Some(Arc::new(AccountState::decode(self.config.clone(), snapshot.0.clone())?))
+    }
+
+    fn verify_snapshot_page(&self, page: &SnapshotPage) -> bool {
+        state::verify_page(page)
     }
 
     fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>> {

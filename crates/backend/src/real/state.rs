@@ -4,11 +4,11 @@
 //! large payload modifies every page, so execution copies and hashes the whole state and tracks no dirty pages.
 
 use super::{
-    merkle::{MerkleTree, TreeKind},
+    merkle::{Hash, MerkleTree, TreeKind, hash_leaf},
     payload, transfers,
 };
 use bytes::Bytes;
-use slotsim_types::{Account, Blob, Config, Digest, ExecutionState, Payload, Slot, Transfer};
+use slotsim_types::{Account, Blob, Config, Digest, ExecutionState, Payload, Slot, SnapshotPage, Transfer};
 use std::{
     collections::HashMap,
     fmt,
@@ -36,7 +36,7 @@ const _: () = assert!(
     ACCOUNT_TABLE_BYTES == slotsim_types::SNAPSHOT_BYTES as usize
         && ACCOUNT_TABLE_BYTES + MAX_RECEIPT_COUNT * RECEIPT_BYTES == slotsim_types::MAX_SNAPSHOT_BYTES as usize
 );
-const PAGE_BYTES: usize = 65_536;
+const PAGE_BYTES: usize = slotsim_types::SNAPSHOT_PAGE_BYTES as usize;
 const GENESIS_ACCOUNT: AccountBytes = (GENESIS_BALANCE as u128).to_le_bytes();
 
 pub fn decode_account(bytes: &AccountBytes) -> Account {
@@ -64,20 +64,34 @@ pub fn apply_transfer(accounts: &mut [AccountBytes], transfer: &Transfer) -> boo
     true
 }
 
-fn compute_root<'a>(pages: impl Iterator<Item = &'a [u8]>) -> Digest {
-    Digest(*MerkleTree::from_contents(TreeKind::State, pages).get_root())
+fn hash_pages<'a>(pages: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
+    pages.enumerate().map(|(index, page)| hash_leaf(TreeKind::State, index, page)).collect()
+}
+
+fn compute_root(page_hashes: &[Hash]) -> Digest {
+    Digest(*MerkleTree::new(page_hashes).get_root())
+}
+
+pub fn verify_page(page: &SnapshotPage) -> bool {
+    let index = page.index as usize;
+    page.page_hashes.len() <= slotsim_types::MAX_SNAPSHOT_PAGE_COUNT as usize
+        // The tree is padded with zero hashes, so appending one would change the page count and keep the root.
+        && !page.page_hashes.contains(&Hash::default())
+        && page.page_hashes.get(index) == Some(&hash_leaf(TreeKind::State, index, &page.data.0))
+        && compute_root(&page.page_hashes) == page.root
 }
 
 /// Returns the root of the genesis state, using the memory of one page.
 pub fn compute_genesis_root() -> Digest {
     let page = GENESIS_ACCOUNT.repeat(PAGE_BYTES / size_of::<AccountBytes>());
     let offsets = (0..ACCOUNT_TABLE_BYTES).step_by(PAGE_BYTES);
-    compute_root(offsets.map(|offset| &page[..PAGE_BYTES.min(ACCOUNT_TABLE_BYTES - offset)]))
+    compute_root(&hash_pages(offsets.map(|offset| &page[..PAGE_BYTES.min(ACCOUNT_TABLE_BYTES - offset)])))
 }
 
 pub struct AccountState {
     config: Arc<Config>,
     bytes: Bytes,
+    page_hashes: Vec<Hash>,
     root: Digest,
     /// An index of the receipts, built on first use.
     execution_slots: OnceLock<HashMap<Digest, Slot>>,
@@ -85,7 +99,8 @@ pub struct AccountState {
 
 impl AccountState {
     fn new(config: Arc<Config>, bytes: Bytes) -> AccountState {
-        AccountState { config, root: compute_root(bytes.chunks(PAGE_BYTES)), bytes, execution_slots: OnceLock::new() }
+        let page_hashes = hash_pages(bytes.chunks(PAGE_BYTES));
+        AccountState { config, root: compute_root(&page_hashes), bytes, page_hashes, execution_slots: OnceLock::new() }
     }
 
     pub fn new_genesis(config: Arc<Config>) -> AccountState {
@@ -134,6 +149,11 @@ impl ExecutionState for AccountState {
 
     fn encode_snapshot(&self) -> Blob {
         Blob(self.bytes.clone())
+    }
+
+    fn get_snapshot_page(&self, index: u32) -> Option<SnapshotPage> {
+        let data = Blob(self.bytes.slice_ref(self.bytes.chunks(PAGE_BYTES).nth(index as usize)?));
+        Some(SnapshotPage { root: self.root, index, page_hashes: self.page_hashes.clone(), data })
     }
 
     fn get_account(&self, account: u32) -> Option<Account> {

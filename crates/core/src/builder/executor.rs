@@ -7,20 +7,28 @@
 use super::snapshots::{SnapshotSearch, SnapshotServer};
 use crate::follower::Follower;
 use crate::payloads::Requester;
+use crate::state_download::StateDownload;
 use slotsim_types::{
-    Blob, Block, ChainSegment, Context, Digest, ExecutionState, Message, NodeId, Output, PayloadId, PayloadPart, Read,
-    ReadPurpose, Slot, Snapshot, Work, derive_index,
+    Block, ChainSegment, Context, Digest, ExecutionState, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
+    Slot, Snapshot, SnapshotPage, Work, derive_index,
 };
 use std::{collections::VecDeque, sync::Arc};
 
 const MAX_RECENT_STATES: usize = 8;
 const SNAPSHOT_INTERVAL_SLOTS: u64 = 64;
-const SNAPSHOT_SOURCE_COUNT: u64 = 2;
+const SNAPSHOT_SOURCE_COUNT: usize = 2;
 /// Payloads before a coded snapshot have probably expired, so they are requested only after it has had this many slots.
 const CODED_SNAPSHOT_TIMEOUT_SLOTS: u32 = 4;
 const REPLAY_READ_LIMIT: u32 = 64;
-/// The payload cache holds this many besides the head's.
-const REPLAY_PREFETCH_COUNT: usize = 3;
+/// The number of payloads that a replay retrieves at a time. The upper bound leaves a few retrievals to clients.
+const REPLAY_WINDOW_RANGE: (usize, usize) = (3, 14);
+
+/// The download of a recent state from other builders.
+struct PeerDownload {
+    download: StateDownload,
+    /// The slot of a durable committed block with this pre-state, once there is one.
+    committed_slot: Option<Slot>,
+}
 
 struct RecentState {
     root: Digest,
@@ -36,13 +44,16 @@ pub struct Executor {
     recent_states: VecDeque<RecentState>,
     /// Observation deadlines that have passed while the builder had no state for any block in its tree.
     lagging_slot_count: u32,
-    /// The builders that were asked for a snapshot in this slot and have not answered.
-    snapshot_sources: Option<Vec<NodeId>>,
+    /// Whether that has been the case in this slot.
+    has_lagged: bool,
+    peer_download: Option<PeerDownload>,
     /// The payloads that were requested in this slot.
     requested_payloads: Vec<PayloadId>,
     /// Committed blocks to execute again. The pre-state of the first is `saved`.
     replay_blocks: VecDeque<Arc<Block>>,
     is_replay_read_blocked: bool,
+    /// The payloads that were replayed in the previous slot, and in this one.
+    replayed_counts: [usize; 2],
     pub snapshot_server: SnapshotServer,
     pub snapshot_search: SnapshotSearch,
 }
@@ -122,17 +133,22 @@ impl Executor {
         }
     }
 
-    pub fn handle_deadline(&mut self) {
-        self.lagging_slot_count += u32::from(self.snapshot_sources.take().is_some());
+    pub fn handle_deadline(&mut self, context: &Context) {
+        self.lagging_slot_count += u32::from(std::mem::take(&mut self.has_lagged));
+        self.peer_download.take_if(|peer| !peer.download.is_progressing(context));
+        self.replayed_counts = [self.replayed_counts[1], 0];
         self.requested_payloads.clear();
         self.is_replay_read_blocked = false;
-        self.snapshot_server.handle_deadline();
+        self.snapshot_server.handle_deadline(context.get_slot());
         self.snapshot_search.handle_deadline();
     }
 
     pub fn advance(&mut self, context: &mut Context, follower: &mut Follower) {
-        self.update_served_snapshot(follower);
+        self.open_snapshot(context, follower);
         let durable_tip = follower.chain.get_durable_tip();
+        if let Some(peer) = self.peer_download.as_mut().filter(|peer| peer.download.root == durable_tip.pre_state) {
+            peer.committed_slot = Some(durable_tip.slot);
+        }
         if self.saved.as_ref().is_some_and(|saved| saved.slot < durable_tip.slot)
             && let Some(state) = self.find_state(&durable_tip.pre_state)
         {
@@ -140,13 +156,15 @@ impl Executor {
             self.replay_blocks.clear();
         }
         let Some(state_slot) = self.execute_unsaved_blocks(context, follower) else {
-            self.lagging_slot_count = 0;
+            (self.lagging_slot_count, self.peer_download) = (0, None);
+            follower.payloads.set_snapshots(context, &[]);
+            follower.payloads.reserve_cache_entries(0);
             return;
         };
         if !follower.chain.is_syncing() {
             self.request_snapshot(context, follower);
             self.snapshot_search.request_certificates(context);
-            if self.lagging_slot_count > 0 || self.snapshot_sources.as_ref().is_some_and(Vec::is_empty) {
+            if self.lagging_slot_count > 0 || context.config.builder_count == 1 {
                 let is_pending = self.restore_coded_snapshot(context, follower, state_slot);
                 if !is_pending || self.lagging_slot_count > CODED_SNAPSHOT_TIMEOUT_SLOTS {
                     self.replay_saved_blocks(context, follower);
@@ -156,27 +174,27 @@ impl Executor {
     }
 
     /// Keeps the pre-state of the latest snapshot block for the validators, if the builder has it now.
-    fn update_served_snapshot(&mut self, follower: &Follower) {
+    fn open_snapshot(&mut self, context: &Context, follower: &Follower) {
         if let Some(block) = follower.chain.get_snapshot_block()
-            && !self.snapshot_server.has_state(&block.pre_state)
+            && block.slot > self.snapshot_server.get_latest_slot()
             && let Some(state) = self.find_state(&block.pre_state).cloned()
         {
-            self.snapshot_server.set_state(state);
+            self.snapshot_server.open_snapshot(context.config, Snapshot { slot: block.slot, state });
         }
     }
 
     /// Continues from a coded snapshot above `state_slot`. Returns whether one is still being retrieved.
     fn restore_coded_snapshot(&mut self, context: &mut Context, follower: &mut Follower, state_slot: Slot) -> bool {
         let mut is_pending = false;
-        for snapshot in self.snapshot_search.list_candidates(follower, state_slot) {
+        let candidates = self.snapshot_search.list_candidates(follower, state_slot);
+        follower.payloads.set_snapshots(context, &candidates);
+        for snapshot in candidates {
             let payload = follower.payloads.get_payload(&snapshot);
             if let Some(state) = payload.and_then(|payload| context.backend.decode_coded_snapshot(&payload)) {
                 context.charge_work(Work::Hashing { byte_count: snapshot.length });
                 follower.payloads.evict_payload(&snapshot);
                 if snapshot.slot <= follower.chain.get_durable_tip().slot {
-                    self.set_saved_state(context, Snapshot { slot: snapshot.slot, state });
-                    self.replay_blocks.clear();
-                    self.is_replay_read_blocked = false;
+                    self.restart_replay(context, Snapshot { slot: snapshot.slot, state });
                 } else {
                     // A peer can supply the blocks and withhold their vote certificate.
                     self.insert_state(state, None);
@@ -188,6 +206,12 @@ impl Executor {
             is_pending = true;
         }
         is_pending
+    }
+
+    fn restart_replay(&mut self, context: &mut Context, snapshot: Snapshot) {
+        self.set_saved_state(context, snapshot);
+        self.replay_blocks.clear();
+        self.is_replay_read_blocked = false;
     }
 
     fn set_saved_state(&mut self, context: &mut Context, snapshot: Snapshot) {
@@ -227,42 +251,47 @@ impl Executor {
         }
     }
 
+    /// Starts or continues the download from other builders, with other sources in each slot.
     fn request_snapshot(&mut self, context: &mut Context, follower: &Follower) {
         let (config, node, slot) = (context.config, context.node, context.get_slot());
-        self.snapshot_sources.get_or_insert_with(|| {
-            let other_count = config.builder_count as usize - 1;
-            let first = derive_index(config.seed, "snapshot source", &[node.0.into(), slot.0], other_count);
-            let others: Vec<_> = config.iter_builders().filter(|&builder| builder != node).collect();
-            let mut sources: Vec<_> = others
-                .iter()
-                .cycle()
-                .skip(first)
-                .take(other_count.min(SNAPSHOT_SOURCE_COUNT as usize))
-                .copied()
-                .collect();
-            // The head's builder had this state when it bid.
-            let head = &follower.chain.tree.get_head().block;
-            if head.builder != node && !sources.contains(&head.builder) {
-                sources[0] = head.builder;
-            }
-            sources.iter().for_each(|&source| context.send(source, Message::SnapshotRequest(head.pre_state)));
-            sources
-        });
+        if std::mem::replace(&mut self.has_lagged, true) || config.builder_count == 1 {
+            return;
+        }
+        let mut sources: Vec<_> = config.iter_builders().filter(|&builder| builder != node).collect();
+        let first_index = derive_index(config.seed, "snapshot source", &[node.0.into(), slot.0], sources.len());
+        sources.rotate_left(first_index);
+        sources.truncate(SNAPSHOT_SOURCE_COUNT);
+        // The head's builder had this state when it bid.
+        let head = &follower.chain.tree.get_head().block;
+        if head.builder != node && !sources.contains(&head.builder) {
+            sources[0] = head.builder;
+        }
+        let create_download = || PeerDownload { download: StateDownload::new(head.pre_state), committed_slot: None };
+        let download = &mut self.peer_download.get_or_insert_with(create_download).download;
+        download.expire_requests(context);
+        // Only the builders that have sent a page keep an older state.
+        let responders = download.list_responders();
+        download.request_pages(context, if responders.is_empty() { &sources } else { &responders });
     }
 
-    pub fn serve_snapshot(&self, context: &mut Context, peer: NodeId, root: &Digest) {
-        if let Some(state) = self.find_state(root) {
-            context.send(peer, Message::Snapshot(state.encode_snapshot()));
+    pub fn serve_snapshot_page(&mut self, context: &mut Context, peer: NodeId, root: &Digest, page_index: u32) {
+        if context.config.is_validator(peer) {
+            self.snapshot_server.serve_validator(context, peer, root, page_index);
+        } else if let Some(state) = self.find_state(root).or_else(|| self.snapshot_server.find_upload(root)).cloned() {
+            self.snapshot_server.serve_builder(context, peer, state, page_index);
         }
     }
 
-    /// States are looked up by their recomputed root, so a wrong snapshot is never used.
-    pub fn import_snapshot(&mut self, context: &mut Context, from: NodeId, snapshot: &Blob) {
-        let Some(sources) = self.snapshot_sources.as_mut().filter(|sources| sources.contains(&from)) else { return };
-        sources.retain(|&source| source != from);
-        if let Some(state) =
-            context.backend.decode_snapshot(snapshot).filter(|state| self.find_state(&state.get_root()).is_none())
+    pub fn import_snapshot_page(&mut self, context: &mut Context, from: NodeId, page: SnapshotPage) {
+        let Some(peer) = &mut self.peer_download else { return };
+        let snapshot = peer.download.add_page(context, from, page);
+        let Some(state) = snapshot.and_then(|snapshot| context.backend.decode_snapshot(&snapshot)) else { return };
+        // After a slow download, the state is older than every block in the tree.
+        if let Some(slot) = self.peer_download.take().and_then(|peer| peer.committed_slot)
+            && self.saved.as_ref().is_some_and(|saved| saved.slot < slot)
         {
+            self.restart_replay(context, Snapshot { slot, state });
+        } else {
             self.insert_state(state, None);
         }
     }
@@ -273,8 +302,9 @@ impl Executor {
             if child.parent_proof.is_some() && self.execute_or_fetch(context, follower, &block, &[]).is_none() {
                 return self.prefetch_payloads(context, follower);
             }
+            self.replayed_counts[1] += usize::from(child.parent_proof.is_some());
             follower.payloads.evict_payload(&block.get_payload_id());
-            self.update_served_snapshot(follower);
+            self.open_snapshot(context, follower);
             let Some(state) = self.find_state(&child.pre_state).cloned() else { return };
             self.set_saved_state(context, Snapshot { slot: child.slot, state });
             self.replay_blocks.pop_front();
@@ -288,11 +318,15 @@ impl Executor {
         }
     }
 
-    /// Requests the next payloads to replay, so that their retrievals overlap.
+    /// Requests the next payloads to replay, so that their retrievals overlap. The window grows only while a retrieval
+    /// takes less than two thirds of its timeout of one slot, so it does not congest slow links.
     fn prefetch_payloads(&mut self, context: &mut Context, follower: &mut Follower) {
+        let payloads_per_slot = self.replayed_counts[0].max(self.replayed_counts[1]);
+        let window = (2 * payloads_per_slot / 3).clamp(REPLAY_WINDOW_RANGE.0, REPLAY_WINDOW_RANGE.1);
+        follower.payloads.reserve_cache_entries(REPLAY_WINDOW_RANGE.1);
         let pairs = self.replay_blocks.iter().zip(self.replay_blocks.iter().skip(1));
         let proven = pairs.filter(|(_, child)| child.parent_proof.is_some()).map(|(block, _)| block.get_payload_id());
-        for payload in proven.take(REPLAY_PREFETCH_COUNT).collect::<Vec<_>>() {
+        for payload in proven.take(window).collect::<Vec<_>>() {
             self.request_payload(context, follower, payload, &[]);
         }
     }

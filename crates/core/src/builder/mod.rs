@@ -61,16 +61,13 @@ impl Builder {
             Message::ShardPushRequest { payload, validators } => {
                 return self.publisher.push_shards(context, follower, from, &payload, &validators);
             }
-            Message::SnapshotRequest(root) if context.config.is_builder(from) => {
-                return self.executor.serve_snapshot(context, from, &root);
-            }
-            Message::SnapshotRequest(root) => {
-                return self.executor.snapshot_server.serve_snapshot(context, from, &root);
+            Message::SnapshotRequest { root, page_index } => {
+                return self.executor.serve_snapshot_page(context, from, &root, page_index);
             }
             Message::SnapshotCertificate(Some(certificate)) => {
                 self.executor.snapshot_search.add_certificate(context, from, &certificate)
             }
-            Message::Snapshot(snapshot) => self.executor.import_snapshot(context, from, &snapshot),
+            Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
             Message::Transfer(transfer) if context.config.is_builder(from) => {
                 return self.mempool.add_transfer(transfer);
             }
@@ -118,7 +115,7 @@ impl Node for Builder {
             Input::Timer(Timer::Deadline(_)) => {
                 follower.handle_deadline(context);
                 self.publisher.handle_deadline(context);
-                self.executor.handle_deadline();
+                self.executor.handle_deadline(context);
                 self.mempool.handle_deadline(context, self.executor.get_saved_state());
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),

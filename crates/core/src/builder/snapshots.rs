@@ -3,50 +3,85 @@
 use crate::chain::validation::verify_snapshot_certificate;
 use crate::follower::Follower;
 use slotsim_types::{
-    Bitmap, Context, Digest, ExecutionState, Message, NodeId, PayloadId, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot,
-    SnapshotCertificate, derive_index,
+    Config, Context, Digest, ExecutionState, MAX_SNAPSHOT_PAGE_COUNT, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId,
+    PayloadId, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
 };
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Leaves room for the validators whose own builder is down or faulty.
-const MAX_UPLOADS_PER_SLOT: u32 = 2 * SNAPSHOT_DOWNLOADS_PER_SLOT;
+const MAX_PAGES_PER_SLOT: u32 = 2 * SNAPSHOT_DOWNLOADS_PER_SLOT * MIN_SNAPSHOT_PAGE_COUNT;
+/// A state that another builder downloads is kept for this many slots after its latest request.
+const UPLOAD_LIFETIME_SLOTS: u64 = 16;
+/// The number of such states that are kept at once.
+const MAX_UPLOAD_COUNT: usize = 4;
 /// With a third of the validators down, none of this many answers once in 81 slots.
 const CERTIFICATE_SOURCE_COUNT: u64 = 4;
 /// Validators hold the shards of the latest certified snapshot, or else those of the one before.
 const MAX_CANDIDATES: usize = 2;
 
-/// Serves the pre-state of the latest snapshot block.
+/// Serves the pages of states to validators and other builders.
 #[derive(Default)]
 pub struct SnapshotServer {
-    state: Option<Arc<dyn ExecutionState>>,
-    upload_count: u32,
-    /// The validators that were served since the last slot with spare uploads. They cannot crowd out the others.
-    recipients: Bitmap,
+    /// The pre-states of the open snapshot blocks (C1), oldest first.
+    open_snapshots: Vec<Snapshot>,
+    /// The states that builders are downloading, each with the slot of its latest request, in that order.
+    uploads: Vec<(Arc<dyn ExecutionState>, Slot)>,
+    /// The pages sent to validators in this slot.
+    sent_page_count: u32,
+    /// The pages sent to each validator since the last slot below the limit, so that none crowds out the others.
+    sent_page_counts: BTreeMap<NodeId, u32>,
+}
+
+fn send_page(context: &mut Context, recipient: NodeId, state: &dyn ExecutionState, page_index: u32) {
+    if let Some(page) = state.get_snapshot_page(page_index) {
+        context.send(recipient, Message::Snapshot(Box::new(page)));
+    }
 }
 
 impl SnapshotServer {
-    pub fn has_state(&self, root: &Digest) -> bool {
-        self.state.as_ref().is_some_and(|state| state.get_root() == *root)
+    pub fn get_latest_slot(&self) -> Slot {
+        self.open_snapshots.last().map_or(Slot::GENESIS, |snapshot| snapshot.slot)
     }
 
-    pub fn set_state(&mut self, state: Arc<dyn ExecutionState>) {
-        self.state = Some(state);
+    pub fn open_snapshot(&mut self, config: &Config, snapshot: Snapshot) {
+        self.open_snapshots.retain(|open| config.outranks_snapshot(open.slot, snapshot.slot));
+        self.open_snapshots.push(snapshot);
     }
 
-    pub fn serve_snapshot(&mut self, context: &mut Context, validator: NodeId, root: &Digest) {
-        if let Some(state) = self.state.as_ref().filter(|state| state.get_root() == *root)
-            && self.upload_count < MAX_UPLOADS_PER_SLOT
-            && !self.recipients.contains(validator)
+    pub fn serve_validator(&mut self, context: &mut Context, validator: NodeId, root: &Digest, page_index: u32) {
+        let page_count = self.sent_page_counts.entry(validator).or_default();
+        if let Some(snapshot) = self.open_snapshots.iter().find(|snapshot| snapshot.state.get_root() == *root)
+            && self.sent_page_count < MAX_PAGES_PER_SLOT
+            && *page_count < MAX_SNAPSHOT_PAGE_COUNT
         {
-            self.upload_count += 1;
-            self.recipients.insert(validator);
-            context.send(validator, Message::Snapshot(state.encode_snapshot()));
+            self.sent_page_count += 1;
+            *page_count += 1;
+            send_page(context, validator, &*snapshot.state, page_index);
         }
     }
 
-    pub fn handle_deadline(&mut self) {
-        if std::mem::take(&mut self.upload_count) < MAX_UPLOADS_PER_SLOT {
-            self.recipients = Bitmap::default();
+    pub fn find_upload(&self, root: &Digest) -> Option<&Arc<dyn ExecutionState>> {
+        self.uploads.iter().map(|(state, _)| state).find(|state| state.get_root() == *root)
+    }
+
+    /// Sends a page of `state`, and keeps `state` for the rest of a download that outlasts the executor's use of it.
+    pub fn serve_builder(
+        &mut self,
+        context: &mut Context,
+        builder: NodeId,
+        state: Arc<dyn ExecutionState>,
+        page_index: u32,
+    ) {
+        send_page(context, builder, &*state, page_index);
+        self.uploads.retain(|(upload, _)| upload.get_root() != state.get_root());
+        self.uploads.push((state, context.get_slot()));
+        self.uploads.drain(..self.uploads.len().saturating_sub(MAX_UPLOAD_COUNT));
+    }
+
+    pub fn handle_deadline(&mut self, slot: Slot) {
+        self.uploads.retain(|(_, request_slot)| request_slot.0.abs_diff(slot.0) < UPLOAD_LIFETIME_SLOTS);
+        if std::mem::take(&mut self.sent_page_count) < MAX_PAGES_PER_SLOT {
+            self.sent_page_counts.clear();
         }
     }
 }
@@ -64,7 +99,7 @@ impl SnapshotSearch {
     /// Asks a few validators for their certificates, at most once a slot.
     pub fn request_certificates(&mut self, context: &mut Context) {
         let (config, node, slot) = (context.config, context.node, context.get_slot());
-        if config.get_snapshot_interval().is_none() || !self.sources.is_empty() {
+        if !self.sources.is_empty() {
             return;
         }
         for rank in 0..CERTIFICATE_SOURCE_COUNT {

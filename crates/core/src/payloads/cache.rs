@@ -18,6 +18,8 @@ struct CachedPayload {
 pub struct PayloadCache {
     entries: Vec<CachedPayload>,
     pinned: Option<PayloadId>,
+    /// Entries that may be held beyond `CAPACITY`.
+    pub reserved_count: usize,
 }
 
 impl PayloadCache {
@@ -40,7 +42,7 @@ impl PayloadCache {
     pub fn insert(&mut self, slot: Slot, payload: Payload, encoded: Option<Arc<dyn EncodedPayload>>) {
         let encoded = encoded.or_else(|| self.get_encoded(&payload.id).cloned());
         self.remove(&payload.id);
-        if self.entries.len() == CAPACITY {
+        while self.entries.len() >= CAPACITY + self.reserved_count {
             self.entries.remove(usize::from(Some(self.entries[0].payload.id) == self.pinned));
         }
         self.entries.push(CachedPayload { payload, encoded, inserted_in: slot });

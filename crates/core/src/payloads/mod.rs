@@ -56,6 +56,8 @@ pub struct Payloads {
     pub results: VecDeque<RetrievalResult>,
     cache: PayloadCache,
     retrievals: Vec<Retrieval>,
+    /// The certified snapshots that this node may retrieve. They are coded like payloads.
+    snapshots: Vec<PayloadId>,
     timer_count: u64,
 }
 
@@ -66,6 +68,7 @@ impl Payloads {
             results: VecDeque::new(),
             cache: PayloadCache::default(),
             retrievals: Vec::new(),
+            snapshots: Vec::new(),
             timer_count: 0,
         }
     }
@@ -90,6 +93,21 @@ impl Payloads {
     /// Frees the cache entry of a payload that is no longer needed, so that it displaces none that is.
     pub fn evict_payload(&mut self, id: &PayloadId) {
         self.cache.remove(id);
+    }
+
+    /// Lets the cache hold `entry_count` more payloads than usual.
+    pub fn reserve_cache_entries(&mut self, entry_count: usize) {
+        self.cache.reserved_count = entry_count;
+    }
+
+    /// Names the certified snapshots that may be retrieved, and ends the retrievals of those that were named before.
+    pub fn set_snapshots(&mut self, context: &mut Context, snapshots: &[PayloadId]) {
+        if self.snapshots != snapshots {
+            let previous_snapshots = std::mem::replace(&mut self.snapshots, snapshots.to_vec());
+            for snapshot in previous_snapshots.iter().filter(|snapshot| !snapshots.contains(snapshot)) {
+                self.finish_retrieval(context, snapshot);
+            }
+        }
     }
 
     pub fn get_buffered_item_count(&self) -> usize {
@@ -167,6 +185,10 @@ impl Payloads {
     fn start_retrieval(&mut self, context: &mut Context, payload: PayloadId, requester: Requester, sources: &[NodeId]) {
         let stage = match requester {
             Requester::Peer(..) => Stage::Rebuild(Rebuild::new(context)),
+            // A rebuilder would have to send the whole snapshot to every builder over one uplink.
+            Requester::Local(PayloadPart::Whole) if self.snapshots.contains(&payload) => {
+                Stage::Rebuild(Rebuild::new(context))
+            }
             Requester::Local(part) => Stage::Download(Download::new(part, sources)),
             Requester::Client => Stage::Download(Download::new(PayloadPart::Whole, sources)),
         };
@@ -246,7 +268,8 @@ impl Payloads {
             && let Stage::Download(download) = &mut self.retrievals[index].stage
             && download.acknowledge_source(from)
         {
-            let timeout = download.get_timeout(context);
+            let snapshot_bytes = if self.snapshots.contains(payload) { 2 * payload.length as usize } else { 0 };
+            let timeout = download.get_timeout(context) + download.get_source_transfer_time(context, snapshot_bytes);
             self.set_timer(context, index, timeout);
         }
     }
@@ -313,6 +336,10 @@ impl Payloads {
                 }
             }
             Stage::Rebuild(_) if is_held => self.finish_retrieval(context, &payload),
+            Stage::Rebuild(rebuild) if self.snapshots.contains(&payload) => {
+                let timeout = rebuild.request_snapshot_shards(context, payload);
+                self.set_timer(context, index, timeout);
+            }
             Stage::Rebuild(rebuild) => match rebuild.request_shards(context, payload) {
                 Some(timeout) => self.set_timer(context, index, timeout),
                 None => self.finish_retrieval(context, &payload),

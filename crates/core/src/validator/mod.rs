@@ -27,7 +27,7 @@ pub struct Validator {
     custody: custody::Custody,
     sampler: sampling::Sampler,
     proposer: proposer::Proposer,
-    snapshots: Option<Box<snapshots::SnapshotKeeper>>,
+    snapshots: snapshots::SnapshotCustodian,
 }
 
 impl Validator {
@@ -39,7 +39,7 @@ impl Validator {
             custody: custody::Custody::new(),
             sampler: sampling::Sampler::default(),
             proposer: proposer::Proposer::default(),
-            snapshots: snapshots::SnapshotKeeper::new(&protocol.config),
+            snapshots: snapshots::SnapshotCustodian::default(),
         }
     }
 
@@ -83,17 +83,14 @@ impl Validator {
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
             Message::Heartbeat(slot) => return self.proposer.takeover.handle_heartbeat(context, from, slot),
             Message::Repair(message) => return self.custody.repair.handle_message(context, follower, from, message),
-            Message::ShardRequest(id)
-                if let Some(snapshots) = self.snapshots.as_ref().filter(|it| it.is_snapshot(&id)) =>
-            {
-                return snapshots.serve_shard(context, from, id);
+            Message::ShardRequest(id) if self.snapshots.is_snapshot(&id) => {
+                return self.snapshots.serve_shard(context, from, id);
             }
             Message::Snapshot(_)
             | Message::SnapshotAttestation(_)
             | Message::SnapshotCertificateRequest
             | Message::SnapshotCertificate(_) => {
-                let Some(snapshots) = &mut self.snapshots else { return };
-                return snapshots.handle_message(context, follower, from, message);
+                return self.snapshots.handle_message(context, follower, from, message);
             }
             Message::ShardRequest(payload) => return self.custody.serve_shard(context, follower, from, payload),
             Message::Shard(shard) => {
@@ -158,9 +155,7 @@ impl Validator {
         self.sampler.prune(context.get_slot());
         self.custody.handle_deadline(context, &self.follower);
         self.proposer.prune(context.get_slot());
-        if let Some(snapshots) = &mut self.snapshots {
-            snapshots.handle_deadline(context, &mut self.follower);
-        }
+        self.snapshots.handle_deadline(context, &mut self.follower);
     }
 
     /// Sets every timer again that stands for a reading of the clock. A redundant `SlotStart` has no effect.
@@ -187,9 +182,10 @@ impl Validator {
         self.custody.prefetch_head_shard(context, follower);
         while let Some(result) = follower.payloads.results.pop_front() {
             if let RetrievalResult::Shard(shard) = result {
-                match self.snapshots.as_mut().filter(|it| it.is_snapshot(&shard.payload)) {
-                    Some(snapshots) => snapshots.store_shard(context, follower, shard),
-                    None => self.custody.store_retrieved_shard(context, follower, shard),
+                if self.snapshots.is_snapshot(&shard.payload) {
+                    self.snapshots.store_shard(context, follower, shard);
+                } else {
+                    self.custody.store_retrieved_shard(context, follower, shard);
                 }
             }
         }
@@ -218,15 +214,11 @@ impl Node for Validator {
                 self.follower.start(context, stored.as_deref());
                 if let Some(stored) = stored {
                     self.voter.restore(&stored.working_set);
-                    if let Some(snapshots) = &mut self.snapshots {
-                        snapshots.restore(context, &mut self.follower, &stored.snapshot_custody);
-                    }
+                    self.snapshots.restore(context, &mut self.follower, &stored.snapshot_custody);
                     self.custody.restore(*stored);
                 }
             }
-            Input::ShardLost(id) if let Some(snapshots) = self.snapshots.as_mut().filter(|it| it.is_snapshot(&id)) => {
-                snapshots.forget_shard(&id)
-            }
+            Input::ShardLost(id) if self.snapshots.is_snapshot(&id) => self.snapshots.forget_shard(&id),
             Input::ShardLost(payload) => self.custody.repair.add_missing_shard(payload),
             Input::ShardFound(payload) => self.custody.repair.remove_missing_shard(context, &payload),
             Input::BackgroundCompleted(result) => {
@@ -262,7 +254,7 @@ impl Node for Validator {
         let status = self.follower.get_status();
         let buffered_item_count = status.buffered_item_count + self.custody.get_buffered_item_count();
         let missing_shard_count = self.custody.repair.get_missing_shard_count();
-        let has_snapshot = self.snapshots.as_ref().is_none_or(|snapshots| snapshots.is_ready(&self.follower));
+        let has_snapshot = self.snapshots.is_ready(&self.follower);
         let is_ready = status.is_ready && has_snapshot && self.custody.repair.is_complete();
         Status { is_ready, missing_shard_count, buffered_item_count, ..status }
     }

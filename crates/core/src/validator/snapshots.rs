@@ -1,4 +1,4 @@
-//! A validator's shards of coded snapshots (C1 to C5). It does nothing unless custody of payloads expires.
+//! A validator's shards of coded snapshots (C1 to C5).
 //!
 //! No step is on the slot path, and no step requests a flush: a write is durable once a later commit is.
 
@@ -6,19 +6,20 @@ use crate::aggregation::Collector;
 use crate::chain::validation::verify_snapshot_certificate;
 use crate::follower::Follower;
 use crate::payloads::Requester;
+use crate::state_download::StateDownload;
 use slotsim_types::{
-    Aggregate, Attestation, Bitmap, Blob, Block, Config, Context, Fragment, Message, NodeId, Output, PayloadId,
-    PayloadPart, Read, ReadPurpose, Slot, SnapshotCertificate, SnapshotCustody, SnapshotWrite, Work, Write,
-    derive_index,
+    Aggregate, Attestation, Bitmap, Block, Context, Fragment, Message, NodeId, Output, PayloadId, PayloadPart, Read,
+    ReadPurpose, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage, SnapshotWrite, Work, Write, derive_index,
 };
 use std::sync::Arc;
 
 /// Validators send their attestations to another collector after this many slots without a certificate.
 const COLLECTION_SLOT_COUNT: u64 = 2;
 /// A restarted validator asks all others for their certificates within this many slots, and at least
-/// `MIN_SURVEY_BATCH_SIZE` in each. A restart of the whole cluster then takes few messages a slot.
-const SURVEY_SLOT_COUNT: u32 = 32;
-const MIN_SURVEY_BATCH_SIZE: u32 = 16;
+/// `MIN_QUERY_BATCH_SIZE` in each. A restart of the whole cluster then takes few messages a slot.
+const QUERY_SLOT_COUNT: u32 = 32;
+const MIN_QUERY_BATCH_SIZE: u32 = 16;
+const SHORT_QUERY_SIZE: u32 = 3;
 
 /// A shard that the disk holds. Its bytes are not kept in memory.
 struct HeldShard {
@@ -27,53 +28,54 @@ struct HeldShard {
     durable_slot: Slot,
 }
 
-/// The work towards the certificate of the latest snapshot block.
+/// The work towards the certificate of an open snapshot (C1).
 struct Certification {
     block: Arc<Block>,
-    /// The builders that were asked for the snapshot and have not answered.
-    sources: Bitmap,
     attestation: Option<Attestation>,
     collector: Collector,
 }
 
 /// C5: a restarted validator's search for the highest certificate.
 #[derive(Default)]
-struct Survey {
+struct CertificateQuery {
     request_count: u32,
     responders: Bitmap,
 }
 
 #[derive(Default)]
-pub struct SnapshotKeeper {
+pub struct SnapshotCustodian {
     held_shards: Vec<HeldShard>,
     /// The highest verified certificate.
     latest_certificate: Option<Arc<SnapshotCertificate>>,
     /// The certificate on the disk, which is behind `latest_certificate` while the shard of that one is missing.
     stored_certificate: Option<Arc<SnapshotCertificate>>,
-    certification: Option<Certification>,
-    survey: Option<Survey>,
+    /// Oldest first.
+    certifications: Vec<Certification>,
+    /// The download of the open snapshot of this slot.
+    download: Option<(Slot, Box<StateDownload>)>,
+    query: Option<CertificateQuery>,
     /// Selects the builder to ask, so that the validator stays with one that answers.
     failed_download_count: u32,
 }
 
-impl SnapshotKeeper {
-    /// Returns `None` if shards never expire.
-    pub fn new(config: &Config) -> Option<Box<SnapshotKeeper>> {
-        config.get_snapshot_interval().map(|_| Box::default())
-    }
-
+impl SnapshotCustodian {
     pub fn restore(&mut self, context: &mut Context, follower: &mut Follower, stored: &SnapshotCustody) {
         let restore_shard = |shard: &Fragment| HeldShard { snapshot: shard.payload, durable_slot: Slot::GENESIS };
         self.held_shards = stored.shards.iter().map(restore_shard).collect();
         (self.latest_certificate, self.stored_certificate) = (stored.certificate.clone(), stored.certificate.clone());
         follower.certified_snapshot_slot = stored.get_certified_slot();
-        self.survey = Some(Survey::default());
-        self.advance_survey(context, follower);
+        follower.payloads.set_snapshots(context, self.get_certified_snapshot().as_slice());
+        self.query = Some(CertificateQuery::default());
+        self.advance_query(context, follower);
     }
 
-    /// C5: returns whether the validator knows the highest certificate and holds its shard durably.
+    /// C5: returns whether the validator knows the highest certificate and holds its shard durably. Without
+    /// retention the payloads alone yield the state, so readiness does not wait for a snapshot.
     pub fn is_ready(&self, follower: &Follower) -> bool {
-        self.survey.is_none() && self.get_certified_snapshot().is_none_or(|id| self.is_durable(follower, &id))
+        if follower.protocol.config.custody_retention_slots.is_none() {
+            return true;
+        }
+        self.query.is_none() && self.get_certified_snapshot().is_none_or(|id| self.is_durable(follower, &id))
     }
 
     fn get_certified_snapshot(&self) -> Option<PayloadId> {
@@ -111,25 +113,39 @@ impl SnapshotKeeper {
     }
 
     pub fn handle_deadline(&mut self, context: &mut Context, follower: &mut Follower) {
-        self.advance_survey(context, follower);
+        self.advance_query(context, follower);
         self.store_certificate(context, follower);
-        if let Some(snapshot) = self.get_certified_snapshot().filter(|snapshot| !self.has_shard(snapshot)) {
+        self.update_certifications(context, follower);
+        // A download that is under way yields the shard of a certified snapshot without loading other validators.
+        if let Some(snapshot) = self.get_certified_snapshot()
+            && !self.has_shard(&snapshot)
+            && self.download.as_ref().is_none_or(|(slot, _)| *slot != snapshot.slot)
+        {
             follower.payloads.retrieve(context, snapshot, Requester::Local(PayloadPart::Shard), &[]);
-        }
-        let block = follower.chain.get_snapshot_block().filter(|block| block.slot > follower.certified_snapshot_slot);
-        if self.certification.as_ref().map(|certification| &certification.block) != block {
-            self.certification = block.map(|block| Certification {
-                block: block.clone(),
-                sources: Bitmap::default(),
-                attestation: None,
-                collector: Collector::default(),
-            });
         }
         // While catching up, the chain's latest snapshot block is not the one that the others work on.
         if follower.get_restart_slot().is_none() {
             request_missed_certificate(context, follower);
-            self.advance_certification(context, follower);
+            self.advance_download(context);
+            self.send_attestations(context, follower);
         }
+    }
+
+    /// C1: opens the chain's latest snapshot, and closes those that it replaces or that are certified.
+    fn update_certifications(&mut self, context: &Context, follower: &Follower) {
+        let certified_slot = follower.certified_snapshot_slot;
+        self.certifications.retain(|open| open.block.slot > certified_slot);
+        let latest_slot = self.certifications.last().map_or(certified_slot, |open| open.block.slot);
+        if let Some(block) = follower.chain.get_snapshot_block().filter(|block| block.slot > latest_slot) {
+            self.certifications.retain(|open| context.config.outranks_snapshot(open.block.slot, block.slot));
+            let (block, collector) = (block.clone(), Collector::default());
+            self.certifications.push(Certification { block, attestation: None, collector });
+        }
+        self.download.take_if(|(slot, download)| {
+            let age = self.certifications.iter().rev().position(|open| open.block.slot == *slot);
+            let is_needed = age.is_some() || *slot == certified_slot;
+            age != Some(0) && !(is_needed && download.is_progressing(context))
+        });
     }
 
     /// C4. Every validator then holds the shards of one complete way to the current state: a snapshot and the payloads
@@ -145,57 +161,93 @@ impl SnapshotKeeper {
         }
     }
 
-    /// Ends the survey once W validators have answered, of which one is not faulty, or once no higher certificate can
-    /// exist. Otherwise asks the next validators.
-    fn advance_survey(&mut self, context: &mut Context, follower: &Follower) {
+    /// Ends the query once W validators have answered, of which one is not faulty, or once no higher certificate can
+    /// exist. Otherwise asks the next validators. Without retention a missed certificate costs only time, so a few
+    /// answers are enough.
+    fn advance_query(&mut self, context: &mut Context, follower: &Follower) {
         let (config, node) = (context.config, context.node);
-        let (Some(survey), Some(interval)) = (&mut self.survey, config.get_snapshot_interval()) else { return };
+        let (Some(query), interval) = (&mut self.query, config.get_snapshot_interval()) else { return };
         let (validator_count, tip_slot) = (config.validator_count, follower.chain.get_tip_slot());
         let is_latest = follower.get_restart_slot().is_none()
             && follower.certified_snapshot_slot.0 / interval == tip_slot.0 / interval;
-        if is_latest || survey.responders.len() >= config.get_witness_threshold().min(validator_count as usize - 1) {
-            self.survey = None;
+        let (answer_count, batch_size) = match config.custody_retention_slots {
+            Some(_) => (config.get_witness_threshold(), (validator_count / QUERY_SLOT_COUNT).max(MIN_QUERY_BATCH_SIZE)),
+            None => (SHORT_QUERY_SIZE as usize, SHORT_QUERY_SIZE),
+        };
+        let is_first_interval = context.get_slot().0 < interval && config.custody_retention_slots.is_none();
+        if is_latest || is_first_interval || query.responders.len() >= answer_count.min(validator_count as usize - 1) {
+            self.query = None;
             return;
         }
-        for _ in 0..(validator_count / SURVEY_SLOT_COUNT).max(MIN_SURVEY_BATCH_SIZE).min(validator_count) {
-            survey.request_count = (survey.request_count + 1) % validator_count;
-            let peer = NodeId((node.0 + survey.request_count) % validator_count);
-            if peer != node && !survey.responders.contains(peer) {
+        for _ in 0..batch_size.min(validator_count) {
+            query.request_count = (query.request_count + 1) % validator_count;
+            let peer = NodeId((node.0 + query.request_count) % validator_count);
+            if peer != node && !query.responders.contains(peer) {
                 context.send(peer, Message::SnapshotCertificateRequest);
             }
         }
     }
 
-    /// C2 and C3: downloads the snapshot in the validator's slot of the window, and attests to it after the window.
-    fn advance_certification(&mut self, context: &mut Context, follower: &Follower) {
-        let (config, node, slot) = (context.config, context.node, context.get_slot());
-        let (Some(certification), Some(window)) = (&self.certification, config.get_snapshot_window()) else { return };
-        let snapshot_slot = certification.block.slot;
-        let snapshot = self.held_shards.iter().map(|held| held.snapshot).find(|held| held.slot == snapshot_slot);
-        let durable_snapshot = snapshot.filter(|snapshot| self.is_durable(follower, snapshot));
-        let Some(certification) = &mut self.certification else { return };
-        if snapshot.is_none() && slot >= snapshot_slot + u64::from(node.0 / config.builder_count) % window {
-            self.failed_download_count += u32::from(!certification.sources.is_empty());
+    fn find_held_snapshot(&self, slot: Slot) -> Option<PayloadId> {
+        self.held_shards.iter().map(|held| held.snapshot).find(|snapshot| snapshot.slot == slot)
+    }
+
+    /// C2: starts the download of the latest snapshot in the validator's slot of the window, or continues a download.
+    fn advance_download(&mut self, context: &mut Context) {
+        let (config, node) = (context.config, context.node);
+        if self.download.is_none()
+            && let Some(Certification { block, .. }) = self.certifications.last()
+            && self.find_held_snapshot(block.slot).is_none()
+            && context.get_slot()
+                >= block.slot + u64::from(node.0 / config.builder_count) % config.get_snapshot_window()
+        {
+            self.download = Some((block.slot, Box::new(StateDownload::new(block.pre_state))));
+        }
+        if let Some((_, download)) = &mut self.download {
+            self.failed_download_count += u32::from(download.expire_requests(context));
             let builder = config.get_builder_id(node.0.wrapping_add(self.failed_download_count) % config.builder_count);
-            certification.sources.insert(builder);
-            context.send(builder, Message::SnapshotRequest(certification.block.pre_state));
+            download.request_pages(context, &[builder]);
         }
-        if slot > snapshot_slot + window && slot.0.is_multiple_of(COLLECTION_SLOT_COUNT) {
-            let index = derive_index(config.seed, "snapshot collector", &[slot.0], config.validator_count as usize);
-            let message = durable_snapshot.map_or(Message::SnapshotCertificateRequest, |snapshot| {
-                Message::SnapshotAttestation(Box::new(*certification.attestation.get_or_insert_with(|| {
-                    let statement = SnapshotCertificate::create_statement(&snapshot);
-                    Attestation { statement, signature: context.sign_statement(&statement) }
-                })))
+    }
+
+    /// C3: attests to each open snapshot whose window has passed, or asks for its certificate.
+    fn send_attestations(&mut self, context: &mut Context, follower: &Follower) {
+        let (config, slot) = (context.config, context.get_slot());
+        for index in 0..self.certifications.len() {
+            let snapshot_slot = self.certifications[index].block.slot;
+            if slot <= snapshot_slot + config.get_snapshot_window() || !slot.0.is_multiple_of(COLLECTION_SLOT_COUNT) {
+                return;
+            }
+            let snapshot =
+                self.find_held_snapshot(snapshot_slot).filter(|snapshot| self.is_durable(follower, snapshot));
+            let message = snapshot.map_or(Message::SnapshotCertificateRequest, |snapshot| {
+                Message::SnapshotAttestation(Box::new(*self.certifications[index].attestation.get_or_insert_with(
+                    || {
+                        let statement = SnapshotCertificate::create_statement(&snapshot);
+                        Attestation { statement, signature: context.sign_statement(&statement) }
+                    },
+                )))
             });
-            context.send(NodeId(index as u32), message);
+            let collector = derive_index(config.seed, "snapshot collector", &[slot.0], config.validator_count as usize);
+            context.send(NodeId(collector as u32), message);
         }
+    }
+
+    fn set_certificate(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+        certificate: Arc<SnapshotCertificate>,
+    ) {
+        follower.certified_snapshot_slot = certificate.snapshot.slot;
+        follower.payloads.set_snapshots(context, &[certificate.snapshot]);
+        self.latest_certificate = Some(certificate);
     }
 
     /// Handles the messages about snapshots, and ignores the rest.
     pub fn handle_message(&mut self, context: &mut Context, follower: &mut Follower, from: NodeId, message: Message) {
         match message {
-            Message::Snapshot(snapshot) => self.import_snapshot(context, follower, from, &snapshot),
+            Message::Snapshot(page) => self.import_page(context, follower, from, *page),
             Message::SnapshotAttestation(attestation) => self.add_attestation(context, follower, from, *attestation),
             Message::SnapshotCertificateRequest => {
                 // A snapshot that too few validators hold must not hide the earlier one that the others still hold.
@@ -205,13 +257,12 @@ impl SnapshotKeeper {
                 context.send(from, Message::SnapshotCertificate(self.latest_certificate.clone()));
             }
             Message::SnapshotCertificate(certificate) if context.config.is_validator(from) => {
-                self.survey.iter_mut().for_each(|survey| _ = survey.responders.insert(from));
+                self.query.iter_mut().for_each(|query| _ = query.responders.insert(from));
                 if let Some(certificate) = certificate
                     && certificate.snapshot.slot > follower.certified_snapshot_slot
                     && verify_snapshot_certificate(context, &certificate)
                 {
-                    follower.certified_snapshot_slot = certificate.snapshot.slot;
-                    self.latest_certificate = Some(certificate);
+                    self.set_certificate(context, follower, certificate);
                 }
             }
             _ => {}
@@ -219,20 +270,15 @@ impl SnapshotKeeper {
     }
 
     /// C2: every validator that gets bytes with the block's pre-state root derives the same commitment from them.
-    fn import_snapshot(&mut self, context: &mut Context, follower: &Follower, from: NodeId, snapshot: &Blob) {
-        let Some(Certification { block, sources, .. }) = &mut self.certification else { return };
-        if !sources.contains(from) || self.held_shards.iter().any(|held| held.snapshot.slot == block.slot) {
-            return;
-        }
-        *sources = sources.iter().filter(|&source| source != from).collect();
+    fn import_page(&mut self, context: &mut Context, follower: &Follower, from: NodeId, page: SnapshotPage) {
+        let Some((slot, download)) = &mut self.download else { return };
+        let Some(snapshot) = download.add_page(context, from, page) else { return };
         context.charge_work(Work::Hashing { byte_count: slotsim_types::SNAPSHOT_BYTES });
-        match context.backend.encode_snapshot(block.slot, &block.pre_state, snapshot) {
-            Some(encoded) => {
-                context.charge_work(Work::Encoding { byte_count: encoded.get_id().length });
-                self.store_shard(context, follower, encoded.get_shard(context.node));
-            }
-            None => self.failed_download_count += 1,
+        if let Some(encoded) = context.backend.encode_snapshot(*slot, &download.root, &snapshot) {
+            context.charge_work(Work::Encoding { byte_count: encoded.get_id().length });
+            self.store_shard(context, follower, encoded.get_shard(context.node));
         }
+        self.download = None;
     }
 
     /// C3: collects the attestations that equal this validator's own, and sends the certificate to every validator.
@@ -247,14 +293,18 @@ impl SnapshotKeeper {
         if let Some(known) = self.latest_certificate.as_ref().filter(|known| known.aggregate.statement == statement) {
             return context.send(from, Message::SnapshotCertificate(Some(known.clone())));
         }
-        let Some(Certification { block, collector, .. }) = &mut self.certification else { return };
-        let mut snapshots = self.held_shards.iter().map(|held| held.snapshot);
-        let Some(snapshot) = snapshots.find(|snapshot| snapshot.slot == block.slot) else { return };
-        if statement != SnapshotCertificate::create_statement(&snapshot)
-            || snapshot.slot <= follower.certified_snapshot_slot
-            || !context.config.is_validator(from)
-            || collector.iter_claims().any(|claim| claim.signers.contains(from))
-        {
+        let mut snapshots = self
+            .certifications
+            .iter()
+            .enumerate()
+            .filter_map(|(index, open)| Some((index, self.find_held_snapshot(open.block.slot)?)));
+        let Some((index, snapshot)) =
+            snapshots.find(|(_, snapshot)| SnapshotCertificate::create_statement(snapshot) == statement)
+        else {
+            return;
+        };
+        let collector = &mut self.certifications[index].collector;
+        if !context.config.is_validator(from) || collector.iter_claims().any(|claim| claim.signers.contains(from)) {
             return;
         }
         let aggregate = Aggregate { statement, signers: [from].into_iter().collect(), signature };
@@ -266,8 +316,7 @@ impl SnapshotKeeper {
         else {
             return;
         };
-        self.latest_certificate = Some(Arc::new(SnapshotCertificate { snapshot, aggregate }));
-        follower.certified_snapshot_slot = snapshot.slot;
+        self.set_certificate(context, follower, Arc::new(SnapshotCertificate { snapshot, aggregate }));
         for validator in context.config.iter_validators() {
             context.send(validator, Message::SnapshotCertificate(self.latest_certificate.clone()));
         }
@@ -278,8 +327,8 @@ impl SnapshotKeeper {
 /// try to repair shards that the others have deleted, and not be ready until the next certificate.
 fn request_missed_certificate(context: &mut Context, follower: &Follower) {
     let (config, tip_slot) = (context.config, follower.chain.get_tip_slot());
-    let is_missed = |interval| follower.certified_snapshot_slot.0 / interval + 1 < tip_slot.0 / interval;
-    if config.get_snapshot_interval().is_some_and(is_missed) {
+    let interval = config.get_snapshot_interval();
+    if follower.certified_snapshot_slot.0 / interval + 1 < tip_slot.0 / interval {
         let counters = [context.node.0.into(), context.get_slot().0];
         let index = derive_index(config.seed, "certificate source", &counters, config.validator_count as usize);
         context.send(NodeId(index as u32), Message::SnapshotCertificateRequest);

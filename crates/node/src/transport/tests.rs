@@ -167,7 +167,7 @@ fn rejects_a_fragment_with_data_in_its_encoding() {
 fn decodes_authenticated_mutations_canonically_or_not_at_all() {
     let config = create_config();
     let [sender, recipient] = [SENDER, RECIPIENT].map(|node| Codec::new(&config, node, KEY));
-    let samples = [create_block(), create_proof(), Message::SnapshotRequest(Digest([1; 32]))];
+    let samples = [create_block(), create_proof(), Message::SnapshotRequest { root: Digest([1; 32]), page_index: 1 }];
     let mut decoded_count = 0;
     for seed in 0..50_000 {
         let draw = |counter, bound| derive_index(seed, "mutation", &[counter], bound);

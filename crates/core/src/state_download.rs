@@ -1,0 +1,119 @@
+//! C2: the download of a state from builders, a few pages at a time.
+//!
+//! Each page that arrives prompts the request for another one, so the download runs at the rate of the links and fills
+//! no queue. Each page is verified by itself, so a timeout or a faulty builder costs no page that has arrived.
+
+use slotsim_types::{
+    Bitmap, Blob, Context, Digest, MIN_SNAPSHOT_PAGE_COUNT, Message, Nanos, NodeId, SnapshotPage, Work,
+};
+
+/// The number of pages that are requested at a time.
+const WINDOW_PAGE_COUNT: usize = 4;
+/// The timeout of a request doubles at most this many times.
+const MAX_BACKOFF_COUNT: u32 = 4;
+
+struct PageRequest {
+    index: usize,
+    source: NodeId,
+    sent_at: Nanos,
+}
+
+pub struct StateDownload {
+    pub root: Digest,
+    /// Its length is a lower bound until the first page has arrived.
+    pages: Vec<Option<Blob>>,
+    requests: Vec<PageRequest>,
+    /// The builders that were asked for a page and have sent no invalid one since.
+    sources: Bitmap,
+    /// The builders that have sent a valid page.
+    responders: Bitmap,
+    timeout_count: u32,
+    /// The number of timeouts that a duplicate page has shown to be too short.
+    backoff_count: u32,
+    latest_page_at: Option<Nanos>,
+}
+
+impl StateDownload {
+    pub fn new(root: Digest) -> StateDownload {
+        StateDownload {
+            root,
+            pages: vec![None; MIN_SNAPSHOT_PAGE_COUNT as usize],
+            requests: Vec::new(),
+            sources: Bitmap::default(),
+            responders: Bitmap::default(),
+            timeout_count: 0,
+            backoff_count: 0,
+            latest_page_at: None,
+        }
+    }
+
+    /// Returns the timeout of a request. It is checked once a slot, so it starts at less than a slot.
+    fn get_timeout(&self, context: &Context) -> Nanos {
+        (context.config.timing.slot_duration * 3 / 4) << self.backoff_count
+    }
+
+    /// Returns whether a page has arrived within the last three timeouts.
+    pub fn is_progressing(&self, context: &Context) -> bool {
+        self.latest_page_at.is_some_and(|time| (context.now - time).abs() < 3 * self.get_timeout(context))
+    }
+
+    pub fn list_responders(&self) -> Vec<NodeId> {
+        self.responders.iter().collect()
+    }
+
+    /// Forgets the requests that have timed out, and returns whether there were any.
+    pub fn expire_requests(&mut self, context: &Context) -> bool {
+        let timeout = self.get_timeout(context);
+        let has_expired =
+            self.requests.extract_if(.., |request| (context.now - request.sent_at).abs() >= timeout).count() > 0;
+        self.timeout_count += u32::from(has_expired);
+        has_expired
+    }
+
+    /// Fills the window with requests to `sources` in turn.
+    pub fn request_pages(&mut self, context: &mut Context, sources: &[NodeId]) {
+        for &source in sources.iter().cycle().take(WINDOW_PAGE_COUNT - self.requests.len()) {
+            let Some(index) = self.find_unrequested_page().or_else(|| self.cancel_unanswered_request(source)) else {
+                return;
+            };
+            self.sources.insert(source);
+            self.requests.push(PageRequest { index, source, sent_at: context.now });
+            context.send(source, Message::SnapshotRequest { root: self.root, page_index: index as u32 });
+        }
+    }
+
+    fn find_unrequested_page(&self) -> Option<usize> {
+        let is_requested = |index| self.requests.iter().any(|request| request.index == index);
+        (0..self.pages.len()).find(|&index| self.pages[index].is_none() && !is_requested(index))
+    }
+
+    /// If `source` answers, cancels a request to a builder that never has, and returns the index of its page.
+    fn cancel_unanswered_request(&mut self, source: NodeId) -> Option<usize> {
+        let position = self.requests.iter().position(|request| !self.responders.contains(request.source))?;
+        self.responders.contains(source).then(|| self.requests.remove(position).index)
+    }
+
+    /// Returns the encoded state if `page` completes it.
+    pub fn add_page(&mut self, context: &mut Context, from: NodeId, page: SnapshotPage) -> Option<Blob> {
+        if page.root != self.root || !self.sources.contains(from) {
+            return None;
+        }
+        context.charge_work(Work::Hashing { byte_count: page.get_modelled_length() });
+        if !context.backend.verify_snapshot_page(&page) {
+            self.sources = self.sources.iter().filter(|&source| source != from).collect();
+            return None;
+        }
+        let index = page.index as usize;
+        self.pages.resize(page.page_hashes.len(), None);
+        if self.pages[index].replace(page.data).is_some() {
+            self.backoff_count = (self.backoff_count + 1).min(self.timeout_count).min(MAX_BACKOFF_COUNT);
+            return None;
+        }
+        self.latest_page_at = Some(context.now);
+        self.responders.insert(from);
+        self.requests.retain(|request| request.index != index);
+        self.request_pages(context, &[from]);
+        let contents: Vec<_> = self.pages.iter().map(|page| Some(&page.as_ref()?.0[..])).collect::<Option<_>>()?;
+        Some(Blob(contents.concat().into()))
+    }
+}
