@@ -219,3 +219,29 @@ fn execution_is_deterministic_and_survives_a_snapshot() {
         assert!(backend.decode_snapshot(&Blob::default()).is_none());
     });
 }
+
+#[test]
+fn snapshot_pages_verify_and_join_to_the_snapshot() {
+    let config = Config::new_uniform(4, 2);
+    for_each_backend(&config, |backend| {
+        let state = backend.create_genesis_state().execute(&build_payload(backend, &config, 10_000).get_payload());
+        let pages: Vec<_> = (0..).map_while(|index| state.get_snapshot_page(index)).collect();
+        assert!(pages.iter().all(|page| page.page_hashes.len() == 25 && backend.verify_snapshot_page(page)));
+        assert_eq!(pages.iter().flat_map(|page| page.data.0.to_vec()).collect::<Vec<_>>(), state.encode_snapshot().0);
+
+        let corruptions: [fn(&mut slotsim_types::SnapshotPage); 7] = [
+            |page| page.data = Blob::default(),
+            |page| page.root.0[3] ^= 1,
+            |page| page.index = 24,
+            |page| page.index = u32::MAX,
+            |page| page.page_hashes.push([0; 32]),
+            |page| _ = page.page_hashes.pop(),
+            |page| page.page_hashes.clear(),
+        ];
+        for (index, corrupt_page) in corruptions.into_iter().enumerate() {
+            let mut page = pages[3].clone();
+            corrupt_page(&mut page);
+            assert!(!backend.verify_snapshot_page(&page), "corruption {index}");
+        }
+    });
+}

@@ -14,8 +14,12 @@ fn run_faults(faults: &[String]) -> RunOutcome {
          protocol.custody_retention_slots = 1\n{}",
         faults.concat()
     );
+    run_scenario(&text)
+}
+
+fn run_scenario(text: &str) -> RunOutcome {
     let rule_names = slotsim_core::voting::list_rule_names();
-    run_in_memory(&Scenario::parse("test", &text, &Overrides::default(), &rule_names).unwrap(), RunOptions::default())
+    run_in_memory(&Scenario::parse("test", text, &Overrides::default(), &rule_names).unwrap(), RunOptions::default())
         .unwrap()
 }
 
@@ -88,4 +92,40 @@ fn validator_without_its_snapshot_shard_counts_as_faulty() {
         let (first_slot, last_slot) = summary.fault_model_excesses[0].slots.last_range.unwrap();
         assert!(first_slot <= 63 && last_slots.contains(&last_slot), "{first_slot} to {last_slot}\n{summary}");
     }
+}
+
+/// Returns a scenario of 400 slots in which the validators' links have these rates, and payloads are small.
+fn format_slow_scenario(uplink: &str, downlink: &str) -> String {
+    format!(
+        "slots = 400\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '1kB'
+        protocol.custody_retention_slots = 32
+        network.classes = [
+            {{ name = 'home', share = '100%', uplink = '{uplink}', downlink = '{downlink}', access_latency = '20ms' }},
+            {{ name = 'hosted', share = '0%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' }},
+        ]\n"
+    )
+}
+
+#[test]
+fn slow_links_carry_each_snapshot_about_once_and_builders_recover_from_it() {
+    // 25 snapshots of 1.6 MB go to 7 validators.
+    const SNAPSHOT_TRAFFIC_BYTES: u64 = 280_000_000;
+    for (uplink, downlink) in [("1Mbit/s", "1Mbit/s"), ("200kbit/s", "200kbit/s"), ("10Mbit/s", "200kbit/s")] {
+        let summary = run_scenario(&(format_slow_scenario(uplink, downlink) + &crash_builders("300", "empty"))).summary;
+        assert_eq!(summary.get_exit_status(), 0, "{summary}");
+        assert!(summary.slots.traffic.bytes < SNAPSHOT_TRAFFIC_BYTES * 5 / 4, "{:?}", summary.slots.traffic);
+        assert!(summary.finality_stalls.slot_count <= 30, "{summary}");
+    }
+}
+
+#[test]
+fn builders_recover_within_30_slots_without_retention() {
+    // The snapshot of slot 1,280 is not certified yet in slot 1,283, so the replay is the longest possible.
+    let summary = run_scenario(&format!(
+        "slots = 1330\nvalidators.count = 10\nbuilders.count = 3\nnetwork.packet_loss = '0.1%'\n{}",
+        crash_builders("1283", "empty")
+    ))
+    .summary;
+    assert_eq!(summary.get_exit_status(), 0, "{summary}");
+    assert!((1..=30).contains(&summary.finality_stalls.slot_count), "{summary}");
 }

@@ -3,8 +3,10 @@
 use crate::support::*;
 use slotsim_backend::RealBackend;
 use slotsim_core::testing::{Cluster, Disk};
-use slotsim_types::{Attestation, BlsSignature, Config, Input, Message, NodeId, Slot, SnapshotCertificate};
-use std::sync::Arc;
+use slotsim_types::{
+    Attestation, BlsSignature, Config, Input, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId, Slot, SnapshotCertificate,
+};
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 fn create_config(validator_count: u32, builder_count: u32) -> Config {
     Config { custody_retention_slots: Some(1), ..Config::new_uniform(validator_count, builder_count) }
@@ -72,16 +74,67 @@ fn expired_shards_and_old_snapshots_are_deleted() {
 }
 
 #[test]
-fn sends_no_snapshot_message_without_retention() {
+fn first_snapshot_without_retention_is_in_slot_256_and_deletes_nothing() {
     let mut cluster = create_cluster(7, 2);
-    drop_messages(&mut cluster, |_, _, _, message| {
-        assert!(!format!("{message:?}").starts_with("Snapshot"), "{message:?}");
+    drop_messages(&mut cluster, |slot, _, _, message| {
+        assert!(slot >= 256 || !format!("{message:?}").starts_with("Snapshot"), "{message:?}");
         false
     });
     cluster.run_until_slot(30);
     cluster.crash_node(NodeId(0));
     cluster.restart_node(NodeId(0));
     assert_chain_continues(&mut cluster);
+    cluster.run_until_slot(270);
+    for validator in 0..7 {
+        assert_eq!(get_certified_slot(&cluster, validator), 256);
+        assert_eq!(cluster.hosts[validator as usize].disk.shards.first_key_value().unwrap().0.slot, Slot(1));
+    }
+}
+
+/// Delays every page of a snapshot by `delay_percent` of a slot, and returns the counter of those pages.
+fn delay_pages(cluster: &mut Cluster, delay_percent: i64) -> Rc<Cell<u32>> {
+    let (delay, page_count) =
+        (cluster.protocol.config.timing.slot_duration * delay_percent / 100, Rc::new(Cell::new(0)));
+    let counter = page_count.clone();
+    cluster.filter = Box::new(move |_, _, _, message| {
+        let is_page = matches!(message, Message::Snapshot(_));
+        counter.set(counter.get() + u32::from(is_page));
+        Some(if is_page { delay } else { 0 })
+    });
+    page_count
+}
+
+#[test]
+fn download_of_several_slots_requests_each_page_once() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    let page_count = delay_pages(&mut cluster, 60);
+    cluster.run_until_slot(32);
+    assert!((0..7).all(|validator| get_certified_slot(&cluster, validator) == 16));
+    assert_eq!(page_count.get(), 7 * MIN_SNAPSHOT_PAGE_COUNT);
+}
+
+#[test]
+fn download_of_several_intervals_is_certified() {
+    let mut cluster = create_configured_cluster(create_config(7, 2));
+    // Seven windows of 6 slots each take longer than two intervals of 16.
+    delay_pages(&mut cluster, 600);
+    cluster.run_until_slot(128);
+    assert!((0..7).all(|validator| get_certified_slot(&cluster, validator) == 64));
+}
+
+#[test]
+fn builder_completes_a_download_of_several_slots_from_another_builder() {
+    let mut cluster = create_cluster(7, 2);
+    cluster.run_until_slot(40);
+    let delay = cluster.protocol.config.timing.slot_duration * 6 / 10;
+    cluster.filter = Box::new(move |_, _, _, message| match message {
+        Message::Snapshot(_) => Some(delay),
+        // This prevents a replay from genesis.
+        _ => (message.get_retrieval_slot() != Some(Slot(1))).then_some(0),
+    });
+    replace_disk(&mut cluster, NodeId(7));
+    cluster.run_until_slot(52);
+    assert_eq!(cluster.get_node(NodeId(7)).get_saved_state().unwrap().slot, Slot(51));
 }
 
 #[test]

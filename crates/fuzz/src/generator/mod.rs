@@ -4,6 +4,7 @@ mod faults;
 mod random;
 mod replacement;
 mod settings;
+mod state_loss;
 
 use crate::requirement::Requirement;
 use faults::{Epoch, format_fault, format_nodes};
@@ -26,6 +27,8 @@ pub fn generate_case(seed: u64) -> String {
         schedule.add_successor_attacks();
     } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("disk replacement").draw_boolean(5) {
         schedule.add_disk_replacement();
+    } else if schedule.random.fork("late state loss").draw_boolean(4) {
+        schedule.add_late_state_loss();
     } else if schedule.random.draw_boolean(12) {
         schedule.add_third_down();
     } else {
@@ -109,6 +112,10 @@ impl Schedule<'_> {
         if self.settings.has_retention {
             // The first shards are deleted in about slot 22, so the faults begin in any phase of a snapshot's cycle.
             let slot_count = self.random.draw_integer(8..=40);
+            self.append_slots(slot_count);
+        } else if self.random.fork("first snapshot").draw_boolean(10) {
+            // Without retention the first snapshot is that of slot 256.
+            let slot_count = self.random.draw_integer(230..=280);
             self.append_slots(slot_count);
         }
         for _ in 0..self.random.choose_item(&[1, 1, 1, 2, 3]) {
