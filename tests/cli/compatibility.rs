@@ -104,6 +104,8 @@ fn interrupted_live_run_continues_from_its_node_data() {
             assert_eq!(row.proof_delay_ms.is_some(), earlier_row.proof_delay_ms.is_some());
             assert!(row.proof_delay_ms <= earlier_row.proof_delay_ms);
             assert_eq!(row.loss_cause.is_some(), row.outcome == RowOutcome::Empty);
+            assert_eq!(row.block_received_count > 0, earlier_row.block_p50_ms.is_some());
+            let earlier_row = SlotRow { block_received_count: row.block_received_count, ..earlier_row };
             assert_eq!(*row, SlotRow { proof_delay_ms: row.proof_delay_ms, loss_cause: row.loss_cause, ..earlier_row });
         }
         let manifest = workspace.open_run().read_manifest().unwrap();

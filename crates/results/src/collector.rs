@@ -2,6 +2,7 @@
 
 use crate::{
     Measurement, RetrievalResult, TraceFilter,
+    arrivals::{Arrival, ArrivalKey},
     evidence::{Action, CounterKind, FailureReport, Milestone, MilestoneKind, SampleKind, ViewReport},
     histogram::BinScale,
     open_frame::OpenFrame,
@@ -36,6 +37,7 @@ impl Collector {
         let frame_index = self.find_node_frame(node, time);
         let (config, scale, frame) = (&*self.config, self.scale, &mut self.frames[frame_index]);
         let get_bin = |slot: Slot, time: Nanos| scale.get_bin(time.saturating_sub(config.get_slot_start(slot)));
+        let create_arrival = |slot, time| Arrival { validator: node, bin: get_bin(slot, time), is_in_view: false };
         let create_milestone = |block: BlockRef, kind| Milestone { time, block, kind };
         if self.trace.as_ref().is_some_and(|filter| filter.contains(node, frame.slot)) {
             frame.traced.push((time, node, event.clone()));
@@ -45,9 +47,12 @@ impl Collector {
                 frame.add_action(node, Action::Started { saved_slot, is_restart }, 0)
             }
             &Event::Recovered { first_slot } => frame.add_action(node, Action::Recovered { first_slot }, 0),
-            Event::Proposed(block) => frame
-                .milestones
-                .push(create_milestone(block.get_ref(), MilestoneKind::Proposed { builder: block.builder })),
+            &Event::ExecutionLag { is_lagging } => frame.add_action(node, Action::ExecutionLag { is_lagging }, 0),
+            Event::Proposed(block) => {
+                frame.commitments.insert(block.get_ref(), block.commitment);
+                let kind = MilestoneKind::Proposed { builder: block.builder };
+                frame.milestones.push(create_milestone(block.get_ref(), kind))
+            }
             &Event::PayloadPublished(block) => {
                 frame.milestones.push(create_milestone(block, MilestoneKind::PayloadPublished))
             }
@@ -71,28 +76,28 @@ impl Collector {
                 frame.add_action(node, Action::PrevoteWithheld { block, reason }, 0)
             }
             Event::ViewFrozen(view) => {
-                let slot = view.block.slot;
-                frame.add_sample(slot, SampleKind::BlockArrival, get_bin(slot, view.block_received_at));
-                if let Some(time) = view.proof_received_at {
-                    frame.add_sample(slot, SampleKind::ProofArrival, get_bin(slot, time));
-                }
-                if let Some(time) = view.payload_received_at.filter(|_| config.availability != Availability::Full) {
-                    frame.add_sample(slot, SampleKind::PayloadArrival, get_bin(slot, time));
+                let sampled_at = view.payload_received_at.filter(|_| config.availability != Availability::Full);
+                for (kind, time) in [
+                    (SampleKind::BlockArrival, Some(view.block_received_at)),
+                    (SampleKind::ProofArrival, view.proof_received_at),
+                    (SampleKind::PayloadArrival, sampled_at),
+                ] {
+                    let Some(time) = time else { continue };
+                    let arrival = Arrival { is_in_view: true, ..create_arrival(view.block.slot, time) };
+                    frame.add_arrival(ArrivalKey::from_block(view.block, kind), arrival);
                 }
                 frame.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
                 frame.add_action(node, Action::ViewFrozen(compare_with_deadline(config, view)), 0);
             }
             &Event::LateProofReceived { block, received_at } => {
-                frame.add_arrival(node, block.slot, SampleKind::ProofArrival, get_bin(block.slot, received_at))
+                let key = ArrivalKey::from_block(block, SampleKind::ProofArrival);
+                frame.add_arrival(key, create_arrival(block.slot, received_at))
             }
             &Event::PayloadReceived { payload, received_at } => {
                 if config.availability == Availability::Full && config.is_validator(node) {
-                    frame.add_arrival(
-                        node,
-                        payload.slot,
-                        SampleKind::PayloadArrival,
-                        get_bin(payload.slot, received_at),
-                    );
+                    let key =
+                        ArrivalKey { slot: payload.slot, kind: SampleKind::PayloadArrival, item: payload.commitment };
+                    frame.add_arrival(key, create_arrival(payload.slot, received_at));
                 }
             }
             &Event::DuplicatesReceived { slot, byte_count } => {

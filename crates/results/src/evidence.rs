@@ -1,6 +1,6 @@
 //! The compact record of a run. It is the checker's only input, during the run and in `check`.
 
-use crate::{FailureKind, RetrievalResult, histogram::Histogram, recheck::seal::Seal};
+use crate::{FailureKind, RetrievalResult, arrivals::Arrivals, histogram::Histogram, recheck::seal::Seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{
     Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, Statement, View,
@@ -30,6 +30,8 @@ pub(crate) enum Entry {
     /// One for each failed retrieval of the preceding frame.
     Retrieval(RetrievalAudit),
     State(StateAudit),
+    /// It precedes the frame that it describes.
+    Arrivals(Arrivals),
 }
 
 /// The attempt, under a custody retention limit, to recover the final state from the validators' disks.
@@ -126,6 +128,9 @@ pub(crate) enum Action {
     /// A queue of the node's modelled link dropped at least one message during the frame.
     QueueFull,
     Unreachable,
+    ExecutionLag {
+        is_lagging: bool,
+    },
 }
 
 impl Action {
@@ -133,9 +138,12 @@ impl Action {
     pub fn get_slot(&self) -> Slot {
         match self {
             Action::Started { saved_slot: slot, .. } | Action::Recovered { first_slot: slot } => *slot,
-            Action::Down | Action::DiskLost | Action::Unobserved | Action::QueueFull | Action::Unreachable => {
-                Slot::GENESIS
-            }
+            Action::ExecutionLag { .. }
+            | Action::Down
+            | Action::DiskLost
+            | Action::Unobserved
+            | Action::QueueFull
+            | Action::Unreachable => Slot::GENESIS,
             Action::Attested(statement) => statement.slot,
             Action::PrevoteWithheld { block, .. } | Action::ViewFrozen(ViewReport { block, .. }) => block.slot,
             Action::Saved(record) => record.slot,

@@ -69,6 +69,10 @@ impl Histogram {
         self.0.iter().map(|&(_, count)| u64::from(count)).sum()
     }
 
+    pub fn count_up_to(&self, last_bin: u16) -> u64 {
+        self.0.iter().filter(|&&(bin, _)| bin <= last_bin).map(|&(_, count)| u64::from(count)).sum()
+    }
+
     /// Returns the bin of the `rank`-th smallest sample, counting from 1.
     pub fn get_bin_at_rank(&self, rank: u64) -> Option<u16> {
         find_rank(self.0.iter().map(|&(bin, count)| (bin, u64::from(count))), rank)

@@ -8,6 +8,7 @@
 //! A *frame* holds everything that happened during one slot, in a form that does not depend on how the nodes'
 //! events interleave. [`Recorder`] documents what an engine calls.
 
+mod arrivals;
 mod auditor;
 mod build_id;
 mod checker;

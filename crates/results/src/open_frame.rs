@@ -2,10 +2,11 @@
 
 use crate::{
     RetrievalResult,
+    arrivals::{Arrival, ArrivalGroup, ArrivalKey, Arrivals},
     evidence::{Action, CounterKind, FailureReport, Frame, History, HostDelay, Milestone, SampleKind},
     histogram::{Histogram, get_percentile_rank},
 };
-use slotsim_types::{Bitmap, Event, FrozenView, Nanos, NodeId, Outcome, Slot};
+use slotsim_types::{Bitmap, BlockRef, Digest, Event, FrozenView, Nanos, NodeId, Outcome, Slot};
 use std::collections::{BTreeMap, HashMap};
 
 /// Up to this many distinct actions are searched linearly. Only catch-up and the end of a stall produce more.
@@ -27,8 +28,8 @@ pub(crate) struct OpenFrame {
     action_indices_by_slot: HashMap<Slot, Vec<u32>>,
     steps: Vec<Step>,
     samples: Vec<((Slot, SampleKind), Vec<u16>)>,
-    /// Arrivals that concern an earlier slot. Sealing drops those of nodes that restarted since.
-    late_samples: Vec<(NodeId, Slot, SampleKind, u16)>,
+    arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
+    pub commitments: BTreeMap<BlockRef, Digest>,
     counters: Vec<((Slot, CounterKind), u64)>,
     pub milestones: Vec<Milestone>,
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
@@ -61,12 +62,8 @@ impl OpenFrame {
     }
 
     #[inline]
-    pub fn add_arrival(&mut self, node: NodeId, slot: Slot, kind: SampleKind, bin: u16) {
-        if slot < self.slot {
-            self.late_samples.push((node, slot, kind, bin));
-        } else {
-            self.add_sample(slot, kind, bin);
-        }
+    pub fn add_arrival(&mut self, key: ArrivalKey, arrival: Arrival) {
+        get_or_insert(&mut self.arrivals, key).push(arrival);
     }
 
     #[inline]
@@ -80,7 +77,8 @@ impl OpenFrame {
             .extend(other.steps.iter().map(|step| Step { action_index: indices[step.action_index as usize], ..*step }));
         other.samples.into_iter().for_each(|(key, bins)| get_or_insert(&mut self.samples, key).extend(bins));
         other.counters.into_iter().for_each(|((slot, kind), count)| self.add_count(slot, kind, count));
-        self.late_samples.extend(other.late_samples);
+        other.arrivals.into_iter().for_each(|(key, arrivals)| get_or_insert(&mut self.arrivals, key).extend(arrivals));
+        self.commitments.extend(other.commitments);
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
         self.failed_retrievals.extend(other.failed_retrievals);
@@ -94,8 +92,13 @@ impl OpenFrame {
     }
 
     /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start: a record, payload
-    /// or proof of an earlier slot is catch-up, and gives no sample.
-    pub fn seal(mut self, mut start_slots: Vec<Slot>) -> Frame {
+    /// or proof of an earlier slot is catch-up, and gives no sample. `get_receivers` returns the validators that had an
+    /// item before this frame.
+    pub fn seal<'a>(
+        mut self,
+        mut start_slots: Vec<Slot>,
+        get_receivers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
+    ) -> (Frame, Arrivals) {
         // A count of 0 differs from an absent one: see `Frame::get_queue_drop_count`.
         self.add_count(self.slot, CounterKind::QueueDrops, 0);
         std::mem::take(&mut self.full_queue_nodes).iter().for_each(|node| self.add_action(node, Action::QueueFull, 0));
@@ -132,14 +135,15 @@ impl OpenFrame {
         for (action, bins) in self.actions.iter().zip(save_bins).filter(|(_, bins)| !bins.is_empty()) {
             samples.entry((action.get_slot(), SampleKind::Saved)).or_default().extend(bins);
         }
-        for (node, slot, kind, bin) in self.late_samples {
-            if slot >= start_slots[node.as_usize()] {
-                samples.entry((slot, kind)).or_default().push(bin);
-            }
-        }
+        let groups = self.arrivals.into_iter().map(|(key, arrivals)| {
+            let is_sample =
+                |arrival: &Arrival| arrival.is_in_view || key.slot >= start_slots[arrival.validator.as_usize()];
+            (key, ArrivalGroup::new(arrivals.into_iter().filter(is_sample), get_receivers(&key)))
+        });
+        let arrivals = Arrivals { groups: groups.collect(), commitments: self.commitments };
         self.milestones.sort();
         self.retrievals.sort();
-        Frame {
+        let frame = Frame {
             slot: self.slot,
             faults: Default::default(),
             actions: renumber_actions(&self.actions, &mut histories),
@@ -149,7 +153,8 @@ impl OpenFrame {
             counters: self.counters.into_iter().collect(),
             retrievals: self.retrievals,
             host_delay: summarize_host_delay(self.proof_delays, self.timer_delays),
-        }
+        };
+        (frame, arrivals)
     }
 
     #[inline]

@@ -207,12 +207,14 @@ impl Recorder {
         let mut failed_retrievals = std::mem::take(&mut open_frame.failed_retrievals);
         failed_retrievals.sort();
         self.custody_auditor.add_repairs(open_frame.slot, std::mem::take(&mut open_frame.repairs));
-        let mut frame = open_frame.seal(self.checker.list_start_slots());
+        let (mut frame, arrivals) =
+            open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
         frame.faults = self.schedule.describe_faults(&frame);
         let conditions = self.schedule.describe_conditions(&frame, &timely_views);
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }
+        self.add_entry(Entry::Arrivals(arrivals))?;
         let saved_slot = self.checker.saved_slot;
         self.add_audit_entry(Entry::Frame(Box::new(frame)), audit)?;
         self.audit_chain(audit)?;

@@ -54,6 +54,12 @@ pub enum Reason {
     Unsaved,
     /// Empty: too many validators lacked the parent's proof at its full size (V6).
     ParentProofMissing,
+    /// Proven or no-op. Too few views counted, because validators were down, paused, faulty or without the block.
+    ViewsMissing,
+    /// Empty: too many validators had the block by the prevote deadline, and could not act on it by then.
+    ValidatorsBehind,
+    /// Empty: Q validators prevoted, but the proposer formed no certificate.
+    PrevotesLate,
 }
 
 impl std::fmt::Display for Reason {
@@ -80,6 +86,8 @@ pub enum LossCause {
     ParentProofLate,
     PrevotesLate,
     CertificateLate,
+    ProposerPaused,
+    ValidatorsBehind,
 }
 
 impl std::fmt::Display for LossCause {
@@ -196,4 +204,6 @@ define_row! {
     payload_host_lateness_p99_ms: Option<f64> => Float,
     vote_host_lateness_p99_ms: Option<f64> => Float,
     wall_time_to_save_p99_ms: Option<f64> => Float,
+    /// Validators that had the block by the observation deadline, and so froze a view of it.
+    block_received_count: u64 => Integer,
 }

@@ -2,6 +2,7 @@
 
 use crate::{
     BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotSet, SlotStatistics,
+    arrivals::Arrivals,
     evidence::{CounterKind, Frame, SampleKind},
     histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds},
 };
@@ -50,9 +51,11 @@ impl Statistics {
         }
     }
 
-    pub fn add_frame(&mut self, frame: &Frame) {
+    pub fn add_frame(&mut self, frame: &Frame, arrivals: &Arrivals) {
         let run_slots = 1..=self.slot_count;
-        for (&(_, kind), histogram) in frame.samples.iter().filter(|((slot, _), _)| run_slots.contains(&slot.0)) {
+        let samples = frame.samples.iter().map(|(&key, histogram)| (key, histogram));
+        let arrivals = arrivals.groups.iter().map(|(key, group)| ((key.slot, key.kind), &group.times));
+        for ((_, kind), histogram) in samples.chain(arrivals).filter(|((slot, _), _)| run_slots.contains(&slot.0)) {
             let counts = &mut self.bin_counts[kind as usize];
             for &(bin, count) in &histogram.0 {
                 counts.resize(counts.len().max(usize::from(bin) + 1), 0);
@@ -85,8 +88,12 @@ impl Statistics {
         bin.map(|bin| BinScale::new(self.slot_duration).get_time(bin)).max(frame.host_delay.map(|delay| delay.p99))
     }
 
-    pub fn add_row(&mut self, row: &SlotRow) {
+    pub fn extend_digest(&mut self, row: &SlotRow) {
         self.digest = Digest::compute("slotsim/row", &(self.digest, row));
+    }
+
+    /// The times to save of `row` may still change.
+    pub fn add_row(&mut self, row: &SlotRow) {
         let slots = &mut self.slots;
         let is_proven = row.outcome == RowOutcome::Proven;
         match row.outcome {

@@ -224,8 +224,11 @@ pub struct Percentiles {
 /// Slots from a restart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryTimes {
-    /// Until the node had reported every saved record.
+    /// Until the node had reported every saved record and, if it is a builder, had the execution state.
     pub caught_up: Option<Percentiles>,
+    /// Restarts that are not in `caught_up`, because the node restarted again or the run ended first.
+    #[serde(default)]
+    pub unfinished_count: u64,
     /// Until the first slot in which the validator could sign again.
     pub signing: Option<Percentiles>,
 }

@@ -4,6 +4,8 @@ use crate::{PromiseResult, PromiseStatus, SlotSet, Stall, Summary};
 use std::{collections::BTreeMap, fmt};
 
 const MAX_PRINTED_RANGE_COUNT: usize = 4;
+const PROTOCOL_TIME_NOTE: &str =
+    "times not marked as wall time are protocol time: results of the model, not the simulator's speed";
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -16,6 +18,11 @@ impl fmt::Display for Summary {
 }
 
 impl Summary {
+    /// Live runs up to version 0.2.0 record no `clock`, and ran on the wall clock.
+    fn has_protocol_times(&self) -> bool {
+        self.clock.as_ref().map_or_else(|| self.modelled.iter().any(|part| part == "time"), |clock| clock != "wall")
+    }
+
     fn list_figures(&self) -> Vec<(&'static str, String)> {
         let (slots, outcomes) = (&self.slots, &self.slots.outcomes);
         let mut counts = format!("{} proven, {} no-op, {} empty", outcomes.proven, outcomes.noop, outcomes.empty);
@@ -32,9 +39,12 @@ impl Summary {
             let percent = 100.0 * saved as f64 / total as f64;
             lines.push(("fault-free", format!("{saved} of {total} ({percent:.2}%) proven and saved in the next slot")));
         }
-        for (label, times) in [("time to save", self.time_to_save_ms), ("  wall clock", self.wall_time_to_save_ms)] {
+        let time_base = if self.has_protocol_times() { " (protocol time)" } else { "" };
+        for (label, times, suffix) in
+            [("time to save", self.time_to_save_ms, time_base), ("  wall clock", self.wall_time_to_save_ms, "")]
+        {
             lines.extend(times.map(|time| {
-                (label, format!("p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms", time.p50, time.p99, time.max))
+                (label, format!("p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms{suffix}", time.p50, time.p99, time.max))
             }));
         }
         let bound = &slots.delay_bound;
@@ -60,6 +70,12 @@ impl Summary {
                 ("restarts", format!("{}; slots to {step}: p50 {}, max {}", times.count, times.p50, times.max))
             }));
         }
+        if let count @ 1.. = self.recovery_slots.unfinished_count {
+            lines.push(("restarts", format!("{count} had not caught up by the next restart or the end of the run")));
+        }
+        if let Some(count @ 1..) = self.queue_drop_count {
+            lines.push(("overload", format!("full link queues dropped {count} messages")));
+        }
         if self.lost_payload_count > 0 {
             lines.push(("payloads", format!("{} lost", self.lost_payload_count)));
         }
@@ -83,9 +99,10 @@ impl Summary {
         }
         lines.extend(self.failures.iter().map(|failure| ("failure", failure.clone())));
         lines.extend((!self.modelled.is_empty()).then(|| ("modelled", self.modelled.join(", "))));
+        lines.extend(self.has_protocol_times().then(|| ("time base", PROTOCOL_TIME_NOTE.into())));
         lines.push((
             "time",
-            format!("{:.1} s, {:.4} core-seconds a slot", self.wall_seconds, self.cpu_seconds_per_slot),
+            format!("{:.1} s of wall time, {:.4} core-seconds a slot", self.wall_seconds, self.cpu_seconds_per_slot),
         ));
         lines.push(("digest", self.digest.to_string()));
         lines

@@ -128,8 +128,12 @@ pub enum StallCause {
     ClocksAhead,
     ValidatorsDown,
     BuildersDown,
+    BuildersWithoutState,
+    BlocksRefused,
     Partition,
     ProposersDown,
+    ClocksBehind,
+    Overload,
     NoBlock,
     NoQuorum,
 }
@@ -142,6 +146,12 @@ impl std::fmt::Display for StallCause {
             }
             StallCause::ValidatorsDown => "more than a third of the validators were down, paused or recovering",
             StallCause::BuildersDown => "every builder was down or paused",
+            StallCause::BuildersWithoutState => "no running builder had the execution state that a bid needs",
+            StallCause::BlocksRefused => "the voting rules made more than a third of the validators refuse the blocks",
+            StallCause::ClocksBehind => {
+                "the clocks of the proposers, or of more than a third of the validators, were behind"
+            }
+            StallCause::Overload => "links were overloaded, and their queues dropped messages",
             StallCause::Partition => "the network was partitioned",
             StallCause::ProposersDown => "the proposers were down, paused or recovering",
             StallCause::NoBlock => "the proposers were up and proposed no block",

@@ -65,6 +65,10 @@ pub enum Event {
     },
     /// A builder's prover was still running at the observation deadline of its block.
     ProofOverdue(BlockRef),
+    /// A builder began or ceased to lack the execution state of its head, without which it cannot bid.
+    ExecutionLag {
+        is_lagging: bool,
+    },
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

@@ -52,7 +52,7 @@ fn lost_slot_names_its_cause_and_its_victim() {
         (frozen_only, LossCause::NoEvidence, true),
         (format_fault("omit-proof", "11", ""), LossCause::BidLate, true),
         (format_fault("crash", "10-11", &format!("validators = \"{proposer}\"")), LossCause::ProposerDown, false),
-        (format_fault("pause", "11", &format!("validators = \"{proposer}\"")), LossCause::ProposerDown, true),
+        (format_fault("pause", "11", &format!("validators = \"{proposer}\"")), LossCause::ProposerPaused, true),
         (format_fault("crash", "10-11", "builders = \"all\""), LossCause::NoBid, false),
         (format_fault("partition", "10-11", &format!("{isolation}\noffset = \"99%\"")), LossCause::BlockLate, true),
         (format_fault("slow-disk", "11", "validators = \"all\"\namount = \"2s\""), LossCause::PrevotesLate, true),

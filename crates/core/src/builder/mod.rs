@@ -11,7 +11,7 @@ use crate::Protocol;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use slotsim_types::{
-    Announcement, Context, Input, Message, Nanos, Node, NodeId, ReadPurpose, ReadResult, Snapshot, Status, Timer,
+    Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, ReadPurpose, ReadResult, Snapshot, Status, Timer,
 };
 use std::sync::Arc;
 
@@ -21,6 +21,8 @@ pub struct Builder {
     mempool: mempool::Mempool,
     bidder: bidder::Bidder,
     publisher: publisher::Publisher,
+    /// The value of the latest [`Event::ExecutionLag`].
+    is_lagging: bool,
 }
 
 impl Builder {
@@ -31,6 +33,7 @@ impl Builder {
             mempool: mempool::Mempool::default(),
             bidder: bidder::Bidder::default(),
             publisher: publisher::Publisher::default(),
+            is_lagging: false,
         }
     }
 
@@ -89,6 +92,10 @@ impl Builder {
         // Each part looks for the payloads that it needs, and requests them again at a later input if they are absent.
         follower.payloads.results.clear();
         self.executor.advance(context, follower);
+        let is_lagging = self.executor.find_state(&follower.chain.tree.get_head().block.pre_state).is_none();
+        if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
+            context.report(Event::ExecutionLag { is_lagging });
+        }
         self.bidder.advance(context, follower, &mut self.executor, &self.mempool);
     }
 }

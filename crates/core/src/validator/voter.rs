@@ -61,7 +61,7 @@ impl Voter {
         }
         let slot = context.get_slot();
         // The refusals of a slot are reported at its observation deadline, and none may be added afterwards.
-        if slot > self.safety.prevoted_slot && context.now <= context.config.get_observation_deadline(slot) {
+        if slot > self.safety.prevoted_slot && context.now < context.config.get_observation_deadline(slot) {
             self.try_prevote(context, follower, custody, slot);
         }
         if slot > self.voted_slot {

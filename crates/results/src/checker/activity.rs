@@ -2,10 +2,12 @@
 
 use super::Checker;
 use crate::{
+    arrivals::{ArrivalGroup, ArrivalKey, Arrivals},
     evidence::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
     histogram::Histogram,
 };
-use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Slot, StatementKind, View};
+use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, StatementKind, View};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct SlotActivity {
@@ -16,8 +18,8 @@ pub(super) struct SlotActivity {
     pub silent_candidates: Vec<NodeId>,
     pub paused_candidates: Vec<NodeId>,
     pub down_validator_count: u32,
-    /// Validators that were down or paused.
-    pub absent_validator_count: usize,
+    /// Validators that were down, paused or recovering.
+    pub absent_validators: Bitmap,
     /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
     /// stands. Both are in order of time.
     pub evidence_times: Vec<(View, Nanos)>,
@@ -29,14 +31,40 @@ pub(super) struct SlotActivity {
     pub first_view_slot: Option<Slot>,
     /// The validators that were faulty at any time from then until the slot was saved.
     pub faulty_validators: Bitmap,
-    /// More than one only if the proposer equivocated.
+    /// More than one only if the proposer equivocated, or a Byzantine node named a block that does not exist.
     pub blocks: Vec<BlockActivity>,
+    /// By kind and item, until `select_arrivals` adds those of one block to `samples`.
+    arrivals: BTreeMap<(SampleKind, Digest), ArrivalGroup>,
     pub samples: [Histogram; SampleKind::COUNT],
     pub counters: [u64; CounterKind::COUNT],
     pub audit: Option<PayloadAudit>,
 }
 
 impl SlotActivity {
+    pub fn iter_signed_blocks(&self) -> impl Iterator<Item = &BlockActivity> {
+        self.blocks.iter().filter(|block| {
+            block.proposal.is_some()
+                || block.is_certified()
+                || !block.responders.is_empty()
+                || !block.viewers.is_empty()
+        })
+    }
+
+    /// Returns the block that the row describes: the saved one, or else the one with the most prevotes.
+    pub fn find_main_block(&self, saved_id: Option<Digest>) -> Option<&BlockActivity> {
+        let candidates = self.iter_signed_blocks().filter(|block| saved_id.is_none_or(|id| id == block.id));
+        candidates.max_by_key(|block| block.prevoters.len())
+    }
+
+    /// Adds the arrivals of the main block, of its payload and of its proof to `samples`.
+    pub fn select_arrivals(&mut self, record: Option<&Record>) {
+        let Some(block) = self.find_main_block(record.and_then(|record| record.block_id)) else { return };
+        let items = [Some(block.id), record.and_then(|record| record.payload_commitment).or(block.commitment)];
+        for (&(kind, _), group) in self.arrivals.iter().filter(|((_, item), _)| items.contains(&Some(*item))) {
+            self.samples[kind as usize].merge(&group.times);
+        }
+    }
+
     pub fn has_fault(&self, kinds: &[&str]) -> bool {
         self.fault_label.split('+').any(|kind| kinds.contains(&kind))
     }
@@ -47,6 +75,9 @@ pub(super) struct BlockActivity {
     pub id: Digest,
     /// The builder, and the time of the proposal.
     pub proposal: Option<(NodeId, Nanos)>,
+    commitment: Option<Digest>,
+    /// Validators that prevoted or refused to. Only the first refusal of each counts.
+    responders: Bitmap,
     pub prevoters: Bitmap,
     pub voters: Bitmap,
     /// Validators that froze any view.
@@ -60,7 +91,7 @@ pub(super) struct BlockActivity {
     pub payload_on_time_count: usize,
     pub proof_on_time_count: usize,
     pub invalid_proof_count: usize,
-    pub refusals: Vec<(PrevoteRefusal, usize)>,
+    pub refusals: Vec<(PrevoteRefusal, Bitmap)>,
     milestones: Vec<(MilestoneKind, Nanos)>,
 }
 
@@ -69,13 +100,10 @@ impl BlockActivity {
         self.get_milestone_time(MilestoneKind::PrevoteCertificate).is_some() || !self.voters.is_empty()
     }
 
-    pub fn count_refusals(&self) -> usize {
-        self.refusals.iter().map(|&(_, count)| count).sum()
-    }
-
-    /// Returns the most frequent refusal, with its count.
-    pub fn find_main_refusal(&self) -> Option<(PrevoteRefusal, usize)> {
-        self.refusals.iter().copied().max_by_key(|&(_, count)| count)
+    /// Returns the validators whose refusal satisfies `is_listed`.
+    pub fn list_refusers(&self, is_listed: impl Fn(PrevoteRefusal) -> bool) -> Bitmap {
+        let refusals = self.refusals.iter().filter(|(refusal, _)| is_listed(*refusal));
+        refusals.flat_map(|(_, validators)| validators.iter()).collect()
     }
 
     /// Returns the earliest true time of a milestone.
@@ -123,6 +151,26 @@ impl Checker {
         }
     }
 
+    pub(super) fn add_arrivals(&mut self, arrivals: &Arrivals) {
+        for (&block, &commitment) in &arrivals.commitments {
+            if let Some(block) = self.get_block_activity(block) {
+                block.commitment = Some(commitment);
+            }
+        }
+        for (key, group) in &arrivals.groups {
+            if let Some(activity) = self.get_activity(key.slot) {
+                let known = activity.arrivals.entry((key.kind, key.item)).or_default();
+                known.validators.union_with(&group.validators);
+                known.times.merge(&group.times);
+            }
+        }
+    }
+
+    /// Returns the validators that have received the item of `key`, unless its row is final.
+    pub fn get_receivers(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        Some(&self.activities.get(&key.slot)?.arrivals.get(&(key.kind, key.item))?.validators)
+    }
+
     fn add_milestone(&mut self, &Milestone { time, block, kind }: &Milestone) -> Option<()> {
         match kind {
             MilestoneKind::EvidenceFormed { slot, view } => self.get_activity(slot)?.evidence_times.push((view, time)),
@@ -141,7 +189,10 @@ impl Checker {
             Action::Attested(statement) => {
                 let block = self.get_block_activity(statement.block)?;
                 match statement.kind {
-                    StatementKind::Prevote => block.prevoters.union_with(nodes),
+                    StatementKind::Prevote => {
+                        block.prevoters.union_with(nodes);
+                        block.responders.union_with(nodes);
+                    }
                     StatementKind::Observation(View::Timely) => block.timely_observers.union_with(&honest_nodes),
                     StatementKind::Observation(View::Late) | StatementKind::UncertifiedView(_) => {}
                     StatementKind::Vote => {
@@ -157,10 +208,12 @@ impl Checker {
                 }
             }
             Action::PrevoteWithheld { block, reason } => {
-                let refusals = &mut self.get_block_activity(*block)?.refusals;
-                match refusals.iter_mut().find(|(known, _)| known == reason) {
-                    Some((_, count)) => *count += nodes.len(),
-                    None => refusals.push((*reason, nodes.len())),
+                let block = self.get_block_activity(*block)?;
+                let refusers = nodes.subtract(&block.responders);
+                block.responders.union_with(nodes);
+                match block.refusals.iter_mut().find(|(known, _)| known == reason) {
+                    Some((_, known_refusers)) => known_refusers.union_with(&refusers),
+                    None => block.refusals.push((*reason, refusers)),
                 }
             }
             Action::ViewFrozen(report) => {

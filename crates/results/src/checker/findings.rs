@@ -1,7 +1,7 @@
 //! The verdicts of a run in progress.
 
 use super::Checker;
-use crate::{ModelExcess, Promises, SlotSet, Stall};
+use crate::{ModelExcess, Promises, SlotRow, SlotSet, Stall};
 use serde::Serialize;
 
 /// What the checker has found so far. The fields mean what those of [`crate::Summary`] do.
@@ -12,11 +12,15 @@ pub struct Findings {
     pub lost_payload_count: u64,
     pub finality_stalls: SlotSet,
     pub stalls: Vec<Stall>,
+    /// The rows that follow those of `slots.csv`, and wait for nodes to save their slots.
+    #[serde(skip)]
+    pub pending_rows: Vec<SlotRow>,
 }
 
 impl Checker {
     pub fn get_findings(&self) -> Findings {
         Findings {
+            pending_rows: self.list_pending_rows(),
             promises: self.promises.clone(),
             fault_model_excesses: self.excesses.clone(),
             lost_payload_count: self.custody.lost_slots.len() as u64,

@@ -12,6 +12,7 @@ mod delays;
 mod fault_model;
 mod findings;
 mod nodes;
+mod pending_rows;
 mod reasons;
 mod recovery;
 mod retrievals;
@@ -23,6 +24,7 @@ mod validity;
 
 use crate::{
     EngineReport, FORMAT_VERSION, ModelExcess, Outcomes, PromiseStatus, Promises, SlotRow, Summary,
+    arrivals::Arrivals,
     evidence::{Action, Entry, Frame, SampleKind, SlotConditions},
     histogram::to_milliseconds,
     statistics::{Statistics, compute_percentiles},
@@ -34,6 +36,7 @@ use custody::Custody;
 pub(crate) use custody::DiskLoss;
 pub use findings::Findings;
 use nodes::NodeState;
+use pending_rows::PendingRow;
 use recovery::RecoveryCounts;
 pub(crate) use retrievals::MAX_RETRIEVAL_SLOTS;
 use retrievals::Retrievals;
@@ -41,7 +44,8 @@ use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
 use stalls::Stalls;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// A row is final this many slots after the one in which it was saved, so that it includes late arrivals.
+/// A row is final, but for its times to save, this many slots after the one in which it was saved, so that it
+/// includes late arrivals.
 const ROW_DELAY_SLOTS: u64 = 3;
 
 /// How far the checked part of a run has come.
@@ -92,6 +96,7 @@ pub(crate) struct Checker {
     /// Those of the latest frame, and those of the next one.
     conditions: SlotConditions,
     next_conditions: SlotConditions,
+    next_arrivals: Arrivals,
     /// In the order of their first slots.
     excesses: Vec<ModelExcess>,
     pub custody: Custody,
@@ -101,6 +106,7 @@ pub(crate) struct Checker {
     recovery_counts: RecoveryCounts,
     statistics: Statistics,
     pub promises: Promises,
+    pending_rows: BTreeMap<Slot, PendingRow>,
     /// Final rows that the caller has not taken yet.
     pub rows: Vec<SlotRow>,
 }
@@ -134,6 +140,7 @@ impl Checker {
             late_views: BTreeMap::new(),
             conditions: SlotConditions::default(),
             next_conditions: SlotConditions::default(),
+            next_arrivals: Arrivals::default(),
             excesses: Vec::new(),
             custody: Custody::default(),
             stalls: Stalls::default(),
@@ -142,6 +149,7 @@ impl Checker {
             recovery_counts: RecoveryCounts::default(),
             statistics: Statistics::new(&config, slot_count),
             promises,
+            pending_rows: BTreeMap::new(),
             rows: Vec::new(),
             config,
             backend,
@@ -163,6 +171,7 @@ impl Checker {
             Entry::Retrieval(audit) => self.check_failed_retrieval(audit),
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::Conditions(conditions) => self.next_conditions = (**conditions).clone(),
+            Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),
             Entry::End(_) | Entry::Seal(_) => {}
         }
@@ -192,6 +201,7 @@ impl Checker {
             self.check_final_holdings_count();
             self.add_unsaved_rows();
         }
+        self.release_rows(true);
         let complete = report.is_complete && self.final_slot.0 >= self.slot_count;
         if !complete {
             let cause = if report.is_complete { "the slot was not saved" } else { "the run was interrupted" };
@@ -234,7 +244,7 @@ impl Checker {
             wall_time_to_save_ms: compute_percentiles(statistics.iter_bins(SampleKind::WallSaved)),
             forced_release_slots: statistics.forced_release_slots.clone(),
             slots: statistics.slots.clone(),
-            recovery_slots: self.recovery_counts.get_times(),
+            recovery_slots: self.get_recovery_times(),
             modelled: report.modelled,
             engine_figures: report.figures,
             histograms,
@@ -263,7 +273,9 @@ impl Checker {
         if let Some(index) = frame.actions.iter().position(|action| *action == Action::Unobserved) {
             self.unobserved.union_with(&reporters[index]);
         }
+        let arrivals = std::mem::take(&mut self.next_arrivals);
         self.add_activity(frame, &reporters);
+        self.add_arrivals(&arrivals);
         self.apply_histories(frame);
         for (action, nodes) in frame.actions.iter().zip(&reporters) {
             let Some(node) = nodes.iter().find(|&node| !self.byzantine.contains(node)) else { continue };
@@ -279,19 +291,22 @@ impl Checker {
         let down_validator_count = self.count_validators(|_, state| state.is_down) as u32;
         absent_candidates.extend(self.list_candidates(frame.slot, |state| state.is_down));
         let paused = &self.conditions.paused;
-        let absent_validator_count = self.count_validators(|node, state| state.is_down || paused.contains(node));
+        let absent_validators =
+            self.list_validators(|node, state| state.is_absent(frame.slot) || paused.contains(node));
         let paused_candidates =
             self.config.iter_proposer_candidates(frame.slot).filter(|&node| paused.contains(node)).collect();
         if let Some(activity) = self.get_activity(frame.slot) {
-            (activity.paused_candidates, activity.absent_validator_count) = (paused_candidates, absent_validator_count);
+            (activity.paused_candidates, activity.absent_validators) = (paused_candidates, absent_validators);
             activity.absent_candidates = absent_candidates;
             activity.down_validator_count = down_validator_count;
         }
         self.record_impairments(frame);
         self.check_retrievals(frame);
         self.update_stalls(frame);
-        self.statistics.add_frame(frame);
+        self.add_late_saves(frame);
+        self.statistics.add_frame(frame, &arrivals);
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);
+        self.release_rows(false);
     }
 
     /// Returns the candidates for proposer of `slot` that satisfy `is_listed`.

@@ -15,8 +15,10 @@ pub(super) struct NodeState {
     is_unobserved: bool,
     /// A validator between its restart and the end of R2.
     pub is_recovering: bool,
-    /// The node has not reported every saved record since its restart.
+    /// The node has not had every saved record, and a builder the execution state, since its restart.
     pub is_catching_up: bool,
+    /// A builder that lacks the execution state of its head.
+    pub is_lagging: bool,
     /// The disk lost data since the node last started.
     has_pending_disk_loss: bool,
     pub restart_slot: Option<Slot>,
@@ -165,6 +167,7 @@ impl Checker {
         match *action {
             // Of a Byzantine validator, whose records are checked from here on once its fault has ended.
             Action::Saved(ref record) => state.saved_slot = record.slot,
+            Action::ExecutionLag { is_lagging } => state.is_lagging = is_lagging,
             Action::Down => state.is_down = true,
             Action::Unobserved => (state.is_down, state.is_unobserved) = (true, true),
             Action::DiskLost => {
@@ -189,7 +192,8 @@ impl Checker {
                 (state.is_down, state.is_unobserved) = (false, false);
                 if is_restart {
                     state.restart_slot = Some(self.current_slot);
-                    state.is_catching_up = true;
+                    self.recovery_counts.interrupted_count += u64::from(state.is_catching_up);
+                    (state.is_catching_up, state.is_lagging) = (true, false);
                     state.is_recovering = self.config.is_validator(node);
                     self.promises.recovery.add_examined("restarts", u64::from(is_honest));
                 }

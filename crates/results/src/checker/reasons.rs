@@ -4,20 +4,34 @@ use super::Checker;
 use super::activity::{BlockActivity, SlotActivity};
 use super::delays::PAYLOAD_FAULTS;
 use crate::evidence::{MilestoneKind, SampleKind};
+use crate::histogram::BinScale;
 use crate::{LossCause, Reason};
-use slotsim_types::{Availability, Config, Nanos, PrevoteRefusal, Slot, View};
+use slotsim_types::{Availability, Bitmap, Config, Nanos, PrevoteRefusal, Slot, View};
+
+/// Returns whether the views that were not frozen, or do not count, matter more than the `late` ones.
+fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
+    let view_count = block.viewers.len();
+    let (late_count, missing_count) = (view_count - block.timely.len(), config.validator_count as usize - view_count);
+    late_count == 0 || (view_count < config.get_quorum() && missing_count > late_count)
+}
 
 /// Names what the validators that were not timely lacked, given that some were.
-pub(super) fn explain_split(block: &BlockActivity) -> Reason {
-    if block.payload_on_time_count < block.proof_on_time_count { Reason::PayloadLate } else { Reason::SplitView }
+pub(super) fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
+    if are_views_missing(config, block) {
+        Reason::ViewsMissing
+    } else if block.payload_on_time_count < block.proof_on_time_count {
+        Reason::PayloadLate
+    } else {
+        Reason::SplitView
+    }
 }
 
 /// Names what most validators lacked at the deadline. A missing payload outranks a missing proof.
 pub(super) fn explain_noop(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
     let has_happened = |kind| block.get_milestone_time(kind).is_some();
-    if !block.timely.is_empty() {
-        explain_split(block)
+    if !block.timely.is_empty() || are_views_missing(config, block) {
+        explain_split(config, block)
     } else if block.payload_on_time_count <= block.proof_on_time_count {
         // Validators that sample do not report a payload that is complete only after the deadline.
         let is_released = config.availability != Availability::Full
@@ -40,66 +54,93 @@ pub(super) fn explain_noop(config: &Config, activity: &SlotActivity, block: &Blo
     }
 }
 
+/// Returns the validators that were able to sign, and applied the voting rules to `block` by the prevote deadline.
+fn list_deciders(block: &BlockActivity) -> Bitmap {
+    let mut deciders =
+        block.list_refusers(|refusal| !matches!(refusal, PrevoteRefusal::DeadlinePassed | PrevoteRefusal::Recovering));
+    deciders.union_with(&block.prevoters);
+    deciders
+}
+
 impl Checker {
     pub(super) fn explain_empty_slot(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
-        if activity.blocks.is_empty() {
-            return if self.is_proposer_down(slot, activity) { Reason::ProposerDown } else { Reason::NoBlock };
-        }
-        if block.is_certified() {
-            return Reason::Orphaned;
-        }
-        // Refusals are the cause only if the block would have had a quorum without them.
         let prevote_count = block.prevoters.len();
-        let is_refused = prevote_count < self.quorum && prevote_count + block.count_refusals() >= self.quorum;
-        match block.find_main_refusal().filter(|_| is_refused) {
-            Some((PrevoteRefusal::OutcomeRejected, _)) => Reason::OutcomeRejected,
-            Some((PrevoteRefusal::ShardMissing, _)) => Reason::ShardMissing,
-            Some((PrevoteRefusal::ProofMissing, _)) => Reason::ParentProofMissing,
-            Some((PrevoteRefusal::BelowLock, _)) => Reason::BelowLock,
-            Some((PrevoteRefusal::DeadlinePassed, _)) => Reason::BlockLate,
-            Some((PrevoteRefusal::Recovering, _)) => Reason::ValidatorsRecovering,
-            Some((PrevoteRefusal::AlreadyPrevoted, _)) | None => Reason::NoQuorum,
+        if activity.iter_signed_blocks().next().is_none() {
+            if self.is_proposer_down(slot, activity) { Reason::ProposerDown } else { Reason::NoBlock }
+        } else if block.is_certified() {
+            Reason::Orphaned
+        } else if prevote_count >= self.quorum {
+            Reason::PrevotesLate
+        } else if prevote_count + block.list_refusers(|_| true).len() >= self.quorum {
+            self.explain_missing_prevotes(activity, block)
+        } else {
+            Reason::NoQuorum
         }
     }
 
     /// Returns the first step of the empty `slot` that failed, in the order proposal, prevotes, certificate.
     pub(super) fn find_loss_cause(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> LossCause {
-        let proposer = self.get_proposer(slot, activity);
-        let is_proposer_absent =
-            self.is_proposer_down(slot, activity) || activity.paused_candidates.contains(&proposer);
-        if activity.blocks.is_empty() {
+        let is_proposer_paused = activity.paused_candidates.contains(&self.get_proposer(slot, activity));
+        let proposer_absence = (self.is_proposer_down(slot, activity).then_some(LossCause::ProposerDown))
+            .or(is_proposer_paused.then_some(LossCause::ProposerPaused));
+        let block_count = activity.iter_signed_blocks().count();
+        if block_count == 0 {
             let prevote_deadline = self.config.get_slot_start(slot) + self.config.timing.prevote_deadline;
-            return match activity.bid_times.iter().any(|&(_, time)| time < prevote_deadline) {
-                _ if is_proposer_absent => LossCause::ProposerDown,
-                true => LossCause::BidsRefused,
-                false => LossCause::NoBid,
-            };
+            let has_bid = activity.bid_times.iter().any(|&(_, time)| time < prevote_deadline);
+            return proposer_absence.unwrap_or(if has_bid { LossCause::BidsRefused } else { LossCause::NoBid });
         }
-        if block.is_certified() || block.prevoters.len() >= self.quorum {
-            return match block.is_certified() {
-                _ if is_proposer_absent => LossCause::ProposerDown,
-                true => LossCause::CertificateLate,
-                false => LossCause::PrevotesLate,
-            };
+        if block.is_certified() {
+            return proposer_absence.unwrap_or(LossCause::CertificateLate);
         }
-        if activity.blocks.len() > 1 {
+        if block.prevoters.len() >= self.quorum {
+            return proposer_absence.unwrap_or(LossCause::PrevotesLate);
+        }
+        if block_count > 1 {
             return LossCause::CompetingBlocks;
         }
-        let (validator_count, absent_count) = (self.config.validator_count as usize, activity.absent_validator_count);
-        if validator_count < self.quorum + absent_count {
+        let absent_count = activity.absent_validators.subtract(&list_deciders(block)).len();
+        if self.quorum + absent_count > self.config.validator_count as usize {
             return LossCause::ValidatorsDown;
         }
-        let unreached_count =
-            validator_count.saturating_sub(block.prevoters.len() + block.count_refusals() + absent_count);
-        match block.find_main_refusal().filter(|&(_, count)| count >= unreached_count).map(|(refusal, _)| refusal) {
-            Some(PrevoteRefusal::OutcomeRejected) => explain_rejected_outcome(activity, block),
-            Some(PrevoteRefusal::ShardMissing) => LossCause::ParentShardLate,
-            Some(PrevoteRefusal::ProofMissing) => LossCause::ParentProofLate,
-            Some(PrevoteRefusal::BelowLock | PrevoteRefusal::AlreadyPrevoted) => LossCause::BelowLock,
-            Some(PrevoteRefusal::Recovering) => LossCause::ValidatorsDown,
-            None if is_proposer_absent => LossCause::ProposerDown,
-            Some(PrevoteRefusal::DeadlinePassed) | None => LossCause::BlockLate,
+        match self.explain_missing_prevotes(activity, block) {
+            Reason::OutcomeRejected => explain_rejected_outcome(activity, block),
+            Reason::ShardMissing => LossCause::ParentShardLate,
+            Reason::ParentProofMissing => LossCause::ParentProofLate,
+            Reason::BelowLock => LossCause::BelowLock,
+            Reason::ValidatorsRecovering => LossCause::ValidatorsDown,
+            Reason::ValidatorsBehind => LossCause::ValidatorsBehind,
+            _ => proposer_absence.unwrap_or(LossCause::BlockLate),
         }
+    }
+
+    /// Names what kept the most running validators from prevoting. A block that reached Q of them in time is not late.
+    fn explain_missing_prevotes(&self, activity: &SlotActivity, block: &BlockActivity) -> Reason {
+        let timing = &self.config.timing;
+        let deadline_bin = BinScale::new(timing.slot_duration).get_bin(timing.prevote_deadline);
+        let deciders = list_deciders(block);
+        let arrival_count = activity.samples[SampleKind::BlockArrival as usize].count_up_to(deadline_bin) as usize;
+        // A validator that stops before the observation deadline reports no arrival time.
+        let on_time_count = arrival_count + deciders.subtract(&block.viewers).len();
+        let absent_count = activity.absent_validators.subtract(&deciders).subtract(&block.viewers).len();
+        let unreached_count = (self.config.validator_count as usize).saturating_sub(on_time_count + absent_count);
+        let refusers = block.list_refusers(|refusal| refusal != PrevoteRefusal::DeadlinePassed);
+        let counts = [
+            (Reason::BlockLate, if on_time_count < self.quorum { unreached_count } else { 0 }),
+            (Reason::ValidatorsBehind, on_time_count.saturating_sub(block.prevoters.len() + refusers.len())),
+        ];
+        let refusal_counts = block.refusals.iter().filter_map(|(refusal, validators)| {
+            let reason = match refusal {
+                PrevoteRefusal::OutcomeRejected => Reason::OutcomeRejected,
+                PrevoteRefusal::ShardMissing => Reason::ShardMissing,
+                PrevoteRefusal::ProofMissing => Reason::ParentProofMissing,
+                PrevoteRefusal::BelowLock | PrevoteRefusal::AlreadyPrevoted => Reason::BelowLock,
+                PrevoteRefusal::Recovering => Reason::ValidatorsRecovering,
+                PrevoteRefusal::DeadlinePassed => return None,
+            };
+            Some((reason, validators.len()))
+        });
+        let counts = counts.into_iter().chain(refusal_counts);
+        counts.max_by_key(|&(_, count)| count).map_or(Reason::NoQuorum, |(reason, _)| reason)
     }
 }
 

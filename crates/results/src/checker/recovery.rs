@@ -14,17 +14,19 @@ const RECOVERY_LIMIT_SLOTS: u64 = 5;
 pub(super) struct RecoveryCounts {
     pub caught_up: BTreeMap<u64, u64>,
     pub signing: BTreeMap<u64, u64>,
-}
-
-impl RecoveryCounts {
-    pub fn get_times(&self) -> RecoveryTimes {
-        let [caught_up, signing] = [&self.caught_up, &self.signing]
-            .map(|counts| compute_percentiles(counts.iter().map(|(&slots, &count)| (slots as f64, count))));
-        RecoveryTimes { caught_up, signing }
-    }
+    /// Restarts after which the node restarted again before it had caught up.
+    pub interrupted_count: u64,
 }
 
 impl Checker {
+    pub(super) fn get_recovery_times(&self) -> RecoveryTimes {
+        let RecoveryCounts { caught_up, signing, interrupted_count } = &self.recovery_counts;
+        let [caught_up, signing] = [caught_up, signing]
+            .map(|counts| compute_percentiles(counts.iter().map(|(&slots, &count)| (slots as f64, count))));
+        let pending_count = self.nodes.iter().filter(|state| state.is_catching_up).count() as u64;
+        RecoveryTimes { caught_up, unfinished_count: interrupted_count + pending_count, signing }
+    }
+
     /// Records the faults and queue drops of `frame`, after which a node may need longer to recover.
     pub(super) fn record_impairments(&mut self, frame: &Frame) {
         if frame.faults.is_communication_impaired {
@@ -49,7 +51,7 @@ impl Checker {
     /// Notes, at the end of a frame, which nodes have caught up.
     pub(super) fn update_recovery(&mut self) {
         for state in self.nodes.iter_mut().filter(|state| state.is_catching_up && !state.is_down) {
-            if state.saved_slot >= self.saved_slot {
+            if state.saved_slot >= self.saved_slot && !state.is_lagging {
                 state.is_catching_up = false;
                 let slot_count = (self.current_slot - state.restart_slot.unwrap_or_default().0).0;
                 *self.recovery_counts.caught_up.entry(slot_count).or_default() += 1;

@@ -22,7 +22,7 @@ impl Checker {
             }
             let activity = entry.remove();
             self.final_slot = slot;
-            self.add_row(slot, &activity);
+            self.add_row(slot, activity);
         }
     }
 
@@ -30,24 +30,24 @@ impl Checker {
     pub(super) fn add_unsaved_rows(&mut self) {
         for slot in (self.final_slot.0 + 1..=self.slot_count).map(Slot) {
             let activity = self.activities.remove(&slot).unwrap_or_default();
-            self.add_row(slot, &activity);
+            self.add_row(slot, activity);
         }
     }
 
-    fn add_row(&mut self, slot: Slot, activity: &SlotActivity) {
+    fn add_row(&mut self, slot: Slot, mut activity: SlotActivity) {
         let saved = self.chain.get_slot(slot).filter(|_| slot <= self.final_slot);
         let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
         let block_id = record.as_ref().and_then(|record| record.block_id);
-        let inactive_block = BlockActivity::default();
-        let candidates = activity.blocks.iter().filter(|block| block_id.is_none_or(|id| id == block.id));
-        let block = candidates.max_by_key(|block| block.prevoters.len()).unwrap_or(&inactive_block);
+        activity.select_arrivals(record.as_ref());
+        let (activity, inactive_block) = (&activity, BlockActivity::default());
+        let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
         let (outcome, reason) = match record.as_ref().map(|record| (record.outcome, record)) {
             Some((Outcome::Proven, record)) => {
                 self.check_payload_audit(slot, activity.audit.as_ref());
                 let reason = match self.check_proven_slot(record, activity, block) {
                     false => Reason::LateProofAccepted,
                     true if block.timely.len() >= self.quorum => Reason::Timely,
-                    true => explain_split(block),
+                    true => explain_split(&self.config, block),
                 };
                 (RowOutcome::Proven, reason)
             }
@@ -85,7 +85,7 @@ impl Checker {
         };
         self.measure_delays(&mut row, activity, block);
         self.statistics.add_row(&row);
-        self.rows.push(row);
+        self.add_pending_row(row, activity);
     }
 
     /// Returns a row with the columns that do not depend on the record.
@@ -110,6 +110,7 @@ impl Checker {
             prover_cpu_ms: (prover_cpu_time > 0).then(|| to_milliseconds(prover_cpu_time)),
             payload_release_ms: get_offset(PayloadPublished).map(to_milliseconds),
             proof_release_ms: get_offset(ProofPublished).map(to_milliseconds),
+            block_received_count: get_samples(BlockArrival).get_count(),
             block_p50_ms: get_milliseconds(BlockArrival, 50),
             block_p99_ms: get_milliseconds(BlockArrival, 99),
             payload_received_count: get_samples(PayloadArrival).get_count(),
@@ -123,9 +124,6 @@ impl Checker {
             proof_p99_ms: get_milliseconds(ProofArrival, 99),
             prevote_certificate_ms: get_offset(PrevoteCertificate).map(to_milliseconds),
             vote_certificate_ms: get_offset(VoteCertificate).map(to_milliseconds),
-            time_to_save_p50_ms: get_milliseconds(Saved, 50),
-            time_to_save_p99_ms: get_milliseconds(Saved, 99),
-            time_to_save_max_ms: get_milliseconds(Saved, 100),
             bytes: get_count(CounterKind::Bytes),
             messages: get_count(CounterKind::Messages),
             duplicate_bytes: get_count(CounterKind::DuplicateBytes),
@@ -135,7 +133,6 @@ impl Checker {
             proof_host_lateness_p99_ms: activity.host_delay.and_then(|delay| delay.proof_p99).map(to_milliseconds),
             payload_host_lateness_p99_ms: get_milliseconds(PayloadHostDelay, 99),
             vote_host_lateness_p99_ms: get_milliseconds(VoteHostDelay, 99),
-            wall_time_to_save_p99_ms: get_milliseconds(WallSaved, 99),
             ..SlotRow::default()
         }
     }

@@ -2,7 +2,7 @@
 
 use super::Checker;
 use crate::{SlotSet, Stall, StallCause, evidence::Frame};
-use slotsim_types::{Outcome, Record, Slot};
+use slotsim_types::{Outcome, PrevoteRefusal, Record, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The first save is due in this slot.
@@ -65,17 +65,40 @@ impl Checker {
         let is_absent = |node: slotsim_types::NodeId| {
             self.nodes[node.as_usize()].is_absent(slot) || self.conditions.paused.contains(node)
         };
-        if blocks_quorum(self.count_validators(|_, state| state.signed_slot > slot)) {
+        // Only clocks that are ahead save a slot before it has ended.
+        let Some(activity) = self.activities.get(&slot).filter(|_| slot > self.saved_slot) else {
+            return StallCause::ClocksAhead;
+        };
+        let (block, proposer) = (activity.find_main_block(None), self.get_proposer(slot, activity));
+        let is_rule = |refusal| {
+            matches!(
+                refusal,
+                PrevoteRefusal::OutcomeRejected | PrevoteRefusal::ShardMissing | PrevoteRefusal::ProofMissing
+            )
+        };
+        let cannot_bid = |node| is_absent(node) || self.nodes[node.as_usize()].is_lagging;
+        // `clock_skew` alone lets a validator sign for the next slot.
+        let get_last_slot = |node| slot + u64::from(!self.clock_offset.contains(node));
+        let slow_clocks = &self.conditions.slow_clocks;
+        if blocks_quorum(self.count_validators(|node, state| state.signed_slot > get_last_slot(node))) {
             StallCause::ClocksAhead
         } else if blocks_quorum(self.count_validators(|node, _| is_absent(node))) {
             StallCause::ValidatorsDown
-        } else if self.config.iter_builders().all(is_absent) {
+        } else if block.is_none() && self.config.iter_builders().all(is_absent) {
             StallCause::BuildersDown
+        } else if block.is_none() && self.config.iter_builders().all(cannot_bid) {
+            StallCause::BuildersWithoutState
+        } else if block.is_some_and(|block| blocks_quorum(block.list_refusers(is_rule).len())) {
+            StallCause::BlocksRefused
         } else if frame.faults.iter_kinds().any(|kind| kind == "partition") {
             StallCause::Partition
-        } else if self.config.iter_proposer_candidates(slot).next().is_some_and(is_absent) {
+        } else if self.is_proposer_down(slot, activity) || self.conditions.paused.contains(proposer) {
             StallCause::ProposersDown
-        } else if self.activities.get(&slot).is_none_or(|activity| activity.blocks.is_empty()) {
+        } else if slow_clocks.contains(proposer) || blocks_quorum(slow_clocks.len()) {
+            StallCause::ClocksBehind
+        } else if frame.get_queue_drop_count() > Some(0) {
+            StallCause::Overload
+        } else if block.is_none() {
             StallCause::NoBlock
         } else {
             StallCause::NoQuorum

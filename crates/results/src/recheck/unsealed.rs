@@ -15,9 +15,18 @@ use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Config, Digest, Slot};
 
 /// The columns that are now derived differently.
-const REDEFINED_COLUMNS: [&str; 4] = ["reason", "payload_delay_ms", "proof_delay_ms", "vote_delay_ms"];
+const REDEFINED_COLUMNS: [&str; 7] = [
+    "reason",
+    "time_to_save_p50_ms",
+    "time_to_save_p99_ms",
+    "time_to_save_max_ms",
+    "payload_delay_ms",
+    "proof_delay_ms",
+    "vote_delay_ms",
+];
 /// The same for the fields of the summary that do not follow from its rows. `check` names those that differ in a note.
-const REDEFINED_FIELDS: [&str; 3] = ["format_version", "fault_model_exceeded_in_slot", "finality_stalls"];
+const REDEFINED_FIELDS: [&str; 4] =
+    ["format_version", "recovery_slots", "fault_model_exceeded_in_slot", "finality_stalls"];
 
 /// `summary.json` as it was written, and with the defaults of later fields.
 pub struct RecordedSummary {

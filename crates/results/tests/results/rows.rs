@@ -78,6 +78,7 @@ fn payload_fetched_after_a_restart_is_not_a_delay() {
         if has_restarted {
             run.restart_node(0, 2, 3, 0, false);
         }
+        run.alter_events(|slot, node, event| (slot, node) != (2, 0) || !matches!(event, Event::PayloadReceived { .. }));
         let (payload, received_at) = (run.disks.blocks[1].get_payload_id(), get_time(3, 50));
         run.add_event(received_at, 0, Event::PayloadReceived { payload, received_at });
         run.check().0.slots.delay_bound.exceeded

@@ -1,0 +1,57 @@
+//! When blocks, payloads and proofs reached the validators. They are kept by item, because an equivocating proposer
+//! gives a slot several blocks, and a validator counts once for each.
+
+use crate::{evidence::SampleKind, histogram::Histogram};
+use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_types::{Bitmap, BlockRef, Digest, NodeId, Slot};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ArrivalKey {
+    pub slot: Slot,
+    pub kind: SampleKind,
+    /// The commitment of a whole payload, and otherwise the id of the block.
+    pub item: Digest,
+}
+
+impl ArrivalKey {
+    pub fn from_block(block: BlockRef, kind: SampleKind) -> ArrivalKey {
+        ArrivalKey { slot: block.slot, kind, item: block.id }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub validator: NodeId,
+    pub bin: u16,
+    /// A frozen view reported it, so it cannot be part of a catch-up.
+    pub is_in_view: bool,
+}
+
+/// The validators that received one item, with one sample for each.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ArrivalGroup {
+    pub validators: Bitmap,
+    pub times: Histogram,
+}
+
+impl ArrivalGroup {
+    /// Keeps the first arrival of each validator that is not in `earlier_validators`.
+    pub fn new(arrivals: impl Iterator<Item = Arrival>, earlier_validators: Option<&Bitmap>) -> ArrivalGroup {
+        let mut validators = Bitmap::default();
+        let arrivals = arrivals.filter(|arrival| {
+            !earlier_validators.is_some_and(|earlier| earlier.contains(arrival.validator))
+                && validators.insert(arrival.validator)
+        });
+        let times = Histogram::from_samples(&arrivals.map(|arrival| arrival.bin).collect::<Vec<_>>());
+        ArrivalGroup { validators, times }
+    }
+}
+
+/// The arrivals during one frame. Up to evidence version 3 they are among the frame's samples, by slot alone.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Arrivals {
+    pub groups: BTreeMap<ArrivalKey, ArrivalGroup>,
+    /// The payload commitment of each block that was proposed.
+    pub commitments: BTreeMap<BlockRef, Digest>,
+}

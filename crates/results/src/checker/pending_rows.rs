@@ -1,0 +1,81 @@
+//! Holds each checked row until the nodes that are up have saved its slot, so that its times to save cover them all.
+
+use super::{Checker, activity::SlotActivity};
+use crate::{
+    SlotRow,
+    evidence::{Frame, SampleKind},
+    histogram::{BinScale, Histogram, get_percentile_rank, to_milliseconds},
+};
+use slotsim_types::Slot;
+
+/// Beyond this many, the oldest row is written without the percentiles that depend on the missing saves.
+const MAX_PENDING_ROW_COUNT: usize = 256;
+
+pub(super) struct PendingRow {
+    row: SlotRow,
+    save_times: Histogram,
+    wall_save_times: Histogram,
+}
+
+impl Checker {
+    pub(super) fn add_pending_row(&mut self, row: SlotRow, activity: &SlotActivity) {
+        let [save_times, wall_save_times] =
+            [SampleKind::Saved, SampleKind::WallSaved].map(|kind| activity.samples[kind as usize].clone());
+        self.pending_rows.insert(Slot(row.slot), PendingRow { row, save_times, wall_save_times });
+    }
+
+    pub(super) fn add_late_saves(&mut self, frame: &Frame) {
+        for ((slot, kind), histogram) in &frame.samples {
+            match (self.pending_rows.get_mut(slot), kind) {
+                (Some(pending), SampleKind::Saved) => pending.save_times.merge(histogram),
+                (Some(pending), SampleKind::WallSaved) => pending.wall_save_times.merge(histogram),
+                _ => {}
+            }
+        }
+    }
+
+    /// Moves the rows that no longer wait to `rows`, in order. Once the run `has_ended`, none waits.
+    pub(super) fn release_rows(&mut self, has_ended: bool) {
+        while let Some((_, pending)) = self.pending_rows.first_key_value() {
+            let missing_count = self.count_missing_saves(&pending.row);
+            if missing_count > 0 && !has_ended && self.pending_rows.len() <= MAX_PENDING_ROW_COUNT {
+                return;
+            }
+            let row = self.complete_row(pending, missing_count);
+            self.pending_rows.pop_first();
+            self.statistics.extend_digest(&row);
+            self.rows.push(row);
+        }
+    }
+
+    /// Returns the waiting rows with the saves so far.
+    pub(super) fn list_pending_rows(&self) -> Vec<SlotRow> {
+        let rows = self.pending_rows.values();
+        rows.map(|pending| self.complete_row(pending, self.count_missing_saves(&pending.row))).collect()
+    }
+
+    /// Counts the nodes that have been up since the slot of `row`, and have yet to save its block.
+    fn count_missing_saves(&self, row: &SlotRow) -> u64 {
+        let slot = Slot(row.slot);
+        let nodes = self.nodes.iter().filter(|state| {
+            row.block_id.is_some() && state.saved_slot < slot && !state.is_down && state.restart_slot <= Some(slot)
+        });
+        nodes.count() as u64
+    }
+
+    /// The `missing_count` saves rank last, so a percentile that falls among them is unknown.
+    fn complete_row(&self, pending: &PendingRow, missing_count: u64) -> SlotRow {
+        let scale = BinScale::new(self.config.timing.slot_duration);
+        let get_milliseconds = |times: &Histogram, percent| {
+            let bin = times.get_bin_at_rank(get_percentile_rank(times.get_count() + missing_count, percent))?;
+            Some(to_milliseconds(scale.get_time(bin)))
+        };
+        SlotRow {
+            time_to_save_p50_ms: get_milliseconds(&pending.save_times, 50),
+            time_to_save_p99_ms: get_milliseconds(&pending.save_times, 99),
+            time_to_save_max_ms: get_milliseconds(&pending.save_times, 100),
+            wall_time_to_save_p99_ms: get_milliseconds(&pending.wall_save_times, 99),
+            ..pending.row.clone()
+        }
+    }
+}
