@@ -7,9 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use slotsim_channel::ServiceKey;
 use slotsim_node::{Genesis, NodeAddress, Secrets, parse_versioned, read_secret_file, write_secret_file};
 
-use super::channel::ServiceKey;
 use crate::layout::{Layout, sync_path};
 use crate::plan::Plan;
 

@@ -3,10 +3,10 @@
 use std::sync::mpsc::{self, Sender};
 use std::{io, thread};
 
+use slotsim_channel::Client;
 use slotsim_clock::ClockReport;
 
 use super::bundle::ClusterSettings;
-use super::channel::Client;
 use super::messages::Request;
 
 /// One queue and one thread for each host, so that a host that does not answer delays no other's reports.
@@ -19,7 +19,7 @@ impl ClockLinks {
             thread::Builder::new().name("clock-link".into()).spawn(move || {
                 for report in &reports {
                     // The exchange repeats what it needs, so reports that have waited for a failure are dropped.
-                    if client.send_notification(&Request::Clock { attempt, report }).is_err() {
+                    if client.send_request::<()>(&Request::Clock { attempt, report }).is_err() {
                         reports.try_iter().for_each(drop);
                     }
                 }

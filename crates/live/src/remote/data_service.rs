@@ -7,12 +7,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use slotsim_channel::{generate_random_bytes, serve_requests};
 use slotsim_clock::ClockReport;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, SECOND};
 
 use super::bundle::ClusterSettings;
-use super::channel::{generate_random_bytes, serve_requests};
 use super::fleet::Fleet;
 use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
@@ -38,18 +38,16 @@ fn encode_plan(plan: Plan) -> Result<Vec<u8>> {
 
 /// Serves the coordinator's plan and time, and accepts the hosts' failures, until the process ends.
 pub fn serve_plan(fleet: Arc<Fleet>, plan: Arc<SharedPlan>) -> Result<()> {
-    serve_requests(
-        bind_listener(fleet.cluster.coordinator_address)?,
-        fleet.cluster.key,
-        move |request| match request {
+    serve_requests(bind_listener(fleet.cluster.coordinator_address)?, fleet.cluster.key, None, move |request| {
+        match request {
             Request::Plan => encode_plan(plan.get_copy()),
             Request::Failure { host_index, cause } if host_index < fleet.get_host_count() => {
                 fleet.get_contact(host_index).exit_cause = Some(cause);
                 Ok(Vec::new())
             }
             _ => bail!("the coordinator serves only the plan"),
-        },
-    );
+        }
+    });
     Ok(())
 }
 
@@ -102,7 +100,7 @@ impl DataService {
         // The audit never takes more than one core from the nodes.
         service.stores.set_parallel(false);
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
-        serve_requests(listener, cluster.key, move |request| handler.handle_request(request));
+        serve_requests(listener, cluster.key, None, move |request| handler.handle_request(request));
         Ok(service)
     }
 

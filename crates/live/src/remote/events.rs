@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{Collector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
-use super::channel::{Client, generate_random_bytes};
 use super::fleet::Fleet;
 use super::messages::{EventBatch, EventCursor, PlanResponse, Request};
 use crate::layout::iter_nodes;

@@ -11,11 +11,11 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use slotsim_channel::Client;
 use slotsim_clock::ClockTable;
 use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, Slot};
 
 use super::bundle::ClusterSettings;
-use super::channel::Client;
 use super::messages::{CheckerLimit, HostReport, Request};
 use crate::audit::{ShardSearch, Stores};
 
@@ -184,14 +184,15 @@ impl Stores for Fleet {
 mod tests {
     use std::net::TcpListener;
 
+    use slotsim_channel::{ServiceKey, serve_requests};
+
     use super::*;
-    use crate::remote::channel::{ServiceKey, serve_requests};
 
     /// Returns a fleet of two hosts that fail every request. Each was last polled the given seconds after its last answer.
     fn create_fleet(silent_seconds: [u64; 2], is_interrupted: bool) -> Arc<Fleet> {
         let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
         let address = listener.local_addr().unwrap();
-        serve_requests(listener, key, |_: Request| anyhow::bail!("the host is exiting"));
+        serve_requests(listener, key, None, |_: Request| anyhow::bail!("the host is exiting"));
         let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] };
         let fleet = Fleet::new(cluster, Duration::from_secs(10), Arc::new(is_interrupted.into())).unwrap();
         for (index, seconds) in silent_seconds.into_iter().enumerate() {

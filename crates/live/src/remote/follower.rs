@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use slotsim_channel::Client;
 use slotsim_types::Nanos;
 
 use super::bundle::ClusterSettings;
-use super::channel::Client;
 use super::messages::{PlanResponse, Request};
 use crate::layout::Layout;
 use crate::plan::{Plan, get_unix_nanos};

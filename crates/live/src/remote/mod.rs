@@ -10,7 +10,6 @@
 //! so a host can rejoin without the coordinator.
 
 mod bundle;
-mod channel;
 mod clock_link;
 mod cluster;
 mod data_service;

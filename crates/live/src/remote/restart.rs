@@ -9,10 +9,10 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use slotsim_channel::Client;
 use slotsim_types::{Config, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
-use super::channel::Client;
 use super::fleet::Fleet;
 use super::messages::{PlanResponse, Request};
 use crate::plan::{Plan, Restart, get_unix_nanos};

@@ -1,0 +1,26 @@
+//! The secret of a run.
+
+use anyhow::{Result, anyhow};
+use serde::{Deserialize, Serialize};
+
+use crate::tls::build_provider;
+
+/// The key with which the coordinator and the hosts of one run authenticate each other.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServiceKey(#[serde(with = "hex")] [u8; 32]);
+
+impl ServiceKey {
+    pub fn generate() -> Result<ServiceKey> {
+        generate_random_bytes().map(ServiceKey)
+    }
+
+    pub(crate) fn derive_ed25519_seed(&self) -> [u8; 32] {
+        blake3::derive_key("slotsim service TLS key pair", &self.0)
+    }
+}
+
+pub fn generate_random_bytes<const LENGTH: usize>() -> Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    build_provider().secure_random.fill(&mut bytes).map_err(|_| anyhow!("the system's random source failed"))?;
+    Ok(bytes)
+}

@@ -1,0 +1,23 @@
+//! Authenticated, encrypted connections between the coordinator and the hosts of a live run.
+//!
+//! A service has one port. A connection to it opens with a plaintext greeting that selects requests ([`Client`]) or
+//! the [`Mesh`], and continues in TLS 1.3, in which both ends prove that they have the run's [`ServiceKey`].
+
+#![forbid(unsafe_code)]
+
+mod key;
+mod mesh;
+mod requests;
+mod service;
+mod tls;
+
+pub use key::{ServiceKey, generate_random_bytes};
+pub use mesh::{MAX_FRAME_BYTES, Mesh, Peer, Traffic};
+pub use requests::Client;
+pub use service::serve_requests;
+
+/// A magic number, then the protocol version.
+type Greeting = [u8; 8];
+
+const REQUEST_GREETING: Greeting = *b"slothst\x03";
+const MESH_GREETING: Greeting = *b"slotmsh\x03";

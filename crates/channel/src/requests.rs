@@ -1,0 +1,113 @@
+//! Blocking requests and responses. A message is a 32-bit length and a Borsh body.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustls::{ClientConnection, ServerConfig, ServerConnection, StreamOwned};
+
+use crate::tls::build_client_config;
+use crate::{REQUEST_GREETING, ServiceKey};
+
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+const MAX_RESPONSE_BYTES: usize = 1 << 30;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The limit on each read and write of a client, and on those of a service until the handshake is complete.
+const IO_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+type ClientStream = StreamOwned<ClientConnection, TcpStream>;
+
+/// A connection to a service that opens on demand, and again after a failure.
+pub struct Client {
+    address: SocketAddr,
+    key: ServiceKey,
+    stream: Option<Box<ClientStream>>,
+}
+
+impl Client {
+    pub fn new(address: SocketAddr, key: ServiceKey) -> Client {
+        Client { address, key, stream: None }
+    }
+
+    fn open_stream(&self) -> Result<Box<ClientStream>> {
+        let mut socket = TcpStream::connect_timeout(&self.address, CONNECT_TIMEOUT)?;
+        configure_socket(&socket)?;
+        socket.write_all(&REQUEST_GREETING)?;
+        let mut connection = ClientConnection::new(build_client_config(self.key), self.address.ip().into())?;
+        connection
+            .complete_io(&mut socket)
+            .context("the TLS handshake failed; the peer may be down, or of another run or slotsim version")?;
+        Ok(Box::new(StreamOwned::new(connection, socket)))
+    }
+
+    pub fn send_request<T: BorshDeserialize>(&mut self, request: &impl BorshSerialize) -> Result<T> {
+        let mut stream = self.stream.take().map_or_else(|| self.open_stream(), Ok)?;
+        send_message(&mut stream, request, MAX_REQUEST_BYTES)?;
+        let response: Result<Vec<u8>, String> = receive_message(&mut stream, MAX_RESPONSE_BYTES)?;
+        self.stream = Some(stream);
+        Ok(borsh::from_slice(&response.map_err(|message| anyhow!(message))?)?)
+    }
+}
+
+pub(crate) fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(IO_TIMEOUT))?;
+    socket.set_write_timeout(Some(IO_TIMEOUT))
+}
+
+/// Answers the requests on `socket`, whose greeting has been read, until the connection fails.
+pub(crate) fn answer_requests<T: BorshDeserialize>(
+    mut socket: TcpStream,
+    config: Arc<ServerConfig>,
+    handle_request: &impl Fn(T) -> Result<Vec<u8>>,
+) -> Result<()> {
+    let mut connection = ServerConnection::new(config)?;
+    connection.complete_io(&mut socket)?;
+    socket.set_read_timeout(Some(IDLE_TIMEOUT))?;
+    let mut stream = StreamOwned::new(connection, socket);
+    loop {
+        let response = handle_request(receive_message(&mut stream, MAX_REQUEST_BYTES)?);
+        send_message(&mut stream, &response.map_err(|error| format!("{error:#}")), MAX_RESPONSE_BYTES)?;
+    }
+}
+
+fn check_length(length: usize, max_bytes: usize) -> Result<()> {
+    ensure!(length <= max_bytes, "a message of {length} bytes exceeds the limit of {max_bytes}");
+    Ok(())
+}
+
+fn send_message(stream: &mut impl Write, message: &impl BorshSerialize, max_bytes: usize) -> Result<()> {
+    let length = borsh::object_length(message)?;
+    check_length(length, max_bytes)?;
+    stream.write_all(&borsh::to_vec(&(length as u32, message))?)?;
+    Ok(stream.flush()?)
+}
+
+fn receive_message<T: BorshDeserialize>(stream: &mut impl Read, max_bytes: usize) -> Result<T> {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length).context("the peer did not answer; it may be down")?;
+    let length = u32::from_le_bytes(length) as usize;
+    check_length(length, max_bytes)?;
+    let mut body = vec![0; length];
+    stream.read_exact(&mut body)?;
+    Ok(borsh::from_slice(&body)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rejects_oversized_message_at_both_ends() {
+        let expected_error = "a message of 8 bytes exceeds the limit of 7";
+        let mut bytes = Vec::new();
+        assert_eq!(send_message(&mut bytes, &5u64, 7).unwrap_err().to_string(), expected_error);
+        send_message(&mut bytes, &5u64, 8).unwrap();
+        assert_eq!(receive_message::<u64>(&mut &bytes[..], 7).unwrap_err().to_string(), expected_error);
+        assert_eq!(receive_message::<u64>(&mut &bytes[..], 8).unwrap(), 5);
+    }
+}

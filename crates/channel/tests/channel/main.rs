@@ -1,0 +1,3 @@
+mod mesh;
+mod proxy;
+mod requests;
