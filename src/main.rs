@@ -1,5 +1,8 @@
 //! The `slotsim` command line.
 
+#[macro_use]
+extern crate slotsim_console;
+
 mod commands;
 mod engine;
 mod output;

@@ -13,6 +13,8 @@ mod sweep;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a scenario, check the five promises and write the results
@@ -39,6 +41,9 @@ pub enum Command {
 
 impl Command {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
+        if !matches!(self, Self::Node(_)) {
+            slotsim_live::install_job_control().context("cannot install signal handlers")?;
+        }
         match self {
             Self::Run(arguments) => run::execute(arguments),
             Self::Resume(arguments) => resume::execute(arguments),

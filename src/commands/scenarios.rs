@@ -20,6 +20,9 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None if arguments.schema => generate_json_schema(),
         None => BUILTIN_SCENARIOS.map(|builtin| format!("{:<18}{}\n", builtin.name, builtin.get_summary())).concat(),
     };
-    io::stdout().write_all(text.as_bytes())?;
-    Ok(ExitCode::SUCCESS)
+    // The text is this command's result, so a failed write is an error unless the reader has closed its pipe.
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
 }

@@ -71,6 +71,12 @@ pub fn lock_machine() -> File {
 /// A background command that is killed when a test ends before it does.
 pub struct Process(Option<Child>);
 
+impl From<Child> for Process {
+    fn from(child: Child) -> Process {
+        Process(Some(child))
+    }
+}
+
 impl Process {
     pub fn send_signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.0.as_ref().unwrap().id() as i32), signal).unwrap();

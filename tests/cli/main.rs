@@ -18,3 +18,4 @@ mod repair;
 mod retention;
 mod run;
 mod sweep;
+mod terminal;

@@ -1,5 +1,8 @@
 //! The `slotsim-history` command.
 
+#[macro_use]
+extern crate slotsim_console;
+
 use anyhow::Result;
 use clap::Parser;
 use slotsim_history::{CheckOptions, RecordOptions, check_history, read_history, record_history};

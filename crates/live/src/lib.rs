@@ -8,6 +8,9 @@
 //!
 //! Neither part is on the slot path, and neither gives a node protocol data. `docs/live-engine.md` is the manual.
 
+#[macro_use]
+extern crate slotsim_console;
+
 mod audit;
 mod cgroup;
 mod checking;
@@ -17,6 +20,7 @@ mod figures;
 mod host;
 mod hosts;
 mod injection;
+mod job_control;
 mod layout;
 mod migration;
 mod plan;
@@ -45,6 +49,7 @@ use crate::checking::{StreamingCheck, create_backend};
 use crate::coordinator::Coordinator;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
+pub use crate::job_control::install_job_control;
 pub use crate::layout::lock_directory;
 use crate::layout::{Durability, Layout, iter_nodes, write_json};
 use crate::plan::Plan;

@@ -1,5 +1,8 @@
 //! The `slotsim-robustness` command.
 
+#[macro_use]
+extern crate slotsim_console;
+
 use anyhow::Result;
 use clap::{Parser, builder::PossibleValuesParser};
 use slotsim_robustness::{CASES, Case, Evaluation, LiveOptions, run_live, run_virtual};

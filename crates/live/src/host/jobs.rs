@@ -57,6 +57,7 @@ impl JobContext {
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.genesis_cache_path.clone());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
+        let _guard = crate::job_control::defer_suspension();
         let child = create_child_command("node")
             .args(arguments.to_command_line())
             .stdin(OwnedFd::from(stdin))

@@ -227,6 +227,7 @@ impl RunningNode {
     }
 
     fn set_paused(&mut self, is_paused: bool) {
+        let _guard = crate::job_control::defer_suspension();
         self.is_paused = is_paused;
         self.send_signal(if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT });
     }

@@ -61,7 +61,9 @@ impl Launcher {
     /// Runs `slotsim host` through the command, with the bundle as its standard input.
     pub fn spawn_hosts(&self, layout: &Layout) -> Result<Child> {
         let mut command = Command::new("sh");
-        command.arg("-c").arg(format!("exec {} \"$@\"", self.command)).arg("sh").arg(std::env::current_exe()?);
+        // It shares the coordinator's standard streams, and must outlive their reader.
+        let script = format!("trap '' PIPE; exec {} \"$@\"", self.command);
+        command.arg("-c").arg(script).arg("sh").arg(std::env::current_exe()?);
         command.args(["host", "-", "--directory"]);
         command.arg(self.host_directory.as_ref().unwrap_or(&layout.get_host_data_directory()));
         // In a process group of its own it does not receive Ctrl-C, which would end the hosts before the check.
