@@ -19,6 +19,8 @@ use std::{
 use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const ENDPOINTS_FILE: &str = "endpoints.json";
+const ENDPOINTS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecordOptions {
@@ -78,6 +80,7 @@ pub fn record_history(options: &RecordOptions, stop: &AtomicBool) -> Result<()> 
             () = audit => {}
             () = wait_until_saved(&session, options.stop_slot.unwrap_or(u64::MAX)) => {}
             () = auditor::execute_chain(session.clone(), options.seed, &executed_slot) => {}
+            () = follow_endpoints(&session.transport, options) => {}
             result = wait_until_idle(&session, options.idle_timeout) => result?,
             _ = tokio::time::timeout_at(deadline, wait_for_stop()) => {}
         }
@@ -99,7 +102,18 @@ async fn wait_until_idle(session: &Session, idle_timeout: Duration) -> Result<()
     Ok(())
 }
 
-fn read_addresses(path: &Path, allow_remote: bool) -> Result<Vec<SocketAddr>> {
+/// Keeps the addresses of `transport` current, and as they are while `resume` has removed the file.
+async fn follow_endpoints(transport: &Transport, options: &RecordOptions) {
+    loop {
+        sleep(ENDPOINTS_INTERVAL).await;
+        let addresses = read_addresses(&options.run_directory.join(ENDPOINTS_FILE), options.allow_remote);
+        for (address, new_address) in transport.addresses.iter().zip(addresses.unwrap_or_default()) {
+            address.set(new_address.get());
+        }
+    }
+}
+
+fn read_addresses(path: &Path, allow_remote: bool) -> Result<Vec<Cell<SocketAddr>>> {
     #[derive(Deserialize)]
     struct Endpoint {
         url: String,
@@ -108,13 +122,13 @@ fn read_addresses(path: &Path, allow_remote: bool) -> Result<Vec<SocketAddr>> {
     let parse_url = |Endpoint { url }: &Endpoint| {
         let address: SocketAddr = url.trim_start_matches("http://").parse().with_context(|| format!("url is {url}"))?;
         ensure!(allow_remote || address.ip().is_loopback(), "{url} is not on loopback; pass --allow-remote");
-        Ok(address)
+        Ok(address.into())
     };
     endpoints.iter().map(parse_url).collect()
 }
 
 async fn open_session(options: &RecordOptions) -> Result<Session> {
-    let path = options.run_directory.join("endpoints.json");
+    let path = options.run_directory.join(ENDPOINTS_FILE);
     loop {
         // `resume` removes the file and may change the URLs, so it is read again before and after each attempt.
         if path.exists() {

@@ -29,12 +29,12 @@ pub fn get_time_us() -> u64 {
 
 pub struct Transport {
     pool: Client<HttpConnector, Full<Bytes>>,
-    /// Validators, then builders.
-    pub addresses: Vec<SocketAddr>,
+    /// Validators, then builders. An address changes when its node moves to another host.
+    pub addresses: Vec<Cell<SocketAddr>>,
 }
 
 impl Transport {
-    pub fn new(addresses: Vec<SocketAddr>) -> Transport {
+    pub fn new(addresses: Vec<Cell<SocketAddr>>) -> Transport {
         let mut builder = Client::builder(TokioExecutor::new());
         builder.pool_timer(TokioTimer::new()).pool_idle_timeout(POOL_IDLE_TIMEOUT).pool_max_idle_per_host(8);
         Transport { pool: builder.build_http(), addresses }
@@ -50,7 +50,7 @@ impl Transport {
     ) -> Result<hyper::Response<Incoming>> {
         let mut builder = hyper::Request::builder()
             .method(if body.is_some() { "POST" } else { "GET" })
-            .uri(format!("http://{}{path}", self.addresses[node as usize]));
+            .uri(format!("http://{}{path}", self.addresses[node as usize].get()));
         if let Some(slot) = last_event_id {
             builder = builder.header("last-event-id", slot);
         }

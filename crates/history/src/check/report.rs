@@ -57,7 +57,7 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
-    pub(super) fn compute(mut samples: Vec<f64>) -> Option<Percentiles> {
+    pub fn compute(mut samples: Vec<f64>) -> Option<Percentiles> {
         samples.sort_by(f64::total_cmp);
         let (count, max) = (samples.len(), *samples.last()?);
         let [p50, p99] = [50, 99].map(|percent| samples[(count * percent).div_ceil(100) - 1]);
