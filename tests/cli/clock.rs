@@ -88,7 +88,7 @@ fn nodes_that_are_stopped_from_outside_are_released_once_and_invalidate_the_timi
     let summary = workspace.open_run().read_summary().unwrap();
     assert!(summary.complete && !summary.timing_valid);
     // Every slot without the nodes counts, and none after their return.
-    assert!((3..38).contains(&summary.forced_release_slots.slot_count), "{:?}", summary.forced_release_slots);
+    assert!((3..38).contains(&summary.host_overloaded_slots.slot_count), "{:?}", summary.host_overloaded_slots);
     assert_eq!(workspace.open_run().read_rows().unwrap()[39].timely_count, 7);
 }
 

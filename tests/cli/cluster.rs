@@ -177,7 +177,7 @@ impl Workspace {
     /// The same for a run in which a host failed. Only the clock's forced releases may invalidate its timing.
     #[track_caller]
     pub fn assert_promises_hold_after_outage(&self, output: &Output) -> Vec<SlotRow> {
-        assert_run_is_checked(&self.open_run(), output, |summary| summary.forced_release_slots.slot_count > 0)
+        assert_run_is_checked(&self.open_run(), output, |summary| summary.host_overloaded_slots.slot_count > 0)
     }
 }
 

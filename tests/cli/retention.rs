@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use slotsim_results::RowOutcome;
 
-use crate::cluster::{Workspace, assert_output};
+use crate::cluster::{Process, Workspace, assert_output, lock_machine};
 
 fn list_data_files(workspace: &Workspace, node: &str, prefix: &str) -> Vec<std::path::PathBuf> {
     let entries = fs::read_dir(workspace.get_path(&format!("out/nodes/{node}/data"))).unwrap().map(Result::unwrap);
@@ -17,10 +17,15 @@ fn delete_data_files(workspace: &Workspace, role: &str, node_count: usize, prefi
     paths.for_each(|path| fs::remove_file(path).unwrap());
 }
 
-/// Runs with payloads that fill a log in a few slots, and stops the run once `slot` is saved.
-fn interrupt_run(workspace: &Workspace, slot: u64, signal: Signal) {
+/// Runs with payloads that fill a log in a few slots.
+fn spawn_run(workspace: &Workspace, options: &str) -> Process {
     let overrides = "--set payload.size=200kB --set payload.max_size=200kB --set timing.slot=250ms";
-    let run = workspace.spawn(&format!("run small.toml --output out {overrides}"));
+    workspace.spawn(format!("run small.toml --output out {overrides} {options}").trim_end())
+}
+
+/// Stops the run once `slot` is saved.
+fn interrupt_run(workspace: &Workspace, slot: u64, signal: Signal) {
+    let run = spawn_run(workspace, "");
     workspace.wait_for_saved_slot(0, slot);
     run.send_signal(signal);
     run.wait_for_output();
@@ -60,4 +65,21 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
     fs::rename(&hidden_path, &state_path).unwrap();
     let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
     assert!(rows[32..].iter().any(|row| row.outcome == RowOutcome::Proven));
+}
+
+#[test]
+fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload() {
+    let settings = "protocol.custody_retention_slots = 8
+        faults = [{ kind = 'crash', validators = '0-2', slots = '20', disk = 'empty' }]";
+    let (_lock, workspace) = (lock_machine(), Workspace::new(50, settings));
+    let run = spawn_run(&workspace, "--clock wall");
+    workspace.wait_for_saved_slot(6, 2);
+    run.send_signal(Signal::SIGSTOP);
+    workspace.wait_for_saved_slot(6, 46);
+    run.send_signal(Signal::SIGCONT);
+    let rows = workspace.assert_promises_hold(&run.wait_for_output());
+    let proven_count = rows.iter().filter(|row| row.outcome == RowOutcome::Proven).count() as u64;
+    assert!(
+        workspace.open_run().read_summary().unwrap().promises.validity.examined["executed_payloads"] >= proven_count
+    );
 }

@@ -175,6 +175,28 @@ fn rejects_a_rollback_unless_the_node_is_not_caught_up() {
     assert_eq!(check_default(&append_operation(Request::Status, create_status(false))).get_exit_status(), 0);
 }
 
+/// Returns a history in which node 0 has saved slot 298 in slot 300. After a restart of the hosts, `node` reports `slot`.
+fn create_restart_history(node: u32, slot: u64) -> Vec<Entry> {
+    let create_status = |slot: u64| Response::Status {
+        is_caught_up: true,
+        ready: true,
+        slot,
+        run_time_ms: Some(slot * SLOT_US / 1000),
+        saved_slot: slot - 2,
+    };
+    let mut entries = append_operation(Request::Status, create_status(300));
+    entries.extend([entries[0].clone(), create_operation(20, node, Request::Status, create_status(slot))]);
+    entries
+}
+
+#[test]
+fn rejects_a_restart_at_an_earlier_time_also_on_another_node() {
+    for (node, slot, expected_count) in [(0, 174, 2), (1, 174, 1), (1, 298, 1), (1, 299, 0), (0, 301, 0)] {
+        let report = check_default(&create_restart_history(node, slot));
+        assert_eq!(report.verdicts[&Order].violation_count, expected_count, "node {node}, slot {slot}: {report}");
+    }
+}
+
 #[test]
 fn rejects_a_node_that_does_not_catch_up() {
     let entries = edit_operations(|operation| {

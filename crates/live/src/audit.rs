@@ -1,16 +1,17 @@
 //! Gives the checker read access to the nodes' stores.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use slotsim_results::{Audit, find_chain_end};
+use slotsim_results::{Audit, DiskTime, find_chain_end};
 use slotsim_store::Reader;
-use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
-use crate::layout::{Layout, iter_nodes};
+use crate::layout::{Durability, Layout, iter_nodes, write_json};
 
 /// Where a store is searched for a shard.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -31,6 +32,9 @@ pub trait Stores: Send + Sync {
     /// Returns the certified snapshot of each of `validators` that has one.
     fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId>;
 
+    /// See [`Audit::release_shards`].
+    fn release_shards(&self, audited_slot: Slot) -> std::io::Result<()>;
+
     /// Allows reads to use every core of this machine. It is off while nodes run there.
     fn set_parallel(&self, is_parallel: bool);
 
@@ -43,6 +47,7 @@ pub trait Stores: Send + Sync {
 /// Stores in this machine's file system.
 pub struct LocalStores {
     readers: Vec<Reader>,
+    audited_slot_paths: BTreeSet<PathBuf>,
     is_parallel: AtomicBool,
 }
 
@@ -52,7 +57,11 @@ impl LocalStores {
         let open_reader = |node| {
             Reader::open(&get_layout(node).get_node_arguments(config, node).data_directory, config.clone(), node)
         };
-        LocalStores { readers: iter_nodes(config).map(open_reader).collect(), is_parallel: AtomicBool::new(true) }
+        LocalStores {
+            readers: iter_nodes(config).map(open_reader).collect(),
+            audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
+            is_parallel: AtomicBool::new(true),
+        }
     }
 
     fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
@@ -92,6 +101,14 @@ impl Stores for LocalStores {
         })
     }
 
+    fn release_shards(&self, audited_slot: Slot) -> std::io::Result<()> {
+        let write_file = |path: &PathBuf| write_json(path, &audited_slot.0, Durability::Unsynced);
+        self.audited_slot_paths
+            .iter()
+            .try_for_each(write_file)
+            .map_err(|error| std::io::Error::other(format!("{error:#}")))
+    }
+
     fn set_parallel(&self, is_parallel: bool) {
         self.is_parallel.store(is_parallel, Ordering::Relaxed);
     }
@@ -102,6 +119,8 @@ impl Stores for LocalStores {
 pub struct StoreAudit {
     config: Arc<Config>,
     pub stores: Arc<dyn Stores>,
+    /// The reading of the run's clock when the check of the open slot began; `None` if the clock is not running.
+    pub clock_time: Option<Nanos>,
     /// The payload of the latest call of `get_shard_holders`, its holders, and the shards that were read ahead.
     payload: Option<PayloadId>,
     holders: Bitmap,
@@ -110,7 +129,14 @@ pub struct StoreAudit {
 
 impl StoreAudit {
     pub fn new(config: &Arc<Config>, stores: Arc<dyn Stores>) -> StoreAudit {
-        StoreAudit { config: config.clone(), stores, payload: None, holders: Bitmap::default(), shards: HashMap::new() }
+        StoreAudit {
+            config: config.clone(),
+            stores,
+            clock_time: None,
+            payload: None,
+            holders: Bitmap::default(),
+            shards: HashMap::new(),
+        }
     }
 }
 
@@ -137,6 +163,14 @@ impl Audit for StoreAudit {
         self.stores.filter_holders(validators, payload, ShardSearch::Archive)
     }
 
+    fn filter_working_set_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        self.stores.filter_holders(validators, payload, ShardSearch::ArchiveAndLog)
+    }
+
+    fn get_disk_time(&self) -> DiskTime {
+        DiskTime::Ahead(self.clock_time)
+    }
+
     fn list_chain_ends(&mut self, starts: &[(NodeId, Slot)]) -> Vec<Slot> {
         let stores = &self.stores;
         let find_end =
@@ -146,6 +180,10 @@ impl Audit for StoreAudit {
 
     fn check_access(&self) -> std::io::Result<()> {
         self.stores.check_access()
+    }
+
+    fn release_shards(&mut self, audited_slot: Slot) -> std::io::Result<()> {
+        self.stores.release_shards(audited_slot)
     }
 
     fn list_snapshots(&mut self) -> Vec<PayloadId> {

@@ -116,6 +116,7 @@ impl StreamingCheck {
         let slot_end = self.config.get_slot_start(slot + 1);
         self.tail.feed_until(slot_end, &mut self.collector)?;
         self.sample_retrievals(slot);
+        self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
         Ok(self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?)
     }
 

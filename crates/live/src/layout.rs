@@ -41,6 +41,10 @@ impl Layout {
         self.root.join("time-bound.json")
     }
 
+    pub fn get_audited_slot_path(&self) -> PathBuf {
+        self.root.join("audited-slot.json")
+    }
+
     pub fn get_bundle_path(&self) -> PathBuf {
         self.root.join("bundle.json")
     }
@@ -94,6 +98,7 @@ impl Layout {
             genesis: self.get_genesis_path(),
             genesis_cache: None,
             clock_table: None,
+            audited_slot_file: Some(self.get_audited_slot_path()),
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),
             event_log: directory.join("events.log"),

@@ -30,6 +30,7 @@ const UNPROMISED_ERRORS: [&str; 3] = ["not_saved", "not_ready", "payload_expired
 pub struct RetrievalProbe {
     /// A request is the highest saved slot and a number that is unique to it.
     clients: Vec<SyncSender<(Slot, u64)>>,
+    plan: Plan,
     request_count: u64,
     receiver: Receiver<(Nanos, Measurement)>,
     results: Vec<(Nanos, Measurement)>,
@@ -55,10 +56,16 @@ impl RetrievalProbe {
         };
         RetrievalProbe {
             clients: (0..CLIENT_COUNT).map(start_client).collect(),
+            plan,
             request_count: 0,
             receiver,
             results: Vec::new(),
         }
+    }
+
+    /// Returns the time on the run's clock.
+    pub fn get_time(&self) -> Option<Nanos> {
+        self.plan.get_time()
     }
 
     /// Starts the retrieval of a payload at or below `saved_slot`, unless every client is busy.

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_node::{EventLogReader, LogEntry, LogItem};
-use slotsim_results::Collector;
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_results::{Collector, Measurement};
+use slotsim_types::{Config, Event, Nanos, NodeId};
 
 use crate::layout::Layout;
 
@@ -19,6 +19,22 @@ struct NodeLog {
 }
 
 impl NodeLog {
+    /// Skips the entries before `watermark`, and queues a note of the last start among them. If the node has restarted at
+    /// a time that the checker had passed, the checker has seen none of the entries since.
+    fn skip_until(&mut self, watermark: Nanos) -> Result<()> {
+        let mut start_time = None;
+        self.consume_until(watermark, |entry| {
+            if matches!(entry.item, LogItem::Event(Event::Started { .. })) {
+                start_time = Some(entry.time);
+            }
+        })?;
+        if let Some(time) = start_time {
+            self.pending
+                .push_front(LogEntry { time, item: LogItem::Measurement(Measurement::SkippedStart(self.node)) });
+        }
+        Ok(())
+    }
+
     /// Passes each unread entry to `consume_entry`, up to the first whose time is `watermark` or later.
     fn consume_until(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(LogEntry)) -> Result<()> {
         loop {
@@ -74,7 +90,7 @@ impl LogTail {
             NodeLog { node, reader, pending: VecDeque::new() }
         };
         let mut logs: Vec<NodeLog> = nodes.map(create_log).collect();
-        logs.par_iter_mut().try_for_each(|log| log.consume_until(watermark, drop))?;
+        logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark))?;
         Ok(LogTail { logs, latest_time: Nanos::MIN })
     }
 
@@ -106,5 +122,30 @@ impl EventSource for LogTail {
 
     fn list_unreachable_nodes(&self) -> Vec<NodeId> {
         Vec::new()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_node::EventLogWriter;
+    use slotsim_types::Slot;
+
+    use super::*;
+
+    #[test]
+    fn last_start_before_the_watermark_is_not_skipped_silently() {
+        let (directory, config, node) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1), NodeId(0));
+        let layout = Layout::new(directory.path()).unwrap();
+        std::fs::create_dir_all(layout.get_node_directory(&config, node)).unwrap();
+        let item = LogItem::Event(Event::Started { saved_slot: Slot(0), is_restart: true });
+        let entries = [10, 20, 40].map(|time| LogEntry { time, item: item.clone() });
+        let mut log = EventLogWriter::open(&layout.get_node_arguments(&config, node).event_log).unwrap();
+        entries.iter().for_each(|entry| log.append_entry(entry));
+        log.write_frames().unwrap();
+
+        let (mut tail, mut consumed) = (LogTail::open(&layout, &config, [node].into_iter(), 30).unwrap(), Vec::new());
+        tail.consume_until(50, |_, entry| consumed.push(entry)).unwrap();
+        let skipped_start = LogEntry { time: 20, item: LogItem::Measurement(Measurement::SkippedStart(node)) };
+        assert_eq!(consumed, [skipped_start, entries[2].clone()]);
     }
 }

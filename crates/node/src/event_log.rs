@@ -13,8 +13,8 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
-/// The magic number, then the format version.
-const FILE_HEADER: &[u8; 8] = b"slotlog\x01";
+/// The magic number, then the format version. Every entry of version 1 is valid in this one.
+const FILE_HEADER: &[u8; 8] = b"slotlog\x02";
 const FRAME_HEADER_BYTES: usize = 8;
 const DICTIONARY_BYTES: usize = 1024;
 
@@ -41,7 +41,7 @@ pub enum LogItem {
 pub enum EventLogError {
     #[error("cannot access event log {path}: {source}")]
     Io { path: PathBuf, source: io::Error },
-    #[error("{path} is not an event log of format version {}", FILE_HEADER[7])]
+    #[error("{path} is not an event log of format version {} or earlier", FILE_HEADER[7])]
     UnknownFormat { path: PathBuf },
     #[error("event log {path} has a corrupt frame at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
@@ -88,8 +88,9 @@ impl EventLogReader {
         let mut file = BufReader::new(File::open(&self.path)?);
         file.seek(SeekFrom::Start(self.offset))?;
         if self.offset == 0 {
-            match read_array(&mut file)? {
-                header if header == *FILE_HEADER => {}
+            let header: [u8; 8] = read_array(&mut file)?;
+            match header {
+                [magic @ .., version] if magic == FILE_HEADER[..7] && (1..=FILE_HEADER[7]).contains(&version) => {}
                 // A power loss can keep the length of a file and none of its contents. The log is then empty.
                 [0, 0, 0, 0, 0, 0, 0, 0] => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
@@ -151,15 +152,17 @@ impl EventLogWriter {
         }
         let file = OpenOptions::new()
             .create(true)
-            .append(true)
+            .write(true)
+            .truncate(false)
             .open(path)
-            .and_then(|file| file.set_len(reader.offset).map(|()| file))
+            .and_then(|mut file| {
+                file.set_len(reader.offset)?;
+                file.write_all(FILE_HEADER)?;
+                file.seek(SeekFrom::End(0)).map(|_| file)
+            })
             .map_err(|source| EventLogError::Io { path: path.into(), source })?;
-        let frames = if reader.offset == 0 { FILE_HEADER.to_vec() } else { Vec::new() };
         let dictionary = reader.dictionary;
-        let mut writer = EventLogWriter { path: path.into(), file, dictionary, entries: Vec::new(), frames };
-        writer.write_frames()?;
-        Ok(writer)
+        Ok(EventLogWriter { path: path.into(), file, dictionary, entries: Vec::new(), frames: Vec::new() })
     }
 
     pub fn append_entry(&mut self, entry: &LogEntry) {

@@ -35,6 +35,9 @@ pub struct NodeArguments {
     /// The host's protocol clock, to use instead of the system clock
     #[arg(long, hide = true)]
     pub clock_table: Option<PathBuf>,
+    /// The file with the last slot that the checker has audited. Expired shards of later slots are kept
+    #[arg(long, hide = true)]
+    pub audited_slot_file: Option<PathBuf>,
     /// The node's secret file
     #[arg(long)]
     pub secrets: PathBuf,
@@ -56,7 +59,11 @@ impl NodeArguments {
             ("--data-directory", self.data_directory.clone().into()),
             ("--event-log", self.event_log.clone().into()),
         ];
-        let optional_paths = [("--genesis-cache", &self.genesis_cache), ("--clock-table", &self.clock_table)];
+        let optional_paths = [
+            ("--genesis-cache", &self.genesis_cache),
+            ("--clock-table", &self.clock_table),
+            ("--audited-slot-file", &self.audited_slot_file),
+        ];
         let paths = optional_paths.into_iter().filter_map(|(name, path)| Some((name, path.clone()?.into())));
         options.into_iter().chain(paths).flat_map(|(name, value)| [name.into(), value]).collect()
     }

@@ -78,8 +78,10 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     if config.availability == Availability::Full || !config.is_validator(id) {
         sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     }
-    let open_store =
-        || Store::open(&arguments.data_directory, config.clone(), id).map_err(|error| NodeError::Disk(error.into()));
+    let open_store = || {
+        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.audited_slot_file.as_deref())
+            .map_err(|error| NodeError::Disk(error.into()))
+    };
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(address.api).with_context(|| format!("cannot listen on {}", address.api))?;
     let (mut store, mut recovered) = open_store()?;

@@ -83,7 +83,16 @@ impl Cluster {
         let get_path = |name| self.directory.path().join(format!("{name}-{id}"));
         let genesis = self.directory.path().join("genesis");
         let [secrets, data_directory, event_log] = ["secrets", "data", "events"].map(get_path);
-        NodeArguments { id, genesis, genesis_cache: None, clock_table: None, secrets, data_directory, event_log }
+        NodeArguments {
+            id,
+            genesis,
+            genesis_cache: None,
+            clock_table: None,
+            audited_slot_file: None,
+            secrets,
+            data_directory,
+            event_log,
+        }
     }
 
     fn spawn_node(&self, id: u32) -> Child {

@@ -90,6 +90,6 @@ fn corrupt_log_yields_a_proper_prefix() {
 fn refuses_another_format_version() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("events");
-    fs::write(&path, b"slotlog\x02").unwrap();
+    fs::write(&path, b"slotlog\x03").unwrap();
     assert!(matches!(EventLogWriter::open(&path), Err(EventLogError::UnknownFormat { .. })));
 }

@@ -105,6 +105,9 @@ impl Auditor {
         payload: PayloadId,
     ) -> (Bitmap, Option<Arc<dyn EncodedPayload>>) {
         let mut holders = audit.get_shard_holders(payload);
+        holders.union_with(
+            &audit.filter_working_set_holders(&checker.list_unconfirmed_writers(payload, &holders), payload),
+        );
         let mut candidates: Vec<NodeId> = holders.iter().collect();
         // Each payload is rebuilt from other holders, so that the audit reads every disk and decodes parity shards.
         let first_index = payload.commitment.get_prefix() as usize % candidates.len().max(1);

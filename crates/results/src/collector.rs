@@ -44,6 +44,7 @@ impl Collector {
         }
         match event {
             &Event::Started { saved_slot, is_restart } => {
+                frame.add_action(node, Action::StartSlot { slot: config.get_slot_at(time), is_replayed: false }, 0);
                 frame.add_action(node, Action::Started { saved_slot, is_restart }, 0)
             }
             &Event::Recovered { first_slot } => frame.add_action(node, Action::Recovered { first_slot }, 0),
@@ -104,9 +105,11 @@ impl Collector {
                 frame.add_count(slot, CounterKind::DuplicateBytes, byte_count.into())
             }
             Event::Saved(record) => {
+                frame.add_save_time(record.slot, time);
                 frame.add_action(node, Action::Saved((**record).clone()), get_bin(record.slot + 1, time))
             }
             Event::ShardRepaired(payload) => {
+                frame.shard_writers.entry(*payload).or_default().insert(node);
                 frame.repairs.entry(payload.slot).or_default().insert(node);
                 frame.add_count(frame.slot, CounterKind::RepairedShards, 1)
             }
@@ -129,9 +132,11 @@ impl Collector {
     /// Records a measurement made at the true time `time`.
     pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
         let frame_index = match measurement {
-            Measurement::NodeDown(node) | Measurement::DiskLost(node) | Measurement::NodeUnobserved(node) => {
-                self.find_node_frame(node, time)
-            }
+            Measurement::NodeDown(node)
+            | Measurement::DiskLost(node)
+            | Measurement::NodeUnobserved(node)
+            | Measurement::CaughtUp { node, .. }
+            | Measurement::SkippedStart(node) => self.find_node_frame(node, time),
             _ => self.find_frame(self.config.get_slot_at(time)),
         };
         let frame = &mut self.frames[frame_index];
@@ -175,6 +180,13 @@ impl Collector {
             Measurement::NodeUnreachable(node) => frame.add_action(node, Action::Unreachable, 0),
             Measurement::UnplannedFailure { kind, node, host, wall_time_lost } => {
                 frame.failures.push(FailureReport { kind, host, time, node, wall_time_lost })
+            }
+            Measurement::ShardWritten { node, payload } => {
+                _ = frame.shard_writers.entry(payload).or_default().insert(node)
+            }
+            Measurement::CaughtUp { node, saved_slot } => frame.add_action(node, Action::CaughtUp { saved_slot }, 0),
+            Measurement::SkippedStart(node) => {
+                frame.add_action(node, Action::StartSlot { slot: self.config.get_slot_at(time), is_replayed: true }, 0)
             }
             Measurement::NodeDown(node) => frame.add_action(node, Action::Down, 0),
             Measurement::DiskLost(node) => frame.add_action(node, Action::DiskLost, 0),

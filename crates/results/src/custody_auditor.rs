@@ -23,9 +23,11 @@ pub(crate) struct CustodyAuditor {
 }
 
 impl CustodyAuditor {
-    /// Continues with the unrepaired validators that `checker` knows.
+    /// Continues with the unrepaired validators that `checker` knows. The audit of its last frame may be cut off.
     pub fn resume(checker: &Checker) -> CustodyAuditor {
-        CustodyAuditor { cursors: [(Slot(1), checker.custody.unrepaired.clone())].into(), ..Default::default() }
+        let damaged = checker.list_disk_losses().into_iter().map(|loss| loss.validator);
+        let unrepaired = checker.custody.unrepaired.iter().chain(damaged).collect();
+        CustodyAuditor { cursors: [(Slot(1), unrepaired)].into(), ..Default::default() }
     }
 
     pub fn add_payload(&mut self, audit: &PayloadAudit) {
@@ -102,7 +104,9 @@ impl CustodyAuditor {
         let last_slot = checker.saved_slot.min(checker.chain.get_last_slot());
         let mut pending = std::mem::take(&mut self.cursors);
         let needs_snapshot = checker.config.custody_retention_slots.is_some() && !pending.is_empty();
-        let snapshot = needs_snapshot.then(|| list_snapshots(audit, last_slot).first().copied()).flatten();
+        let snapshots = if needs_snapshot { list_snapshots(audit, Slot(u64::MAX)) } else { Vec::new() };
+        // Disks that are far ahead have only later snapshots.
+        let snapshot = snapshots.iter().find(|snapshot| snapshot.slot <= last_slot).or(snapshots.last()).copied();
         while let Some((slot, validators)) = pending.pop_first() {
             let validators: Bitmap =
                 validators.iter().filter(|&node| slot <= checker.get_disk_loss_slot(node)).collect();

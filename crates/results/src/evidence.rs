@@ -3,7 +3,7 @@
 use crate::{FailureKind, RetrievalResult, arrivals::Arrivals, histogram::Histogram, recheck::seal::Seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{
-    Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, Statement, View,
+    Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PayloadId, PrevoteRefusal, Record, Slot, Statement, View,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -32,6 +32,24 @@ pub(crate) enum Entry {
     State(StateAudit),
     /// It precedes the frame that it describes.
     Arrivals(Arrivals),
+    /// It precedes each frame that has a failure, and each in which an earlier failure may mark slots.
+    Failures(FrameFailures),
+    /// It precedes each frame of an engine whose disks are ahead of the checker.
+    ShardWrites(ShardWrites),
+}
+
+impl Entry {
+    /// Returns whether it names only existing nodes and actions, where the checker uses them as indices.
+    pub fn is_well_formed(&self, node_count: usize) -> bool {
+        match self {
+            Entry::Frame(frame) => frame.is_well_formed(node_count),
+            Entry::Failures(failures) => {
+                failures.reports.iter().filter_map(|(report, _)| report.node).all(|node| node.as_usize() < node_count)
+            }
+            Entry::ShardWrites(writes) => writes.writers.values().all(|nodes| nodes.is_within(node_count as u32)),
+            _ => true,
+        }
+    }
 }
 
 /// The attempt, under a custody retention limit, to recover the final state from the validators' disks.
@@ -131,6 +149,14 @@ pub(crate) enum Action {
     ExecutionLag {
         is_lagging: bool,
     },
+    CaughtUp {
+        saved_slot: Slot,
+    },
+    /// The slot of a start's timestamp, which may precede the frame. Its `Started` follows, unless it `is_replayed`.
+    StartSlot {
+        slot: Slot,
+        is_replayed: bool,
+    },
 }
 
 impl Action {
@@ -144,6 +170,7 @@ impl Action {
             | Action::Unobserved
             | Action::QueueFull
             | Action::Unreachable => Slot::GENESIS,
+            Action::CaughtUp { saved_slot: slot } | Action::StartSlot { slot, .. } => *slot,
             Action::Attested(statement) => statement.slot,
             Action::PrevoteWithheld { block, .. } | Action::ViewFrozen(ViewReport { block, .. }) => block.slot,
             Action::Saved(record) => record.slot,
@@ -229,7 +256,7 @@ pub(crate) enum CounterKind {
     QueueDrops,
     /// Those of them that requested or supplied the payload of the counter's slot.
     RetrievalQueueDrops,
-    /// Reports of forced releases of the protocol clock.
+    /// Of [`crate::Measurement::ForcedRelease`].
     ForcedReleases,
     InputsAfterDeadline,
 }
@@ -277,12 +304,28 @@ pub(crate) struct PayloadAudit {
     pub post_state: Option<Digest>,
 }
 
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ShardWrites {
+    /// The validators that wrote or repaired their shard of each payload during the frame.
+    pub writers: BTreeMap<PayloadId, Bitmap>,
+    /// Every earlier audit read the disks in this slot or before; `None` if the clock could not be read.
+    pub clock_slot: Option<Slot>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FrameFailures {
+    /// In order of time, each with the highest slot that a node had saved during the frame by then.
+    pub reports: Vec<(FailureReport, Slot)>,
+    /// The nodes that a fault holds down at the end of the frame.
+    pub crashed: Bitmap,
+}
+
 /// A [`crate::Measurement::UnplannedFailure`] with its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FailureReport {
+    pub time: Nanos,
     pub kind: FailureKind,
     pub host: Option<u32>,
-    pub time: Nanos,
     pub node: Option<NodeId>,
     pub wall_time_lost: Nanos,
 }

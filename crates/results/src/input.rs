@@ -1,6 +1,6 @@
 //! What an engine supplies besides the nodes' events.
 
-use crate::auditor::CHAIN_READ_LIMIT;
+use crate::{FailureKind, auditor::CHAIN_READ_LIMIT};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Bitmap, ChainSegment, Fragment, Nanos, NodeId, PayloadId, Slot};
 use std::collections::BTreeMap;
@@ -33,7 +33,7 @@ pub enum Measurement {
     PayloadHostDelay(Nanos),
     /// The same for blocks, attestations and certificates.
     VoteHostDelay(Nanos),
-    /// The protocol clock has stopped waiting for a node or a message. Any number of nodes may report one release.
+    /// In event logs of version 1: the protocol clock ran on without a node or a message, which the entry does not name.
     ForcedRelease,
     /// A node handled a message after a deadline that the message preceded.
     InputAfterDeadline,
@@ -44,31 +44,13 @@ pub enum Measurement {
     /// A failure that no fault asked for. The engine records one for each affected node, beside `NodeDown`, `DiskLost` and
     /// `NodeUnobserved`, or one without a node if it affects none in particular.
     UnplannedFailure { kind: FailureKind, node: Option<NodeId>, host: Option<u32>, wall_time_lost: Nanos },
-}
-
-/// Event logs and evidence store the index of the variant, so new variants go last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[derive(BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FailureKind {
-    /// The clock waited for a node, a host or the checker, which returned. It marks no slot.
-    Stall,
-    /// A node's process exited.
-    NodeExit,
-    /// A node did not answer for the failover timeout, and was restarted.
-    NodeTimeout,
-    /// A host's nodes restarted from their disks.
-    HostRestart,
-    /// A host's nodes restarted with empty disks.
-    HostLost,
-    /// The run was resumed, and its nodes restarted from their disks.
-    Resume,
-    /// A node's process was stopped. Like the next two, it occurs only on the wall clock, and is recorded in each slot
-    /// while it lasts.
-    NodeStopped,
-    HostUnreachable,
-    /// A host dropped a message.
-    MessageLoss,
+    /// The validator's store accepted its shard of `payload`. An engine whose disks are [`DiskTime::Ahead`] records each.
+    ShardWritten { node: NodeId, payload: PayloadId },
+    /// The node is about to answer clients as caught up, for the first time since its start.
+    CaughtUp { node: NodeId, saved_slot: Slot },
+    /// The time is that of the node's last start among the entries that a reader of its log skipped as already checked.
+    /// No event log holds this variant.
+    SkippedStart(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -81,6 +63,14 @@ pub enum RetrievalResult {
     Failed,
 }
 
+/// The time whose state an [`Audit`] reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskTime {
+    Watermark,
+    /// The nodes run on during the audit. The value, if known, is a reading of their clock after every earlier read.
+    Ahead(Option<Nanos>),
+}
+
 /// Read access to the nodes' disks, whether the nodes are up or down. The disks may be ahead of the watermark.
 pub trait Audit {
     /// Returns what `Read::Chain { after_slot, limit }` returns on the disk of `node`.
@@ -88,12 +78,22 @@ pub trait Audit {
 
     /// Returns the validators whose disk holds their intact shard of `payload`, in custody or in the working set.
     ///
-    /// It is called when the payload is saved, when disk losses may have destroyed it, and at the end of the run.
+    /// It is called when the payload is saved, when disk losses may have destroyed it, and at the end of the run. It may
+    /// leave out the working sets if custody alone has W holders beyond any third.
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap;
+
+    /// Returns those of `validators` for which [`Audit::read_shard`] finds a shard.
+    fn filter_working_set_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        validators.iter().filter(|&validator| self.read_shard(validator, payload).is_some()).collect()
+    }
+
+    fn get_disk_time(&self) -> DiskTime {
+        DiskTime::Watermark
+    }
 
     /// Returns those of `validators` whose disk has their intact shard of the saved `payload` in custody.
     fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
-        validators.iter().filter(|&validator| self.read_shard(validator, payload).is_some()).collect()
+        self.filter_working_set_holders(validators, payload)
     }
 
     /// Returns the certified snapshot on the disk of each validator that has one. Their shards are read like a payload's.
@@ -109,6 +109,11 @@ pub trait Audit {
         let find_end =
             |&(node, slot)| find_chain_end(slot, |after_slot, limit| self.read_chain(node, after_slot, limit));
         starts.iter().map(find_end).collect()
+    }
+
+    /// Lets the disks delete their expired shards up to `audited_slot`, which not even a resumed audit reads again.
+    fn release_shards(&mut self, _audited_slot: Slot) -> std::io::Result<()> {
+        Ok(())
     }
 
     /// Fails once a read was abandoned, so that its result says nothing about the disks.

@@ -6,7 +6,7 @@ use crate::{
     evidence::{Action, CounterKind, FailureReport, Frame, History, HostDelay, Milestone, SampleKind},
     histogram::{Histogram, get_percentile_rank},
 };
-use slotsim_types::{Bitmap, BlockRef, Digest, Event, FrozenView, Nanos, NodeId, Outcome, Slot};
+use slotsim_types::{Bitmap, BlockRef, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot};
 use std::collections::{BTreeMap, HashMap};
 
 /// Up to this many distinct actions are searched linearly. Only catch-up and the end of a stall produce more.
@@ -40,6 +40,10 @@ pub(crate) struct OpenFrame {
     pub timely_views: Vec<(NodeId, FrozenView)>,
     pub full_queue_nodes: Bitmap,
     pub failures: Vec<FailureReport>,
+    /// When a node first reported the record of each slot.
+    first_save_times: BTreeMap<Slot, Nanos>,
+    /// See [`crate::evidence::ShardWrites::writers`].
+    pub shard_writers: BTreeMap<PayloadId, Bitmap>,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
     pub traced: Vec<(Nanos, NodeId, Event)>,
@@ -71,6 +75,20 @@ impl OpenFrame {
         *get_or_insert(&mut self.counters, (slot, kind)) += count;
     }
 
+    #[inline]
+    pub fn add_save_time(&mut self, slot: Slot, time: Nanos) {
+        self.first_save_times.entry(slot).and_modify(|first_time| *first_time = time.min(*first_time)).or_insert(time);
+    }
+
+    /// Returns [`crate::evidence::FrameFailures::reports`].
+    pub fn take_failure_reports(&mut self) -> Vec<(FailureReport, Slot)> {
+        self.failures.sort();
+        let find_saved_slot = |time| self.first_save_times.iter().rfind(|&(_, &saved_at)| saved_at < time);
+        let add_saved_slot =
+            |report: FailureReport| (report, find_saved_slot(report.time).map_or(Slot::GENESIS, |(&slot, _)| slot));
+        self.failures.drain(..).map(add_saved_slot).collect()
+    }
+
     pub fn absorb(&mut self, other: OpenFrame) {
         let indices: Vec<u32> = other.actions.iter().map(|action| self.intern_action(action)).collect();
         self.steps
@@ -86,6 +104,8 @@ impl OpenFrame {
         self.timely_views.extend(other.timely_views);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
         self.failures.extend(other.failures);
+        other.first_save_times.into_iter().for_each(|(slot, time)| self.add_save_time(slot, time));
+        other.shard_writers.iter().for_each(|(&id, nodes)| self.shard_writers.entry(id).or_default().union_with(nodes));
         self.proof_delays.extend(other.proof_delays);
         self.timer_delays.extend(other.timer_delays);
         self.traced.extend(other.traced);

@@ -1,13 +1,13 @@
 //! Drives the checker during a run: seals frames, audits disks and writes the results.
 
 use crate::{
-    Audit, Collector, EVIDENCE_FILE, EngineReport, Error, Findings, Progress, Result, RunDirectory, SCENARIO_FILE,
-    SlotRow, Summary, TraceFilter,
+    Audit, CHECKPOINT_FILE, Collector, DiskTime, EVIDENCE_FILE, EngineReport, Error, Findings, Progress, Result,
+    RunDirectory, SCENARIO_FILE, SlotRow, Summary, TraceFilter,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
     custody_auditor::CustodyAuditor,
     error::WithPath,
-    evidence::{Entry, RetrievalAudit, SlotConditions},
+    evidence::{Entry, FrameFailures, RetrievalAudit, ShardWrites, SlotConditions},
     evidence_file::{EvidenceReader, EvidenceWriter, Header},
     files::RunFiles,
     recheck::seal::create_seal,
@@ -53,6 +53,7 @@ pub struct Recorder {
     schedule: ScheduleReader,
     files: Option<RunFiles>,
     checkpoint_time: Instant,
+    checkpoint_slot: Slot,
 }
 
 impl Recorder {
@@ -66,6 +67,7 @@ impl Recorder {
             schedule: ScheduleReader::new(&options),
             files: None,
             checkpoint_time: Instant::now(),
+            checkpoint_slot: Slot::GENESIS,
             options,
         }
     }
@@ -143,9 +145,16 @@ impl Recorder {
         }
         if let Some(files) = &mut self.files {
             files.write_rows(self.checker.rows.drain(..))?;
-            if self.checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
+            // A resumed audit executes the payloads after its checkpoint again, so their shards must outlast their expiry.
+            let (audited_slot, config) = (self.auditor.audited_slot, &self.options.config);
+            let interval = config.custody_retention_slots.map(|_| config.get_snapshot_interval());
+            let is_release_due = interval.is_some_and(|slot_count| audited_slot >= self.checkpoint_slot + slot_count);
+            if is_release_due || self.checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
                 files.write_checkpoint(&self.auditor.create_checkpoint())?;
-                self.checkpoint_time = Instant::now();
+                (self.checkpoint_time, self.checkpoint_slot) = (Instant::now(), audited_slot);
+                if interval.is_some() {
+                    audit.release_shards(audited_slot).with_path(CHECKPOINT_FILE.as_ref())?;
+                }
             }
         }
         Ok(())
@@ -207,6 +216,12 @@ impl Recorder {
         let mut failed_retrievals = std::mem::take(&mut open_frame.failed_retrievals);
         failed_retrievals.sort();
         self.custody_auditor.add_repairs(open_frame.slot, std::mem::take(&mut open_frame.repairs));
+        let reports = open_frame.take_failure_reports();
+        if let DiskTime::Ahead(time) = audit.get_disk_time() {
+            let writers = std::mem::take(&mut open_frame.shard_writers);
+            let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
+            self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
+        }
         let (mut frame, arrivals) =
             open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
         frame.faults = self.schedule.describe_faults(&frame);
@@ -215,14 +230,21 @@ impl Recorder {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
+        if !reports.is_empty() || self.checker.has_open_failure() {
+            self.add_entry(Entry::Failures(FrameFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
+        }
         let saved_slot = self.checker.saved_slot;
         self.add_audit_entry(Entry::Frame(Box::new(frame)), audit)?;
         self.audit_chain(audit)?;
         while let Some(payload) = self.auditor.audit_next_payload(&self.checker, audit) {
-            self.custody_auditor.add_payload(&payload);
-            self.add_audit_entry(Entry::Payload(payload), audit)?;
+            // After a `resume`, the payloads since the checkpoint are only executed again: their recorded audits stand.
+            if payload.slot > self.checker.audited_slot {
+                self.custody_auditor.add_payload(&payload);
+                self.add_audit_entry(Entry::Payload(payload), audit)?;
+            }
             self.auditor.restore_state(&self.checker, audit);
         }
+        audit.check_access().with_path(EVIDENCE_FILE.as_ref())?;
         if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
             self.add_audit_entry(Entry::Custody(custody), audit)?;
         }

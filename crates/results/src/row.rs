@@ -206,4 +206,13 @@ define_row! {
     wall_time_to_save_p99_ms: Option<f64> => Float,
     /// Validators that had the block by the observation deadline, and so froze a view of it.
     block_received_count: u64 => Integer,
+    /// The kinds of the unplanned failures that mark the slot, joined by `+`.
+    unplanned_failure: String => Text,
+}
+
+impl SlotRow {
+    /// Returns whether an unplanned failure may have changed the slot, so that rates and percentiles leave it out.
+    pub fn is_marked(&self) -> bool {
+        !self.unplanned_failure.is_empty()
+    }
 }

@@ -8,7 +8,11 @@ use crate::{
 use slotsim_link::{NetworkEffect, NetworkRule};
 use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, SharedFaultSchedule, ValidatorFaults};
 use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 /// The retrievals that an engine's client requests in each slot that [`is_disrupted`].
 pub const DISRUPTED_RETRIEVAL_COUNT: u64 = 2;
@@ -32,6 +36,8 @@ pub(crate) struct ScheduleReader {
     clocks: ClockHistory,
     /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
     pause_ends: BTreeMap<NodeId, Nanos>,
+    crashed_nodes: BTreeSet<NodeId>,
+    full_disk_nodes: BTreeSet<NodeId>,
     /// The validators that have a Byzantine fault in any slot.
     byzantine: Bitmap,
 }
@@ -45,6 +51,8 @@ impl ScheduleReader {
             node_actions: NodeActionCursor::new(options.faults.load().clone()),
             clocks: ClockHistory::new(options.scenario.clone()),
             pause_ends: BTreeMap::new(),
+            crashed_nodes: BTreeSet::new(),
+            full_disk_nodes: BTreeSet::new(),
             byzantine: Bitmap::default(),
         }
     }
@@ -83,7 +91,11 @@ impl ScheduleReader {
                 NodeAction::Pause => _ = self.pause_ends.insert(timed.node, Nanos::MAX),
                 NodeAction::Resume | NodeAction::Crash => {
                     self.pause_ends.entry(timed.node).and_modify(|end| *end = timed.time.min(*end));
+                    self.crashed_nodes.extend((timed.action == NodeAction::Crash).then_some(timed.node));
                 }
+                NodeAction::Restart(_) => _ = self.crashed_nodes.remove(&timed.node),
+                NodeAction::SetDiskFull(true) => _ = self.full_disk_nodes.insert(timed.node),
+                NodeAction::SetDiskFull(false) => _ = self.full_disk_nodes.remove(&timed.node),
                 _ => {}
             }
         }
@@ -112,6 +124,11 @@ impl ScheduleReader {
             slow_clocks: self.clocks.list_slow_clocks(start),
             late_views,
         }
+    }
+
+    /// Returns the nodes that a fault holds down after the frame of the latest call of `describe_faults`.
+    pub fn list_crashed_nodes(&self) -> Bitmap {
+        self.crashed_nodes.union(&self.full_disk_nodes).copied().collect()
     }
 
     fn was_paused_since(&self, node: NodeId, time: Nanos) -> bool {

@@ -1,18 +1,18 @@
 //! Accumulates the figures of `summary.json` from frames and rows.
 
 use crate::{
-    BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotSet, SlotStatistics,
+    BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotStatistics,
     arrivals::Arrivals,
     evidence::{CounterKind, Frame, SampleKind},
-    histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds},
+    histogram::{BinScale, Histogram, find_rank, get_percentile_rank, to_milliseconds},
 };
 use slotsim_types::{Config, Digest, Nanos};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// A slot is overloaded if the host's p99 added delay exceeds this percentage of the slot, if the protocol clock
-/// was released by force, or if a message was handled after a later deadline.
+/// A slot is overloaded if the host's p99 added delay exceeds this percentage of the slot, or if a message was handled
+/// after a later deadline. So is one in which the clock of version 0.3.0 ran without some nodes.
 const MAX_HOST_DELAY_PERCENT: Nanos = 2;
-/// Timing is invalid if more than this percentage of slots is overloaded.
+/// Timing is invalid if more than this percentage of slots is overloaded or marked.
 const MAX_OVERLOADED_SLOT_PERCENT: u64 = 1;
 
 pub(crate) struct Statistics {
@@ -25,8 +25,9 @@ pub(crate) struct Statistics {
     noop_run_counts: BTreeMap<u64, u64>,
     pub slots: SlotStatistics,
     pub digest: Digest,
-    pub overloaded_slots: SlotSet,
-    pub forced_release_slots: SlotSet,
+    overloaded_slots: Vec<u64>,
+    /// It includes the slots whose rows are not final.
+    marked_slots: BTreeSet<u64>,
     /// `None` once a frame has no such count.
     pub queue_drop_count: Option<u64>,
 }
@@ -45,8 +46,8 @@ impl Statistics {
             noop_run_counts: BTreeMap::new(),
             slots,
             digest: Digest::default(),
-            overloaded_slots: SlotSet::default(),
-            forced_release_slots: SlotSet::default(),
+            overloaded_slots: Vec::new(),
+            marked_slots: BTreeSet::new(),
             queue_drop_count: Some(0),
         }
     }
@@ -55,7 +56,8 @@ impl Statistics {
         let run_slots = 1..=self.slot_count;
         let samples = frame.samples.iter().map(|(&key, histogram)| (key, histogram));
         let arrivals = arrivals.groups.iter().map(|(key, group)| ((key.slot, key.kind), &group.times));
-        for ((_, kind), histogram) in samples.chain(arrivals).filter(|((slot, _), _)| run_slots.contains(&slot.0)) {
+        let is_counted = |slot: u64| run_slots.contains(&slot) && !self.marked_slots.contains(&slot);
+        for ((_, kind), histogram) in samples.chain(arrivals).filter(|((slot, _), _)| is_counted(slot.0)) {
             let counts = &mut self.bin_counts[kind as usize];
             for &(bin, count) in &histogram.0 {
                 counts.resize(counts.len().max(usize::from(bin) + 1), 0);
@@ -65,13 +67,8 @@ impl Statistics {
         if run_slots.contains(&frame.slot.0) {
             self.frame_count += 1;
             let has_count = |kind| frame.counters.contains_key(&(frame.slot, kind));
-            let (is_released, has_late_input) =
-                (has_count(CounterKind::ForcedReleases), has_count(CounterKind::InputsAfterDeadline));
-            if is_released {
-                self.forced_release_slots.push(frame.slot.0);
-            }
-            if is_released
-                || has_late_input
+            if has_count(CounterKind::ForcedReleases)
+                || has_count(CounterKind::InputsAfterDeadline)
                 || self.get_host_delay(frame) > Some(self.slot_duration * MAX_HOST_DELAY_PERCENT / 100)
             {
                 self.overloaded_slots.push(frame.slot.0);
@@ -79,6 +76,16 @@ impl Statistics {
         }
         self.queue_drop_count =
             self.queue_drop_count.zip(frame.get_queue_drop_count()).map(|(total, count)| total.saturating_add(count));
+    }
+
+    /// Leaves `slot` out of the histograms, to which earlier frames have added its `samples`. Each has the index of its kind.
+    pub fn mark_slot<'a>(&mut self, slot: u64, samples: impl Iterator<Item = (usize, &'a Histogram)>) {
+        if self.marked_slots.insert(slot) {
+            for (kind_index, histogram) in samples {
+                let counts = &mut self.bin_counts[kind_index];
+                histogram.0.iter().for_each(|&(bin, count)| counts[usize::from(bin)] -= u64::from(count));
+            }
+        }
     }
 
     /// Returns the highest p99 of the added delay: that of proofs and deadline timers, of payloads, or of votes.
@@ -95,30 +102,32 @@ impl Statistics {
     /// The times to save of `row` may still change.
     pub fn add_row(&mut self, row: &SlotRow) {
         let slots = &mut self.slots;
+        slots.outcomes.add_outcome(row.outcome);
+        slots.late_proofs_accepted += u64::from(row.reason == Reason::LateProofAccepted);
+        slots.timely_proofs_dropped += u64::from(row.reason == Reason::TimelyProofDropped);
+        if row.is_marked() {
+            slots.marked_outcomes.add_outcome(row.outcome);
+            return slots.marked_slots.push(row.slot);
+        }
         let is_proven = row.outcome == RowOutcome::Proven;
         match row.outcome {
             RowOutcome::Proven => {
-                slots.outcomes.proven += 1;
                 if self.noop_run_length > 0 {
                     *self.noop_run_counts.entry(std::mem::take(&mut self.noop_run_length)).or_default() += 1;
                 }
             }
             RowOutcome::Noop => {
-                slots.outcomes.noop += 1;
                 *slots.noop_reasons.entry(row.reason).or_default() += 1;
                 self.noop_run_length += 1;
             }
             RowOutcome::Empty => {
-                slots.outcomes.empty += 1;
                 *slots.empty_reasons.entry(row.reason).or_default() += 1;
                 slots.lost_slots.proposer_down += u64::from(row.proposer_down);
                 slots.lost_slots.proposer_up += u64::from(!row.proposer_down);
             }
-            RowOutcome::Unsaved => slots.outcomes.unsaved += 1,
+            RowOutcome::Unsaved => {}
         }
         row.loss_cause.into_iter().for_each(|cause| *slots.loss_causes.entry(cause).or_default() += 1);
-        slots.late_proofs_accepted += u64::from(row.reason == Reason::LateProofAccepted);
-        slots.timely_proofs_dropped += u64::from(row.reason == Reason::TimelyProofDropped);
         if row.fault.is_empty() {
             slots.fault_free.slot_count += 1;
             slots.fault_free.proven_count += u64::from(is_proven);
@@ -163,8 +172,14 @@ impl Statistics {
         outcomes.unsaved = self.slot_count - outcomes.proven - outcomes.noop - outcomes.empty;
     }
 
+    /// Leaves out the marked slots, whose delays their failures explain.
+    pub fn iter_overloaded_slots(&self) -> impl Iterator<Item = u64> {
+        self.overloaded_slots.iter().copied().filter(|slot| !self.marked_slots.contains(slot))
+    }
+
     pub fn is_timing_valid(&self) -> bool {
-        self.overloaded_slots.slot_count * 100 <= self.frame_count * MAX_OVERLOADED_SLOT_PERCENT
+        let distorted_count = (self.iter_overloaded_slots().count() + self.marked_slots.len()) as u64;
+        distorted_count * 100 <= self.frame_count * MAX_OVERLOADED_SLOT_PERCENT
     }
 
     /// Iterates over the upper edge in milliseconds and the count of each non-empty bin.

@@ -1,6 +1,6 @@
 //! The contents of `summary.json`; `docs/results.md` describes every field.
 
-use crate::LossCause;
+use crate::{LossCause, RowOutcome, UnplannedFailure};
 use crate::{ModelExcess, PromiseStatus, Promises, Reason, Stall};
 use serde::{Deserialize, Serialize};
 use slotsim_types::Digest;
@@ -42,7 +42,7 @@ pub struct Summary {
     pub wall_seconds: f64,
     pub cpu_seconds_per_slot: f64,
     pub timing_valid: bool,
-    /// Slots whose timings the host has distorted.
+    /// Unmarked slots whose timings the host has distorted.
     pub host_overloaded_slots: SlotSet,
     /// Runs of two or more slots during which no block was saved.
     pub finality_stalls: SlotSet,
@@ -57,9 +57,9 @@ pub struct Summary {
     pub clock: Option<String>,
     #[serde(default)]
     pub wall_time_to_save_ms: Option<Percentiles>,
-    /// Slots in which the protocol clock stopped waiting for a node or a message.
+    /// The first 1,000 of each kind.
     #[serde(default)]
-    pub forced_release_slots: SlotSet,
+    pub unplanned_failures: Vec<UnplannedFailure>,
     #[serde(flatten)]
     pub slots: SlotStatistics,
     pub recovery_slots: RecoveryTimes,
@@ -83,10 +83,16 @@ impl Summary {
     }
 }
 
-/// The figures that are derived from the rows.
+/// The figures that are derived from the rows. Marked slots count only in the outcomes and the two counts of wrong verdicts
+/// on proofs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SlotStatistics {
     pub outcomes: Outcomes,
+    /// The slots that unplanned failures have marked, and their part of `outcomes`.
+    #[serde(default)]
+    pub marked_slots: SlotSet,
+    #[serde(default)]
+    pub marked_outcomes: Outcomes,
     pub noop_reasons: BTreeMap<Reason, u64>,
     pub empty_reasons: BTreeMap<Reason, u64>,
     #[serde(default)]
@@ -110,7 +116,18 @@ pub struct Outcomes {
     pub unsaved: u64,
 }
 
-/// Slots without an injected fault.
+impl Outcomes {
+    pub(crate) fn add_outcome(&mut self, outcome: RowOutcome) {
+        match outcome {
+            RowOutcome::Proven => self.proven += 1,
+            RowOutcome::Noop => self.noop += 1,
+            RowOutcome::Empty => self.empty += 1,
+            RowOutcome::Unsaved => self.unsaved += 1,
+        }
+    }
+}
+
+/// Unmarked slots without an injected fault.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultFreeSlots {
     pub slot_count: u64,

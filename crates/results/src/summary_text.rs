@@ -93,10 +93,7 @@ impl Summary {
             let slots = describe_slots(&self.host_overloaded_slots);
             lines.push(("host", format!("added delay distorted the timings of {slots}")));
         }
-        if self.forced_release_slots.slot_count > 0 {
-            let slots = describe_slots(&self.forced_release_slots);
-            lines.push(("clock", format!("stopped waiting for a node or a message in {slots}")));
-        }
+        lines.extend(self.list_failure_lines());
         lines.extend(self.failures.iter().map(|failure| ("failure", failure.clone())));
         lines.extend((!self.modelled.is_empty()).then(|| ("modelled", self.modelled.join(", "))));
         lines.extend(self.has_protocol_times().then(|| ("time base", PROTOCOL_TIME_NOTE.into())));
@@ -116,7 +113,7 @@ impl Summary {
             0 => format!("all five promises hold as far as tested; not exercised: {}", unexercised.join(", ")),
             1 => "A PROMISE IS VIOLATED".into(),
             _ if self.complete && self.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds) => {
-                "TIMING INVALID: the host was overloaded; use fewer nodes or longer slots".into()
+                format!("TIMING INVALID: {}", self.describe_timing_distortion())
             }
             _ => "INCOMPLETE: no violation in the recorded data".into(),
         }
@@ -141,7 +138,7 @@ fn describe_reasons(reasons: &BTreeMap<impl fmt::Display, u64>) -> String {
     reasons.iter().map(|(reason, count)| format!("{count} {reason}")).collect::<Vec<_>>().join(", ")
 }
 
-fn describe_slots(slots: &SlotSet) -> String {
+pub(crate) fn describe_slots(slots: &SlotSet) -> String {
     let noun = if slots.slot_count == 1 { "slot" } else { "slots" };
     format!("{} {noun} ({})", slots.slot_count, slots.format_ranges())
 }

@@ -161,14 +161,15 @@ pub(crate) fn sync_archive(layout: &Layout, paths: &[PathBuf]) -> Result<()> {
     sync_path(&layout.directory)
 }
 
-/// Deletes the shard files whose slots have all left custody at the durable `tip_slot`, and the coded snapshots before
-/// the one of `snapshot_slot`, whose certificate is durable (C4).
+/// Deletes the shard files whose slots are all audited and have left custody at the durable `tip_slot`, and the coded
+/// snapshots before the one of `snapshot_slot`, whose certificate is durable (C4).
 pub(crate) fn delete_expired_shards(layout: &Layout, tip_slot: Slot, snapshot_slot: Slot) -> Result<()> {
     if snapshot_slot == Slot::GENESIS {
         return Ok(());
     }
     delete_coded_snapshots(layout, |slot| slot < snapshot_slot)?;
-    let custody_start = layout.config.get_custody_start(tip_slot, snapshot_slot);
+    let custody_start =
+        layout.config.get_custody_start(tip_slot, snapshot_slot).min(layout.read_first_unaudited_slot());
     let last_slot_offset = TableKind::Shards.get_slots_per_file(&layout.config) - 1;
     for path in layout.list_files()? {
         let first_slot = TableKind::Shards.parse_first_slot(&path);

@@ -73,12 +73,36 @@ pub(crate) struct Layout {
     pub seed: u64,
     /// The slot of the highest certified snapshot in the store.
     snapshot_slot: AtomicU64,
+    /// See [`crate::Store::open_audited`].
+    audited_slot_path: Option<PathBuf>,
 }
 
 impl Layout {
     pub fn new(directory: &Path, config: Arc<Config>, node: NodeId) -> Arc<Layout> {
+        Layout::new_audited(directory, config, node, None)
+    }
+
+    pub fn new_audited(
+        directory: &Path,
+        config: Arc<Config>,
+        node: NodeId,
+        audited_slot_path: Option<PathBuf>,
+    ) -> Arc<Layout> {
         let seed = Digest::compute("slotsim/store", &(FORMAT_VERSION, config.chain_id, node)).get_prefix();
-        Arc::new(Layout { directory: directory.into(), config, node, seed, snapshot_slot: AtomicU64::new(0) })
+        Arc::new(Layout {
+            directory: directory.into(),
+            config,
+            node,
+            seed,
+            snapshot_slot: AtomicU64::new(0),
+            audited_slot_path,
+        })
+    }
+
+    /// Returns the lowest slot whose shard the checker may still read. An absent or torn file means that it has read none.
+    pub fn read_first_unaudited_slot(&self) -> Slot {
+        let Some(path) = &self.audited_slot_path else { return Slot(u64::MAX) };
+        Slot(fs::read_to_string(path).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)) + 1
     }
 
     pub fn get_log_path(&self, file_index: usize) -> PathBuf {

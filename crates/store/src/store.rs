@@ -67,7 +67,18 @@ pub struct Store {
 impl Store {
     /// Opens or creates the store of `node` in `directory`. Everything that it returns is durable.
     pub fn open(directory: &Path, config: Arc<Config>, node: NodeId) -> Result<(Store, Recovered)> {
-        let layout = Layout::new(directory, config, node);
+        Store::open_audited(directory, config, node, None)
+    }
+
+    /// Like [`Store::open`], but keeps the expired shards above the slot that the file at `audited_slot_path` names in
+    /// decimal. A checker that lags can then still read them.
+    pub fn open_audited(
+        directory: &Path,
+        config: Arc<Config>,
+        node: NodeId,
+        audited_slot_path: Option<&Path>,
+    ) -> Result<(Store, Recovered)> {
+        let layout = Layout::new_audited(directory, config, node, audited_slot_path.map(Path::to_owned));
         let lock = layout.acquire_lock()?;
         let mut recovery = Recovery::run(&layout)?;
         let flusher = recovery.write_checkpoint()?;

@@ -101,16 +101,18 @@ fn create_snapshot_writes(config: &Config, slot: Slot) -> [SnapshotWrite; 2] {
 struct Disk {
     directory: tempfile::TempDir,
     config: Arc<Config>,
+    audited_slot_path: Option<PathBuf>,
 }
 
 impl Disk {
     fn new(custody_retention_slots: Option<u64>) -> Disk {
         let config = Arc::new(Config { custody_retention_slots, ..Config::new_uniform(1000, 2) });
-        Disk { directory: tempfile::tempdir().unwrap(), config }
+        Disk { directory: tempfile::tempdir().unwrap(), config, audited_slot_path: None }
     }
 
     fn open_store(&self) -> (Store, Recovered) {
-        Store::open(self.directory.path(), self.config.clone(), NODE).unwrap()
+        Store::open_audited(self.directory.path(), self.config.clone(), NODE, self.audited_slot_path.as_deref())
+            .unwrap()
     }
 
     fn apply_fault(&self, fault: DiskFault) {
@@ -355,6 +357,23 @@ fn stale_and_empty_disks_lose_later_data() {
     assert_eq!([48, 49, 55].map(has_shard), [true, false, false]);
     disk.apply_fault(DiskFault::Empty);
     assert_eq!(disk.open_store().1, Recovered::default());
+}
+
+#[test]
+fn expired_shards_are_kept_until_they_are_audited() {
+    let host_directory = tempfile::tempdir().unwrap();
+    let path = host_directory.path().join("audited-slot.json");
+    let disk = Disk { audited_slot_path: Some(path.clone()), ..Disk::new(Some(40)) };
+    let chain = disk.write_proven_history(300, 1000);
+    let list_holdings = || {
+        let reader = disk.open_store().0.get_reader();
+        [0, 100, 280].map(|index| reader.read_shard(chain[index].get_payload_id()).unwrap().is_some())
+    };
+    assert_eq!(list_holdings(), [true; 3]);
+    for (text, expected) in [("", [true; 3]), ("100", [false, true, true]), ("300", [false, false, true])] {
+        fs::write(&path, text).unwrap();
+        assert_eq!(list_holdings(), expected, "audited slot {text:?}");
+    }
 }
 
 #[test]

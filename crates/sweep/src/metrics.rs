@@ -1,4 +1,4 @@
-//! The figures that a sweep takes from each run.
+//! The figures that a sweep takes from each run. They leave out the slots that unplanned failures have marked.
 
 use crate::{Difference, Estimate, RatePair, RateSample};
 use fixedbitset::FixedBitSet;
@@ -76,12 +76,15 @@ impl Measurement {
 
 impl Metric {
     pub(crate) fn measure_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
+        let Measurement { sample, events } = self.measure_unmarked_slots(summary, rows)?;
+        // Without the marked slots, the index of an event is no longer its slot.
+        Some(Measurement { sample, events: events.filter(|_| summary.slots.marked_slots.slot_count == 0) })
+    }
+
+    fn measure_unmarked_slots(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
         match self.source {
-            Source::Rows(classify_row) => {
-                let events: Vec<_> = rows.iter().filter_map(classify_row).collect();
-                Some(Measurement::from_rate(RateSample::from_events(&events)?, &events))
-            }
-            Source::Slots(get_slots) => measure_slot_set(get_slots(summary), summary.slot_count),
+            Source::Rows(classify_row) => measure_rows(classify_row, rows),
+            Source::Slots(get_slots) => measure_slot_set(get_slots(summary), rows),
             Source::Figure(compute_value, _) => {
                 Some(Measurement { sample: Sample::Figure(compute_value(summary)?), events: None })
             }
@@ -109,9 +112,15 @@ pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> 
     Difference::from_rates(&rates).or_else(|| Difference::from_values(&figures))
 }
 
+fn measure_rows(classify_row: fn(&SlotRow) -> Option<bool>, rows: &[SlotRow]) -> Option<Measurement> {
+    let events: Vec<_> = rows.iter().filter(|row| !row.is_marked()).filter_map(classify_row).collect();
+    Some(Measurement::from_rate(RateSample::from_events(&events)?, &events))
+}
+
 /// A set lists only its first ranges, so the slots up to the last of those give the dispersion. Its members after
 /// `slot_count`, among the extra slots, do not count.
-fn measure_slot_set(slots: &SlotSet, slot_count: u64) -> Option<Measurement> {
+fn measure_slot_set(slots: &SlotSet, rows: &[SlotRow]) -> Option<Measurement> {
+    let slot_count = rows.len() as u64;
     let is_cut = slots.range_count > slots.ranges.len() as u64;
     let listed_slot_count = slots.ranges.last().filter(|_| is_cut).map_or(slot_count, |range| range.1.min(slot_count));
     let mut events = vec![false; listed_slot_count as usize];
@@ -120,7 +129,10 @@ fn measure_slot_set(slots: &SlotSet, slot_count: u64) -> Option<Measurement> {
     }
     let excess_count =
         slots.last_range.map_or(0, |(first, last)| last.saturating_sub(slot_count.max(first.max(1) - 1)));
-    let event_count = (slots.slot_count - excess_count).min(slot_count);
+    let marked_count = events.iter().zip(rows).filter(|&(&is_event, row)| is_event && row.is_marked()).count() as u64;
+    let events: Vec<_> = events.iter().zip(rows).filter(|(_, row)| !row.is_marked()).map(|(&event, _)| event).collect();
+    let slot_count = rows.iter().filter(|row| !row.is_marked()).count() as u64;
+    let event_count = (slots.slot_count - excess_count - marked_count).min(slot_count);
     Some(Measurement::from_rate(RateSample { event_count, slot_count, ..RateSample::from_events(&events)? }, &events))
 }
 
@@ -227,7 +239,7 @@ pub const METRICS: &[Metric] = &[
             |run| {
                 compute_ratio(
                     run.slots.builders.iter().map(|builder| builder.profit as f64).sum(),
-                    run.slot_count as f64,
+                    count_unmarked_slots(run),
                 )
             },
             f64::NEG_INFINITY..=f64::INFINITY,
@@ -240,10 +252,34 @@ fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
     (denominator > 0.0).then(|| numerator / denominator)
 }
 
+fn count_unmarked_slots(run: &Summary) -> f64 {
+    (run.slot_count - run.slots.marked_slots.slot_count) as f64
+}
+
 fn compute_per_node_slot(run: &Summary, total: f64) -> Option<f64> {
-    compute_ratio(total, (f64::from(run.validator_count) + f64::from(run.builder_count)) * run.slot_count as f64)
+    compute_ratio(total, (f64::from(run.validator_count) + f64::from(run.builder_count)) * count_unmarked_slots(run))
 }
 
 fn get_percentiles(histogram: &[(f64, u64)]) -> Option<Percentiles> {
     compute_percentiles(histogram.iter().copied())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rates_leave_out_marked_slots() {
+        let create_row = |slot| SlotRow {
+            slot,
+            outcome: if (4..=7).contains(&slot) { RowOutcome::Empty } else { RowOutcome::Proven },
+            unplanned_failure: if (2..=6).contains(&slot) { "resume".into() } else { String::new() },
+            ..SlotRow::default()
+        };
+        let rows: Vec<_> = (1..=10).map(create_row).collect();
+        let empty_rate = measure_rows(|row| Some(row.outcome == RowOutcome::Empty), &rows);
+        for rate in [empty_rate, measure_slot_set(&(4..=7).collect(), &rows)] {
+            assert_eq!(rate.unwrap().sample.get_value(), 20.0);
+        }
+    }
 }

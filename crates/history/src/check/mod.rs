@@ -75,6 +75,7 @@ pub fn check_history(entries: &[Entry], options: &CheckOptions) -> Result<Report
     payloads::check_validity(&history, report.get_verdict_mut(Property::Validity));
     payloads::check_availability(&history, options, report.get_verdict_mut(Property::Availability));
     records::check_order(&history, report.get_verdict_mut(Property::Order));
+    records::check_time_order(&history, report.get_verdict_mut(Property::Order));
     records::check_recovery(&history, report.get_verdict_mut(Property::Recovery));
     transfers::check_transfers(&history, report.get_verdict_mut(Property::Transfers));
     check_responses(&history, report.get_verdict_mut(Property::Responses));

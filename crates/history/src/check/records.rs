@@ -53,10 +53,27 @@ fn get_claimed_latest_slot(operation: &Operation) -> Option<u64> {
     }
 }
 
+/// The times at which the highest value in any response rose, each with that value.
+#[derive(Default)]
+struct RunningMaximum(Vec<(u64, u64)>);
+
+impl RunningMaximum {
+    fn add_response(&mut self, operation: &Operation, value: u64) {
+        if self.0.last().is_none_or(|&(_, maximum)| maximum < value) {
+            self.0.push((operation.end_us, value));
+        }
+    }
+
+    /// Only a response that had arrived before a request was sent constrains the answer to that request.
+    fn get_before_request(&self, operation: &Operation) -> u64 {
+        let earlier = &self.0[..self.0.partition_point(|&(time, _)| time < operation.start_us)];
+        earlier.last().map_or(0, |&(_, maximum)| maximum)
+    }
+}
+
 /// Promise 4: responses hold the requested slots in order, and no node denies a slot that it has reported.
 pub fn check_order(history: &History, verdict: &mut Verdict) {
-    // For each node: the times at which its highest reported slot rose, with that slot.
-    let mut reports: HashMap<u32, Vec<(u64, u64)>> = HashMap::new();
+    let mut reports: HashMap<u32, RunningMaximum> = HashMap::new();
     for operation in iter_operations(history.entries) {
         let slots: Vec<u64> = operation.get_records().iter().map(|record| record.slot).collect();
         if let (Some((from, limit)), Response::Records(_)) =
@@ -70,9 +87,7 @@ pub fn check_order(history: &History, verdict: &mut Verdict) {
         }
         let node_reports = reports.entry(operation.node).or_default();
         if let Some(latest_slot) = get_claimed_latest_slot(operation) {
-            // Only a report that had arrived before the request was sent binds the node.
-            let earlier_reports = &node_reports[..node_reports.partition_point(|&(time, _)| time < operation.start_us)];
-            let reported_slot = earlier_reports.last().map_or(0, |&(_, slot)| slot);
+            let reported_slot = node_reports.get_before_request(operation);
             verdict.require(latest_slot >= reported_slot, || {
                 format!("rollback: {}, after it had reported slot {reported_slot}", operation.describe())
             });
@@ -81,9 +96,21 @@ pub fn check_order(history: &History, verdict: &mut Verdict) {
             Response::Status { saved_slot, .. } => saved_slot,
             _ => slots.last().copied().unwrap_or(0),
         };
-        if node_reports.last().is_none_or(|&(_, slot)| slot < reported_slot) {
-            node_reports.push((operation.end_us, reported_slot));
-        }
+        node_reports.add_response(operation, reported_slot);
+    }
+}
+
+/// Promise 4: the run's clock never decreases. Hosts' clocks may differ by the one slot that recovery tolerates (R1).
+pub fn check_time_order(history: &History, verdict: &mut Verdict) {
+    let tolerance_ms = history.genesis.slot_duration_ns / 1_000_000;
+    let mut readings = RunningMaximum::default();
+    for operation in iter_operations(history.entries) {
+        let Response::Status { run_time_ms: Some(time_ms), .. } = operation.response else { continue };
+        let earlier_ms = readings.get_before_request(operation);
+        verdict.require(time_ms.saturating_add(tolerance_ms) >= earlier_ms, || {
+            format!("time decreased: {}, after a node had reported {earlier_ms} ms", operation.describe())
+        });
+        readings.add_response(operation, time_ms);
     }
 }
 

@@ -170,6 +170,12 @@ impl Stores for Fleet {
         self.request_from_owners::<Vec<_>>(validators, |validators| Request::Snapshots { validators }).concat()
     }
 
+    fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
+        let release = |index| _ = self.request_from_store::<()>(index, &Request::ReleaseShards { audited_slot });
+        self.pool.install(|| (0..self.get_host_count()).into_par_iter().for_each(release));
+        Ok(())
+    }
+
     fn set_parallel(&self, _is_parallel: bool) {}
 
     fn check_access(&self) -> io::Result<()> {

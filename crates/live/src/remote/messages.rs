@@ -32,6 +32,8 @@ pub enum Request {
     Release,
     /// Returns a `Vec<PayloadId>` of the certified snapshots of `validators`.
     Snapshots { validators: Bitmap },
+    /// Lets the host's validators delete their expired shards up to `audited_slot`. Returns `()`.
+    ReleaseShards { audited_slot: Slot },
     /// A notification from another host's keeper.
     Clock { attempt: u32, report: ClockReport },
 }

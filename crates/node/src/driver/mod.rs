@@ -76,6 +76,8 @@ pub struct Driver<'process> {
     unrequested_flush_count: usize,
     retrievals: Vec<(PayloadId, Option<Payload>)>,
     has_handled_input: bool,
+    /// Whether the log has this start's `Measurement::CaughtUp`.
+    is_caught_up: bool,
 }
 
 impl<'process> Driver<'process> {
@@ -118,6 +120,7 @@ impl<'process> Driver<'process> {
             unrequested_flush_count: 0,
             retrievals: Vec::new(),
             has_handled_input: false,
+            is_caught_up: false,
         })
     }
 

@@ -9,7 +9,7 @@ use crate::{LogEntry, LogItem, NodeError};
 use anyhow::Context as _;
 use slotsim_backend::{FSYNC_DURATION, READ_DURATION, get_background_duration, scale_duration};
 use slotsim_results::Measurement;
-use slotsim_types::{BackgroundJob, Event, Input, Nanos, Outcome, Output};
+use slotsim_types::{BackgroundJob, Event, Input, Nanos, Outcome, Output, Write};
 use std::mem;
 
 /// A message enters the modelled uplink at most the slot length divided by this before it is really sent.
@@ -38,8 +38,12 @@ impl Driver<'_> {
                 self.queue_input(at.saturating_sub(timing.clock_offset).max(earliest), Input::Timer(timer));
             }
             Output::Write(write) => {
+                let written_shard = if let Write::Shard(shard) = &write { Some(shard.payload) } else { None };
                 self.store.set_disk_full(process.environment.is_disk_full(now));
                 self.store.append(write).map_err(|error| NodeError::Disk(error.into()))?;
+                if let Some(payload) = written_shard {
+                    self.log_measurement(Measurement::ShardWritten { node: self.process.id, payload });
+                }
                 for payload in self.store.take_found_shards() {
                     self.queue_input(self.modelled_finish, Input::ShardFound(payload));
                 }
@@ -104,6 +108,14 @@ impl Driver<'_> {
     /// Makes the outputs of a batch of inputs visible to peers and clients, after their events are in the log.
     pub fn release_effects(&mut self) -> Result<(), NodeError> {
         self.stopwatch.finish_batch();
+        if !self.is_caught_up
+            && self.has_handled_input
+            && let status = self.node.get_status()
+            && status.is_caught_up
+        {
+            self.is_caught_up = true;
+            self.log_measurement(Measurement::CaughtUp { node: self.process.id, saved_slot: status.saved_slot });
+        }
         let now = self.clock.select_time(self.now, || self.clock.get_time());
         let process = &mut *self.process;
         process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;

@@ -2,16 +2,20 @@
 
 use super::Checker;
 use crate::{
+    FailureKind,
     arrivals::{ArrivalGroup, ArrivalKey, Arrivals},
     evidence::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
     histogram::Histogram,
 };
 use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, StatementKind, View};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub(super) struct SlotActivity {
     pub fault_label: String,
+    /// Of the unplanned failures that mark the slot.
+    pub failure_kinds: BTreeSet<FailureKind>,
     /// The candidates for proposer that were down or recovering. The saved chain decides which one was the proposer.
     pub absent_candidates: Vec<NodeId>,
     /// The candidates that were down when the previous slot began, and so sent no heartbeat (S3).
@@ -34,7 +38,7 @@ pub(super) struct SlotActivity {
     /// More than one only if the proposer equivocated, or a Byzantine node named a block that does not exist.
     pub blocks: Vec<BlockActivity>,
     /// By kind and item, until `select_arrivals` adds those of one block to `samples`.
-    arrivals: BTreeMap<(SampleKind, Digest), ArrivalGroup>,
+    pub arrivals: BTreeMap<(SampleKind, Digest), ArrivalGroup>,
     pub samples: [Histogram; SampleKind::COUNT],
     pub counters: [u64; CounterKind::COUNT],
     pub audit: Option<PayloadAudit>,

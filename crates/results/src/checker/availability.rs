@@ -4,6 +4,7 @@ use super::Checker;
 use crate::evidence::PayloadAudit;
 use slotsim_types::{Bitmap, Slot};
 
+const SAVE_OCCASION: &str = "when it was saved";
 const FINAL_HOLDINGS: &str = "final_holdings";
 
 impl Checker {
@@ -18,7 +19,22 @@ impl Checker {
             return self.promises.availability.add_missing_data(slot, "the payload was not audited".into());
         };
         self.promises.availability.add_examined("rebuilt_payloads", u64::from(audit.is_rebuilt));
-        self.check_rebuild(audit, "when it was saved");
+        if !self.late_audits.is_pending(slot) {
+            if self.is_retained(slot) {
+                self.check_rebuild(audit, &self.list_faulty_validators(slot), SAVE_OCCASION);
+            }
+            self.check_payload_validity(audit);
+        }
+    }
+
+    /// Checks an audit with the holders, and the `faulty` validators, of the time at which its slot was saved.
+    pub(super) fn check_saved_payload(&mut self, audit: &PayloadAudit, faulty: &Bitmap) {
+        self.check_rebuild(audit, faulty, SAVE_OCCASION);
+        self.check_payload_validity(audit);
+    }
+
+    fn check_payload_validity(&mut self, audit: &PayloadAudit) {
+        let slot = audit.slot;
         if !audit.is_rebuilt && self.custody.lost_slots.contains(&slot) {
             let message =
                 format!("the payload could not be rebuilt when it was saved, with {} holders", audit.holders.len());
@@ -31,7 +47,7 @@ impl Checker {
         let Some(saved) = self.chain.get_slot(audit.slot).filter(|_| self.is_retained(audit.slot)) else { return };
         let expected = saved.record.post_state;
         self.promises.availability.add_examined("payloads_read_again", 1);
-        self.check_rebuild(audit, "after the run");
+        self.check_rebuild(audit, &self.list_faulty_validators(audit.slot), "after the run");
         if let Some(node) = final_holders.into_iter().flat_map(Bitmap::iter).find(|&node| !audit.holders.contains(node))
         {
             let message = format!("the store of validator {node} lacks a shard that it had at the end of the run");
@@ -42,11 +58,8 @@ impl Checker {
         }
     }
 
-    fn check_rebuild(&mut self, audit: &PayloadAudit, occasion: &str) {
-        if !self.is_retained(audit.slot) {
-            return;
-        }
-        self.check_holders(audit.slot, &audit.holders, occasion);
+    fn check_rebuild(&mut self, audit: &PayloadAudit, faulty: &Bitmap, occasion: &str) {
+        self.check_holders(audit.slot, &audit.holders, faulty, occasion);
         let holder_count = audit.holders.len();
         if !audit.is_rebuilt && holder_count >= self.witness_threshold && self.custody.lost_slots.insert(audit.slot) {
             let message = format!("payload lost: the shards of {holder_count} holders did not rebuild it {occasion}");
@@ -56,7 +69,7 @@ impl Checker {
 
     pub(super) fn check_final_holders(&mut self, slot: Slot, holders: &Bitmap) {
         self.promises.availability.add_examined(FINAL_HOLDINGS, 1);
-        self.check_holders(slot, holders, "at the end of the run");
+        self.check_holders(slot, holders, &self.list_faulty_validators(slot), "at the end of the run");
     }
 
     pub(super) fn check_final_holdings_count(&mut self) {
@@ -73,17 +86,23 @@ impl Checker {
         slots.filter_map(|slot| self.chain.get_proven_payload(slot))
     }
 
+    /// Returns whether W honest `holders` remain with any third of the validators down.
+    pub(super) fn tolerates_any_third(&self, holders: &Bitmap) -> bool {
+        self.count_honest(holders) >= self.witness_threshold + self.config.validator_count as usize / 3
+    }
+
     /// Requires W holders. While fewer than W validators are faulty, it also requires W honest holders to remain when
     /// the rest of a third is down (P3, P4).
-    fn check_holders(&mut self, slot: Slot, holders: &Bitmap, occasion: &str) {
+    fn check_holders(&mut self, slot: Slot, holders: &Bitmap, faulty: &Bitmap, occasion: &str) {
         let holder_count = self.count_honest(holders);
         let third = self.config.validator_count as usize / 3;
-        if holder_count >= self.witness_threshold + third || self.custody.lost_slots.contains(&slot) {
+        if self.tolerates_any_third(holders) || self.custody.lost_slots.contains(&slot) {
             return;
         }
-        let lost_disks = self.list_validators(|node, state| state.has_lost_disk_since(slot) && !holders.contains(node));
-        let faulty_count =
-            self.count_honest(&self.list_faulty_validators(slot).subtract(holders)) + self.byzantine.len();
+        let lost_disks = self.list_validators(|node, state| {
+            state.has_lost_disk_since(slot) && faulty.contains(node) && !holders.contains(node)
+        });
+        let faulty_count = self.count_honest(&faulty.subtract(holders)) + self.byzantine.len();
         let required_count = self.witness_threshold + third.saturating_sub(faulty_count);
         if self.excesses.is_empty() {
             self.check_faulty_validators(&lost_disks, &Bitmap::default());

@@ -133,7 +133,9 @@ impl Checker {
             return self.promises.agreement.add_violation(self.chain.get_last_slot() + 1, message);
         }
         self.promises.order.add_examined("block_links", blocks.len() as u64);
+        self.add_certificate(certificate);
         for block in blocks {
+            self.add_certificate(&block.parent_certificate);
             self.check_parent_outcome(block);
             self.chain.append_block(&self.config, &*self.backend, block);
         }

@@ -1,7 +1,7 @@
 //! The verdicts of a run in progress.
 
 use super::Checker;
-use crate::{ModelExcess, Promises, SlotRow, SlotSet, Stall};
+use crate::{ModelExcess, Promises, SlotRow, SlotSet, Stall, UnplannedFailure};
 use serde::Serialize;
 
 /// What the checker has found so far. The fields mean what those of [`crate::Summary`] do.
@@ -12,6 +12,7 @@ pub struct Findings {
     pub lost_payload_count: u64,
     pub finality_stalls: SlotSet,
     pub stalls: Vec<Stall>,
+    pub unplanned_failures: Vec<UnplannedFailure>,
     /// The rows that follow those of `slots.csv`, and wait for nodes to save their slots.
     #[serde(skip)]
     pub pending_rows: Vec<SlotRow>,
@@ -26,6 +27,7 @@ impl Checker {
             lost_payload_count: self.custody.lost_slots.len() as u64,
             finality_stalls: self.stalls.slots.clone(),
             stalls: self.stalls.listed.clone(),
+            unplanned_failures: self.failures.listed.clone(),
         }
     }
 }

@@ -6,16 +6,20 @@
 mod activity;
 mod availability;
 mod byzantine;
+mod certified;
 mod chain;
 mod custody;
 mod delays;
+mod failures;
 mod fault_model;
 mod findings;
+mod late_audits;
 mod nodes;
 mod pending_rows;
 mod reasons;
 mod recovery;
 mod retrievals;
+mod rollbacks;
 mod rows;
 mod signing;
 mod stalls;
@@ -31,15 +35,19 @@ use crate::{
 };
 use activity::SlotActivity;
 use byzantine::ByzantineFaults;
+use certified::UnreportedSignatures;
 pub(crate) use chain::Chain;
 use custody::Custody;
 pub(crate) use custody::DiskLoss;
+use failures::Failures;
 pub use findings::Findings;
+use late_audits::LateAudits;
 use nodes::NodeState;
 use pending_rows::PendingRow;
 use recovery::RecoveryCounts;
 pub(crate) use retrievals::MAX_RETRIEVAL_SLOTS;
 use retrievals::Retrievals;
+use rollbacks::ClockEffects;
 use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
 use stalls::Stalls;
 use std::{collections::BTreeMap, sync::Arc};
@@ -100,6 +108,12 @@ pub(crate) struct Checker {
     /// In the order of their first slots.
     excesses: Vec<ModelExcess>,
     pub custody: Custody,
+    /// The highest slot whose payload has an audit in the evidence.
+    pub audited_slot: Slot,
+    late_audits: LateAudits,
+    failures: Failures,
+    clock_effects: ClockEffects,
+    unreported_signatures: UnreportedSignatures,
     stalls: Stalls,
     pub chain: Chain,
     activities: BTreeMap<Slot, SlotActivity>,
@@ -143,6 +157,11 @@ impl Checker {
             next_arrivals: Arrivals::default(),
             excesses: Vec::new(),
             custody: Custody::default(),
+            audited_slot: Slot::GENESIS,
+            late_audits: LateAudits::default(),
+            failures: Failures::default(),
+            clock_effects: ClockEffects::default(),
+            unreported_signatures: UnreportedSignatures::default(),
             stalls: Stalls::default(),
             chain: Chain::new(&config, backend.get_genesis_root()),
             activities: BTreeMap::new(),
@@ -160,7 +179,11 @@ impl Checker {
         match entry {
             Entry::Frame(frame) => self.apply_frame(frame),
             Entry::Chain { node, blocks, certificate } => self.extend_chain(*node, blocks, certificate),
+            Entry::Failures(failures) => self.failures.prepare_frame(failures),
+            Entry::ShardWrites(writes) => self.apply_shard_writes(writes),
             Entry::Payload(audit) => {
+                self.audited_slot = self.audited_slot.max(audit.slot);
+                self.postpone_late_audit(audit);
                 if let Some(activity) = self.get_activity(audit.slot) {
                     activity.audit = Some(audit.clone());
                 }
@@ -195,6 +218,7 @@ impl Checker {
         self.check_unaudited_retrievals();
         self.check_pending_conflicts();
         self.finalize_rows(Slot(u64::MAX));
+        self.finish_late_audits(report.is_complete);
         self.check_unverified_reports(report.is_complete);
         if report.is_complete {
             self.check_final_records();
@@ -235,14 +259,14 @@ impl Checker {
             wall_seconds: report.wall_seconds,
             cpu_seconds_per_slot: report.cpu_seconds_per_slot,
             timing_valid: statistics.is_timing_valid(),
-            host_overloaded_slots: statistics.overloaded_slots.clone(),
+            host_overloaded_slots: statistics.iter_overloaded_slots().collect(),
             finality_stalls: self.stalls.slots.clone(),
             stalls: self.stalls.listed.clone(),
             queue_drop_count: statistics.queue_drop_count,
             time_to_save_ms: compute_percentiles(histograms.time_to_save_ms.iter().copied()),
             clock: report.clock,
             wall_time_to_save_ms: compute_percentiles(statistics.iter_bins(SampleKind::WallSaved)),
-            forced_release_slots: statistics.forced_release_slots.clone(),
+            unplanned_failures: self.failures.listed.clone(),
             slots: statistics.slots.clone(),
             recovery_slots: self.get_recovery_times(),
             modelled: report.modelled,
@@ -276,7 +300,9 @@ impl Checker {
         let arrivals = std::mem::take(&mut self.next_arrivals);
         self.add_activity(frame, &reporters);
         self.add_arrivals(&arrivals);
+        self.clock_effects.add_frame(frame);
         self.apply_histories(frame);
+        self.check_certified_statements(frame, &reporters);
         for (action, nodes) in frame.actions.iter().zip(&reporters) {
             let Some(node) = nodes.iter().find(|&node| !self.byzantine.contains(node)) else { continue };
             match action {
@@ -305,7 +331,9 @@ impl Checker {
         self.update_stalls(frame);
         self.add_late_saves(frame);
         self.statistics.add_frame(frame, &arrivals);
+        self.update_failures(frame);
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);
+        self.check_late_audits();
         self.release_rows(false);
     }
 

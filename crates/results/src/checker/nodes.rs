@@ -1,6 +1,6 @@
 //! Follows each node's history, and checks that its records have no gap and no rollback (promise 4).
 
-use super::{Checker, describe_node, signing::SigningHistory};
+use super::{Checker, describe_node, rollbacks::RestartHistory, signing::SigningHistory};
 use crate::{
     Audit,
     evidence::{Action, Frame},
@@ -13,6 +13,8 @@ pub(super) struct NodeState {
     pub saved_slot: Slot,
     pub is_down: bool,
     is_unobserved: bool,
+    /// The last slot in which it was observed again.
+    reobserved_slot: Option<Slot>,
     /// A validator between its restart and the end of R2.
     pub is_recovering: bool,
     /// The node has not had every saved record, and a builder the execution state, since its restart.
@@ -27,8 +29,8 @@ pub(super) struct NodeState {
     pub disk_loss_slot: Option<Slot>,
     /// When the node restarted after that loss, its disk had nothing of this slot or a later one.
     pub first_absent_slot: Option<Slot>,
-    /// The last slot in which the node's host was unreachable.
-    cut_off_slot: Option<Slot>,
+    /// The last slot in which the node was stopped from outside, or its host was unreachable.
+    pub cut_off_slot: Option<Slot>,
     /// The last slot in which a queue of the node's modelled link dropped a message.
     pub queue_drop_slot: Option<Slot>,
     /// The last slot in which the validator had a Byzantine fault, and the last in which it counted as Byzantine.
@@ -39,6 +41,7 @@ pub(super) struct NodeState {
     /// The highest slot of a block that the validator has signed for.
     pub signed_slot: Slot,
     pub signing: SigningHistory,
+    pub restarts: RestartHistory,
 }
 
 impl NodeState {
@@ -49,6 +52,11 @@ impl NodeState {
 
     pub fn was_down_since(&self, slot: Slot) -> bool {
         self.is_down || self.restart_slot >= Some(slot)
+    }
+
+    /// Returns whether some of its events of `slot` or later may be lost.
+    pub fn was_unobserved_since(&self, slot: Slot) -> bool {
+        self.is_unobserved || self.reobserved_slot >= Some(slot)
     }
 
     pub fn was_cut_off_since(&self, slot: Slot) -> bool {
@@ -115,6 +123,7 @@ impl Checker {
                             record_count += 1;
                             // Its host has answered again without a restart, so neither it nor its disk was lost.
                             if std::mem::take(&mut state.is_unobserved) {
+                                state.reobserved_slot = Some(frame.slot);
                                 (state.is_down, state.has_pending_disk_loss) = (false, false);
                             }
                             self.check_record_order(node, record.slot);
@@ -163,8 +172,15 @@ impl Checker {
     }
 
     fn apply_lifecycle_action(&mut self, node: NodeId, action: &Action, is_honest: bool) {
+        if matches!(action, Action::Started { .. }) {
+            self.record_start(node);
+        }
         let state = &mut self.nodes[node.as_usize()];
         match *action {
+            Action::StartSlot { slot, is_replayed } => self.check_start_slot(node, slot, is_replayed),
+            Action::CaughtUp { saved_slot } if is_honest && state.restart_slot.is_some() => {
+                self.check_caught_up_slot(node, saved_slot)
+            }
             // Of a Byzantine validator, whose records are checked from here on once its fault has ended.
             Action::Saved(ref record) => state.saved_slot = record.slot,
             Action::ExecutionLag { is_lagging } => state.is_lagging = is_lagging,
@@ -188,6 +204,9 @@ impl Checker {
                         "rollback: {name} had reported slot {reported_slot} and restarted at slot {saved_slot} with an intact disk"
                     );
                     self.promises.order.add_violation(saved_slot + 1, message);
+                }
+                if state.is_unobserved {
+                    state.reobserved_slot = Some(self.current_slot);
                 }
                 (state.is_down, state.is_unobserved) = (false, false);
                 if is_restart {

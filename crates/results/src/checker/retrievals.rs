@@ -19,7 +19,7 @@ pub(super) struct Retrievals {
     pending_failures: Vec<(NodeId, Slot)>,
     /// The last slot with a fault that drops or holds messages.
     disruption_slot: Option<Slot>,
-    /// The last slot in which the protocol clock ran without some nodes. The evidence does not name them.
+    /// The last slot in which the clock of version 0.3.0 ran without some nodes. Its evidence does not name them.
     forced_release_slot: Option<Slot>,
 }
 

@@ -105,6 +105,7 @@ impl Checker {
             prevote_count: block.prevoters.len() as u32,
             vote_count: block.voters.len() as u32,
             fault: activity.fault_label.clone(),
+            unplanned_failure: Vec::from_iter(activity.failure_kinds.iter().map(ToString::to_string)).join("+"),
             proposer_down: self.is_proposer_down(slot, activity),
             down_validator_count: activity.down_validator_count,
             prover_cpu_ms: (prover_cpu_time > 0).then(|| to_milliseconds(prover_cpu_time)),

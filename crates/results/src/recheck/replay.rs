@@ -25,7 +25,7 @@ impl Replay {
         let mut checker = Checker::new(Arc::new(header.config), backend, header.slot_count);
         let (mut report, mut seal, mut holdings) = (None, Seal::new(), BTreeMap::new());
         while let Some(entry) = reader.read_entry()? {
-            if matches!(&entry, Entry::Frame(frame) if !frame.is_well_formed(node_count)) {
+            if !entry.is_well_formed(node_count) {
                 let message = format!("the frame of slot {} names an unknown node or action", checker.next_frame_slot);
                 return Err(message).with_path(&path);
             }

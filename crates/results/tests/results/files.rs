@@ -3,6 +3,7 @@
 use crate::support::*;
 use parquet::file::reader::SerializedFileReader;
 use slotsim_results::*;
+use slotsim_types::Slot;
 use slotsim_types::*;
 use std::fs;
 use tempfile::TempDir;
@@ -94,6 +95,22 @@ fn interrupted_or_killed_run_is_incomplete_and_resumes_to_the_same_results() {
         assert!(read_file(&directory, SLOTS_CSV_FILE) == read_file(&expected, SLOTS_CSV_FILE));
         assert_eq!(check_directory(&directory).unwrap(), expected_summary);
     }
+}
+
+#[test]
+fn resumed_audit_needs_no_shard_that_it_has_released() {
+    let create_run = || Run::with_scenario(10, &"p".repeat(200), "protocol.custody_retention_slots = 40", |_, _| {});
+    let (mut run, (_parent, directory)) = (create_run(), create_directory());
+    let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+    for kill_slot in [70, 71, 150] {
+        run.feed(&mut recorder, 1, kill_slot);
+        drop(recorder);
+        assert!(run.disks.released_slot >= Slot(kill_slot - 40), "expired shards are not released");
+        run.disks.holders.range_mut(..Slot(kill_slot - 42)).for_each(|(_, holders)| *holders = Default::default());
+        recorder = Recorder::resume(&directory, run.options.clone()).unwrap();
+    }
+    let (promises, expected) = (run.complete(recorder, 1).0.promises, create_run().check().0.promises);
+    assert_eq!((promises.validity, promises.availability), (expected.validity, expected.availability));
 }
 
 #[test]

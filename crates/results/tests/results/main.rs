@@ -1,6 +1,9 @@
 //! Tests of the checker and the run directory on scripted runs.
 
+mod failures;
 mod files;
+mod late_audits;
 mod promises;
+mod rollbacks;
 mod rows;
 mod support;

@@ -1,7 +1,7 @@
 //! A scripted run whose events and disks a test can alter before the checker sees them.
 
 use slotsim_backend::ModelledBackend;
-use slotsim_results::{Audit, EngineReport, Measurement, Recorder, RecorderOptions, SlotRow, Summary};
+use slotsim_results::{Audit, DiskTime, EngineReport, Measurement, Recorder, RecorderOptions, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::*;
 use std::{collections::BTreeMap, sync::Arc};
@@ -24,10 +24,33 @@ pub struct Disks {
     pub holders: BTreeMap<Slot, Bitmap>,
     /// Replaces `holders` from the second query of a slot on.
     pub final_holders: BTreeMap<Slot, Bitmap>,
+    /// Validators whose shards `get_shard_holders` leaves out.
+    pub working_set_holders: Bitmap,
     pub corrupt_slot: Option<Slot>,
+    /// The time whose state they have, if they are ahead of the checker.
+    pub time: Option<Nanos>,
+    /// The argument of the latest call of `release_shards`.
+    pub released_slot: Slot,
 }
 
 impl Audit for Disks {
+    fn get_disk_time(&self) -> DiskTime {
+        self.time.map_or(DiskTime::Watermark, |time| DiskTime::Ahead(Some(time)))
+    }
+
+    fn filter_working_set_holders(&mut self, validators: &Bitmap, _payload: PayloadId) -> Bitmap {
+        validators.iter().filter(|&validator| self.working_set_holders.contains(validator)).collect()
+    }
+
+    fn filter_shard_holders(&mut self, validators: &Bitmap, _payload: PayloadId) -> Bitmap {
+        validators.clone()
+    }
+
+    fn release_shards(&mut self, audited_slot: Slot) -> std::io::Result<()> {
+        self.released_slot = audited_slot;
+        Ok(())
+    }
+
     fn read_chain(&mut self, _node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
         let first_index = self.blocks.partition_point(|block| block.slot <= after_slot);
         let blocks: Vec<_> = self.blocks[first_index..].iter().take(limit as usize).cloned().collect();

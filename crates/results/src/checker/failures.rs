@@ -1,0 +1,199 @@
+//! Groups the reports of unplanned failures, and marks the slots whose results they may have changed.
+//!
+//! A failure marks the slots from the first one that was unsaved at its time, through the one in which its last node
+//! signs again or is kept from that only by a fault. Marks excuse nothing: every promise is checked in marked slots too.
+
+use super::Checker;
+use crate::{
+    FailureKind, UnplannedFailure,
+    evidence::{FailureReport, Frame, FrameFailures},
+};
+use slotsim_types::{Bitmap, Nanos, NodeId, SECOND, Slot};
+use std::collections::BTreeMap;
+
+/// The summary lists this many failures of each kind.
+const MAX_LISTED_FAILURE_COUNT: usize = 1000;
+/// Unless something hinders it, a validator signs this many slots after its restart (R1 to R3).
+const RECOVERY_SLOTS: u64 = 3;
+
+#[derive(Default)]
+pub(super) struct Failures {
+    /// Describes the next frame.
+    next: FrameFailures,
+    /// In the order of their first reports.
+    pub listed: Vec<UnplannedFailure>,
+    counts: BTreeMap<FailureKind, usize>,
+    open: Vec<OpenFailure>,
+}
+
+impl Failures {
+    /// Keeps earlier reports, which evidence has if a run was killed between them and their frame.
+    pub fn prepare_frame(&mut self, failures: &FrameFailures) {
+        self.next.reports.extend(&failures.reports);
+        self.next.crashed.clone_from(&failures.crashed);
+    }
+}
+
+/// A failure that may still mark slots or gain reports.
+struct OpenFailure {
+    first_report: FailureReport,
+    /// Its index in [`Failures::listed`], unless that is full.
+    index: Option<usize>,
+    /// The latest frame with a report.
+    report_slot: Slot,
+    /// The wall time lost before that frame, and the most that a report of that frame states.
+    wall_times_lost: (Nanos, Nanos),
+    nodes: Bitmap,
+    /// Those of `nodes` that have not recovered.
+    pending_nodes: Bitmap,
+    first_unmarked_slot: Slot,
+}
+
+impl OpenFailure {
+    /// Returns whether `report`, from the frame of `slot`, describes this failure.
+    fn matches_report(&self, report: &FailureReport, slot: Slot) -> bool {
+        use FailureKind::*;
+        let first = &self.first_report;
+        (report.kind, report.host) == (first.kind, first.host)
+            && match report.kind {
+                Stall | NodeExit | NodeTimeout => report.time == first.time,
+                HostRestart | HostLost | Resume => slot == self.report_slot,
+                NodeStopped | HostUnreachable | MessageLoss => slot <= self.report_slot + 1,
+            }
+    }
+}
+
+impl Checker {
+    pub fn has_open_failure(&self) -> bool {
+        !self.failures.open.is_empty()
+    }
+
+    /// Takes the failures of `frame` once its histories and samples are applied, and marks slots up to its own.
+    pub(super) fn update_failures(&mut self, frame: &Frame) {
+        let FrameFailures { reports, crashed } = std::mem::take(&mut self.failures.next);
+        for (report, saved_slot) in reports {
+            // Every host reports the same `resume`.
+            let host = report.host.filter(|_| report.kind != FailureKind::Resume);
+            self.add_failure_report(FailureReport { host, ..report }, saved_slot);
+        }
+        if !self.has_open_failure() {
+            return;
+        }
+        let hindered_nodes = self.list_hindered_nodes(frame, &crashed);
+        let mut open = std::mem::take(&mut self.failures.open);
+        open.retain_mut(|failure| {
+            self.extend_marks(failure);
+            // What a node fails to send in one slot can still decide the next one.
+            if frame.slot == failure.report_slot {
+                return true;
+            }
+            let pending_nodes = failure.pending_nodes.subtract(&hindered_nodes);
+            failure.pending_nodes = pending_nodes.iter().filter(|&node| !self.has_recovered(node, failure)).collect();
+            !failure.pending_nodes.is_empty()
+        });
+        self.failures.open = open;
+    }
+
+    /// Nodes had saved `saved_slot` at the time of `report`, unless earlier frames show a higher slot.
+    fn add_failure_report(&mut self, report: FailureReport, saved_slot: Slot) {
+        let (frame_slot, slot) = (self.current_slot, self.config.get_slot_at(report.time));
+        let mut activities = self.activities.range(saved_slot + 1..);
+        let unsaved = activities.find(|(_, activity)| activity.saved_in_slot.is_none_or(|saved_in| saved_in >= slot));
+        let first_unsaved_slot = unsaved.map_or(slot, |(&unsaved_slot, _)| unsaved_slot.min(slot));
+
+        let Failures { listed, counts, open, .. } = &mut self.failures;
+        let open_index = open.iter().position(|failure| failure.matches_report(&report, frame_slot));
+        let open_index = open_index.unwrap_or_else(|| {
+            let count = counts.entry(report.kind).or_default();
+            *count += 1;
+            let index = (*count <= MAX_LISTED_FAILURE_COUNT).then_some(listed.len());
+            listed.extend(index.map(|_| UnplannedFailure {
+                kind: report.kind,
+                slot: slot.0,
+                nodes: Vec::new(),
+                host: report.host,
+                marked_slots: Default::default(),
+                wall_seconds_lost: 0.0,
+            }));
+            open.push(OpenFailure {
+                first_report: report,
+                index,
+                report_slot: frame_slot,
+                wall_times_lost: (0, 0),
+                nodes: Bitmap::default(),
+                pending_nodes: Bitmap::default(),
+                first_unmarked_slot: first_unsaved_slot,
+            });
+            open.len() - 1
+        });
+        let failure = &mut open[open_index];
+        let (earlier_time, latest_time) = &mut failure.wall_times_lost;
+        if std::mem::replace(&mut failure.report_slot, frame_slot) < frame_slot && report.kind.is_repeated() {
+            *earlier_time = earlier_time.saturating_add(std::mem::take(latest_time));
+        }
+        *latest_time = report.wall_time_lost.max(*latest_time);
+        failure.first_unmarked_slot = failure.first_unmarked_slot.min(first_unsaved_slot);
+        if let Some(node) = report.node {
+            if matches!(report.kind, FailureKind::NodeStopped | FailureKind::HostUnreachable) {
+                self.nodes[node.as_usize()].cut_off_slot = Some(frame_slot);
+            }
+            failure.nodes.insert(node);
+            failure.pending_nodes.insert(node);
+        }
+    }
+
+    /// Marks the slots up to the current one, and updates the entry of `failure` in the summary.
+    fn extend_marks(&mut self, failure: &mut OpenFailure) {
+        let first_slot = std::mem::replace(&mut failure.first_unmarked_slot, self.current_slot + 1);
+        let slots = first_slot.max(self.final_slot + 1).0..=self.current_slot.0.min(self.slot_count);
+        let kind = failure.first_report.kind;
+        let mut entry = failure.index.map(|index| &mut self.failures.listed[index]);
+        for slot in slots.filter(|_| kind != FailureKind::Stall) {
+            let activity = self.activities.entry(Slot(slot)).or_default();
+            activity.failure_kinds.insert(kind);
+            let arrivals = activity.arrivals.iter().map(|(key, group)| (key.0 as usize, &group.times));
+            self.statistics.mark_slot(slot, activity.samples.iter().enumerate().chain(arrivals));
+            entry.iter_mut().for_each(|entry| entry.marked_slots.push(slot));
+        }
+        if let Some(entry) = entry {
+            let (earlier_time, latest_time) = failure.wall_times_lost;
+            entry.wall_seconds_lost = earlier_time.saturating_add(latest_time) as f64 / SECOND as f64;
+            entry.nodes = failure.nodes.iter().map(|node| node.0).collect();
+        }
+    }
+
+    /// Returns whether `node` could sign during the current slot. A builder shows that by saving a slot after its restart.
+    fn has_recovered(&self, node: NodeId, failure: &OpenFailure) -> bool {
+        let (state, kind) = (&self.nodes[node.as_usize()], failure.first_report.kind);
+        if kind == FailureKind::Stall {
+            true
+        } else if kind.is_repeated() {
+            state.saved_slot >= failure.report_slot && !state.is_lagging
+        } else if self.config.is_validator(node) {
+            !state.is_absent(self.current_slot)
+        } else {
+            !state.is_down && !state.is_lagging && Some(state.saved_slot) > state.restart_slot
+        }
+    }
+
+    /// Returns the nodes that only a fault keeps from signing, if they do not sign. A fault holds the `crashed` ones down.
+    ///
+    /// Any other fault explains a delay only once the time of an unhindered recovery has passed. One that merely slows
+    /// nodes does not explain the time to fetch a lost chain.
+    fn list_hindered_nodes(&self, frame: &Frame, crashed: &Bitmap) -> Bitmap {
+        let is_stopped = |node| crashed.contains(node) || self.conditions.paused.contains(node);
+        let running_count = self.count_validators(|node, _| !is_stopped(node));
+        let is_blocked = running_count < self.quorum
+            || self.config.iter_builders().all(is_stopped)
+            || frame.faults.iter_kinds().any(|kind| kind == "partition");
+        let honest_count = self.count_validators(|node, _| !is_stopped(node) && !self.byzantine.contains(node));
+        let is_slowed = frame.faults.is_communication_impaired || honest_count < self.quorum;
+        let nodes = (0..).map(NodeId).zip(&self.nodes).filter(|&(node, state)| {
+            let is_overdue =
+                !state.is_down && state.restart_slot.is_none_or(|slot| slot + RECOVERY_SLOTS <= frame.slot);
+            let is_fetching_chain = state.is_catching_up && state.has_unrecovered_disk_loss();
+            crashed.contains(node) || is_overdue && (is_stopped(node) || is_blocked || is_slowed && !is_fetching_chain)
+        });
+        nodes.map(|(node, _)| node).collect()
+    }
+}

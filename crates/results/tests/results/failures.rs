@@ -1,0 +1,152 @@
+//! Unplanned failures: their entries in the summary, and the slots that they mark.
+
+use crate::support::*;
+use slotsim_results::{FailureKind::*, *};
+use slotsim_types::*;
+
+fn add_failure(run: &mut Run, time: Nanos, kind: FailureKind, node: u32, host: Option<u32>) {
+    let failure = Measurement::UnplannedFailure { kind, node: Some(NodeId(node)), host, wall_time_lost: 2 * SECOND };
+    run.add_measurement(time, node, failure);
+}
+
+/// Restarts `node` from its disk at the start of `slot`. It signs again two slots later.
+fn add_restart(run: &mut Run, slot: u64, kind: FailureKind, node: u32, host: Option<u32>) {
+    run.restart_node(node, slot, slot, slot - 2, false);
+    add_failure(run, get_time(slot, 0), kind, node, host);
+}
+
+/// Kills `node` at the start of slot 5, and never restarts it.
+fn add_exit(run: &mut Run, node: u32) {
+    run.alter_events(|slot, reporter, _| reporter != node || slot < 5);
+    run.add_measurement(get_time(5, 0), node, Measurement::NodeDown(NodeId(node)));
+    add_failure(run, get_time(5, 0), NodeExit, node, None);
+}
+
+fn create_run(faults: &str) -> Run {
+    Run::with_scenario(10, &"p".repeat(20), &format!("faults = [{faults}]"), |_, _| {})
+}
+
+fn list_marked_ranges(run: Run) -> Vec<(u64, u64)> {
+    run.check().0.slots.marked_slots.ranges
+}
+
+#[test]
+fn host_restart_is_one_failure_that_marks_from_the_first_unsaved_slot_until_its_nodes_sign() {
+    let mut run = create_run("");
+    [3, 4, 11].into_iter().for_each(|node| add_restart(&mut run, 6, HostRestart, node, Some(1)));
+    let (summary, rows) = run.check();
+    let marked_slots: SlotSet = (5..=8).collect();
+    let expected = UnplannedFailure {
+        kind: HostRestart,
+        slot: 6,
+        nodes: vec![3, 4, 11],
+        host: Some(1),
+        marked_slots,
+        wall_seconds_lost: 2.0,
+    };
+    assert_eq!(summary.unplanned_failures, [expected]);
+    let labels: Vec<_> = rows[3..9].iter().map(|row| row.unplanned_failure.as_str()).collect();
+    assert_eq!(labels, ["", "host-restart", "host-restart", "host-restart", "host-restart", ""]);
+    let text = summary.to_string();
+    assert!(
+        text.contains("host-restart in slot 6 (validators 3-4; builder 1; host 1): marked 4 slots (5-8), lost 2.0 s"),
+        "{text}"
+    );
+    assert!(text.contains("TIMING INVALID: unplanned failures (host-restart) marked 4 of 20 slots"), "{text}");
+    assert!(!text.contains("overloaded"), "{text}");
+}
+
+#[test]
+fn failure_after_the_save_of_the_previous_slot_does_not_mark_that_slot() {
+    for (offset_ms, first_slot) in [(199, 5), (201, 6)] {
+        let mut run = create_run("");
+        add_failure(&mut run, get_time(6, offset_ms), MessageLoss, 3, None);
+        assert_eq!(list_marked_ranges(run), [(first_slot, 7)]);
+    }
+}
+
+#[test]
+fn failure_during_a_finality_stall_marks_every_unsaved_slot() {
+    let mut run = Run::new("pppeeepppp");
+    add_failure(&mut run, get_time(6, 500), MessageLoss, 3, None);
+    assert_eq!(list_marked_ranges(run), [(3, 7)]);
+}
+
+#[test]
+fn marked_slots_are_in_no_rate_percentile_or_reason() {
+    let mut run = Run::new("pppppnepnp");
+    add_restart(&mut run, 6, NodeExit, 3, None);
+    run.add_measurement(get_time(6, 900), 0, Measurement::TimerHostDelay(SECOND));
+    let (summary, rows) = run.check();
+    let slots = &summary.slots;
+    assert_eq!(slots.outcomes, Outcomes { proven: 7, noop: 2, empty: 1, unsaved: 0 });
+    assert_eq!(slots.marked_outcomes, Outcomes { proven: 2, noop: 1, empty: 1, unsaved: 0 });
+    assert_eq!((slots.fault_free.slot_count, slots.fault_free.proven_count), (6, 5));
+    assert_eq!((slots.noop_reasons.values().sum::<u64>(), slots.empty_reasons.len()), (1, 0));
+    assert_eq!(slots.builders.iter().map(|builder| builder.noops).sum::<u64>(), 1);
+    assert_eq!(summary.time_to_save_ms.unwrap().count, 6 * 12);
+    assert_eq!(summary.histograms.block_arrival_ms.iter().map(|bin| bin.1).sum::<u64>(), 6 * 10);
+    assert_eq!(summary.host_overloaded_slots.slot_count, 0);
+    assert_eq!(*slots, SlotStatistics::from_rows(&Run::new("p").options.config, &rows));
+}
+
+#[test]
+fn marked_and_overloaded_slots_share_the_limit_of_valid_timing() {
+    for (overloaded_slot, expected_status) in [(6, 0), (50, 3)] {
+        let mut run = Run::new(&"p".repeat(400));
+        add_restart(&mut run, 6, NodeTimeout, 3, None);
+        run.add_measurement(get_time(overloaded_slot, 900), 0, Measurement::TimerHostDelay(SECOND));
+        let summary = run.check().0;
+        assert_eq!(summary.get_exit_status(), expected_status, "{summary}");
+    }
+}
+
+#[test]
+fn stalls_are_listed_and_mark_nothing() {
+    let mut run = create_run("");
+    for (offset_ms, node) in [(100, 1), (100, 2), (700, 2)] {
+        add_failure(&mut run, get_time(6, offset_ms), FailureKind::Stall, node, Some(0));
+    }
+    let (summary, expected) = (run.check().0, create_run("").check().0);
+    let nodes: Vec<_> = summary.unplanned_failures.iter().map(|failure| failure.nodes.clone()).collect();
+    assert_eq!(nodes, [vec![1, 2], vec![2]]);
+    assert_eq!(Summary { unplanned_failures: Vec::new(), ..summary }, expected);
+}
+
+#[test]
+fn repeated_reports_of_consecutive_slots_are_one_failure() {
+    let mut run = create_run("");
+    [4, 5, 6, 12].into_iter().for_each(|slot| add_failure(&mut run, get_time(slot, 500), NodeStopped, 3, None));
+    let failures = run.check().0.unplanned_failures;
+    let failures: Vec<_> = failures.into_iter().map(|it| (it.marked_slots.ranges, it.wall_seconds_lost)).collect();
+    assert_eq!(failures, [(vec![(4, 7)], 6.0), (vec![(12, 13)], 2.0)]);
+}
+
+#[test]
+fn node_that_stays_down_marks_slots_until_a_fault_holds_it_down() {
+    for (crashed_validator, last_slot) in [(3, 9), (4, 20)] {
+        let mut run = create_run(&format!("{{ kind = 'crash', validators = '{crashed_validator}', slots = '9-12' }}"));
+        add_exit(&mut run, 3);
+        assert_eq!(list_marked_ranges(run), [(4, last_slot)]);
+    }
+}
+
+#[test]
+fn slow_recovery_marks_slots_unless_a_fault_explains_it() {
+    for (fault, last_slot) in [("", 15), ("{ kind = 'pause', validators = '3', slots = '7-13' }", 9)] {
+        let mut run = create_run(fault);
+        add_restart(&mut run, 6, NodeExit, 3, None);
+        run.alter_events(|_, _, event| !matches!(event, Event::Recovered { .. }));
+        run.add_event(get_time(14, 0), 3, Event::Recovered { first_slot: Slot(15) });
+        assert_eq!(list_marked_ranges(run), [(5, last_slot)]);
+    }
+}
+
+#[test]
+fn promises_are_checked_in_marked_slots() {
+    let mut run = create_run("");
+    add_restart(&mut run, 6, NodeExit, 3, None);
+    run.disks.holders.insert(Slot(6), create_bitmap(0..6));
+    let summary = run.check().0;
+    assert_eq!((summary.get_exit_status(), summary.promises.availability.violations[0].slot), (1, 6));
+}
