@@ -7,6 +7,7 @@ mod check;
 mod clock;
 mod cluster;
 mod compatibility;
+mod engine_agreement;
 mod faults;
 mod host_clock;
 mod host_interruption;

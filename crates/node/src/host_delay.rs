@@ -41,6 +41,7 @@ impl HostDelays {
         let raise_delay = |max_delay: &mut Option<Nanos>| *max_delay = Some(receipt.host_delay).max(*max_delay);
         match (message, message.get_announcement()) {
             (_, Some(Proof(proof))) => self.record_proof(proof.claim.block, receipt),
+            (Message::ProofSuffix(block), _) => self.record_proof(*block, receipt),
             (Message::Gossip(gossip), _) if gossip.is_bulk() => raise_delay(&mut self.max_payload_delay),
             (Message::Shard(shard), _) if shard.payload.slot >= slot => raise_delay(&mut self.max_payload_delay),
             (_, Some(Block(_) | BlockWithEvidence(..) | PrevoteCertificate(_) | VoteCertificate(_))) => {

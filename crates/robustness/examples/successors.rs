@@ -1,4 +1,4 @@
-//! Runs the successor grid, and prints a row for each family of attacks and delay.
+//! Runs the successor grid, and prints a row for each family of attacks and delay, with the splits that it reached.
 
 use anyhow::Result;
 use clap::{Parser, builder::PossibleValuesParser};
@@ -41,24 +41,29 @@ fn main() -> Result<ExitCode> {
     if let Some(directory) = scenario_directory {
         for run in &runs {
             let path = directory.join(format!("{}-{}ms.toml", run.family.name, run.delay_ms));
-            fs::write(path, run.create_scenario_text()?.0)?;
+            fs::write(path, run.create_scenario_text()?)?;
         }
         return Ok(ExitCode::SUCCESS);
     }
     let results: Vec<_> = runs.par_iter().with_max_len(1).map(GridRun::run_attacks).collect::<Result<_>>()?;
-    println!("{:<18} delay attacks proven lost promises timely shares, in tenths", "family");
+    println!("{:<20} delay attacks proven lost promises splits exact timely shares, in tenths", "family");
     for (run, result) in runs.iter().zip(&results) {
         let mut tenths: Vec<_> = result.timely_counts.iter().map(|count| count * 10 / validator_count).collect();
         tenths.dedup();
         println!(
-            "{:<18} {:>5} {:>7} {:>6} {:>4} {:>8} {tenths:?}",
+            "{:<20} {:>5} {:>7} {:>6} {:>4} {:>8} {:>6} {:>5} {tenths:?}",
             run.family.name,
             run.delay_ms,
             result.attack_count,
             result.proven_count,
             result.lost_slots.len(),
             if result.are_promises_kept { "hold" } else { "BROKEN" },
+            result.splits.len(),
+            result.count_exact_splits(),
         );
+        if !result.splits.is_empty() {
+            println!("    timely validators, requested and reached: {:?}", result.group_splits());
+        }
         for row in &result.lost_slots {
             println!("    slot {}: {}, {} prevotes", row.slot, row.reason, row.prevote_count);
         }

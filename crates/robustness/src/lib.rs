@@ -8,7 +8,7 @@ mod successors;
 pub use cases::{CASES, Case};
 pub use evaluation::{Evaluation, evaluate_run};
 pub use live::{LiveOptions, run_live};
-pub use successors::{FAMILIES, Family, GridResult, GridRun};
+pub use successors::{FAMILIES, Family, GridResult, GridRun, Split};
 
 use anyhow::Result;
 use slotsim_scenario::Overrides;

@@ -35,3 +35,15 @@ fn split_view_produces_every_share_and_costs_slots_without_evidence() {
         assert!(!run_family(family, delay_ms, "frozen-only").lost_slots.is_empty());
     }
 }
+
+#[test]
+fn every_requested_split_is_reached_with_a_large_proof() {
+    let family = FAMILIES.iter().find(|family| family.name == "split-300kB").unwrap();
+    for delay_ms in [0, 100] {
+        let splits = run_family(family, delay_ms, "view-merge").group_splits();
+        assert!(
+            splits.len() > 10 && splits.iter().all(|(requested, reached)| reached.contains(requested)),
+            "{splits:?}"
+        );
+    }
+}

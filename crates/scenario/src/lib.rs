@@ -36,6 +36,6 @@ pub use error::ScenarioError;
 pub use faults::*;
 pub use load::Overrides;
 pub use scenario::{Scenario, TraceFilter};
-pub use selection::{IndexRanges, NodeGroup, NodeSelection, NodeSet, Recipients};
+pub use selection::{IndexRanges, NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
 pub use settings::{Settings, generate_json_schema};
 pub use workload::{ScenarioWorkload, draw_block_value, remove_workload_tables};

@@ -6,7 +6,7 @@ use crate::settings::{ClassSettings, GossipName, NodeOverride, ProfileName, Sett
 use crate::units::{Bandwidth, Duration, Proportion, Share};
 use crate::{NodeGroup, NodeSet};
 use slotsim_link::{LinkClass, NodeAssignment, Profile, Region, Topology, TopologyOptions};
-use slotsim_types::{Config, SECOND, derive_random};
+use slotsim_types::{Config, Placement, SECOND, derive_random};
 use std::ops::RangeInclusive;
 
 /// The most regions, and the most classes.
@@ -24,6 +24,8 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
     let mut assignments = profile.assign_nodes(config.seed, config.validator_count, config.builder_count);
     for (index, node_override) in network.overrides.iter().enumerate() {
         let seed = derive_random(config.seed, "link-override", &[index as u64]);
+        // `fastest:` and `slowest:` rank the links that the earlier overrides have left.
+        let config = &Config { placements: list_placements(&assignments, &profile), ..config.clone() };
         apply_override(&mut assignments, node_override, &profile, config, seed)
             .map_err(|error| error.prefix_key(format!("overrides.{index}")))?;
     }
@@ -126,6 +128,15 @@ fn resolve_class(class: &ClassSettings, weight: u64) -> SettingResult<LinkClass>
         downlink_bits_per_second: check_range("downlink", class.downlink, BANDWIDTH_RANGE)?.0,
         access_latency: check_range("access_latency", class.access_latency.unwrap_or(Duration(0)), LATENCY_RANGE)?.0,
     })
+}
+
+/// Returns the placements with real-world rates, to which the time scale has not been applied.
+fn list_placements(assignments: &[NodeAssignment], profile: &Profile) -> Vec<Placement> {
+    let get_placement = |assignment: &NodeAssignment| Placement {
+        region: assignment.region as u16,
+        uplink_bits_per_second: profile.classes[assignment.class].uplink_bits_per_second,
+    };
+    assignments.iter().map(get_placement).collect()
 }
 
 fn apply_override(

@@ -18,14 +18,25 @@ pub enum NodeSelection {
     Indices(IndexRanges),
     /// `33%` or `all`: the lowest indices, rounded down.
     LowestShare(Share),
-    /// `random:333`
-    RandomCount(u32),
-    /// `random:33%`
-    RandomShare(Share),
-    /// `fastest:33%`: by uplink rate, and then from the lowest index. The fastest validators are the relays.
-    FastestShare(Share),
-    /// `slowest:33%`: the same order, from its end.
-    SlowestShare(Share),
+    /// `random:333` or `fastest:33%`: the first nodes in an order.
+    Ranked(NodeOrder, SelectionSize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "lowercase")]
+pub enum NodeOrder {
+    Random,
+    /// By uplink rate, and then from the lowest index. The fastest validators are the relays.
+    Fastest,
+    /// The reverse of `Fastest`.
+    Slowest,
+}
+
+/// How many nodes to select. A whole number is a count; `33%` and `0.33` are shares, which are rounded down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SelectionSize {
+    Count(u32),
+    Share(Share),
 }
 
 /// A [`NodeSelection`] of validators in which a bare number is a count, not an index.
@@ -48,8 +59,8 @@ impl_text_value!(IndexRanges, ["string", "integer"], "inclusive ranges such as \
 impl_text_value!(
     NodeSelection,
     ["string", "integer"],
-    "indices such as \"0-332\", a share such as \"33%\", \"all\", \"random:333\", \"random:33%\", \
-     \"fastest:33%\" or \"slowest:33%\""
+    "indices such as \"0-332\", a share such as \"33%\", \"all\", or a count or share after \
+     \"random:\", \"fastest:\" or \"slowest:\""
 );
 impl_text_value!(
     Recipients,
@@ -145,16 +156,16 @@ impl FromStr for NodeSelection {
 
     fn from_str(text: &str) -> Result<NodeSelection, String> {
         match text.split_once(':') {
-            Some(("fastest", share)) => return share.trim().parse().map(NodeSelection::FastestShare),
-            Some(("slowest", share)) => return share.trim().parse().map(NodeSelection::SlowestShare),
-            _ => {}
-        }
-        match text.strip_prefix("random:").map(str::trim) {
-            Some(share) if share.ends_with('%') => share.parse().map(NodeSelection::RandomShare),
-            Some(count) => count
-                .parse()
-                .map(NodeSelection::RandomCount)
-                .map_err(|_| format!("`{text}` is not a random selection such as \"random:333\" or \"random:33%\"")),
+            Some((order, size)) => {
+                let size = size.trim();
+                let size = size.parse().map(SelectionSize::Count).or_else(|_| size.parse().map(SelectionSize::Share));
+                match (order.trim().parse(), size) {
+                    (Ok(order), Ok(size)) => Ok(NodeSelection::Ranked(order, size)),
+                    _ => Err(format!(
+                        "`{text}` is not a selection such as \"random:333\", \"fastest:1\" or \"slowest:33%\""
+                    )),
+                }
+            }
             None if text == "all" => Ok(NodeSelection::LowestShare(Share::ONE)),
             None if text.ends_with('%') => text.parse().map(NodeSelection::LowestShare),
             None => text.parse().map(NodeSelection::Indices),
@@ -168,10 +179,8 @@ impl fmt::Display for NodeSelection {
             NodeSelection::Indices(indices) => indices.fmt(formatter),
             NodeSelection::LowestShare(Share::ONE) => formatter.write_str("all"),
             NodeSelection::LowestShare(share) => share.fmt(formatter),
-            NodeSelection::RandomCount(count) => write!(formatter, "random:{count}"),
-            NodeSelection::RandomShare(share) => write!(formatter, "random:{share}"),
-            NodeSelection::FastestShare(share) => write!(formatter, "fastest:{share}"),
-            NodeSelection::SlowestShare(share) => write!(formatter, "slowest:{share}"),
+            NodeSelection::Ranked(order, SelectionSize::Count(count)) => write!(formatter, "{order}:{count}"),
+            NodeSelection::Ranked(order, SelectionSize::Share(share)) => write!(formatter, "{order}:{share}"),
         }
     }
 }
@@ -180,7 +189,8 @@ impl FromStr for Recipients {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Recipients, String> {
-        text.parse().map(NodeSelection::RandomCount).or_else(|_| text.parse()).map(Recipients)
+        let select_randomly = |count| NodeSelection::Ranked(NodeOrder::Random, SelectionSize::Count(count));
+        text.parse().map(select_randomly).or_else(|_| text.parse()).map(Recipients)
     }
 }
 
@@ -224,11 +234,10 @@ impl NodeSelection {
                 let indices = indices.0.iter().cloned().flatten();
                 return Ok(indices.map(|index| NodeId(role_ids.start + index as u32)).collect());
             }
-            NodeSelection::RandomCount(count) => *count as usize,
-            NodeSelection::LowestShare(share)
-            | NodeSelection::RandomShare(share)
-            | NodeSelection::FastestShare(share)
-            | NodeSelection::SlowestShare(share) => share.multiply(role_count as i64) as usize,
+            NodeSelection::Ranked(_, SelectionSize::Count(count)) => *count as usize,
+            NodeSelection::LowestShare(share) | NodeSelection::Ranked(_, SelectionSize::Share(share)) => {
+                share.multiply(role_count as i64) as usize
+            }
         };
         let mut candidates: Vec<NodeId> = role_ids.map(NodeId).filter(|node| !excluded.contains(*node)).collect();
         if count > candidates.len() {
@@ -236,11 +245,11 @@ impl NodeSelection {
         }
         let get_speed_rank = |node: NodeId| (Reverse(config.placements[node.as_usize()].uplink_bits_per_second), node);
         match self {
-            NodeSelection::RandomCount(_) | NodeSelection::RandomShare(_) => {
+            NodeSelection::Ranked(NodeOrder::Random, _) => {
                 move_lowest_first(&mut candidates, count, |node| derive_random(seed, "selection", &[node.0.into()]));
             }
-            NodeSelection::FastestShare(_) => move_lowest_first(&mut candidates, count, get_speed_rank),
-            NodeSelection::SlowestShare(_) => {
+            NodeSelection::Ranked(NodeOrder::Fastest, _) => move_lowest_first(&mut candidates, count, get_speed_rank),
+            NodeSelection::Ranked(NodeOrder::Slowest, _) => {
                 move_lowest_first(&mut candidates, count, |node| Reverse(get_speed_rank(node)));
             }
             NodeSelection::Indices(_) | NodeSelection::LowestShare(_) => {}
@@ -250,7 +259,7 @@ impl NodeSelection {
     }
 
     fn is_random(&self) -> bool {
-        matches!(self, NodeSelection::RandomCount(_) | NodeSelection::RandomShare(_))
+        matches!(self, NodeSelection::Ranked(NodeOrder::Random, _))
     }
 }
 

@@ -114,6 +114,11 @@ pub enum Message {
     SnapshotCertificateRequest,
     /// From a collector to every validator, or the response to a request; `None` if the sender has no certificate.
     SnapshotCertificate(Option<Arc<SnapshotCertificate>>),
+    /// From a `split-view` builder: all bytes of a proof except the last few. The recipient gets the proof when it has
+    /// both this message and the `ProofSuffix`, so the core handles neither.
+    ProofPrefix(Arc<Proof>),
+    /// The last bytes of the proof of this block.
+    ProofSuffix(BlockRef),
 }
 
 /// The queue of a link that a message uses.
@@ -192,6 +197,8 @@ impl Message {
                 Message::SampleRequest { .. } => PayloadId::WIRE_SIZE + size_of::<NodeId>(),
                 Message::PayloadChunk(chunk) => chunk.get_chunk_wire_size(config),
                 Message::ProofRequest(_) | Message::ProofQuery(_) | Message::ProofOffer(_) => size_of::<BlockRef>(),
+                Message::ProofPrefix(_) => (config.proof_wire_bytes as usize).saturating_sub(size_of::<BlockRef>()),
+                Message::ProofSuffix(_) => size_of::<BlockRef>(),
                 Message::SyncRequest { .. } => size_of::<Slot>() + size_of::<BlockRef>(),
                 Message::SyncResponse(segment) => {
                     let paddings = segment.blocks.iter().map(|block| config.get_proof_padding(block));
@@ -240,10 +247,10 @@ impl Message {
         }
     }
 
-    /// Returns the proof that this message announces.
+    /// Returns the proof whose bytes this message carries, outside a bid or a block.
     pub fn get_proof(&self) -> Option<&Arc<Proof>> {
-        match self.get_announcement() {
-            Some(Announcement::Proof(proof)) => Some(proof),
+        match (self, self.get_announcement()) {
+            (Message::ProofPrefix(proof), _) | (_, Some(Announcement::Proof(proof))) => Some(proof),
             _ => None,
         }
     }

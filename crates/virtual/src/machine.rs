@@ -44,7 +44,6 @@ pub struct ColdState {
     pub background_finish_time: Nanos,
     /// The inputs that wait for the end of a pause.
     pub held_inputs: Vec<Input>,
-    pub paused_at: Nanos,
     /// The node's fault actions that have been loaded and have not happened yet, earliest first.
     pub pending_actions: VecDeque<TimedNodeAction>,
 }

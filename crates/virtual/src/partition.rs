@@ -200,10 +200,10 @@ impl<'a> Partition<'a> {
         }
     }
 
-    /// Returns whether the prover finishes `block` now. It does not if the job was cancelled, or delayed by a pause.
+    /// Returns whether the prover finishes `block` now. It does not if the job was cancelled.
     fn finish_proof(&mut self, node_index: u32, block: BlockRef) -> bool {
         let machine = &mut self.machines[node_index as usize];
-        let is_due = |job: &mut ProverJob| job.block == block && job.finish_time == self.now && !machine.is_paused;
+        let is_due = |job: &mut ProverJob| job.block == block && job.finish_time == self.now;
         let Some(job) = machine.cold.prover_jobs.extract_if(.., is_due).next() else { return false };
         self.collector
             .record_measurement(self.now, Measurement::ProverCpu { slot: block.slot, cpu_time: job.cpu_time });

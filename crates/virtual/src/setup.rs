@@ -5,7 +5,7 @@ use slotsim_backend::{FSYNC_DURATION, ModelledBackend, READ_DURATION, RealBacken
 use slotsim_core::Protocol;
 use slotsim_link::Topology;
 use slotsim_results::RecorderOptions;
-use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
+use slotsim_scenario::{FaultKind, FaultSchedule, Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Digest, Nanos, Node, NodeId, Slot, Work};
 use std::sync::Arc;
 
@@ -61,11 +61,14 @@ impl Setup {
 
     pub fn create_node(&self, id: NodeId) -> Box<dyn Node> {
         // No fault is injected into a virtual run, so an honest validator needs no wrapper, which would hide its state
-        // from the prefetcher.
-        let node = if self.config.is_validator(id) && !self.faults.is_byzantine_validator(id) {
-            slotsim_core::create_node(&self.protocol, id)
-        } else {
+        // from the prefetcher. The wrapper also joins the parts of a `split-view` proof.
+        let needs_wrapper = self.config.is_builder(id)
+            || self.faults.is_byzantine_validator(id)
+            || self.faults.has_fault(FaultKind::SplitView);
+        let node = if needs_wrapper {
             slotsim_faults::create_node(&self.protocol, &self.shared_faults, id)
+        } else {
+            slotsim_core::create_node(&self.protocol, id)
         };
         match &self.node_wrapper {
             Some(wrap_node) => wrap_node(id, node),

@@ -3,13 +3,19 @@
 use super::false_proof::ProofForgery;
 use crate::delay::DelayedOutputs;
 use slotsim_scenario::{BuilderFaults, NodeSet};
-use slotsim_types::{Announcement, Context, Event, Message, Nanos, Output, Proof, Slot};
+use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, Output, Proof, Slot};
 use std::sync::Arc;
+
+/// The data of one TCP segment. `split-view` sends a larger proof in two parts.
+const MAX_UNDIVIDED_PROOF_BYTES: u32 = 1448;
 
 pub struct ProofRelease {
     /// The validators that get the proof directly. Relays would pass it to their whole group.
     recipients: NodeSet,
     recipients_release_at: Nanos,
+    /// Whether the recipients get all but the last bytes as soon as the proof is computed. Whole copies would arrive
+    /// over a longer time than the first recipients need to forward theirs to everybody.
+    sends_prefix: bool,
     /// When the honest broadcast goes out; `None` for never.
     release_at: Option<Nanos>,
     forgery: Option<ProofForgery>,
@@ -27,11 +33,17 @@ impl ProofRelease {
         earlier_proof: Option<Arc<Proof>>,
     ) -> Option<ProofRelease> {
         let forgery = ProofForgery::new(faults, earlier_proof);
+        let mut sends_prefix = false;
         let (recipients, recipients_offset, offset) = match (&faults.withhold_proof, &faults.split_view) {
             (Some(withholding), _) => (withholding.recipients.clone(), 0, withholding.release_at),
             (None, Some(split)) => {
-                // The last of the direct copies leaves the uplink at `early_release_at`.
-                let byte_count = split.recipients.len() * context.config.proof_wire_bytes as usize;
+                sends_prefix = context.config.proof_wire_bytes > MAX_UNDIVIDED_PROOF_BYTES;
+                let final_message_bytes = match sends_prefix {
+                    true => Message::ProofSuffix(BlockRef::default()).get_wire_size(context.config),
+                    false => context.config.proof_wire_bytes as usize,
+                };
+                // The last byte of the direct copies leaves the uplink at `early_release_at`.
+                let byte_count = split.recipients.len() * final_message_bytes;
                 let early_offset = split.early_release_at - context.config.get_upload_time(context.node, byte_count);
                 (split.recipients.clone(), early_offset, Some(split.late_release_at))
             }
@@ -42,6 +54,7 @@ impl ProofRelease {
         Some(ProofRelease {
             recipients,
             recipients_release_at: slot_start + recipients_offset,
+            sends_prefix,
             release_at: offset.map(|offset| slot_start.saturating_add(offset)),
             forgery,
             false_proof: None,
@@ -95,7 +108,12 @@ impl ProofRelease {
             delayed_outputs.emit_at(context, release_at, Output::Report(Event::ProofPublished(proof.clone())));
         }
         for to in self.recipients.iter() {
-            let message = Message::Announcement(Announcement::Proof(proof.clone()));
+            let message = if self.sends_prefix {
+                context.send(to, Message::ProofPrefix(proof.clone()));
+                Message::ProofSuffix(proof.claim.block)
+            } else {
+                Message::Announcement(Announcement::Proof(proof.clone()))
+            };
             delayed_outputs.emit_at(context, release_at, Output::Send { to, message });
         }
     }

@@ -3,10 +3,12 @@
 mod attestations;
 mod equivocation;
 mod false_sync;
+mod proof_assembly;
 
 use crate::delay::DelayedOutputs;
 use equivocation::Equivocation;
 use false_sync::FalseSync;
+use proof_assembly::{ProofAssembly, is_proof_part};
 use slotsim_scenario::{SharedFaultSchedule, ValidatorFaults};
 use slotsim_types::{BlockRef, Context, Input, Message, Nanos, Node, Status, Timer};
 use std::ops::Range;
@@ -25,6 +27,7 @@ struct FaultState {
     genesis: BlockRef,
     equivocation: Equivocation,
     false_sync: FalseSync,
+    proof_assembly: ProofAssembly,
     delayed_outputs: DelayedOutputs,
 }
 
@@ -40,6 +43,7 @@ impl ValidatorWrapper {
         if let Input::Timer(Timer::Fault(timer_id)) = input {
             return state.delayed_outputs.handle_timer(context, timer_id);
         }
+        let Some(input) = state.proof_assembly.assemble_input(input) else { return };
         let schedule = self.schedule.load();
         let faults = schedule.get_validator_faults(slot, context.node);
         // Bids arrive in the slot before the one in which the proposer equivocates.
@@ -84,7 +88,8 @@ impl ValidatorWrapper {
 
 impl Node for ValidatorWrapper {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
-        if self.honest_times.contains(&context.now) && !matches!(input, Input::Timer(Timer::Fault(_))) {
+        let is_for_wrapper = matches!(input, Input::Timer(Timer::Fault(_))) || is_proof_part(&input);
+        if self.honest_times.contains(&context.now) && !is_for_wrapper {
             self.honest_node.handle_input(context, input)
         } else {
             self.handle_input_with_faults(context, input)

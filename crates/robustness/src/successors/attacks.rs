@@ -26,6 +26,8 @@ pub(super) struct Parameters<'a> {
 pub(super) struct Attack {
     /// The keys of the builder's fault.
     keys: String,
+    /// The `timely_count` that a `split-view` requests.
+    pub requested_timely_count: Option<u32>,
     /// Builder 0 bids the wrong outcome in the next slot, so the successor depends on a builder that was not served.
     omits_proof: bool,
     /// When the slot's proposer, which is paused after it has sent its block, continues.
@@ -69,8 +71,9 @@ const SAMPLING: &str = "builders.win_shares = [1.0]\nprotocol.availability = \"s
 const LARGE_PROOF: &str = "builders.win_shares = [1.0]\npayload.size = \"50kB\"\nprover.proof_wire_size = \"300kB\"";
 const MAX_PROOF: &str = "builders.win_shares = [1.0]\npayload.size = \"50kB\"\nprover.proof_wire_size = \"4MB\"";
 
-pub const FAMILIES: [Family; 11] = [
+pub const FAMILIES: [Family; 13] = [
     create_family("split", FULL, list_splits),
+    create_family("split-300kB", LARGE_PROOF, list_splits),
     create_family("proof-release", FULL, list_proof_releases),
     create_family("payload-release", FULL, list_payload_releases),
     create_family("2MB-payload", MAX_PAYLOAD, list_payload_releases),
@@ -80,6 +83,7 @@ pub const FAMILIES: [Family; 11] = [
     create_family("4MB-proof", MAX_PROOF, list_large_proof_releases),
     Family { pauses_proposer: true, ..create_family("late-certificate", FULL, list_late_certificates) },
     Family { down_percent: Some(10), ..create_family("split-10%-down", FULL, list_splits) },
+    Family { down_percent: Some(10), ..create_family("split-300kB-10%-down", LARGE_PROOF, list_splits) },
     Family { down_percent: Some(10), ..create_family("sampling-10%-down", SAMPLING, list_payload_shares) },
 ];
 
@@ -95,7 +99,8 @@ fn format_release(release_ms: i64) -> String {
 }
 
 fn create_split(recipient_count: usize, margin_ms: i64) -> Attack {
-    Attack::new("split-view", recipient_count, &format!("margin = \"{margin_ms}ms\""))
+    let attack = Attack::new("split-view", recipient_count, &format!("margin = \"{margin_ms}ms\""));
+    Attack { requested_timely_count: Some(recipient_count as u32), ..attack }
 }
 
 /// Makes every second attack omit the proof.

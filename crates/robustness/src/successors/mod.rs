@@ -6,12 +6,12 @@ mod attacks;
 pub use attacks::{FAMILIES, Family};
 
 use anyhow::Result;
-use attacks::Parameters;
+use attacks::{Attack, Parameters};
 use slotsim_results::{RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Digest, Slot};
 use slotsim_virtual::{RunOptions, run_in_memory};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An attacked slot, its successor, and one slot in which the chain settles.
 const SLOTS_PER_ATTACK: u64 = 3;
@@ -33,9 +33,33 @@ pub struct GridResult {
     pub proven_count: usize,
     /// The distinct `timely_count`s of the attacked blocks.
     pub timely_counts: BTreeSet<u32>,
+    /// The result of each `split-view` attack.
+    pub splits: Vec<Split>,
     /// The slots without a block whose proposer was up and not part of an attack.
     pub lost_slots: Vec<SlotRow>,
     pub are_promises_kept: bool,
+}
+
+/// The requested and the measured `timely_count` of a `split-view` attack.
+#[derive(Clone, Copy, Debug)]
+pub struct Split {
+    pub requested_count: u32,
+    pub reached_count: u32,
+}
+
+impl GridResult {
+    pub fn count_exact_splits(&self) -> usize {
+        self.splits.iter().filter(|split| split.reached_count == split.requested_count).count()
+    }
+
+    /// Returns the distinct `timely_count`s that were reached for each requested one.
+    pub fn group_splits(&self) -> BTreeMap<u32, BTreeSet<u32>> {
+        let mut groups: BTreeMap<u32, BTreeSet<u32>> = BTreeMap::new();
+        for split in &self.splits {
+            groups.entry(split.requested_count).or_default().insert(split.reached_count);
+        }
+        groups
+    }
 }
 
 fn get_attacked_slot(attack_index: usize) -> u64 {
@@ -47,8 +71,12 @@ impl GridRun<'_> {
         Ok(Scenario::parse(self.family.name, text, self.overrides, &slotsim_core::voting::list_rule_names())?)
     }
 
-    /// Returns the scenario file and the number of its attacks.
-    pub fn create_scenario_text(&self) -> Result<(String, usize)> {
+    pub fn create_scenario_text(&self) -> Result<String> {
+        Ok(self.plan_attacks()?.0)
+    }
+
+    /// Returns the scenario file and its attacks, in slot order.
+    fn plan_attacks(&self) -> Result<(String, Vec<Attack>)> {
         let GridRun { family, validator_count, delay_ms, .. } = *self;
         let settings = format!("validators.count = {validator_count}\n{}\n", family.settings);
         let config = self.parse_scenario(&settings)?.create_config(Digest::default());
@@ -61,12 +89,13 @@ impl GridRun<'_> {
         for (index, attack) in attacks.iter().enumerate() {
             text += &attack.format_faults(&config, Slot(get_attacked_slot(index)));
         }
-        Ok((text, attacks.len()))
+        Ok((text, attacks))
     }
 
     /// Runs on the calling thread.
     pub fn run_attacks(&self) -> Result<GridResult> {
-        let (text, attack_count) = self.create_scenario_text()?;
+        let (text, attacks) = self.plan_attacks()?;
+        let attack_count = attacks.len();
         let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
         let outcome = run_in_memory(&self.parse_scenario(&text)?, options)?;
         let attacked_slots: BTreeSet<_> = (0..attack_count).map(get_attacked_slot).collect();
@@ -77,8 +106,12 @@ impl GridRun<'_> {
                 && !row.proposer_down
                 && !(self.family.pauses_proposer && attacked_slots.contains(&row.slot))
         };
+        let get_split = |(attack, row): (&Attack, &SlotRow)| {
+            Some(Split { requested_count: attack.requested_timely_count?, reached_count: row.timely_count })
+        };
         Ok(GridResult {
             attack_count,
+            splits: attacks.iter().zip(attacked_rows.clone()).filter_map(get_split).collect(),
             proven_count: attacked_rows.clone().filter(|row| row.outcome == RowOutcome::Proven).count(),
             timely_counts: attacked_rows.map(|row| row.timely_count).collect(),
             lost_slots: outcome.rows.iter().filter(is_lost).cloned().collect(),

@@ -6,7 +6,7 @@ use super::{DiskMode, FaultKind, FaultSettings, SplitView, VanishPoint, Withhold
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::units::{Amount, Duration, Share, SlotTime};
 use crate::workload::COST_RANGE;
-use crate::{NodeGroup, NodeSelection, NodeSet, Recipients};
+use crate::{NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
 use slotsim_link::{NetworkEffect, NetworkRule};
 use slotsim_types::{Config, Nanos, Slot, derive_random};
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
@@ -259,7 +259,8 @@ impl Resolver<'_> {
     }
 
     fn select_recipients(&self, default_share: Share) -> SettingResult<NodeSet> {
-        let default_recipients = Recipients(NodeSelection::RandomShare(default_share));
+        let default_recipients =
+            Recipients(NodeSelection::Ranked(NodeOrder::Random, SelectionSize::Share(default_share)));
         self.settings
             .recipients
             .as_ref()

@@ -140,6 +140,11 @@ impl FaultSchedule {
         results
     }
 
+    /// Returns whether the schedule has a fault of `kind`, in any slot.
+    pub fn has_fault(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|fault| fault.kind == kind)
+    }
+
     /// Returns whether any validator fault, in any slot, selects `node`.
     pub fn is_byzantine_validator(&self, node: NodeId) -> bool {
         self.byzantine_validators.contains(node)

@@ -4,6 +4,7 @@ mod diagnostics;
 mod faults;
 mod large_schedules;
 mod loading;
+mod selectors;
 mod spellings;
 mod workload;
 

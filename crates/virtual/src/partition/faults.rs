@@ -57,7 +57,7 @@ impl Partition<'_> {
                 self.damage_disk(node_index, disk_mode);
                 self.start_node(node_index, true);
             }
-            NodeAction::Pause => (machine.is_paused, machine.cold.paused_at) = (true, self.now),
+            NodeAction::Pause => machine.is_paused = true,
             NodeAction::Resume => self.resume_node(node_index),
             NodeAction::SetClockOffset(offset) => {
                 machine.clock_offset = self.setup.scenario.get_clock_skew(machine.id) + offset;
@@ -99,20 +99,15 @@ impl Partition<'_> {
         self.collector.record_measurement(machine.busy_until, Measurement::NodeDown(machine.id));
     }
 
-    /// Ends a pause, which also stopped the prover.
+    /// Ends a pause. The node receives the held messages only now, so they are late for a deadline during the pause.
     fn resume_node(&mut self, node_index: u32) {
         let machine = &mut self.machines[node_index as usize];
         machine.is_paused = false;
-        let held_inputs = std::mem::take(&mut machine.cold.held_inputs);
-        let mut completions = Vec::new();
-        for job in &mut machine.cold.prover_jobs {
-            job.finish_time = job.finish_time.saturating_add(self.now - machine.cold.paused_at);
-            completions.push((job.finish_time, job.block));
-        }
-        for (finish_time, block) in completions {
-            self.schedule_completion(node_index, finish_time, Input::ProofComputed(block));
-        }
-        for input in held_inputs {
+        let node_time = self.now + machine.clock_offset;
+        for mut input in std::mem::take(&mut machine.cold.held_inputs) {
+            if let Input::Message { received_at, .. } = &mut input {
+                *received_at = node_time;
+            }
             self.deliver_input(node_index, |_| input);
         }
     }
