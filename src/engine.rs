@@ -73,6 +73,7 @@ pub fn drive_live(
             server.set_progress(results.saved_slot, *findings);
             display.show_slot(slot, final_slot, &results)
         }
+        Notification::Waiting(cause) => display.show_wait(&cause),
         Notification::Warning(message) => display.print_line(&format!("warning: {message}")),
         Notification::Stopping => {
             display.clear();

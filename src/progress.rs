@@ -61,6 +61,12 @@ impl ProgressDisplay {
         }
     }
 
+    /// The next slot replaces it on a terminal.
+    pub fn show_wait(&self, cause: &str) {
+        let line = format!("the clock waits for {cause}");
+        if std::io::stderr().is_terminal() { self.bar.set_message(line) } else { self.print_line(&line) }
+    }
+
     pub fn clear(&self) {
         self.bar.finish_and_clear();
     }

@@ -9,6 +9,7 @@ use slotsim_live::{DeploymentChanges, lock_directory};
 use slotsim_results::{RunDirectory, RunState, Summary};
 use slotsim_virtual::EarlierResults;
 
+use super::run::TimeoutArguments;
 use crate::engine::{Engine, drive_live, drive_virtual, finish_run};
 
 #[derive(clap::Args)]
@@ -22,6 +23,8 @@ pub struct Arguments {
     /// Runs live even if the preflight estimates more cores than the host has
     #[arg(long)]
     allow_overload: bool,
+    #[command(flatten)]
+    timeouts: TimeoutArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -60,7 +63,17 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let ClusterArguments { hosts, launcher, no_launcher, first_port, host_directory, lost_hosts } = arguments.cluster;
     let launcher = (no_launcher || launcher.is_some()).then_some(launcher);
     let is_overload_allowed = arguments.allow_overload;
-    let changes = DeploymentChanges { hosts, first_port, launcher, host_directory, lost_hosts, is_overload_allowed };
+    let TimeoutArguments { failover_timeout, host_timeout } = arguments.timeouts;
+    let changes = DeploymentChanges {
+        hosts,
+        first_port,
+        launcher,
+        host_directory,
+        lost_hosts,
+        is_overload_allowed,
+        host_timeout,
+        failover_timeout,
+    };
     let engine = Engine::read_from(&directory)?;
     ensure!(engine == Engine::Live || !changes.has_host_options(), "the options for several hosts need a live run");
     let result = match engine {

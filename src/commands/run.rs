@@ -43,7 +43,25 @@ pub struct Arguments {
     #[arg(long)]
     allow_overload: bool,
     #[command(flatten)]
+    timeouts: TimeoutArguments,
+    #[command(flatten)]
     cluster: ClusterArguments,
+}
+
+#[derive(clap::Args)]
+pub struct TimeoutArguments {
+    /// How long a live node or host may not answer before it is replaced [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
+    pub failover_timeout: Option<Duration>,
+    /// How long a live run waits for a node, host or disk before it stops, to be resumed later [default: 2min]
+    #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
+    pub host_timeout: Option<Duration>,
+}
+
+fn parse_timeout(text: &str) -> Result<Duration> {
+    let timeout = humantime::parse_duration(text)?;
+    ensure!(timeout >= Duration::from_secs(1), "the timeout must be at least 1s");
+    Ok(timeout)
 }
 
 #[derive(clap::Args)]
@@ -62,14 +80,22 @@ struct ClusterArguments {
     /// run directory]
     #[arg(long, value_name = "DIR", requires = "launcher")]
     host_directory: Option<PathBuf>,
-    /// How long the check waits for a host that does not answer, before it counts its nodes as down. Nodes never wait
-    #[arg(long, value_name = "DURATION", default_value = "2min", value_parser = humantime::parse_duration)]
-    host_timeout: Duration,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { scenario: name, engine, output, slots, seed, threads, assignments, clock, allow_overload, cluster } =
-        arguments;
+    let Arguments {
+        scenario: name,
+        engine,
+        output,
+        slots,
+        seed,
+        threads,
+        assignments,
+        clock,
+        allow_overload,
+        timeouts,
+        cluster,
+    } = arguments;
     let overrides = Overrides { assignments, slots, seed };
     let scenario = Scenario::load(&name, &overrides, &slotsim_core::voting::list_rule_names())?;
     let create_directory = |description: String| -> Result<_> {
@@ -89,7 +115,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         return finish_run(&run.directory, result);
     }
 
-    let ClusterArguments { hosts, launcher, first_port, host_directory, host_timeout } = cluster;
+    let ClusterArguments { hosts, launcher, first_port, host_directory } = cluster;
     let clock = clock.unwrap_or_default();
     let deployment = Deployment {
         clock,
@@ -97,7 +123,8 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         launcher,
         first_port,
         host_directory,
-        host_timeout,
+        host_timeout: timeouts.host_timeout,
+        failover_timeout: timeouts.failover_timeout,
         is_overload_allowed: allow_overload,
     };
     let prepared = PreparedRun::new(scenario.clone(), deployment, output.as_deref().unwrap_or(Path::new("runs")))?;

@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use slotsim_clock::HOLD_TIMEOUT;
 use slotsim_results::{RowOutcome, SlotRow};
 
 use crate::cluster::{Workspace, assert_output, get_parent_pid, lock_machine};
 
-/// Longer than the clock waits for a node that does not answer.
-const STOP_DURATION: Duration = Duration::from_nanos(HOLD_TIMEOUT as u64 * 5 / 4);
+/// Much longer than the failover timeout that the tests set.
+const STOP_DURATION: Duration = Duration::from_millis(6250);
 
 fn list_outcomes(rows: &[SlotRow]) -> Vec<(RowOutcome, u32)> {
     rows.iter().map(|row| (row.outcome, row.timely_count)).collect()
@@ -56,13 +55,13 @@ fn node_that_is_stopped_from_outside_invalidates_the_timing_on_the_wall_clock() 
     kill(pid, Signal::SIGSTOP).unwrap();
     workspace.wait_for_saved_slot(0, 14);
     kill(pid, Signal::SIGCONT).unwrap();
-    assert_output(&run.wait_for_output(), 3, "stopped waiting for a node or a message");
+    assert_output(&run.wait_for_output(), 3, "node-stopped");
 }
 
 #[test]
 fn stopping_every_process_loses_no_slot() {
     let workspace = Workspace::new(12, "");
-    let run = workspace.spawn_run();
+    let run = workspace.spawn("run small.toml --output out --failover-timeout 3s --host-timeout 4s");
     workspace.wait_for_saved_slot(0, 2);
     let mut pids: Vec<i32> = workspace.read_endpoints().iter().map(|endpoint| endpoint.pid.unwrap()).collect();
     let agent_pid = get_parent_pid(pids[0]);
@@ -72,24 +71,6 @@ fn stopping_every_process_loses_no_slot() {
     pids.iter().rev().for_each(|&pid| kill(Pid::from_raw(pid), Signal::SIGCONT).unwrap());
     let rows = workspace.assert_promises_hold(&run.wait_for_output());
     assert_eq!(list_outcomes(&rows), [(RowOutcome::Proven, 7); 12]);
-}
-
-#[test]
-fn nodes_that_are_stopped_from_outside_are_released_once_and_invalidate_the_timing() {
-    let workspace = Workspace::new(40, "");
-    let run = workspace.spawn_run();
-    workspace.wait_for_saved_slot(0, 2);
-    let pids = [5, 6].map(|index| Pid::from_raw(workspace.read_pid(index).unwrap()));
-    pids.into_iter().for_each(|pid| kill(pid, Signal::SIGSTOP).unwrap());
-    let saved_slot = workspace.fetch_json(0, "/v1/status").unwrap()["saved_slot"].as_u64().unwrap();
-    workspace.wait_for_saved_slot(0, saved_slot + 4);
-    pids.into_iter().for_each(|pid| kill(pid, Signal::SIGCONT).unwrap());
-    assert_output(&run.wait_for_output(), 3, "stopped waiting for a node or a message");
-    let summary = workspace.open_run().read_summary().unwrap();
-    assert!(summary.complete && !summary.timing_valid);
-    // Every slot without the nodes counts, and none after their return.
-    assert!((3..38).contains(&summary.host_overloaded_slots.slot_count), "{:?}", summary.host_overloaded_slots);
-    assert_eq!(workspace.open_run().read_rows().unwrap()[39].timely_count, 7);
 }
 
 #[test]
@@ -109,7 +90,7 @@ fn injected_faults_and_resume_work_on_the_fast_clock() {
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
     let (summary, rows) = (workspace.open_run().read_summary().unwrap(), workspace.open_run().read_rows().unwrap());
-    assert!(summary.timing_valid && summary.clock.as_deref() == Some("fast"));
+    assert!(summary.host_overloaded_slots.slot_count == 0 && summary.clock.as_deref() == Some("fast"));
     assert!(summary.promises.iter().all(|(_, promise)| promise.violation_count == 0));
     // The crash lasts exactly two slots, although they take only milliseconds.
     let crash_rows = rows.iter().filter(|row| row.fault == "crash" && row.down_validator_count == 1);

@@ -174,10 +174,12 @@ impl Workspace {
         assert_promises_hold(&self.open_run(), output)
     }
 
-    /// The same for a run in which a host failed. Only the clock's forced releases may invalidate its timing.
+    /// The same for a run with an unplanned failure or a resume. Only the marked slots may invalidate its timing.
     #[track_caller]
     pub fn assert_promises_hold_after_outage(&self, output: &Output) -> Vec<SlotRow> {
-        assert_run_is_checked(&self.open_run(), output, |summary| summary.host_overloaded_slots.slot_count > 0)
+        assert_run_is_checked(&self.open_run(), output, |summary| {
+            summary.slots.marked_slots.slot_count > 0 && summary.host_overloaded_slots.slot_count == 0
+        })
     }
 }
 

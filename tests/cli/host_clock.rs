@@ -1,8 +1,9 @@
 //! The protocol clock over several hosts, all on loopback.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use nix::sys::signal::Signal;
-use nix::sys::stat::Mode;
-use nix::unistd::mkfifo;
 use slotsim_results::RowOutcome;
 
 use crate::cluster::{Workspace, assert_output, wait_until};
@@ -51,27 +52,21 @@ fn injected_fault_reaches_every_host_in_time_on_the_fast_clock() {
 }
 
 #[test]
-fn host_that_stops_answering_is_excluded_and_jumps_forward_when_it_continues() {
-    let (workspace, (options, _ports)) = (Workspace::new(40, ""), create_host_options());
+fn clock_waits_for_a_host_that_stops_answering() {
+    let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &options);
     workspace.wait_for_saved_slot(0, 2);
     hosts[4].send_signal(Signal::SIGSTOP);
-    workspace.wait_for_saved_slot(0, read_saved_slot(&workspace) + 8);
+    sleep(Duration::from_secs(7));
     hosts[4].send_signal(Signal::SIGCONT);
     let output = run.wait_for_output();
-    assert_output(&output, 3, "TIMING INVALID");
-    assert_eq!(workspace.assert_promises_hold_after_outage(&output)[39].timely_count, 7);
-}
-
-#[test]
-fn host_whose_disk_hangs_does_not_stop_the_clock_for_good() {
-    let (workspace, (options, _ports)) = (Workspace::new(100_000, ""), create_host_options());
-    let _processes = spawn_cluster(&workspace, &format!("{options} --clock fast"));
-    workspace.wait_for_saved_slot(0, 2);
-    // Opening a FIFO that has no reader blocks.
-    let path = workspace.get_path("disks/host-4/time-bound.json.tmp");
-    wait_until("the FIFO exists", || mkfifo(&path, Mode::S_IRWXU).is_ok());
-    workspace.wait_for_saved_slot(0, read_saved_slot(&workspace) + 12);
+    assert_output(&output, 0, "the clock waits for host 4 (127.0.0.5), which does not answer");
+    assert!(
+        workspace
+            .assert_promises_hold(&output)
+            .iter()
+            .all(|row| (row.outcome, row.timely_count) == (RowOutcome::Proven, 7))
+    );
 }
 
 #[test]

@@ -36,13 +36,13 @@ fn assert_interrupted_without_violation(workspace: &Workspace) {
 
 #[track_caller]
 fn assert_run_continues(workspace: &Workspace, output: &Output, records: &[Value]) {
-    let rows = workspace.assert_promises_hold(output);
+    let rows = workspace.assert_promises_hold_after_outage(output);
     for (record, row) in records.iter().zip(&rows) {
         assert_eq!(record["block_id"], serde_json::to_value(row.block_id).unwrap());
         assert_eq!(record["post_state"], serde_json::to_value(row.post_state).unwrap());
     }
     assert!(rows[records.len() + 2..].iter().any(|row| row.outcome == RowOutcome::Proven), "{}", get_text(output));
-    workspace.assert_promises_hold(&workspace.execute("check out"));
+    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
 }
 
 fn copy_directory(workspace: &Workspace, source: &str, destination: &str) {

@@ -42,15 +42,14 @@ pub fn kill_process(process: Process) {
 }
 
 #[test]
-fn hosts_finish_without_the_coordinator_and_without_one_host() {
+fn resumed_coordinator_finishes_without_a_lost_host() {
     let (workspace, (options, _ports)) = (Workspace::new(14, ""), create_host_options());
-    let (run, [hosts @ .., last_host]) = spawn_cluster(&workspace, &format!("{options} --host-timeout 5s"));
+    let (run, [hosts @ .., last_host]) = spawn_cluster(&workspace, &format!("{options} --failover-timeout 5s"));
     workspace.wait_for_saved_slot(0, 2);
     assert_output(&workspace.execute("host out/bundle.json --index 5"), 2, "the run has 5 hosts");
 
     // Host 4 has validator 4 alone.
     [run, last_host].into_iter().for_each(kill_process);
-    workspace.wait_for_saved_slot(0, 14);
     let output = workspace.execute("resume out");
     workspace.assert_promises_hold_after_outage(&output);
     assert!(get_text(&output).contains("host 4 (127.0.0.5) is lost"), "{}", get_text(&output));
@@ -84,7 +83,10 @@ fn assert_hosts_rejoin(clock: &str) {
     fs::remove_dir_all(workspace.get_path("disks/host-4")).unwrap();
 
     let _restarted_hosts = [3, 4].map(|index| spawn_host(&workspace, index));
-    workspace.wait_for_saved_slot(4, 6);
+    // The protocol clock waits for the coordinator.
+    if clock == "wall" {
+        workspace.wait_for_saved_slot(4, 6);
+    }
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     // The two hosts have validators 3 and 4, and builder 1.
     assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["caught_up_nodes"], 3);

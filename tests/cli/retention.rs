@@ -39,7 +39,7 @@ fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() 
     interrupt_run(&workspace, 44, Signal::SIGKILL);
     assert!(list_data_files(&workspace, "validator-0", "shards-0000000000").is_empty());
     delete_data_files(&workspace, "builder", 2, "snapshot");
-    let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+    let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     assert!(rows[56..].iter().any(|row| row.outcome == RowOutcome::Proven));
     workspace.assert_promises_hold(&workspace.execute("check out"));
     delete_data_files(&workspace, "validator", 7, "snapshot-shard");
@@ -63,7 +63,7 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
     fs::rename(&state_path, &hidden_path).unwrap();
     assert_output(&workspace.execute("resume out"), 2, "version 0.2.0 has deleted later payloads");
     fs::rename(&hidden_path, &state_path).unwrap();
-    let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+    let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     assert!(rows[32..].iter().any(|row| row.outcome == RowOutcome::Proven));
 }
 

@@ -1,21 +1,20 @@
 //! The protocol clock of the live engine: it waits for the slowest node, so that a run has the model's timings on any host.
 //!
-//! The processes of a host share one [`ClockTable`], which holds only timestamps and counts. Each node publishes, as a
-//! [`Participant`], the earliest timestamp that it has not finished. The [`Keeper`] takes their minimum, the
-//! *watermark*, and lets nodes handle inputs up to the *horizon*, which is at most one window later. A deadline waits
-//! for the *gate*: the time up to which no node can still send it a message. On several hosts an [`Exchange`] wraps
-//! each keeper. `docs/clock.md` is the manual.
+//! A host's [`Scheduler`] knows the earliest unfinished input of each of its nodes, and the messages that wait for them.
+//! The [`Minima`] of all hosts, which [`Rounds`] combines, give the clock's next position. A node whose input is due then
+//! gets a [`Grant`] to run. Other processes read the clock, and limit it, through the [`ClockTable`]. Only that table
+//! involves I/O. `docs/clock.md` is the manual.
 
-mod exchange;
-mod keeper;
-mod participant;
-mod remote_messages;
+mod minimum_tree;
+mod rounds;
+mod scheduler;
 mod table;
+mod window;
 
-pub use exchange::{ClockReport, Exchange};
-pub use keeper::{HOLD_TIMEOUT, Keeper, KeeperSettings};
-pub use participant::{Participant, Wait};
+pub use rounds::{RoundMessage, RoundResult, Rounds};
+pub use scheduler::{Grant, NodeTimes, Scheduler};
 pub use table::ClockTable;
+pub use window::{Minima, Window};
 
 use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};

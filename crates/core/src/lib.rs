@@ -17,7 +17,6 @@ pub mod testing;
 mod validator;
 pub mod voting;
 
-pub use aggregation::RelayRole;
 pub use protocol::Protocol;
 
 use slotsim_types::{Node, NodeId};

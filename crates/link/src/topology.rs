@@ -196,6 +196,17 @@ impl Topology {
         self.links.iter().map(get_latency).min().unwrap_or(LATENCY_FLOOR)
     }
 
+    /// Returns a part of the latency that belongs to `node`: no message takes less than the sum of its two nodes' parts.
+    pub fn get_lookahead(&self, node: NodeId) -> Nanos {
+        let own = self.get_link(node);
+        let get_latency =
+            |region| self.get_region_latency(own.region, region).min(self.get_region_latency(region, own.region));
+        let region_latency = (0..self.region_count).map(get_latency).min().unwrap_or(0);
+        let latency =
+            multiply_share(region_latency + 2 * own.access_latency, (1 << SHARE_FRACTION_BITS) - self.pair_spread);
+        (latency / 2 - 1).max(1) * self.tick
+    }
+
     /// Returns a positive lower bound on the latency of every message.
     pub fn get_min_latency(&self) -> Nanos {
         (0..self.region_count)

@@ -10,11 +10,11 @@ use slotsim_results::{
     RetrievalResult, RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Nanos, NodeId, Slot};
+use slotsim_types::{Backend, Config, Nanos, Slot};
 
 use crate::audit::{LocalStores, StoreAudit, Stores};
+use crate::injection::SharedPlan;
 use crate::layout::{Layout, iter_nodes};
-use crate::plan::Plan;
 use crate::probe::RetrievalProbe;
 use crate::remote::{Fleet, RemoteEvents};
 use crate::tail::{EventSource, LogTail};
@@ -33,7 +33,7 @@ pub struct StreamingCheck {
     faults: SharedFaultSchedule,
     recorder: Recorder,
     collector: Collector,
-    tail: Box<dyn EventSource>,
+    tail: Box<dyn EventSource + Send>,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
 }
@@ -62,7 +62,7 @@ impl StreamingCheck {
         let recorder =
             if is_resumed { Recorder::resume(directory, options) } else { Recorder::create(directory, options) }?;
         let watermark = recorder.get_watermark();
-        let (tail, stores): (Box<dyn EventSource>, Arc<dyn Stores>) = match fleet {
+        let (tail, stores): (Box<dyn EventSource + Send>, Arc<dyn Stores>) = match fleet {
             Some(fleet) => (Box::new(RemoteEvents::start(fleet.clone(), &config, watermark)?), fleet.clone()),
             None => (
                 Box::new(LogTail::open(&layout, &config, iter_nodes(&config), watermark)?),
@@ -95,7 +95,7 @@ impl StreamingCheck {
     }
 
     /// Prepares for running beside the nodes: audits on one thread, and samples payloads over HTTP.
-    pub fn start_following(&mut self, genesis: Arc<Genesis>, plan: Plan) {
+    pub fn start_following(&mut self, genesis: Arc<Genesis>, plan: Arc<SharedPlan>) {
         self.audit.stores.set_parallel(false);
         self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), self.audit.clone()));
     }
@@ -149,14 +149,9 @@ impl StreamingCheck {
         Ok(self.tail.get_latest_time().max(self.recorder.get_watermark()).max(0))
     }
 
-    /// Records that the wall clock ran without a node during the open slot, as the protocol clock does after a release.
-    pub fn record_stopped_node(&mut self) {
-        self.collector.record_measurement(self.recorder.get_watermark(), Measurement::ForcedRelease);
-    }
-
-    /// Records the end of nodes whose host could not record it.
-    pub fn record_nodes_down(&mut self, nodes: impl IntoIterator<Item = NodeId>, time: Nanos) {
-        nodes.into_iter().for_each(|node| self.collector.record_measurement(time, Measurement::NodeDown(node)));
+    /// Records what the coordinator has measured at `time`, or in the open slot if that is later.
+    pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
+        self.collector.record_measurement(time.max(self.recorder.get_watermark()), measurement);
     }
 
     pub fn finish(mut self, report: EngineReport) -> Result<Summary> {

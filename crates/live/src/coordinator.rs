@@ -1,11 +1,11 @@
 //! The coordinator: starts the hosts, chooses the start time, checks the run as it goes and ends it.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::thread::sleep;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_node::Genesis;
 use slotsim_results::{EngineReport, Summary};
@@ -14,25 +14,23 @@ use slotsim_types::{MILLISECOND, Nanos, SECOND};
 
 use crate::checking::StreamingCheck;
 use crate::figures::create_engine_report;
+use crate::following::SlotFollower;
 use crate::hosts::{Hosts, LocalHost};
 use crate::injection::{SharedPlan, serve_fault_changes};
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
 use crate::process::lower_thread_priority;
 use crate::remote::{ClusterHosts, Fleet, Launcher, serve_plan};
+use crate::stopwatch::Stopwatch;
+use crate::supervision::{ProtocolSupervisor, Reaction, Supervisor, WallSupervisor};
 use crate::{Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// The protocol clock may wait for the checker, which therefore looks at it more often.
-const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// The protocol clock runs at most this many slots beyond the start of the first unchecked slot, so that the audit
-/// reads the disks of that time.
-const MAX_UNCHECKED_SLOTS: u64 = 3;
+/// How long hosts get to stop their nodes, after a failure has ended the run.
+const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(12);
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
 const START_LEAD: Nanos = 200 * MILLISECOND;
 const START_LEAD_PER_NODE: Nanos = MILLISECOND;
-/// The least time between the end of a slot and its check, for the nodes' log entries to arrive.
-const MIN_CHECK_LAG: Nanos = 300 * MILLISECOND;
 /// Time for several hosts to fetch the start time.
 const REMOTE_START_LEAD: Nanos = SECOND;
 
@@ -52,28 +50,44 @@ pub struct Coordinator<'a> {
 struct ObservedHosts {
     hosts: Box<dyn Hosts>,
     states: Vec<HostState>,
+    /// The unplanned failure that has ended the run.
+    stop_cause: Option<String>,
+}
+
+impl ObservedHosts {
+    fn read_states(&mut self, on_notification: &mut dyn FnMut(Notification)) -> Result<()> {
+        let known_exit_counts: Vec<_> = self.states.iter().map(|state| state.unexpected_exits.len()).collect();
+        let warnings = self.hosts.read_states(&mut self.states)?;
+        let exits = self
+            .states
+            .iter()
+            .zip(known_exit_counts)
+            .flat_map(|(state, count)| state.unexpected_exits.iter().skip(count));
+        warnings
+            .into_iter()
+            .chain(exits.map(|exit| exit.description.clone()))
+            .map(Notification::Warning)
+            .for_each(on_notification);
+        Ok(())
+    }
 }
 
 impl Coordinator<'_> {
     /// Runs `plan` to its end. Without a `launcher`, the user starts the hosts that the plan names.
     pub fn run_plan(mut self, mut plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
-        if let Some(fleet) = self.fleet.as_ref().filter(|_| plan.clock != ClockMode::Wall) {
-            plan.clock_table = Some(fleet.clock_mirror.clone());
-            self.update_checker_limit(&plan);
+        if plan.clock != ClockMode::Wall {
+            let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
+            plan.clock_table_path = self.fleet.is_none().then(|| table.get_path());
+            plan.clock_table = Some(table);
         }
-        let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone())?;
+        let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone(), self.fleet.clone())?;
         let config = self.genesis.config.clone();
-        serve_fault_changes(
-            shared_plan.clone(),
-            self.scenario.clone(),
-            config,
-            self.faults.clone(),
-            self.fleet.clone(),
-        )?;
+        serve_fault_changes(shared_plan.clone(), self.scenario.clone(), config, self.faults.clone())?;
         // A power loss can leave a report empty.
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
-        let mut hosts = ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states };
+        let mut hosts =
+            ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states, stop_cause: None };
 
         let fleet = self.fleet.clone();
         let result = self.run_hosts(&shared_plan, &mut hosts).and_then(|has_ended| {
@@ -83,12 +97,13 @@ impl Coordinator<'_> {
             };
             let clock_seconds = hosts.states.iter().map(get_duration).max().unwrap_or(0) as f64 / SECOND as f64;
             let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
-            let report = create_engine_report(&self.genesis.config, &hosts.states);
+            let mut report = create_engine_report(&self.genesis.config, &hosts.states);
+            report.failures.extend(hosts.stop_cause.clone());
             let wall_seconds = if fleet.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
             let clock = Some(plan.clock.to_string());
             self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, clock, ..report })
         });
-        // After any other failure of the coordinator, the hosts continue without it.
+        // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
         if fleet.is_some_and(|fleet| result.is_ok() || is_start_failure || fleet.is_interrupted()) {
             shared_plan.update(|plan| {
@@ -101,21 +116,21 @@ impl Coordinator<'_> {
     }
 
     /// Returns true once the run has ended, and false if it was interrupted.
-    fn run_hosts(&mut self, shared_plan: &SharedPlan, hosts: &mut ObservedHosts) -> Result<bool> {
+    fn run_hosts(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
         let has_started =
             shared_plan.get_copy().genesis_unix_nanos.is_some() || self.start_clock(shared_plan, hosts)?;
         if !has_started && self.fleet.is_some() {
             return Ok(false);
         }
         lower_thread_priority();
-        let has_ended = has_started && self.follow_slots(&shared_plan.get_copy(), hosts)?;
+        let has_ended = has_started && self.follow_slots(shared_plan, hosts)?;
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
         shared_plan.update(|plan| {
             (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended);
             Ok(())
         })?;
-        self.wait_for_stop(hosts)?;
+        self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
         if has_ended || self.fleet.is_none() {
             self.check.drain_logs()?;
         }
@@ -128,11 +143,13 @@ impl Coordinator<'_> {
         launcher: Option<&Launcher>,
         states: &[HostState],
     ) -> Result<Box<dyn Hosts>> {
-        let Some(fleet) = self.fleet.clone() else { return Ok(Box::new(LocalHost::launch(&self.layout)?)) };
+        let Some(fleet) = self.fleet.clone() else {
+            return Ok(Box::new(LocalHost::launch(&self.layout, &shared_plan.get_copy())?));
+        };
         match serve_plan(fleet.clone(), shared_plan.clone()) {
             // A run may be resumed on another machine than the one that started it.
             Err(error) if shared_plan.get_copy().genesis_unix_nanos.is_some() => {
-                let message = format!("{error:#}; the hosts get no further faults, and stop by themselves");
+                let message = format!("{error:#}; a host that starts again needs another one to be running");
                 (self.options.on_notification)(Notification::Warning(message))
             }
             result => result.map_err(StartError::from)?,
@@ -147,14 +164,14 @@ impl Coordinator<'_> {
     /// Chooses the start time once every node listens. Returns false if the run was interrupted first.
     fn start_clock(&mut self, shared_plan: &SharedPlan, hosts: &mut ObservedHosts) -> Result<bool> {
         let mut plan = shared_plan.get_copy();
-        while !hosts.states.iter().all(|state| state.get_phase(&plan) == HostPhase::Listening) {
+        while !plan.iter_remaining_hosts().all(|index| hosts.states[index].get_phase(&plan) == HostPhase::Listening) {
             if self.is_interrupted() {
                 return Ok(false);
             }
             hosts.hosts.advance_start(shared_plan)?;
             plan = shared_plan.get_copy();
             sleep(POLL_INTERVAL);
-            self.read_host_states(hosts)?;
+            hosts.read_states(self.options.on_notification)?;
         }
         let config = &self.genesis.config;
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.
@@ -163,95 +180,84 @@ impl Coordinator<'_> {
             None if self.fleet.is_some() => -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
             None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
         };
-        let path = hosts.states[0].clock_table_path.as_deref().filter(|_| self.fleet.is_none());
-        let table = path.map(ClockTable::open).transpose().context("cannot open the protocol clock")?.map(Arc::new);
-        table.iter().for_each(|table| table.set_checker_limit(table.get_time()));
-        shared_plan.update(|plan| {
-            plan.clock_table = table.or(plan.clock_table.take());
-            plan.start_clock(&self.layout, start_time)
-        })?;
+        shared_plan.update(|plan| plan.start_clock(&self.layout, start_time))?;
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
         (self.options.on_notification)(Notification::Listening { node_count, duration });
         Ok(true)
     }
 
-    /// Checks each slot after its end. Returns true once the run has ended, and false if it was interrupted.
-    fn follow_slots(&mut self, plan: &Plan, hosts: &mut ObservedHosts) -> Result<bool> {
-        let config = self.genesis.config.clone();
-        let (final_slot, end_time) =
-            (plan.get_final_slot(&config, &self.scenario), plan.get_end_time(&config, &self.scenario));
-        // Just after the observation deadline the check competes with neither proofs nor votes.
-        let quiet_offset = config.timing.observation_deadline + config.timing.slot_duration / 20;
-        let lag = quiet_offset.max(MIN_CHECK_LAG);
-        if plan.get_time() < Some(end_time) {
-            self.check.start_following(self.genesis.clone(), plan.clone());
+    /// Supervises the hosts while another thread checks the slots. Returns true once the run has ended, and false if it
+    /// was interrupted.
+    fn follow_slots(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
+        let (config, plan, interrupt) = (&self.genesis.config, shared_plan.get_copy(), &**self.options.interrupt);
+        let mut supervisor: Box<dyn Supervisor> = match plan.clock {
+            ClockMode::Wall => Box::new(WallSupervisor::new(config.clone(), plan.get_host_count())),
+            _ => Box::new(ProtocolSupervisor::new(config.clone(), self.faults.clone(), plan.get_host_count())),
+        };
+        if plan.get_time() < Some(plan.get_end_time(config, &self.scenario)) {
+            self.check.start_following(self.genesis.clone(), shared_plan.clone());
         }
-        while !self.is_interrupted() {
-            let slot = self.check.get_open_slot();
-            let slot_end = config.get_slot_start(slot + 1);
-            self.update_checker_limit(plan);
-            if let Some(table) = plan.clock_table.as_ref().filter(|_| self.fleet.is_none()) {
-                // The clock stops with the agent.
-                if table.get_watermark() < slot_end && !hosts.hosts.have_stopped()? {
-                    sleep(CLOCK_POLL_INTERVAL);
-                    continue;
+        let ((measurement_sender, measurements), (notifications, progress)) = (mpsc::channel(), mpsc::channel());
+        let (stop_time, fleet, attempt) = (&AtomicI64::new(Nanos::MAX), self.fleet.clone(), plan.attempt);
+        let (check, scenario, notify) = (&mut self.check, &self.scenario, &mut *self.options.on_notification);
+        let follower =
+            SlotFollower { check, config, scenario, plan, fleet, interrupt, stop_time, measurements, notifications };
+        let stop_follower = || {
+            stop_time.store(Nanos::MIN, Ordering::Relaxed);
+            self.fleet.iter().for_each(|fleet| fleet.abandon_waits());
+        };
+        thread::scope(|scope| {
+            let thread = scope.spawn(|| {
+                lower_thread_priority();
+                follower.follow_slots()
+            });
+            let mut supervise_hosts = || -> Result<()> {
+                while !thread.is_finished() && hosts.stop_cause.is_none() {
+                    let have_stopped = hosts.hosts.have_stopped()?;
+                    hosts.read_states(notify)?;
+                    if have_stopped {
+                        stop_time
+                            .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);
+                    }
+                    hosts.stop_cause = hosts
+                        .states
+                        .iter()
+                        .filter(|state| state.attempt == attempt)
+                        .find_map(|state| state.stop_cause.clone());
+                    for reaction in supervisor.supervise_hosts(&*hosts.hosts, &hosts.states, shared_plan)? {
+                        match reaction {
+                            Reaction::Notify(notification) => notify(notification),
+                            Reaction::Record(time, measurement) => _ = measurement_sender.send((time, measurement)),
+                            Reaction::Stop(cause) => hosts.stop_cause = Some(cause),
+                        }
+                    }
+                    sleep(POLL_INTERVAL);
+                    progress.try_iter().for_each(&mut *notify);
                 }
-            } else if plan.clock == ClockMode::Wall && plan.get_time() < Some(slot_end + lag) {
-                sleep(POLL_INTERVAL);
-                continue;
+                Ok(())
+            };
+            let result = supervise_hosts();
+            if !thread.is_finished() {
+                stop_follower();
             }
-            self.read_host_states(hosts)?;
-            if self.fleet.as_ref().is_some_and(|fleet| fleet.is_unreachable()) {
-                return Ok(false);
-            }
-            if !self.check.has_entries_until(slot_end + MIN_CHECK_LAG) {
-                sleep(POLL_INTERVAL);
-                continue;
-            }
-            if hosts.hosts.have_stopped()? && hosts.states.iter().all(|state| state.time < slot_end) {
-                return Ok(false);
-            }
-            if hosts.states.iter().any(|state| state.has_stopped_node) {
-                self.check.record_stopped_node();
-            }
-            self.check.check_open_slot()?;
-            let results = self.check.get_progress();
-            let has_ended = slot_end >= end_time || (slot >= final_slot && results.is_settled);
-            let findings = Box::new(self.check.get_findings());
-            (self.options.on_notification)(Notification::Progress { slot, final_slot, results, findings });
-            if has_ended {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+            hosts
+                .stop_cause
+                .iter()
+                .for_each(|cause| notify(Notification::Warning(format!("the run stops, because {cause}"))));
+            let has_ended = thread.join().expect("the checker does not panic");
+            progress.try_iter().for_each(notify);
+            result.and(has_ended)
+        })
     }
 
-    /// Lets the protocol clock run [`MAX_UNCHECKED_SLOTS`] beyond the start of the open slot.
-    fn update_checker_limit(&self, plan: &Plan) {
-        let time = self.genesis.config.get_slot_start(self.check.get_open_slot() + MAX_UNCHECKED_SLOTS);
-        match (&plan.clock_table, &self.fleet) {
-            (Some(_), Some(fleet)) => fleet.checker_limit.lock().time = time + MIN_CHECK_LAG,
-            (Some(table), None) => table.set_checker_limit(time),
-            (None, _) => {}
-        }
-    }
-
-    fn read_host_states(&mut self, ObservedHosts { hosts, states }: &mut ObservedHosts) -> Result<()> {
-        let known_exit_counts: Vec<_> = states.iter().map(|state| state.unexpected_exits.len()).collect();
-        let warnings = hosts.read_states(states)?;
-        let exits =
-            states.iter().zip(known_exit_counts).flat_map(|(state, count)| state.unexpected_exits.iter().skip(count));
-        for message in warnings.into_iter().chain(exits.map(|exit| exit.description.clone())) {
-            (self.options.on_notification)(Notification::Warning(message));
-        }
-        Ok(())
-    }
-
-    fn wait_for_stop(&mut self, hosts: &mut ObservedHosts) -> Result<()> {
+    fn wait_for_stop(&mut self, hosts: &mut ObservedHosts, host_timeout: Duration) -> Result<()> {
+        let timeout = if hosts.stop_cause.is_some() { FAILED_STOP_TIMEOUT } else { host_timeout + FAILED_STOP_TIMEOUT };
+        let mut stopwatch = Stopwatch::start();
         while !hosts.hosts.have_stopped()? {
+            ensure!(stopwatch.read_time() < timeout, "a host has not stopped its nodes within {timeout:?}");
             sleep(POLL_INTERVAL);
-            self.read_host_states(hosts)?;
+            hosts.read_states(self.options.on_notification)?;
         }
-        self.read_host_states(hosts)
+        hosts.read_states(self.options.on_notification)
     }
 }

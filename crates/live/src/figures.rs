@@ -1,5 +1,7 @@
 //! Turns the hosts' reports into the figures of `summary.json`.
 
+use std::collections::BTreeMap;
+
 use serde_json::json;
 use slotsim_results::EngineReport;
 use slotsim_types::{Config, MILLISECOND, Nanos};
@@ -49,11 +51,19 @@ pub fn create_engine_report(config: &Config, hosts: &[HostState]) -> EngineRepor
         ("host_clocks", hosts.iter().map(|host| json!(host.clock.and_then(describe_clock))).collect()),
         ("unexpected_exits", exits().map(|exit| json!(exit.description)).collect()),
     ];
+    let mut counter_figures = BTreeMap::<_, f64>::new();
+    for host in hosts.iter().filter(|host| host.measured_duration > 0) {
+        for (name, &count) in &host.counters {
+            let maximum = counter_figures.entry(format!("max_host_{name}_per_slot")).or_default();
+            *maximum = maximum.max(count as f64 * config.timing.slot_duration as f64 / host.measured_duration as f64);
+        }
+    }
+    let counter_figures = counter_figures.into_iter().map(|(name, value)| (name, json!(value)));
     EngineReport {
         cpu_seconds_per_slot: per_slot.node_seconds + per_slot.supervisor_seconds,
         modelled: ["network links", "proofs"].map(String::from).into(),
         failures: exits().filter(|exit| exit.is_failure).map(|exit| exit.description.clone()).collect(),
-        figures: figures.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
+        figures: figures.into_iter().map(|(name, value)| (name.to_owned(), value)).chain(counter_figures).collect(),
         ..EngineReport::default()
     }
 }

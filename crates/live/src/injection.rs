@@ -9,6 +9,7 @@ use slotsim_types::{Config, MILLISECOND, Nanos};
 
 use crate::fault_socket::{send_request, serve_requests};
 use crate::layout::Layout;
+use crate::membership::Membership;
 use crate::plan::Plan;
 use crate::remote::Fleet;
 
@@ -21,16 +22,26 @@ const REMOTE_DELIVERY_TIME: Nanos = 800 * MILLISECOND;
 pub struct SharedPlan {
     layout: Layout,
     plan: Mutex<Plan>,
+    /// Gets each change, and passes it on to several hosts.
+    fleet: Option<Arc<Fleet>>,
 }
 
 impl SharedPlan {
-    pub fn create(layout: Layout, plan: Plan) -> Result<Arc<SharedPlan>> {
+    pub fn create(layout: Layout, plan: Plan, fleet: Option<Arc<Fleet>>) -> Result<Arc<SharedPlan>> {
         plan.write(&layout)?;
-        Ok(Arc::new(SharedPlan { layout, plan: Mutex::new(plan) }))
+        fleet.iter().for_each(|fleet| fleet.set_plan(&plan));
+        Ok(Arc::new(SharedPlan { layout, plan: Mutex::new(plan), fleet }))
     }
 
     pub fn get_copy(&self) -> Plan {
         self.plan.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn adopt_membership(&self, membership: Membership) -> Result<()> {
+        self.update(|plan| {
+            plan.membership = membership;
+            Ok(())
+        })
     }
 
     /// Applies `change` and writes the file. An error leaves the plan unchanged.
@@ -40,6 +51,7 @@ impl SharedPlan {
         let result = change(&mut changed_plan)?;
         changed_plan.revision += 1;
         changed_plan.write(&self.layout)?;
+        self.fleet.iter().for_each(|fleet| fleet.set_plan(&changed_plan));
         *plan = changed_plan;
         Ok(result)
     }
@@ -51,29 +63,27 @@ pub fn serve_fault_changes(
     scenario: Scenario,
     config: Arc<Config>,
     faults: SharedFaultSchedule,
-    fleet: Option<Arc<Fleet>>,
 ) -> Result<()> {
     serve_requests(&plan.layout.get_control_directory(), move |change: FaultChange| {
         let Plan { clock_table, fault_commands, .. } = plan.get_copy();
-        let set_command_count = |count| match &fleet {
-            Some(fleet) => fleet.checker_limit.lock().fault_command_count = count,
-            None => clock_table.iter().for_each(|table| table.set_added_command_count(count)),
+        // Returns the time up to which the clock may run before every host has `count` commands.
+        let set_command_count = |count| match &plan.fleet {
+            Some(fleet) => fleet.set_fault_command_count(count),
+            None => clock_table.as_ref().map_or(0, |table| table.set_added_command_count(count)),
         };
-        set_command_count(fault_commands.len() + 1);
+        let limit = set_command_count(fault_commands.len() + 1);
         let result = plan.update(|plan| {
             let now =
                 plan.get_time().filter(|_| !plan.is_stop_requested).context("the cluster is starting or stopping")?;
             // Builders read the faults of a slot when they bid for it.
             let delivery_time = if plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
-            // Until they have the command, several hosts run on to the checker's limit.
-            let limit = fleet.as_ref().map_or(0, |fleet| fleet.checker_limit.lock().time);
             let time = ((now + delivery_time).max(limit) + config.timing.bid_cutoff).max(config.timing.slot_duration);
             let command = FaultCommand { time, change };
             plan.fault_commands.push(command.clone());
             plan.create_fault_schedule(&scenario)?;
             Ok(command)
         });
-        let command = result.inspect_err(|_| set_command_count(fault_commands.len()))?;
+        let command = result.inspect_err(|_| _ = set_command_count(fault_commands.len()))?;
         faults.apply_command(&command)?;
         Ok(format!("accepted; the schedule changes during slot {}", config.get_slot_at(command.time)))
     })

@@ -99,6 +99,7 @@ impl Layout {
             genesis_cache: None,
             clock_table: None,
             audited_slot_file: Some(self.get_audited_slot_path()),
+            api_address: None,
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),
             event_log: directory.join("events.log"),

@@ -6,7 +6,7 @@
 //!      '------------------------------ event logs, stores -------------------------------'
 //! ```
 //!
-//! Neither part is on the slot path, and neither gives a node protocol data. `docs/live-engine.md` is the manual.
+//! No protocol message passes the coordinator. `docs/live-engine.md` is the manual.
 
 #[macro_use]
 extern crate slotsim_console;
@@ -17,11 +17,13 @@ mod checking;
 mod coordinator;
 mod fault_socket;
 mod figures;
+mod following;
 mod host;
 mod hosts;
 mod injection;
 mod job_control;
 mod layout;
+mod membership;
 mod migration;
 mod plan;
 mod preflight;
@@ -32,6 +34,8 @@ mod remote;
 mod resources;
 mod resume;
 mod setup;
+mod stopwatch;
+mod supervision;
 mod tail;
 
 use std::path::{Path, PathBuf};
@@ -63,6 +67,9 @@ pub use slotsim_clock::ClockMode;
 /// The engine's name in `manifest.json`.
 pub const ENGINE_NAME: &str = "live";
 
+pub const DEFAULT_HOST_TIMEOUT: Duration = Duration::from_secs(120);
+pub const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// What the coordinator tells its caller during a run.
 #[derive(Clone, Debug)]
 pub enum Notification {
@@ -81,6 +88,8 @@ pub enum Notification {
         results: Progress,
         findings: Box<Findings>,
     },
+    /// The protocol clock stands still, and waits for this.
+    Waiting(String),
     Warning(String),
     Stopping,
 }
@@ -113,8 +122,10 @@ pub struct Deployment {
     pub launcher: Option<String>,
     /// Where the hosts that `launcher` starts keep their data. The default is in the run directory.
     pub host_directory: Option<PathBuf>,
-    /// How long the check waits for a host that does not answer.
-    pub host_timeout: Duration,
+    /// How long the run waits for anything that does not answer. The default is [`DEFAULT_HOST_TIMEOUT`].
+    pub host_timeout: Option<Duration>,
+    /// How long a node or host may not answer before it is replaced. The default is [`DEFAULT_FAILOVER_TIMEOUT`].
+    pub failover_timeout: Option<Duration>,
     /// Whether to run on the wall clock with fewer cores than the preflight's estimate.
     pub is_overload_allowed: bool,
 }
@@ -188,8 +199,10 @@ impl PreparedRun {
     /// Runs to the end, and writes the results into `directory`, which was created with [`ENGINE_NAME`].
     pub fn run(self, directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
-        let Deployment { clock, hosts, launcher, host_directory, host_timeout, is_overload_allowed, .. } = deployment;
-        let plan = Plan { clock, hosts, is_overload_allowed, host_timeout, ..Plan::default() };
+        let Deployment { clock, hosts, launcher, host_directory, is_overload_allowed, .. } = deployment;
+        let host_timeout = deployment.host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT);
+        let failover_timeout = deployment.failover_timeout.unwrap_or(DEFAULT_FAILOVER_TIMEOUT);
+        let plan = Plan { clock, hosts, is_overload_allowed, host_timeout, failover_timeout, ..Plan::default() };
         let layout = Layout::new(directory.get_path())?;
         let launcher = launcher.map(|command| Launcher { command, host_directory });
         match &local {
@@ -203,7 +216,7 @@ impl PreparedRun {
         write_node_files(&layout, &genesis, own_nodes)?;
         let mut fleet = None;
         if let Some(cluster) = cluster {
-            fleet = Some(Fleet::new(cluster.clone(), host_timeout, options.interrupt.clone())?);
+            fleet = Some(Fleet::new(cluster.clone(), &plan, &genesis.config, options.interrupt.clone())?);
             Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets }.write_file(&layout)?;
             let launcher = launcher.as_ref().map(|launcher| launcher.command.clone());
             (options.on_notification)(Notification::StartingHosts { launcher });

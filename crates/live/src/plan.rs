@@ -1,5 +1,6 @@
 //! The files through which the coordinator and the hosts communicate. None is on the slot path.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
 use slotsim_types::{Config, Nanos, NodeId, SECOND, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_json};
+use crate::membership::{Acceptance, Membership};
 use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
 
@@ -45,18 +47,28 @@ pub struct Plan {
     /// The protocol clock, in the processes of a host. The coordinator of several hosts has a mirror of their clocks.
     #[serde(skip)]
     pub clock_table: Option<Arc<ClockTable>>,
+    /// On one machine: where the agent opens the coordinator's table, which outlives it.
+    #[serde(default)]
+    pub clock_table_path: Option<PathBuf>,
+    #[serde(default)]
+    pub membership: Membership,
     pub is_stop_requested: bool,
     /// The stop was requested before the end of the run.
     #[serde(default)]
     pub is_interrupted: bool,
     /// The check has ended, so the hosts may stop serving their events and stores.
     pub is_released: bool,
-    /// How long the check waits for a host that does not answer.
+    /// These two are those of [`crate::Deployment`].
     pub host_timeout: Duration,
+    #[serde(default)]
+    pub failover_timeout: Duration,
     pub is_overload_allowed: bool,
     /// The time for which earlier attempts ran the slot clock.
     pub previous_wall_seconds: f64,
 }
+
+/// The attempt, the epoch and the revision.
+pub type PlanVersion = (u32, u64, u64);
 
 /// Returns the clock of a run of version 0.2.0 or earlier.
 fn get_unrecorded_clock() -> ClockMode {
@@ -103,8 +115,22 @@ impl Plan {
     }
 
     /// Returns a key by which the newer of two copies is the greater.
-    pub fn get_version(&self) -> (u32, u64) {
-        (self.attempt, self.revision)
+    pub fn get_version(&self) -> PlanVersion {
+        (self.attempt, self.membership.epoch, self.revision)
+    }
+
+    /// Updates a host's copy from `source`, unless that is older or is a second proposal for the same epoch.
+    pub fn adopt_plan(&mut self, source: Plan) {
+        let (own, other) = (&self.membership, &source.membership);
+        if source.attempt > self.attempt {
+            // The run was resumed without this host.
+            self.release_hosts();
+        } else if source.get_version() > self.get_version()
+            && (other.epoch > own.epoch || other.proposal_id == own.proposal_id)
+        {
+            *self =
+                Plan { genesis_unix_nanos: self.genesis_unix_nanos, clock_table: self.clock_table.take(), ..source };
+        }
     }
 
     /// Returns whether the slot clock has started in this attempt or an earlier one.
@@ -140,9 +166,23 @@ impl Plan {
         self.hosts.len().max(1)
     }
 
-    /// Returns the nodes of a host. They are assigned in turn, so that each host has its share of both roles.
+    /// Iterates over the indices of the hosts whose nodes have not moved away.
+    pub fn iter_remaining_hosts(&self) -> impl Iterator<Item = usize> {
+        (0..self.get_host_count()).filter(|index| !self.membership.lost_hosts.contains_key(index))
+    }
+
+    pub fn get_host_name(&self, host_index: usize) -> String {
+        self.hosts.get(host_index).map_or("this machine".into(), |name| format!("host {host_index} ({name})"))
+    }
+
+    /// Returns the index of each node's host.
+    pub fn list_node_hosts(&self, config: &Config) -> Vec<usize> {
+        self.membership.list_node_hosts(config.get_node_count(), self.get_host_count())
+    }
+
     pub fn list_host_nodes(&self, config: &Config, host_index: usize) -> Vec<NodeId> {
-        iter_nodes(config).skip(host_index).step_by(self.get_host_count()).collect()
+        let node_hosts = self.list_node_hosts(config);
+        iter_nodes(config).filter(|node| node_hosts[node.as_usize()] == host_index).collect()
     }
 
     /// Returns the slot at whose start the clock of this attempt begins. It follows every slot that a node has seen.
@@ -198,12 +238,13 @@ pub enum HostPhase {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnexpectedExit {
     pub description: String,
-    /// False if SIGKILL or SIGTERM ended the node, which is a crash that the promises must tolerate.
+    /// Whether it makes the run incomplete, as a panic does.
     pub is_failure: bool,
 }
 
 /// `hosts/<index>/state.json`: what a host reports, about once a second. Totals cover every attempt.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct HostState {
     pub attempt: u32,
     pub phase: HostPhase,
@@ -215,14 +256,23 @@ pub struct HostState {
     pub cpu_time: CpuTime,
     pub measured_duration: Nanos,
     /// The same interval on the wall clock.
-    #[serde(default)]
     pub measured_wall_duration: Nanos,
-    /// On the wall clock: a node is stopped, and no `pause` fault explains it.
-    #[serde(default)]
-    pub has_stopped_node: bool,
-    /// Where other processes of the machine can open the protocol clock of this attempt.
-    #[serde(default)]
-    pub clock_table_path: Option<PathBuf>,
+    /// What the switch has counted in that interval, by name.
+    pub counters: BTreeMap<String, u64>,
+    /// A random number that tells the host's processes apart, and the number of reports of that process.
+    pub process_id: u64,
+    pub report_count: u64,
+    pub acceptance: Option<Acceptance>,
+    /// What on this host holds the protocol clock.
+    pub wait_cause: Option<String>,
+    /// Why the run must stop.
+    pub stop_cause: Option<String>,
+    /// The hosts from which this one hears nothing.
+    pub silent_peers: Vec<usize>,
+    /// The nodes that have lost data, and have not been ready since.
+    pub unrepaired_nodes: BTreeSet<NodeId>,
+    /// On the wall clock: the nodes that are stopped without a `pause` fault.
+    pub stopped_nodes: Vec<NodeId>,
     /// The longest delay between the scheduled time of a crash or pause and its signal.
     pub max_signal_delay: Nanos,
     pub max_validator_memory_bytes: u64,

@@ -9,7 +9,7 @@ use slotsim_results::{Audit, Measurement, RetrievalResult};
 use slotsim_types::{Backend, Nanos, NodeId, PayloadId, Slot, derive_index};
 
 use crate::audit::StoreAudit;
-use crate::plan::Plan;
+use crate::injection::SharedPlan;
 
 /// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
@@ -30,14 +30,19 @@ const UNPROMISED_ERRORS: [&str; 3] = ["not_saved", "not_ready", "payload_expired
 pub struct RetrievalProbe {
     /// A request is the highest saved slot and a number that is unique to it.
     clients: Vec<SyncSender<(Slot, u64)>>,
-    plan: Plan,
+    plan: Arc<SharedPlan>,
     request_count: u64,
     receiver: Receiver<(Nanos, Measurement)>,
     results: Vec<(Nanos, Measurement)>,
 }
 
 impl RetrievalProbe {
-    pub fn start(genesis: Arc<Genesis>, plan: Plan, backend: Arc<dyn Backend>, audit: StoreAudit) -> RetrievalProbe {
+    pub fn start(
+        genesis: Arc<Genesis>,
+        plan: Arc<SharedPlan>,
+        backend: Arc<dyn Backend>,
+        audit: StoreAudit,
+    ) -> RetrievalProbe {
         let (result_sender, receiver) = mpsc::channel();
         let slot_duration = Duration::from_nanos(genesis.config.timing.slot_duration as u64);
         let timeout = MIN_REQUEST_TIMEOUT.max(REQUEST_TIMEOUT_SLOTS * slot_duration);
@@ -65,7 +70,7 @@ impl RetrievalProbe {
 
     /// Returns the time on the run's clock.
     pub fn get_time(&self) -> Option<Nanos> {
-        self.plan.get_time()
+        self.plan.get_copy().get_time()
     }
 
     /// Starts the retrieval of a payload at or below `saved_slot`, unless every client is busy.
@@ -83,7 +88,7 @@ impl RetrievalProbe {
 
 struct Client {
     genesis: Arc<Genesis>,
-    plan: Plan,
+    plan: Arc<SharedPlan>,
     backend: Arc<dyn Backend>,
     audit: StoreAudit,
     agent: ureq::Agent,
@@ -102,11 +107,13 @@ impl Client {
         let proven = blocks.windows(2).find(|pair| pair[1].parent_proof.is_some() && pair[0].slot <= saved_slot)?;
         let payload = proven[0].get_payload_id();
 
-        let url = format!("http://{}/v1/slots/{}/payload", self.genesis.addresses[node.as_usize()].api, payload.slot);
+        let plan = self.plan.get_copy();
+        let address = plan.membership.list_api_addresses(&self.genesis.addresses)[node.as_usize()];
+        let url = format!("http://{address}/v1/slots/{}/payload", payload.slot);
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
-        let requested_at = self.plan.get_time()?;
-        let response = fetch_url(&self.agent, &url, size_limit, self.timeout, || self.plan.get_time());
-        let ended_at = self.plan.get_time()?;
+        let requested_at = plan.get_time()?;
+        let response = fetch_url(&self.agent, &url, size_limit, self.timeout, || plan.get_time());
+        let ended_at = plan.get_time()?;
         let result = match response {
             Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
             Ok((true, _)) | Err(ureq::Error::BodyExceedsLimit(_)) => RetrievalResult::Wrong,

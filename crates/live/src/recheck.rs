@@ -1,5 +1,6 @@
 //! `slotsim check` on the live engine.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -17,15 +18,18 @@ pub fn check(directory: &RunDirectory) -> Result<Summary> {
     let layout = Layout::new(directory.get_path())?;
     let genesis = Genesis::read_file(&layout.get_genesis_path())?;
     ensure!(*genesis.config == directory.read_config()?, "genesis.json and evidence.bin are of different runs");
-    let layouts: Result<Vec<_>, String> = match Plan::read(&layout).map_or(0, |plan| plan.hosts.len()) {
+    let plan = Plan::read(&layout).unwrap_or_default();
+    let layouts: Result<Vec<_>, String> = match plan.hosts.len() {
         0 => Ok(vec![layout.clone()]),
-        host_count => {
-            let hosts = (0..host_count).map(|index| find_host_layout(&layout, &genesis, index));
+        _ => {
+            let hosts = plan.iter_remaining_hosts().map(|index| find_host_layout(&layout, &genesis, index));
             hosts.collect::<Result<Vec<_>>>()?.into_iter().collect()
         }
     };
     let mut audit = layouts.map(|layouts| {
-        let stores = LocalStores::open(&genesis.config, |node| &layouts[node.as_usize() % layouts.len()]);
+        let layouts: BTreeMap<_, _> = plan.iter_remaining_hosts().zip(layouts).collect();
+        let node_hosts = plan.list_node_hosts(&genesis.config);
+        let stores = LocalStores::open(&genesis.config, |node| &layouts[&node_hosts[node.as_usize()]]);
         StoreAudit::new(&genesis.config, Arc::new(stores))
     });
     let stores = audit.as_mut().map(|audit| audit as &mut dyn Audit).map_err(|cause| cause.clone());

@@ -2,24 +2,27 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation};
-use slotsim_results::{RunDirectory, Summary};
+use slotsim_results::{FailureKind, Measurement, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::SECOND;
 
 use crate::checking::StreamingCheck;
 use crate::coordinator::Coordinator;
-use crate::host::{reset_endpoints, write_endpoints};
+use crate::host::{read_time_bound, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes, sync_path};
 use crate::migration::restore_builder_states;
-use crate::plan::{HostState, Plan, Restart};
+use crate::plan::{HostPhase, HostState, Plan, Restart};
 use crate::remote::{Bundle, Fleet, Launcher, find_running_plan, release_hosts};
 use crate::setup::{parse_scenario, reserve_loopback_ports};
-use crate::{Deployment, Notification, PreparedRun, RunOptions, StartError, check_local_host};
+use crate::{
+    DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
+    check_local_host,
+};
 
 /// What differs from the previous attempt when the nodes start again. The default changes nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -32,12 +35,26 @@ pub struct DeploymentChanges {
     /// The indices of the hosts that may start without their data.
     pub lost_hosts: Vec<usize>,
     pub is_overload_allowed: bool,
+    pub host_timeout: Option<Duration>,
+    pub failover_timeout: Option<Duration>,
 }
 
 impl DeploymentChanges {
+    fn update_plan(&self, plan: &mut Plan) {
+        // The plan of an earlier version may have no timeout.
+        let select_timeout = |change: Option<_>, stored: Duration, default| {
+            change.unwrap_or(if stored.is_zero() { default } else { stored })
+        };
+        plan.host_timeout = select_timeout(self.host_timeout, plan.host_timeout, DEFAULT_HOST_TIMEOUT);
+        plan.failover_timeout = select_timeout(self.failover_timeout, plan.failover_timeout, DEFAULT_FAILOVER_TIMEOUT);
+        plan.is_overload_allowed |= self.is_overload_allowed;
+    }
+
     /// Returns whether any change applies only to a run over several hosts.
     pub fn has_host_options(&self) -> bool {
-        *self != DeploymentChanges { is_overload_allowed: self.is_overload_allowed, ..DeploymentChanges::default() }
+        let DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, .. } = *self;
+        *self
+            != DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, ..DeploymentChanges::default() }
     }
 }
 
@@ -63,7 +80,7 @@ pub fn resume(directory: &RunDirectory, changes: DeploymentChanges, options: Run
         return PreparedRun::new(scenario, deployment, layout.get_root())?.run(directory, options);
     }
     let (mut plan, genesis) = (Plan::read(&layout)?, Genesis::read_file(&layout.get_genesis_path())?);
-    plan.is_overload_allowed |= changes.is_overload_allowed;
+    changes.update_plan(&mut plan);
     let scenario = parse_scenario(&genesis.scenario)?;
     let run = InterruptedRun { directory, layout, scenario, genesis, plan, options, started_at };
     if run.plan.hosts.is_empty() { run.resume_locally() } else { run.resume_on_hosts(&changes) }
@@ -98,11 +115,23 @@ impl InterruptedRun<'_, '_> {
         // Even if nothing shows that the nodes started, a power loss may have erased the evidence, so this is a restart.
         self.plan.begin_attempt();
         let state = HostState::read(&self.layout, 0)?;
-        let time = self.plan.set_interruption_time(check.drain_logs()?.max(state.time));
+        let time = check.drain_logs()?.max(state.time);
+        let bound = if state.phase == HostPhase::Stopped { time } else { read_time_bound(&self.layout)? };
+        self.plan.set_interruption_time(time.max(bound));
         if self.plan.clock != ClockMode::Wall {
             self.plan.previous_wall_seconds = state.measured_wall_duration as f64 / SECOND as f64;
         }
-        check.record_nodes_down(iter_nodes(&config), time);
+        for node in iter_nodes(&config) {
+            let failure = Measurement::UnplannedFailure {
+                kind: FailureKind::Resume,
+                node: Some(node),
+                host: None,
+                wall_time_lost: 0,
+            };
+            [Measurement::NodeDown(node), failure]
+                .into_iter()
+                .for_each(|measurement| check.record_measurement(time, measurement));
+        }
         let (start_slot, root) = (self.plan.get_start_slot(&config), self.layout.get_root());
         check_local_host(&self.scenario, self.plan.clock, start_slot, root, self.plan.is_overload_allowed)
             .map_err(StartError::from)?;
@@ -116,6 +145,7 @@ impl InterruptedRun<'_, '_> {
             // The run directory may be a copy that is older than the hosts' plan.
             if running_plan.get_version() > self.plan.get_version() {
                 self.plan = running_plan;
+                changes.update_plan(&mut self.plan);
                 self.plan.write_clock(&self.layout)?;
             }
             // Before the start time is chosen, the hosts of the previous launcher may not all have started.
@@ -124,7 +154,8 @@ impl InterruptedRun<'_, '_> {
                 if changes.has_host_options() {
                     self.warn("the run's hosts are still running, so the options that start them are ignored");
                 }
-                let fleet = Fleet::new(bundle.cluster, self.plan.host_timeout, self.options.interrupt.clone())?;
+                let fleet =
+                    Fleet::new(bundle.cluster, &self.plan, &self.genesis.config, self.options.interrupt.clone())?;
                 let (faults, check) = self.open_check(Some(&fleet))?;
                 return self.run_plan(faults, check, Some(fleet), None);
             }
@@ -135,7 +166,8 @@ impl InterruptedRun<'_, '_> {
         let has_started = self.plan.has_started();
         self.plan.begin_attempt();
         self.relocate_hosts(&mut bundle, changes).map_err(StartError::from)?;
-        let fleet = Fleet::new(bundle.cluster.clone(), self.plan.host_timeout, self.options.interrupt.clone())?;
+        let fleet =
+            Fleet::new(bundle.cluster.clone(), &self.plan, &self.genesis.config, self.options.interrupt.clone())?;
         let (faults, check) = self.open_check(Some(&fleet))?;
         self.plan.restart = has_started.then(|| Restart {
             watermark: self.genesis.config.get_slot_start(check.get_open_slot()),

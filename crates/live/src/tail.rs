@@ -94,6 +94,14 @@ impl LogTail {
         Ok(LogTail { logs, latest_time: Nanos::MIN })
     }
 
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.logs.iter().map(|log| log.node)
+    }
+
+    pub fn add_logs(&mut self, other: LogTail) {
+        self.logs.extend(other.logs);
+    }
+
     /// Passes every entry before `watermark` to `consume_entry`. Returns whether any log holds a later entry.
     pub fn consume_until(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> Result<bool> {
         for log in &mut self.logs {

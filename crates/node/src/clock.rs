@@ -26,13 +26,6 @@ impl Clock {
         }
     }
 
-    pub fn get_forced_release_count(&self) -> u64 {
-        match self {
-            Clock::Wall => 0,
-            Clock::Protocol(table) => table.get_forced_release_count(),
-        }
-    }
-
     /// Returns the wall time since the clock reached `slot`; `None` if that was too long ago.
     pub fn measure_wall_time_since(&self, config: &Config, slot: Slot) -> Option<Nanos> {
         match self {

@@ -1,6 +1,7 @@
 //! What a node process derives from the scenario: its node, the topology, and the faults that it applies to itself.
 
 use anyhow::Result;
+use slotsim_backend::{FSYNC_DURATION, scale_duration};
 use slotsim_core::{Protocol, voting::list_rule_names};
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_scenario::{
@@ -83,6 +84,11 @@ impl Environment {
 
     pub fn is_disk_full(&mut self, time: Nanos) -> bool {
         self.get_local_faults(time).is_disk_full
+    }
+
+    /// Returns the modelled duration of an fsync that starts at `time`.
+    pub fn get_fsync_duration(&mut self, time: Nanos) -> Nanos {
+        scale_duration(FSYNC_DURATION, self.work_time_factor) + self.get_flush_delay(time)
     }
 
     pub fn get_flush_delay(&mut self, time: Nanos) -> Nanos {

@@ -1,21 +1,17 @@
 //! How a supervisor starts and controls a node process.
 //!
-//! 1. It runs the node with [`NodeArguments`] and a pipe as standard input.
+//! 1. It runs the node with [`NodeArguments`] and a pipe as standard input. On the protocol clock that is the socket to the
+//!    host's switch, which carries the commands too.
 //! 2. The node opens its disk and sockets, then prints [`READY_PREFIX`] and its id as one line to standard output, with
 //!    one `write` call, so that all nodes can share one pipe. It prints nothing else there.
 //! 3. The supervisor sends [`Command::Start`]. It may do so before the node is ready.
 //! 4. The node exits with status 0 at the end of its standard input, and otherwise as [`NodeError`] describes.
 
-use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::FaultCommand;
-use std::{ffi::OsString, io, path::PathBuf};
+use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 pub const READY_PREFIX: &str = "ready ";
-
-/// The keeper wakes a node that has `--clock-table` with this signal, which needs no descriptor for each node. Any other
-/// process ignores it.
-pub const WAKE_SIGNAL: Signal = Signal::SIGURG;
 
 /// The exit status after a failed write or flush (R4).
 pub const DISK_FAILURE_EXIT_STATUS: u8 = 4;
@@ -38,6 +34,9 @@ pub struct NodeArguments {
     /// The file with the last slot that the checker has audited. Expired shards of later slots are kept
     #[arg(long, hide = true)]
     pub audited_slot_file: Option<PathBuf>,
+    /// Where to serve the HTTP API, if the node has moved from its host in the genesis file
+    #[arg(long, hide = true)]
+    pub api_address: Option<SocketAddr>,
     /// The node's secret file
     #[arg(long)]
     pub secrets: PathBuf,
@@ -65,7 +64,8 @@ impl NodeArguments {
             ("--audited-slot-file", &self.audited_slot_file),
         ];
         let paths = optional_paths.into_iter().filter_map(|(name, path)| Some((name, path.clone()?.into())));
-        options.into_iter().chain(paths).flat_map(|(name, value)| [name.into(), value]).collect()
+        let address = self.api_address.map(|address| ("--api-address", address.to_string().into()));
+        options.into_iter().chain(paths).chain(address).flat_map(|(name, value)| [name.into(), value]).collect()
     }
 }
 

@@ -2,10 +2,10 @@
 //!
 //! [`launch`] describes how a supervisor starts and controls it, and `docs/live-node.md` how it works.
 
-mod background;
 mod clock;
-mod control;
+mod disk;
 mod driver;
+mod encoding;
 mod environment;
 mod event_log;
 mod event_loop;
@@ -18,17 +18,15 @@ pub mod launch;
 mod network;
 mod ports;
 mod process;
+mod protocol_loop;
+mod prover;
 mod queue;
-mod readiness;
-mod scheduling;
 mod sys;
-mod transport;
-mod waiting;
-mod workers;
+mod wall;
 
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use genesis_cache::DecodedGenesis;
-pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX, WAKE_SIGNAL};
+pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX};
 pub use ports::{NodeAddress, PortReservation};
 pub use process::{BUFFERED_PAYLOAD_COUNT, run_node};

@@ -1,28 +1,50 @@
-//! The link model applied to real sockets.
+//! The link model of one live node.
 //!
 //! A sender runs its uplink, stamps the modelled arrival in the frame and sends it at once. The recipient holds the
 //! message until that arrival, runs its downlink, and delivers at the result. On the wall clock a
 //! later actual receipt delays that; the protocol clock waits for the receipt instead.
 
-use crate::clock::{self, Clock};
-use crate::transport::{Envelope, Received, Stamp, Transport};
+use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_api::ApiHandle;
-use slotsim_clock::Participant;
 use slotsim_link::{Downlink, DropCause, FairQueue, NetworkConditions, Topology, Uplink};
 use slotsim_results::Measurement;
 use slotsim_types::{Config, Message, Nanos, NodeId, SECOND, Slot};
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-/// Received bytes that may wait for their modelled arrival. Further messages are dropped.
+/// Received bytes that may wait for their modelled arrival on the wall clock. Further messages are dropped.
 const MAX_HELD_BYTES: usize = 256 << 20;
 
 /// A message whose modelled arrival is further than this from its receipt is dropped.
 const MAX_HOLD_TIME: u64 = 3600 * SECOND as u64;
 
+/// What the link model and the measurements attach to a message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// The modelled arrival at the recipient's downlink, as time since genesis.
+    pub arrival: Nanos,
+    /// The delay that hosts added to this message and to those that caused it.
+    pub host_delay: Nanos,
+}
+
+/// A message that has passed the modelled uplink.
+pub struct Outgoing {
+    pub to: NodeId,
+    pub stamp: Stamp,
+    pub message: Message,
+}
+
+/// An authenticated message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    pub from: NodeId,
+    pub stamp: Stamp,
+    pub message: Message,
+}
+
 /// A message that the host has received, on its way to the modelled downlink.
 pub struct InFlight {
     pub envelope: Envelope,
-    pub receipt_time: Nanos,
+    receipt_time: Nanos,
     wire_size: usize,
     held_size: usize,
 }
@@ -36,11 +58,10 @@ pub struct Delivery {
     pub host_delay: Nanos,
 }
 
-/// One node's sockets and modelled link.
+/// One node's modelled link.
 pub struct Network {
-    pub transport: Transport,
-    /// `None` on the wall clock.
-    participant: Option<Participant>,
+    /// What the event loop has yet to send.
+    pub outbox: Vec<Outgoing>,
     config: Arc<Config>,
     topology: Arc<Topology>,
     api: Arc<ApiHandle>,
@@ -56,19 +77,10 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(
-        mut transport: Transport,
-        participant: Option<Participant>,
-        config: Arc<Config>,
-        topology: Arc<Topology>,
-        node: NodeId,
-        api: Arc<ApiHandle>,
-    ) -> Network {
-        participant.iter().for_each(|participant| transport.share_pacing(participant.get_table().clone()));
+    pub fn new(config: Arc<Config>, topology: Arc<Topology>, node: NodeId, api: Arc<ApiHandle>) -> Network {
         let (uplink, downlink) = (Uplink::new(node), Downlink::new(node));
         Network {
-            transport,
-            participant,
+            outbox: Vec::new(),
             config,
             topology,
             api,
@@ -83,14 +95,13 @@ impl Network {
         }
     }
 
-    /// Passes `message` through the uplink at `departure`, and queues it in the transport unless it is dropped.
+    /// Passes `message` through the uplink at `departure`, and adds it to the outbox unless it is dropped.
     pub fn queue_message(
         &mut self,
         conditions: &NetworkConditions,
         (to, message): (NodeId, Message),
         departure: Nanos,
         host_delay: Nanos,
-        now: Nanos,
     ) {
         let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
         self.sent_byte_count += wire_size as u64;
@@ -102,59 +113,15 @@ impl Network {
         if arrival == Err(DropCause::QueueFull) {
             *self.queue_drop_counts.entry(message.get_retrieval_slot()).or_default() += 1;
         }
-        let Ok(arrival) = arrival else {
-            counters.dropped_messages.inc_by(1);
-            return;
-        };
-        // On the protocol clock the recipient sleeps until the arrival, so its datagram buffer could overflow.
-        let participant = self.participant.as_ref();
-        let reserve_space = |byte_count, capacity| {
-            participant.is_none_or(|participant| participant.reserve_datagram_space(to, byte_count, capacity))
-        };
-        // A frame to another host contains the number of its announcement, so that cannot wait until it is queued.
-        let remote = participant.filter(|participant| participant.get_table().find_remote_host(to).is_some());
-        let sequence = remote.map_or(0, |participant| participant.announce_message(to, arrival));
-        if !self.transport.queue_message((to, message), Stamp { arrival, host_delay, sequence }, now, reserve_space) {
-            counters.dropped_messages.inc_by(1);
-        } else if let Some(participant) = participant.filter(|_| remote.is_none()) {
-            participant.announce_message(to, arrival);
+        match arrival {
+            Ok(arrival) => self.outbox.push(Outgoing { to, stamp: Stamp { arrival, host_delay }, message }),
+            Err(_) => _ = counters.dropped_messages.inc_by(1),
         }
     }
 
-    /// Closes the connections to hosts that have restarted or were cut off. Panics on the wall clock.
-    pub fn close_stale_connections(&mut self) {
-        let hosts = self.get_participant_mut().take_reconnected_hosts();
-        if !hosts.is_empty() {
-            let host_count = self.get_participant().get_table().get_host_count();
-            self.transport.close_connections(|peer| hosts.contains(&(peer.as_usize() % host_count)));
-        }
-    }
-
-    /// Panics on the wall clock, like the next method.
-    pub fn get_participant(&self) -> &Participant {
-        self.participant.as_ref().expect("the node is on the protocol clock")
-    }
-
-    pub fn get_participant_mut(&mut self) -> &mut Participant {
-        self.participant.as_mut().expect("the node is on the protocol clock")
-    }
-
-    /// Must follow each read of the sockets. On the protocol clock it removes copies from `received`, and queues the
-    /// datagrams again that another host may have lost.
-    pub fn record_receipts(&mut self, received: &mut Vec<Received>) {
-        let Some(participant) = &mut self.participant else { return };
-        received.retain(|Received { envelope, .. }| participant.record_receipt(envelope.from, envelope.stamp.sequence));
-        participant.finish_receipts();
-        let should_resend = participant.take_resend_request();
-        self.transport.update_retained_datagrams(participant.get_table().get_watermark(), should_resend);
-    }
-
-    /// Counts a message toward [`MAX_HELD_BYTES`] until it leaves the downlink, or drops it.
-    pub fn hold_message(&mut self, received: Received, clock: &Clock) -> Option<InFlight> {
-        let held_size = received.get_held_size(&self.config);
-        let Received { envelope, unix_time, .. } = received;
+    /// Counts `held_size` toward [`MAX_HELD_BYTES`] until the message leaves the downlink, or drops the message.
+    pub fn hold_message(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> Option<InFlight> {
         let wire_size = envelope.message.get_wire_size(&self.config);
-        let receipt_time = clock.select_time(envelope.stamp.arrival, || clock::convert_from_unix(unix_time));
         if self.held_bytes + held_size > MAX_HELD_BYTES || envelope.stamp.arrival.abs_diff(receipt_time) > MAX_HOLD_TIME
         {
             self.api.get_counters().dropped_messages.inc_by(1);

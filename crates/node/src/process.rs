@@ -2,23 +2,19 @@
 
 use crate::driver::Driver;
 use crate::event_loop::{EventLoop, LoopExit};
-use crate::scheduling;
+use crate::protocol_loop::ProtocolLoop;
 use crate::sys::{self, Notifier};
-use crate::{
-    Command, DecodedGenesis, EventLogWriter, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, WAKE_SIGNAL,
-};
+use crate::{Command, DecodedGenesis, EventLogWriter, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets};
 use crate::{
     clock::{self, Clock},
-    control::ControlPipe,
     environment::Environment,
     network::Network,
-    transport::Transport,
+    wall::WallLoop,
 };
-use anyhow::{Context, Result, anyhow};
-use nix::sys::signal::SigSet;
+use anyhow::{Context, Result, anyhow, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
-use slotsim_clock::{ClockTable, Participant};
+use slotsim_clock::ClockTable;
 use slotsim_results::Measurement;
 use slotsim_store::{Reader, Store};
 use slotsim_types::{Availability, Backend, Config, Input, Nanos, NodeId, Slot, Status};
@@ -46,14 +42,11 @@ pub struct Process {
     pub api: Arc<ApiHandle>,
     pub client_inputs: mpsc::Receiver<Input>,
     pub notifier: Arc<Notifier>,
-    pub control: ControlPipe,
     pub log: EventLogWriter,
 }
 
 /// Runs a node in this process until its standard input ends. [`crate::launch`] describes the sequence.
 pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
-    // Later threads inherit the mask, so the signal stays pending until the event loop reads it.
-    SigSet::from(WAKE_SIGNAL).thread_block().context("cannot block the wake signal")?;
     let clock = match &arguments.clock_table {
         Some(path) => Clock::Protocol(Arc::new(
             ClockTable::open(path).with_context(|| format!("cannot open {}", path.display()))?,
@@ -70,11 +63,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     if id.as_usize() >= config.get_node_count() {
         return Err(anyhow!("--id is {id}, but the run has {} nodes", config.get_node_count()).into());
     }
-    let address = genesis.addresses[id.as_usize()];
-    let priority_thread = match clock {
-        Clock::Wall => scheduling::configure_scheduling(&genesis, id)?,
-        Clock::Protocol(_) => Default::default(),
-    };
+    let api_address = arguments.api_address.unwrap_or(genesis.addresses[id.as_usize()].api);
     if config.availability == Availability::Full || !config.is_validator(id) {
         sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     }
@@ -83,30 +72,31 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
             .map_err(|error| NodeError::Disk(error.into()))
     };
     // The listener is first: it fails if this node is already running, before its files are touched.
-    let listener = TcpListener::bind(address.api).with_context(|| format!("cannot listen on {}", address.api))?;
+    let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
     let (mut store, mut recovered) = open_store()?;
-    let mut process = Process::create(arguments, genesis, listener, store.get_reader(), &clock)?;
+    let secrets = Secrets::read_file(&arguments.secrets)?;
+    let mut event_loop: Box<dyn EventLoop> = match clock {
+        Clock::Wall => Box::new(WallLoop::bind(&config, id, &genesis.addresses, secrets.transport_key)?),
+        Clock::Protocol(_) => Box::new(ProtocolLoop::new(&config)),
+    };
+    let mut process = Process::create(arguments, (genesis, secrets), listener, store.get_reader(), &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
-    let Some(mut is_restart) = process.wait_for_start()? else { return Ok(()) };
+    let Some(mut is_restart) = process.wait_for_start(&mut *event_loop)? else { return Ok(()) };
 
     loop {
         let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
-        let mut driver = Driver::new(&mut process, clock.clone(), store, &priority_thread)?;
-        driver.start_node(stored_state)?;
-        let exit = EventLoop::new(&mut driver)?.run(&priority_thread);
+        let mut driver = Driver::new(&mut process, clock.clone(), store);
+        let exit = event_loop.run_node(&mut driver, stored_state);
         if !matches!(exit, Ok(LoopExit::ChainDamaged)) {
             // Events of the last batch remain after an error, and that error matters more than one from here.
-            // Its messages follow, because the protocol clock waits for them.
-            if driver.process.log.write_frames().is_ok() {
-                driver.process.network.transport.send_queued_messages(driver.now);
-            }
+            let _ = driver.process.log.write_frames();
             return exit.map(drop);
         }
         eprintln!("node {id}: the stored chain is corrupt; restarting from its intact part");
         driver.process.api.publish_status(Status::default(), Slot::GENESIS);
         driver.log_measurement(Measurement::NodeDown(id));
         driver.log_measurement(Measurement::DiskLost(id));
-        driver.stop();
+        drop(driver);
         process.network.reset_held_bytes();
         (store, recovered) = open_store()?;
         is_restart = true;
@@ -116,26 +106,15 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
 impl Process {
     fn create(
         arguments: &NodeArguments,
-        genesis: DecodedGenesis,
+        (genesis, secrets): (DecodedGenesis, Secrets),
         listener: TcpListener,
         reader: Reader,
         clock: &Clock,
     ) -> Result<Process> {
         let (id, config) = (NodeId(arguments.id), genesis.config);
-        let secrets = Secrets::read_file(&arguments.secrets)?;
         let backend: Arc<dyn Backend> =
             Arc::new(RealBackend::from_key_table(config.clone(), genesis.keys.clone(), [(id, secrets.signing_keys)])?);
         let environment = Environment::new(&genesis.scenario, config.clone(), &*backend, id)?;
-
-        let addresses: Vec<_> = genesis.addresses.iter().map(|address| address.peer).collect();
-        let peer_address = addresses[id.as_usize()];
-        let transport = Transport::bind(&config, id, addresses, secrets.transport_key)
-            .with_context(|| format!("cannot listen on {peer_address}"))?;
-
-        let participant = match clock {
-            Clock::Wall => None,
-            Clock::Protocol(table) => Some(Participant::new(table.clone(), id)),
-        };
 
         let notifier = Arc::new(Notifier::new()?);
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
@@ -155,8 +134,7 @@ impl Process {
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
-            network: Network::new(transport, participant, config.clone(), environment.get_topology(), id, api.clone()),
-            control: ControlPipe::open()?,
+            network: Network::new(config.clone(), environment.get_topology(), id, api.clone()),
             log: EventLogWriter::open(&arguments.event_log)?,
             id,
             config,
@@ -168,19 +146,25 @@ impl Process {
         })
     }
 
-    /// Returns whether this is a restart, or `None` if the control pipe ends first.
-    fn wait_for_start(&mut self) -> Result<Option<bool>> {
-        while let Some(command) = self.control.read_command()? {
-            match command {
-                Command::Start { genesis_unix_nanos, is_restart } => {
-                    clock::set_genesis(genesis_unix_nanos);
-                    return Ok(Some(is_restart));
-                }
-                Command::CorrectClock { .. } => {}
-                Command::SetFaults { commands } => self.environment.apply_fault_commands(&commands)?,
+    /// Returns whether this is a restart, or `None` if standard input ends first.
+    fn wait_for_start(&mut self, event_loop: &mut dyn EventLoop) -> Result<Option<bool>> {
+        while let Some(command) = event_loop.read_command()? {
+            if let Command::Start { genesis_unix_nanos, is_restart } = command {
+                clock::set_genesis(genesis_unix_nanos);
+                return Ok(Some(is_restart));
             }
+            self.apply_command(command)?;
         }
         Ok(None)
+    }
+
+    pub fn apply_command(&mut self, command: Command) -> Result<()> {
+        match command {
+            Command::Start { .. } => bail!("received a second Start command"),
+            Command::CorrectClock { genesis_unix_nanos } => clock::set_genesis(genesis_unix_nanos),
+            Command::SetFaults { commands } => self.environment.apply_fault_commands(&commands)?,
+        }
+        Ok(())
     }
 
     pub fn get_bulk_slack(&self) -> Nanos {

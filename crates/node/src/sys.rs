@@ -5,7 +5,7 @@ use socket2::SockAddr;
 use std::fs::File;
 use std::io::{self, IoSlice, Read, Write};
 use std::mem::{MaybeUninit, zeroed};
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
 use std::{array, ptr};
@@ -52,16 +52,20 @@ pub fn prefault_heap(byte_count: usize) {
     std::hint::black_box(vec![vec![1u8; BLOCK_BYTES]; byte_count.div_ceil(BLOCK_BYTES)]);
 }
 
-/// Raises the nice value of the calling thread, and of the threads that it creates later, by `increment`.
-pub fn lower_priority(increment: i32) {
-    // SAFETY: `nice` takes no pointer. It cannot fail for a positive increment.
-    unsafe { libc::nice(increment) };
+/// Keeps the calling thread from preempting the one that wakes it, which is a worker of the switch. Its share of the
+/// cores stays the same.
+pub fn use_batch_scheduling() {
+    set_scheduling_policy(libc::SCHED_BATCH);
+}
+
+fn set_scheduling_policy(policy: libc::c_int) {
+    // SAFETY: the pointer comes from a reference. Neither policy that is used needs privileges.
+    unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
 }
 
 /// Lets any normal thread preempt this one, and the threads that it starts afterwards.
 pub fn use_idle_scheduling() {
-    // SAFETY: the pointer comes from a reference. Any thread may lower its own policy to `SCHED_IDLE`.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
+    set_scheduling_policy(libc::SCHED_IDLE);
     // That policy also implies the idle I/O class, in which an fsync waits for seconds behind any other program's I/O.
     const IOPRIO_WHO_PROCESS: libc::c_int = 1;
     const DEFAULT_BEST_EFFORT_PRIORITY: libc::c_int = 2 << 13 | 4;
@@ -151,9 +155,9 @@ impl Notifier {
     }
 }
 
-impl AsRawFd for Notifier {
-    fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+impl AsFd for Notifier {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 

@@ -89,6 +89,7 @@ impl Cluster {
             genesis_cache: None,
             clock_table: None,
             audited_slot_file: None,
+            api_address: None,
             secrets,
             data_directory,
             event_log,

@@ -16,6 +16,11 @@ pub trait Node: Send {
 
     fn get_status(&self) -> Status;
 
+    /// Returns a payload that the node has in memory, with which it would answer [`Input::PayloadRequested`] at once.
+    fn find_payload(&self, _id: &PayloadId) -> Option<Payload> {
+        None
+    }
+
     /// Returns a builder's state after its latest executed saved slot.
     fn get_saved_state(&self) -> Option<Snapshot> {
         None

@@ -6,31 +6,6 @@ use std::{cmp::Reverse, sync::Arc};
 /// The least number of members among which the first relay rotates.
 const MIN_PREFERRED_COUNT: usize = 3;
 
-/// How much the other members of its group depend on a validator while nothing fails.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RelayRole {
-    /// Relays every proof, and takes its turn with the other announcements.
-    ProofRelay,
-    /// Takes its turn.
-    Rotating,
-    /// Relays only after others have failed.
-    Spare,
-}
-
-impl RelayRole {
-    pub fn compute(config: &Config, validator: NodeId) -> RelayRole {
-        let groups = Groups::new(config);
-        let group = groups.get_group(validator);
-        if group.get_proof_relay() == validator {
-            RelayRole::ProofRelay
-        } else if group.members[..group.preferred_count].contains(&validator) {
-            RelayRole::Rotating
-        } else {
-            RelayRole::Spare
-        }
-    }
-}
-
 pub struct Group {
     /// Fastest uplink first.
     pub members: Vec<NodeId>,

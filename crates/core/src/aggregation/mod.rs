@@ -13,7 +13,7 @@ mod tally;
 pub use batcher::Batcher;
 pub use broadcast::{Broadcast, RELAY_GROWTH_FACTOR};
 pub use collector::Collector;
-pub use groups::{Groups, RelayRole};
+pub use groups::Groups;
 
 use slotsim_types::{Announcement, Slot, Statement, StatementKind};
 

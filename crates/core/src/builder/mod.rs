@@ -11,7 +11,8 @@ use crate::Protocol;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use slotsim_types::{
-    Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, ReadPurpose, ReadResult, Snapshot, Status, Timer,
+    Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose, ReadResult,
+    Snapshot, Status, Timer,
 };
 use std::sync::Arc;
 
@@ -140,6 +141,10 @@ impl Node for Builder {
             input => follower.handle_input(context, input),
         }
         self.advance(context);
+    }
+
+    fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
+        self.follower.payloads.get_payload(id)
     }
 
     fn get_status(&self) -> Status {

@@ -16,7 +16,8 @@ use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
 use crate::{Protocol, proofs};
 use slotsim_types::{
-    Announcement, Context, Input, Message, Nanos, Node, NodeId, PrefetchStage, Slot, Status, Timer, prefetch_value,
+    Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, Slot, Status, Timer,
+    prefetch_value,
 };
 use std::sync::Arc;
 
@@ -248,6 +249,10 @@ impl Node for Validator {
                 self.custody.prefetch_buffers();
             }
         }
+    }
+
+    fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
+        self.follower.payloads.get_payload(id)
     }
 
     fn get_status(&self) -> Status {

@@ -10,8 +10,8 @@ use payload_release::PayloadRelease;
 use proof_release::ProofRelease;
 use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
 use slotsim_types::{
-    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, PayloadId, Proof, Slot, Snapshot,
-    Status, Timer,
+    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof, Slot,
+    Snapshot, Status, Timer,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -168,6 +168,10 @@ impl Node for BuilderWrapper {
             block.payload_release.iter_mut().for_each(|release| release.send_chunks(context, &mut *self.honest_node));
             block.proof_release.iter_mut().for_each(ProofRelease::end_first_broadcast);
         }
+    }
+
+    fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
+        self.honest_node.find_payload(id)
     }
 
     fn get_status(&self) -> Status {

@@ -10,7 +10,7 @@ use equivocation::Equivocation;
 use false_sync::FalseSync;
 use proof_assembly::{ProofAssembly, is_proof_part};
 use slotsim_scenario::{SharedFaultSchedule, ValidatorFaults};
-use slotsim_types::{BlockRef, Context, Input, Message, Nanos, Node, Status, Timer};
+use slotsim_types::{BlockRef, Context, Input, Message, Nanos, Node, Payload, PayloadId, Status, Timer};
 use std::ops::Range;
 
 pub struct ValidatorWrapper {
@@ -94,6 +94,10 @@ impl Node for ValidatorWrapper {
         } else {
             self.handle_input_with_faults(context, input)
         }
+    }
+
+    fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
+        self.honest_node.find_payload(id)
     }
 
     fn get_status(&self) -> Status {

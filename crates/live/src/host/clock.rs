@@ -1,114 +1,93 @@
-//! A host's protocol clock: its table, the processes that it wakes, and the keeper's thread.
+//! A host's protocol clock: its table, its switch and its connections to the other hosts.
 
-use std::io;
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::Duration;
 
-use nix::sys::signal::kill;
-use nix::unistd::Pid;
-use slotsim_clock::{ClockMode, ClockTable, Keeper, KeeperSettings, get_monotonic_time};
-use slotsim_node::WAKE_SIGNAL;
+use anyhow::Result;
+use bytes::Bytes;
+use slotsim_channel::{Mesh, Peer};
+use slotsim_clock::{ClockMode, ClockTable, Window};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
+use slotsim_types::{Config, Nanos};
 
 use super::agent::AgentEvent;
+use crate::layout::iter_nodes;
+use crate::membership::Membership;
 use crate::plan::Plan;
+use crate::remote::ClusterSettings;
 
-/// The window and the step of the horizon are the slot length divided by these (`journal/protocol-clock.md`).
-const WINDOW_DIVISOR: Nanos = 300;
-const STEP_DIVISOR: Nanos = 600;
+/// The window's tolerance is the smaller of the mean round trip and the slot length, each divided by its value here
+/// (`journal/switch.md`).
+const ROUND_TRIP_DIVISOR: Nanos = 5;
+const SLOT_DIVISOR: Nanos = 400;
 
+#[derive(Clone)]
 pub struct ProtocolClock {
     pub table: Arc<ClockTable>,
-    pub settings: KeeperSettings,
-    /// Set when the clock starts, for the keeper of one of several hosts.
-    pub start_signal: OnceLock<()>,
-    /// By node; 0 for one without a process on this host.
-    pids: Vec<AtomicI32>,
-    has_peers: bool,
-    is_stopped: AtomicBool,
+    pub switch: Arc<Switch>,
+    /// `None` in a run on one machine.
+    pub mesh: Option<(Arc<Mesh>, ClusterSettings)>,
+}
+
+struct MeshSender(Arc<Mesh>);
+
+impl RemoteHosts for MeshSender {
+    fn send_frame(&self, host_index: usize, parts: Vec<Bytes>) {
+        self.0.send_frame(host_index, parts);
+    }
+}
+
+fn create_window(config: &Config, scenario: &Scenario) -> Window {
+    let topology = scenario.get_topology();
+    let tolerance =
+        (topology.estimate_round_trip_time() / ROUND_TRIP_DIVISOR).min(config.timing.slot_duration / SLOT_DIVISOR);
+    Window::new(tolerance, iter_nodes(config).map(|node| topology.get_lookahead(node)).collect())
 }
 
 impl ProtocolClock {
-    /// Returns a clock that stands at the start of this attempt or at a later `min_time`; `None` for a run on the wall clock.
-    pub fn create(
-        config: &Config,
-        scenario: &Scenario,
-        plan: &Plan,
-        host_index: usize,
-        min_time: Nanos,
-    ) -> io::Result<Option<Arc<Self>>> {
+    /// Returns `None` for a run on the wall clock.
+    pub fn start(
+        (config, scenario, plan): (&Config, &Scenario, &Plan),
+        (host_index, process_id): (usize, u64),
+        cluster: Option<&ClusterSettings>,
+        events: Sender<AgentEvent>,
+    ) -> Result<Option<ProtocolClock>> {
         if plan.clock == ClockMode::Wall {
             return Ok(None);
         }
-        let slot_duration = config.timing.slot_duration;
-        let settings = KeeperSettings {
-            slot_duration,
-            window: slot_duration / WINDOW_DIVISOR,
-            step: slot_duration / STEP_DIVISOR,
-            lookahead: scenario.get_topology().get_min_latency(),
+        let table = Arc::new(plan.clock_table_path.as_deref().map_or_else(ClockTable::create, ClockTable::open)?);
+        let settings = SwitchSettings {
+            window: Arc::new(create_window(config, scenario)),
+            slot_duration: config.timing.slot_duration,
             is_paced: plan.clock == ClockMode::Paced,
+            core_count: thread::available_parallelism()?.get(),
+            host_index,
+            table: table.clone(),
+            on_barrier: Box::new(move || _ = events.send(AgentEvent::BarrierReached)),
         };
-        let start_time = config.get_slot_start(plan.get_start_slot(config)).max(min_time);
-        let table =
-            ClockTable::create_for_host(config.get_node_count(), (host_index, plan.get_host_count()), start_time);
-        Ok(Some(Arc::new(ProtocolClock {
-            table: Arc::new(table?),
-            settings,
-            pids: (0..config.get_node_count()).map(|_| AtomicI32::new(0)).collect(),
-            has_peers: !plan.hosts.is_empty(),
-            start_signal: OnceLock::new(),
-            is_stopped: AtomicBool::new(false),
-        })))
-    }
-
-    pub fn set_pid(&self, node: NodeId, pid: Option<Pid>) {
-        self.pids[node.as_usize()].store(pid.map_or(0, Pid::as_raw), Ordering::Relaxed);
-    }
-
-    /// Starts the keeper, which sends an event whenever the clock has reached the agent's barrier.
-    pub fn start_keeper(self: &Arc<Self>, events: Sender<AgentEvent>) -> io::Result<()> {
-        if self.has_peers {
-            self.start_signal.get_or_init(|| ());
-            return Ok(());
-        }
-        let clock = self.clone();
-        let run = move || {
-            let mut keeper = Keeper::new(clock.table.clone(), clock.settings, get_monotonic_time());
-            let mut reported_barrier = None;
-            while !clock.is_stopped() {
-                let delay = keeper.advance_clock(get_monotonic_time(), |node| clock.wake_node(node));
-                clock.report_reached_barrier(&mut reported_barrier, &events);
-                thread::sleep(Duration::from_nanos(delay as u64));
-            }
+        let receiver = Arc::new(OnceLock::<Arc<Switch>>::new());
+        let start_mesh = |cluster: &ClusterSettings| {
+            let receiver = receiver.clone();
+            let mesh = Mesh::start(cluster.key, host_index, process_id, move |peer, frame| {
+                receiver.wait().handle_frame(peer, frame)
+            });
+            mesh.map(|mesh| (mesh, cluster.clone()))
         };
-        thread::Builder::new().name("keeper".into()).spawn(run).map(drop)
+        let mesh = cluster.map(start_mesh).transpose()?;
+        let switch = Switch::start(settings, mesh.as_ref().map(|(mesh, _)| Box::new(MeshSender(mesh.clone())) as _))?;
+        receiver.get_or_init(|| switch.clone());
+        Ok(Some(ProtocolClock { table, switch, mesh }))
     }
 
-    pub fn wake_node(&self, node: NodeId) {
-        let pid = self.pids[node.as_usize()].load(Ordering::Relaxed);
-        if pid > 0 {
-            // The process may have just ended.
-            let _ = kill(Pid::from_raw(pid), WAKE_SIGNAL);
-        }
-    }
-
-    /// Sends an event if the clock has reached a barrier other than `reported_barrier`, and updates that.
-    pub fn report_reached_barrier(&self, reported_barrier: &mut Option<Nanos>, events: &Sender<AgentEvent>) {
-        let barrier = self.table.find_reached_barrier();
-        if barrier.is_some() && std::mem::replace(reported_barrier, barrier) != barrier {
-            let _ = events.send(AgentEvent::BarrierReached);
-        }
-    }
-
-    pub fn is_stopped(&self) -> bool {
-        self.is_stopped.load(Ordering::Relaxed)
-    }
-
-    pub fn stop_keeper(&self) {
-        self.is_stopped.store(true, Ordering::Relaxed);
+    /// Connects host `host_index` to the other members, and refuses every other process from now on.
+    pub fn connect_members(&self, membership: &Membership, host_index: usize) {
+        let Some((mesh, cluster)) = &self.mesh else { return };
+        let create_peer = |(index, &address)| {
+            let &process_id = membership.process_ids.get(&index).filter(|_| index != host_index)?;
+            Some(Peer { address, process_id })
+        };
+        mesh.set_peers(&cluster.host_addresses.iter().enumerate().map(create_peer).collect::<Vec<_>>());
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
-use slotsim_results::Measurement;
+use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::{Nanos, NodeId};
 
 use super::jobs::JobContext;
@@ -50,6 +50,16 @@ impl Interruption {
                 (is_lost || !self.is_orderly, log_end_time, Measurement::NodeUnobserved(node)),
                 (true, self.time, Measurement::NodeDown(node)),
                 (is_lost, self.time, Measurement::DiskLost(node)),
+                (
+                    true,
+                    self.time,
+                    Measurement::UnplannedFailure {
+                        kind: FailureKind::Resume,
+                        node: Some(node),
+                        host: None,
+                        wall_time_lost: 0,
+                    },
+                ),
             ];
             for (_, time, measurement) in measurements.into_iter().filter(|(is_recorded, ..)| *is_recorded) {
                 log.append_entry(&LogEntry {

@@ -1,7 +1,8 @@
 //! The blocking steps of a node's life cycle. They run on a thread pool, so that they never delay a signal.
 
 use std::fs::{self, OpenOptions};
-use std::io::{ErrorKind, PipeWriter};
+use std::io::{self, ErrorKind, PipeWriter};
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -10,23 +11,57 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use slotsim_node::{EventLogWriter, LogEntry, LogItem};
-use slotsim_results::Measurement;
+use slotsim_node::{Command, EventLogWriter, LogEntry, LogItem};
+use slotsim_results::{FailureKind, Measurement};
 use slotsim_store::{DiskFault, apply_disk_fault};
+use slotsim_switch::Switch;
 use slotsim_types::{Config, Nanos, NodeId};
 
 use super::clock::ProtocolClock;
 use crate::layout::Layout;
 use crate::process::create_child_command;
+use crate::remote::Bundle;
+use crate::setup::write_node_files;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
 const STDERR_EXCERPT_BYTES: usize = 2000;
 
+/// A node's standard input.
+pub enum CommandChannel {
+    Socket(UnixStream),
+    Switch(Arc<Switch>, NodeId),
+}
+
+impl CommandChannel {
+    pub fn send_command(&mut self, command: &Command) -> io::Result<()> {
+        match self {
+            CommandChannel::Socket(socket) => command.write_to(socket)?,
+            CommandChannel::Switch(switch, node) => switch.send_command(*node, serde_json::to_vec(command)?),
+        }
+        Ok(())
+    }
+
+    pub fn close_input(&self) {
+        match self {
+            // It fails only if the node has exited already.
+            CommandChannel::Socket(socket) => _ = socket.shutdown(Shutdown::Write),
+            CommandChannel::Switch(switch, node) => switch.request_exit(*node),
+        }
+    }
+}
+
+/// The end of a node's process.
+#[derive(Clone, Copy)]
+pub struct Outage {
+    pub time: Nanos,
+    /// What ended it if no fault did, and the wall time that this has cost.
+    pub failure: Option<(FailureKind, Nanos)>,
+}
+
 /// A node process that has not been reaped.
 pub struct NodeProcess {
     pub child: Child,
-    /// The node's standard input.
-    pub commands: UnixStream,
+    pub commands: CommandChannel,
     /// The length of the node's stderr file when this process started.
     pub stderr_offset: usize,
 }
@@ -34,30 +69,47 @@ pub struct NodeProcess {
 pub struct JobContext {
     pub layout: Layout,
     pub config: Arc<Config>,
+    pub host_index: usize,
+    /// `None` in a run on one machine.
+    pub bundle: Option<Arc<Bundle>>,
     pub genesis_cache_path: PathBuf,
     /// The standard output that all nodes share.
     pub ready_pipe: PipeWriter,
     /// `None` on the wall clock.
-    pub clock: Option<Arc<ProtocolClock>>,
+    pub clock: Option<ProtocolClock>,
 }
 
 impl JobContext {
-    /// Starts `node`. If it restarts at `restart_time` without a store, the loss of its disk is recorded first: an operator
-    /// can erase a disk without a `crash` fault.
-    pub fn spawn_node(&self, node: NodeId, restart_time: Option<Nanos>) -> Result<NodeProcess> {
-        if let Some(time) = restart_time.filter(|_| self.is_store_missing(node)) {
-            self.record_outage(node, time, false, &[DiskFault::Empty])?;
-        }
+    /// Writes the keys of those of `nodes` that have moved here.
+    pub fn write_missing_secrets(&self, nodes: &[NodeId]) -> Result<()> {
+        let is_missing = |&&node: &&NodeId| !self.layout.get_node_arguments(&self.config, node).secrets.exists();
+        let nodes: Vec<_> = nodes.iter().filter(is_missing).collect();
+        let Some(bundle) = self.bundle.as_ref().filter(|_| !nodes.is_empty()) else { return Ok(()) };
+        write_node_files(
+            &self.layout,
+            &bundle.genesis,
+            nodes.into_iter().map(|&node| (node, &bundle.secrets[node.as_usize()])),
+        )
+    }
+
+    pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>) -> Result<NodeProcess> {
         let stderr_path = self.layout.get_stderr_path(&self.config, node);
         let stderr = (OpenOptions::new().create(true).append(true).open(&stderr_path))
             .with_context(|| format!("cannot open {}", stderr_path.display()))?;
         let stderr_offset = stderr.metadata()?.len() as usize;
-        let (commands, stdin) = UnixStream::pair()?;
-        commands.set_write_timeout(Some(COMMAND_TIMEOUT))?;
+        let (commands, stdin) = match &self.clock {
+            Some(clock) => (CommandChannel::Switch(clock.switch.clone(), node), clock.switch.connect_node(node)?),
+            None => {
+                let (socket, stdin) = UnixStream::pair()?;
+                socket.set_write_timeout(Some(COMMAND_TIMEOUT))?;
+                (CommandChannel::Socket(socket), stdin)
+            }
+        };
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.genesis_cache_path.clone());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
         let _guard = crate::job_control::defer_suspension();
+        arguments.api_address = api_address;
         let child = create_child_command("node")
             .args(arguments.to_command_line())
             .stdin(OwnedFd::from(stdin))
@@ -70,12 +122,25 @@ impl JobContext {
 
     /// Applies `disk_faults` to a node that is down, and records the outage in the node's own event log, where it is
     /// ordered between the node's last event and its next start.
-    pub fn record_outage(&self, node: NodeId, time: Nanos, has_exited: bool, disk_faults: &[DiskFault]) -> Result<()> {
+    pub fn record_outage(
+        &self,
+        node: NodeId,
+        time: Nanos,
+        outage: Option<Outage>,
+        disk_faults: &[DiskFault],
+    ) -> Result<()> {
         let arguments = self.layout.get_node_arguments(&self.config, node);
         let is_data_lost = disk_faults.iter().any(|&fault| fault != DiskFault::DropUnsynced);
         let mut log = EventLogWriter::open(&arguments.event_log)?;
-        let measurements = [(has_exited, Measurement::NodeDown(node)), (is_data_lost, Measurement::DiskLost(node))];
-        for (_, measurement) in measurements.into_iter().filter(|(is_recorded, _)| *is_recorded) {
+        let host = Some(self.host_index as u32);
+        let describe_failure =
+            |(kind, wall_time_lost)| Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost };
+        let measurements = [
+            outage.map(|_| Measurement::NodeDown(node)),
+            is_data_lost.then_some(Measurement::DiskLost(node)),
+            outage.and_then(|outage| outage.failure).map(describe_failure),
+        ];
+        for measurement in measurements.into_iter().flatten() {
             log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
         }
         log.write_frames()?;
@@ -85,23 +150,18 @@ impl JobContext {
         Ok(())
     }
 
-    /// Records that `node` ended with the host's previous process, and whether its store is gone too.
-    pub fn record_host_restart(&self, node: NodeId, time: Nanos) -> Result<()> {
-        self.record_outage(node, time, true, if self.is_store_missing(node) { &[DiskFault::Empty] } else { &[] })
-    }
-
     /// Returns true if the data directory of `node` is absent or empty.
-    fn is_store_missing(&self, node: NodeId) -> bool {
+    pub fn is_store_missing(&self, node: NodeId) -> bool {
         match fs::read_dir(self.layout.get_node_arguments(&self.config, node).data_directory) {
             Ok(mut entries) => entries.next().is_none(),
             Err(error) => error.kind() == ErrorKind::NotFound,
         }
     }
 
-    /// Returns the end of what `process` wrote to its standard error.
-    pub fn read_stderr(&self, node: NodeId, process: &NodeProcess) -> String {
+    /// Returns the end of what `node` wrote to its standard error after `stderr_offset`.
+    pub fn read_stderr(&self, node: NodeId, stderr_offset: usize) -> String {
         let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
-        let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(process.stderr_offset);
+        let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
         String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim().to_owned()
     }
 }

@@ -1,8 +1,7 @@
 //! One of several hosts: the host agent, with the services that connect it to the rest of the run.
 
 use std::path::Path;
-use std::sync::atomic::Ordering;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -13,13 +12,10 @@ use slotsim_node::EventLogWriter;
 
 use super::Host;
 use super::agent::AgentEvent;
-use super::cluster_keeper::ClusterKeeper;
 use super::directory::HostDirectory;
 use super::interruption::Interruption;
-use super::jobs::JobContext;
-use super::time_bound::read_time_bound;
 use crate::layout::{Durability, write_json};
-use crate::plan::{HostPhase, HostState, Plan};
+use crate::plan::Plan;
 use crate::preflight::{self, Preflight};
 use crate::remote::{Bundle, DataService, Follower, HostReport, report_failure};
 use crate::setup::parse_scenario;
@@ -36,13 +32,22 @@ pub fn run_cluster_host(
     parent_directory: &Path,
     linger_time: Duration,
 ) -> Result<()> {
-    let bundle = Bundle::read_file(bundle_path)?;
+    let bundle = Arc::new(Bundle::read_file(bundle_path)?);
     let host_count = bundle.plan.hosts.len();
     ensure!(host_index < host_count, "host index {host_index} is out of range: the run has {host_count} hosts");
     let directory = HostDirectory::new(&bundle, parent_directory, host_index);
     run_host(&bundle, host_index, &directory, linger_time)
         .inspect_err(|error| report_failure(&bundle.cluster, host_index, error))
         .with_context(|| format!("on host {host_index}"))
+}
+
+/// Returns whether the host's nodes have moved away, and if so tells the user.
+fn report_exclusion(plan: &Plan, host_index: usize) -> bool {
+    let is_lost = plan.membership.lost_hosts.contains_key(&host_index);
+    if is_lost {
+        eprintln!("host {host_index}: its nodes have moved to the other hosts, and the run continues without it");
+    }
+    is_lost
 }
 
 /// Waits until `is_met` accepts the plan. Returns false if a stop is requested first.
@@ -56,13 +61,16 @@ fn wait_unless_stopped(plan: &Mutex<Plan>, is_met: impl Fn(&Plan) -> bool) -> bo
     true
 }
 
-fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
+fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
     let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
     let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
     let follower = Follower::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone());
-    let plan = shared_plan.lock().clone();
+    let mut plan = shared_plan.lock().clone();
     if plan.is_released {
         eprintln!("host {host_index}: the coordinator has already ended the run");
+        return Ok(());
+    }
+    if report_exclusion(&plan, host_index) {
         return Ok(());
     }
     ensure!(
@@ -81,44 +89,41 @@ fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linge
     preflight.check_requirements(plan.is_overload_allowed)?;
 
     let layout = directory.create_layout()?;
-    let mut host = Host::open(layout.clone(), host_index, bundle.genesis.clone())?;
+    let host = Host::open(layout.clone(), host_index, bundle.genesis.clone(), Some(bundle.clone()), &mut plan)?;
+    shared_plan.lock().clock_table.clone_from(&plan.clock_table);
     directory.unpack_bundle(&layout, &plan)?;
     write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
     // Both truncate the event logs that a power loss has torn, before the service reads them.
-    let is_late = plan.genesis_unix_nanos.is_some();
-    if is_late {
+    if plan.genesis_unix_nanos.is_some() {
         let open_log = |&node| EventLogWriter::open(&layout.get_node_arguments(config, node).event_log).map(drop);
         nodes.par_iter().try_for_each(open_log)?;
     }
-    let record_restart = |context: &JobContext, plan: &Plan| {
-        let time = plan.get_time().filter(|&time| is_late && time >= 0 && !plan.has_ended(config, &scenario));
-        time.map_or(Ok(()), |time| nodes.par_iter().try_for_each(|&node| context.record_host_restart(node, time)))
-    };
-    // The time of the protocol clock is known only further down.
-    record_restart(&host.context, &plan)?;
-    let state = HostState::read(&layout, host_index)?;
     let interruption =
-        plan.get_pending_restart().map(|_| Interruption::read(&host.context, &nodes, &state)).transpose()?;
+        plan.get_pending_restart().map(|_| Interruption::read(&host.context, &nodes, &host.state)).transpose()?;
 
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),
-        state: HostState { phase: HostPhase::Starting, ..state },
+        state: host.state.clone(),
         last_active_time: interruption.as_ref().map(|interruption| interruption.time),
         ..HostReport::default()
     }));
-    let (report_sender, reports) = mpsc::channel();
     let service = DataService::start(
         cluster,
         (&layout, config, &scenario),
         host_index,
         shared_plan.clone(),
         report.clone(),
-        report_sender,
+        host.context.clock.as_ref().and_then(|clock| Some(clock.mesh.as_ref()?.0.clone())),
     )
     .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
-    let event_sender = host.event_sender.clone();
-    follower
-        .start_following(layout.clone(), move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
+    let (event_sender, watched_service, needs_coordinator) =
+        (host.event_sender.clone(), service.clone(), plan.clock_table.is_some());
+    follower.start_following(layout.clone(), move |figures| {
+        let is_abandoned = needs_coordinator && watched_service.get_last_request_time().elapsed() > linger_time;
+        event_sender
+            .send(if is_abandoned { AgentEvent::StopRequested } else { AgentEvent::ClockMeasured(figures) })
+            .is_ok()
+    });
     if let Some((interruption, restart)) = interruption.zip(plan.get_pending_restart()) {
         let is_pending =
             |plan: &Plan| plan.restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending);
@@ -127,18 +132,11 @@ fn run_host(bundle: &Bundle, host_index: usize, directory: &HostDirectory, linge
         }
         interruption.record_outages(&host.context, restart, host_index)?;
     }
-    let mut plan = shared_plan.lock().clone();
-    host.create_clock(&mut plan, if is_late { read_time_bound(&layout)? } else { 0 })?;
-    if let Some(clock) = host.context.clock.clone() {
-        let keeper = ClusterKeeper { clock, reports, events: host.event_sender.clone() };
-        let is_synchronized = keeper.start_thread(cluster, (&layout, config), &plan)?;
-        // After the end of the run no node starts, and the host only serves its data.
-        wait_unless_stopped(&shared_plan, |_| is_synchronized.load(Ordering::SeqCst));
-        plan = Plan { clock_table: plan.clock_table, ..shared_plan.lock().clone() };
-        record_restart(&host.context, &plan)?;
-        shared_plan.lock().clock_table.clone_from(&plan.clock_table);
-    }
+    let plan = shared_plan.lock().clone();
     let (_lock, events) = host.run_agent(plan, Some(report))?;
+    if report_exclusion(&shared_plan.lock(), host_index) {
+        return Ok(());
+    }
 
     // Nodes that stopped before the end of the run were stopped by a signal.
     let is_needed = |plan: &Plan| !plan.is_released && plan.has_ended(config, &scenario);

@@ -1,12 +1,9 @@
 //! The host agent, `slotsim host`: runs one machine's nodes and applies their crashes and pauses.
 //!
-//! It derives the fault schedule from the scenario and the slot clock from the start time, so once
-//! that time is chosen it needs no coordinator. It is a process of its own, which keeps it small enough to fork quickly and at
-//! the nodes' priority.
+//! It derives the fault schedule from the scenario, and on the protocol clock runs the switch that carries the messages.
 
 mod agent;
 mod clock;
-mod cluster_keeper;
 mod directory;
 mod interruption;
 mod jobs;
@@ -15,6 +12,7 @@ mod node;
 mod reporter;
 mod time_bound;
 mod timeline;
+mod watchdog;
 
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
@@ -27,9 +25,10 @@ use nix::unistd::{Pid, getppid};
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use slotsim_channel::generate_random_bytes;
 use slotsim_node::{DecodedGenesis, Genesis, READY_PREFIX};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::NodeId;
 
 use self::agent::{Agent, AgentEvent};
 use self::clock::ProtocolClock;
@@ -37,27 +36,26 @@ use self::jobs::JobContext;
 pub use self::member::run_cluster_host;
 use self::reporter::Reporter;
 pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};
+pub use self::time_bound::read_time_bound;
 use crate::layout::{Layout, lock_directory};
-use crate::plan::Plan;
+use crate::plan::{HostPhase, HostState, Plan};
 use crate::preflight::raise_soft_limits;
-use crate::remote::HostReport;
+use crate::remote::{Bundle, HostReport};
 use crate::setup::parse_scenario;
 
 /// Runs the nodes of the one-machine run in `directory` until the run ends. The parent process is its coordinator.
 pub fn run_local_host(directory: &Path) -> Result<()> {
     let layout = Layout::new(directory)?;
     let genesis = Genesis::read_file(&layout.get_genesis_path())?;
-    let mut host = Host::open(layout, 0, genesis)?;
-    let mut plan = Plan::read(&host.context.layout)?;
+    let mut plan = Plan::read(&layout)?;
     ensure!(plan.hosts.is_empty(), "{} is a run on several hosts, which start from bundle.json", directory.display());
-    host.create_clock(&mut plan, 0)?;
-    host.run_agent(plan, None).map(drop)
+    Host::open(layout, 0, genesis, None, &mut plan)?.run_agent(plan, None).map(drop)
 }
 
 /// What a host sets up before it starts a node.
 struct Host {
     lock: fs::File,
-    index: usize,
+    state: HostState,
     genesis: Arc<Genesis>,
     scenario: Scenario,
     context: JobContext,
@@ -66,7 +64,14 @@ struct Host {
 }
 
 impl Host {
-    fn open(layout: Layout, index: usize, genesis: Genesis) -> Result<Host> {
+    /// Also gives `plan` its protocol clock, if it has one.
+    fn open(
+        layout: Layout,
+        index: usize,
+        genesis: Genesis,
+        bundle: Option<Arc<Bundle>>,
+        plan: &mut Plan,
+    ) -> Result<Host> {
         fs::create_dir_all(layout.get_host_directory(index))?;
         let lock = lock_directory(&layout.get_host_directory(index))?;
         raise_soft_limits()?;
@@ -76,17 +81,23 @@ impl Host {
         let genesis = Arc::new(genesis);
         let (event_sender, events) = mpsc::channel();
         let ready_pipe = forward_ready_lines(event_sender.clone())?;
-        let context =
-            JobContext { layout, config: genesis.config.clone(), genesis_cache_path, ready_pipe, clock: None };
-        Ok(Host { lock, index, scenario: parse_scenario(&genesis.scenario)?, genesis, context, event_sender, events })
-    }
-
-    /// Gives `plan` its protocol clock, if it has one. That stands at the attempt's start, or at `min_time` if later.
-    fn create_clock(&mut self, plan: &mut Plan, min_time: Nanos) -> Result<()> {
-        let clock = ProtocolClock::create(&self.context.config, &self.scenario, plan, self.index, min_time);
-        self.context.clock = clock.context("cannot create the clock")?;
-        plan.clock_table = self.context.clock.as_ref().map(|clock| clock.table.clone());
-        Ok(())
+        let (config, scenario) = (genesis.config.clone(), parse_scenario(&genesis.scenario)?);
+        let state = HostState {
+            attempt: plan.attempt,
+            phase: HostPhase::Starting,
+            process_id: u64::from_le_bytes(generate_random_bytes()?),
+            acceptance: None,
+            wait_cause: Some("the start".into()),
+            stop_cause: None,
+            ..HostState::read(&layout, index)?
+        };
+        let cluster = bundle.as_ref().map(|bundle| &bundle.cluster);
+        let clock =
+            ProtocolClock::start((&config, &scenario, plan), (index, state.process_id), cluster, event_sender.clone())
+                .context("cannot create the clock")?;
+        plan.clock_table = clock.as_ref().map(|clock| clock.table.clone());
+        let context = JobContext { layout, config, host_index: index, bundle, genesis_cache_path, ready_pipe, clock };
+        Ok(Host { lock, state, scenario, genesis, context, event_sender, events })
     }
 
     /// Runs the nodes until they have stopped. Returns the host's lock, and the events that follow.
@@ -95,12 +106,13 @@ impl Host {
         plan: Plan,
         published_report: Option<Arc<Mutex<HostReport>>>,
     ) -> Result<(fs::File, Receiver<AgentEvent>)> {
-        let Host { lock, index: host_index, genesis, scenario, context, event_sender, events } = self;
+        let Host { lock, state, genesis, scenario, context, event_sender, events } = self;
         forward_signals(event_sender.clone())?;
         let (report_sender, reports) = mpsc::channel();
         let coordinator_pid: Option<Pid> = plan.hosts.is_empty().then(getppid);
-        let reporter = Reporter { layout: context.layout.clone(), genesis, host_index, published_report };
-        let agent = Agent::new(context, scenario, plan, host_index, coordinator_pid, event_sender, report_sender)?;
+        let reporter =
+            Reporter { layout: context.layout.clone(), genesis, host_index: context.host_index, published_report };
+        let agent = Agent::new(context, scenario, plan, state, coordinator_pid, event_sender, report_sender)?;
         let reporter_thread = thread::spawn(move || reporter.write_reports(reports));
         let result = agent.run_to_end(&events);
         reporter_thread.join().map_err(|_| anyhow!("the reporter thread panicked"))?.and(result)?;

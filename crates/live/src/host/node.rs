@@ -1,8 +1,8 @@
 //! The state of one node on its host: what the faults require, and what its process is doing.
 
-use std::net::Shutdown;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
+use std::time::Instant;
 
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
@@ -10,10 +10,13 @@ use nix::unistd::Pid;
 use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS};
 use slotsim_scenario::{DiskMode, NodeAction};
 use slotsim_store::DiskFault;
-use slotsim_types::NodeId;
+use slotsim_switch::Switch;
+use slotsim_types::{Nanos, NodeId};
 
-use super::jobs::NodeProcess;
+use super::jobs::{NodeProcess, Outage};
 use crate::plan::Plan;
+
+const PANIC_EXIT_STATUS: i32 = 101;
 
 /// How many slots a `stale` disk is behind.
 const STALE_SLOT_COUNT: u64 = 10;
@@ -45,14 +48,24 @@ impl ActiveFaults {
 pub enum RestartBlocker {
     /// It lasts until the `disk-full` fault ends.
     DiskFull,
-    /// It lasts until a later `crash` fault ends.
+    /// On the wall clock. It lasts until a later `crash` fault ends.
     UnexpectedExit,
+}
+
+/// What the protocol clock knows of a node.
+#[derive(Clone, Copy, PartialEq)]
+enum Attachment {
+    Detached,
+    Held,
+    Paused,
+    Attached,
 }
 
 pub struct RunningNode {
     pub process: NodeProcess,
     pub is_listening: bool,
     pub is_killed: bool,
+    pub has_timed_out: bool,
     is_paused: bool,
     /// The start of slot 0 that the process was last given.
     genesis_unix_nanos: Option<i64>,
@@ -76,24 +89,34 @@ pub struct HostedNode {
     pub faults: ActiveFaults,
     /// Set by the start of a crash until the next process is spawned, so that even the shortest crash ends the process.
     pub is_kill_due: bool,
-    pub has_unrecorded_exit: bool,
+    /// An exit that is not in the event log yet.
+    pub outage: Option<Outage>,
     pub pending_disk_faults: Vec<DiskFault>,
     pub restart_blocker: Option<RestartBlocker>,
     /// Whether the next start is a restart (R1).
     pub has_run: bool,
+    pub start_count: u64,
+    /// The unexpected exits since the node was last caught up.
+    pub failure_count: u32,
+    pub earliest_start: Instant,
+    attachment: Attachment,
 }
 
 impl HostedNode {
-    pub fn new(id: NodeId, has_run: bool) -> HostedNode {
+    pub fn new(id: NodeId, has_run: bool, faults: ActiveFaults) -> HostedNode {
         HostedNode {
             id,
             state: NodeState::Down,
-            faults: ActiveFaults::default(),
+            faults,
             is_kill_due: false,
-            has_unrecorded_exit: false,
+            outage: None,
             pending_disk_faults: Vec::new(),
             restart_blocker: None,
             has_run,
+            start_count: 0,
+            failure_count: 0,
+            earliest_start: Instant::now(),
+            attachment: Attachment::Detached,
         }
     }
 
@@ -138,7 +161,7 @@ impl HostedNode {
 
     /// Returns whether the node is down with no job running or due.
     pub fn is_idle(&self) -> bool {
-        matches!(self.state, NodeState::Down) && !self.has_unrecorded_exit && self.pending_disk_faults.is_empty()
+        matches!(self.state, NodeState::Down) && self.outage.is_none() && self.pending_disk_faults.is_empty()
     }
 
     /// Returns whether the process is in the state that the faults require.
@@ -151,23 +174,59 @@ impl HostedNode {
         }
     }
 
+    /// Returns whether the clock waits for the node to start, or to answer a grant that it `is_busy` with.
+    pub fn is_awaited(&self, is_busy: bool) -> bool {
+        self.attachment == Attachment::Held || (self.attachment == Attachment::Attached && is_busy)
+    }
+
+    /// Makes the clock wait until the node is settled, and returns the time at which it waits.
+    pub fn hold_clock(&mut self, switch: &Switch) -> Nanos {
+        self.attachment = Attachment::Held;
+        switch.update_scheduler(|scheduler| scheduler.hold_node(self.id))
+    }
+
+    /// Tells the clock whether to wait for the node.
+    pub fn update_attachment(&mut self, switch: &Switch) {
+        let attachment = match &self.state {
+            _ if !self.is_settled() => Attachment::Held,
+            NodeState::Running(running) if running.is_paused => Attachment::Paused,
+            NodeState::Running(_) => Attachment::Attached,
+            _ => Attachment::Detached,
+        };
+        let previous = std::mem::replace(&mut self.attachment, attachment);
+        if previous != attachment {
+            switch.update_scheduler(|scheduler| {
+                if previous == Attachment::Detached {
+                    scheduler.hold_node(self.id);
+                }
+                match attachment {
+                    Attachment::Detached => scheduler.detach_node(self.id),
+                    Attachment::Held => _ = scheduler.hold_node(self.id),
+                    Attachment::Paused => scheduler.pause_node(self.id),
+                    Attachment::Attached => scheduler.attach_node(self.id),
+                }
+            });
+        }
+    }
+
+    pub fn end_hung_process(&mut self) {
+        if let NodeState::Running(running @ RunningNode { is_killed: false, .. }) = &mut self.state {
+            (running.is_killed, running.has_timed_out) = (true, true);
+            running.send_signal(Signal::SIGKILL);
+        }
+    }
+
     /// Sends a running process the signals and commands that it lacks.
     pub fn update_process(&mut self, plan: &Plan) {
         let NodeState::Running(running) = &mut self.state else { return };
         if running.is_killed {
             return;
         }
-        let table = plan.clock_table.as_ref();
-        let attach_node =
-            || table.zip(plan.get_time()).into_iter().for_each(|(table, time)| table.attach_node(self.id, time));
-        let detach_node = || table.into_iter().for_each(|table| table.detach_node(self.id));
         if self.is_kill_due {
-            detach_node();
             running.is_killed = true;
             return running.send_signal(Signal::SIGKILL);
         }
         if running.is_paused && !self.faults.is_paused {
-            attach_node();
             running.set_paused(false);
         }
         // A paused process reads nothing, so its commands wait here instead of filling the socket's buffer.
@@ -180,17 +239,13 @@ impl HostedNode {
         }
         if let Some(genesis_unix_nanos) = plan.genesis_unix_nanos {
             match running.genesis_unix_nanos.replace(genesis_unix_nanos) {
-                None => {
-                    attach_node();
-                    running.send_command(&Command::Start { genesis_unix_nanos, is_restart: self.has_run })
-                }
+                None => running.send_command(&Command::Start { genesis_unix_nanos, is_restart: self.has_run }),
                 Some(known) if known == genesis_unix_nanos => {}
                 Some(_) => running.send_command(&Command::CorrectClock { genesis_unix_nanos }),
             }
             self.has_run = true;
         }
-        if self.faults.is_paused && running.genesis_unix_nanos.is_some() {
-            detach_node();
+        if self.faults.is_paused && running.genesis_unix_nanos.is_some() && running.is_listening {
             running.set_paused(true);
         }
     }
@@ -202,6 +257,7 @@ impl RunningNode {
             process,
             is_listening,
             is_killed: false,
+            has_timed_out: false,
             is_paused: false,
             genesis_unix_nanos: None,
             fault_command_count: 0,
@@ -219,7 +275,7 @@ impl RunningNode {
 
     /// Ends the node's standard input. It kills a node that is paused or whose exit `is_overdue`.
     pub fn request_exit(&mut self, is_overdue: bool) {
-        let _ = self.process.commands.shutdown(Shutdown::Write);
+        self.process.commands.close_input();
         if self.is_paused || is_overdue {
             self.is_killed = true;
             self.send_signal(Signal::SIGKILL);
@@ -234,7 +290,7 @@ impl RunningNode {
 
     /// A node that cannot be given a command has exited or hangs. Either way it is reported once it is reaped.
     fn send_command(&mut self, command: &Command) {
-        if command.write_to(&mut self.process.commands).is_err() {
+        if self.process.commands.send_command(command).is_err() {
             self.send_signal(Signal::SIGABRT);
         }
     }
@@ -246,7 +302,10 @@ pub enum ExitCause {
     Expected,
     InjectedDiskFull,
     ExternalSignal,
-    Failure,
+    /// It exited with an error, such as that of a disk that is really full.
+    Error,
+    /// It panicked or crashed.
+    Defect,
 }
 
 impl ExitCause {
@@ -254,11 +313,13 @@ impl ExitCause {
         match (status.code(), status.signal().and_then(|signal| Signal::try_from(signal).ok())) {
             (Some(0), _) if is_stopping => ExitCause::Expected,
             (_, Some(Signal::SIGKILL)) if is_killed => ExitCause::Expected,
-            (_, Some(Signal::SIGKILL | Signal::SIGTERM)) => ExitCause::ExternalSignal,
+            (_, Some(Signal::SIGABRT | Signal::SIGSEGV | Signal::SIGILL | Signal::SIGFPE))
+            | (Some(PANIC_EXIT_STATUS), _) => ExitCause::Defect,
+            (None, _) => ExitCause::ExternalSignal,
             (Some(code), _) if code == i32::from(DISK_FAILURE_EXIT_STATUS) && has_disk_full_fault => {
                 ExitCause::InjectedDiskFull
             }
-            _ => ExitCause::Failure,
+            _ => ExitCause::Error,
         }
     }
 }
@@ -272,12 +333,12 @@ mod tests {
         let [success, disk_failure, killed, aborted] = [0, 4 << 8, 9, 6].map(ExitStatus::from_raw);
         for (status, is_killed, is_stopping, has_disk_full_fault, expected) in [
             (success, false, true, false, ExitCause::Expected),
-            (success, false, false, false, ExitCause::Failure),
+            (success, false, false, false, ExitCause::Error),
             (killed, true, false, false, ExitCause::Expected),
             (killed, false, false, false, ExitCause::ExternalSignal),
-            (aborted, true, true, true, ExitCause::Failure),
+            (aborted, true, true, true, ExitCause::Defect),
             (disk_failure, false, false, true, ExitCause::InjectedDiskFull),
-            (disk_failure, false, false, false, ExitCause::Failure),
+            (disk_failure, false, false, false, ExitCause::Error),
         ] {
             assert_eq!(ExitCause::classify(status, is_killed, is_stopping, has_disk_full_fault), expected, "{status}");
         }

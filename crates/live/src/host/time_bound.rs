@@ -1,64 +1,62 @@
-//! A synced bound on the protocol time that a host has reached, from which it continues after a power loss.
+//! A synced bound on the protocol time, from which a host continues after a crash or a power loss.
+//!
+//! No host's clock passes the bound of any host, so one disk that survives is enough to keep the clock from decreasing.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use slotsim_clock::{HOLD_TIMEOUT, get_monotonic_time};
+use anyhow::{Context, Result};
+use slotsim_clock::ClockTable;
 use slotsim_types::Nanos;
 
-use crate::layout::{Durability, Layout, read_json, sync_path, write_json};
+use crate::layout::{Durability, Layout, read_json, replace_file, sync_path};
 
-/// The clock may run to the end of the next slot while the following bound is written.
-const BOUND_LEAD_SLOTS: Nanos = 2;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The bound is written at least this often, which shows whether the disk answers.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Returns a time that the clock of the host in `layout` has not passed; 0 if it has never run.
+/// Returns a time that the clock of the host in `layout` has not passed; -1 if it has never run.
 pub fn read_time_bound(layout: &Layout) -> Result<Nanos> {
-    Ok(read_json(&layout.get_time_bound_path())?.unwrap_or(0))
+    Ok(read_json(&layout.get_time_bound_path())?.unwrap_or(-1))
 }
 
-pub struct TimeBound {
+/// Every bound has the same length, so that it replaces the previous one within one sector.
+fn format_bound(bound: Nanos) -> String {
+    format!("{bound:20}")
+}
+
+/// Starts the thread that keeps the bound of `table` at least half a slot ahead of its reading, and calls `on_failure` if
+/// it cannot. Returns the number of finished writes.
+pub fn start_bound_writer(
+    layout: &Layout,
+    table: Arc<ClockTable>,
     slot_duration: Nanos,
-    synced_bound: Arc<AtomicI64>,
-    requests: SyncSender<Nanos>,
-    /// The monotonic time at which the latest write was requested, while a later bound is needed.
-    requested_at: Option<Nanos>,
-}
-
-impl TimeBound {
-    /// Starts the thread that writes the bound, which calls `on_failure` and ends if it cannot.
-    pub fn start(
-        layout: Layout,
-        slot_duration: Nanos,
-        on_failure: impl FnOnce(anyhow::Error) + Send + 'static,
-    ) -> Result<TimeBound> {
-        let synced_bound = Arc::new(AtomicI64::new(read_time_bound(&layout)?));
-        let ((requests, receiver), shared_bound) = (mpsc::sync_channel(0), synced_bound.clone());
-        let write_bound = move |bound: Nanos| {
-            write_json(&layout.get_time_bound_path(), &bound, Durability::Synced)?;
-            sync_path(layout.get_root()).map(|()| shared_bound.store(bound, Ordering::SeqCst))
-        };
-        thread::spawn(move || receiver.iter().try_for_each(write_bound).map_err(on_failure));
-        Ok(TimeBound { slot_duration, synced_bound, requests, requested_at: None })
-    }
-
-    /// Returns the time that the clock must not pass, and has a later one written if `time` is close to it.
-    pub fn renew_bound(&mut self, time: Nanos) -> Nanos {
-        let synced_bound = self.synced_bound.load(Ordering::SeqCst);
-        let bound = (time / self.slot_duration + BOUND_LEAD_SLOTS) * self.slot_duration - 1;
-        // Sending fails while a write is in progress, and the next call repeats it.
-        if bound <= synced_bound {
-            self.requested_at = None;
-        } else if self.requests.try_send(bound).is_ok() {
-            self.requested_at = Some(get_monotonic_time());
+    on_failure: impl FnOnce(anyhow::Error) + Send + 'static,
+) -> Result<Arc<AtomicU64>> {
+    let (mut bound, layout, write_count) = (read_time_bound(layout)?, layout.clone(), Arc::<AtomicU64>::default());
+    let shared_count = write_count.clone();
+    let mut write_bounds = move || -> Result<()> {
+        replace_file(&layout.get_time_bound_path(), format_bound(bound).as_bytes(), Durability::Synced)?;
+        sync_path(layout.get_root())?;
+        let file = File::options().write(true).open(layout.get_time_bound_path())?;
+        let get_needed_bound = || ((table.get_time() + slot_duration / 2) / slot_duration + 1) * slot_duration - 1;
+        loop {
+            table.set_durable_bound(bound);
+            shared_count.fetch_add(1, Ordering::Relaxed);
+            let written_at = Instant::now();
+            while get_needed_bound() <= bound && written_at.elapsed() < PROBE_INTERVAL {
+                thread::sleep(POLL_INTERVAL);
+            }
+            bound = bound.max(get_needed_bound());
+            file.write_all_at(format_bound(bound).as_bytes(), 0)?;
+            file.sync_data()?;
         }
-        synced_bound
-    }
-
-    /// Returns whether a write has been in progress for [`HOLD_TIMEOUT`].
-    pub fn is_stalled(&self) -> bool {
-        self.requested_at.is_some_and(|time| get_monotonic_time() - time >= HOLD_TIMEOUT)
-    }
+    };
+    let run = move || write_bounds().context("cannot store the clock's bound").map_err(on_failure);
+    thread::Builder::new().name("time-bound".into()).spawn(run)?;
+    Ok(write_count)
 }

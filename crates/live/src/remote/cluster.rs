@@ -13,11 +13,12 @@ use slotsim_types::{Nanos, NodeId};
 use super::fleet::Fleet;
 use super::launcher::Launcher;
 use super::messages::HostReport;
-use super::restart::find_interruption_time;
+use super::restart::{find_interruption_time, find_running_plan};
 use crate::host::write_endpoints;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
 use crate::layout::{Durability, Layout, iter_nodes, write_json};
+use crate::membership::Membership;
 use crate::plan::{HostPhase, HostState};
 use crate::{StartError, resources};
 
@@ -88,8 +89,8 @@ impl ClusterHosts {
         // A host reports its failure before it exits, so the launcher's status is read first.
         let launcher_status = self.launcher.as_mut().map(Child::try_wait).transpose()?.flatten();
         let describe_host = |index: usize| format!("host {index} ({})", self.fleet.cluster.host_addresses[index].ip());
-        for index in 0..self.hosts.len() {
-            let (is_lost, contact) = (self.fleet.is_lost(index), self.fleet.get_contact(index));
+        for index in self.fleet.get_plan().iter_remaining_hosts() {
+            let (is_lost, contact) = (self.fleet.has_timed_out(index), self.fleet.get_contact(index));
             match (&contact.exit_cause, &contact.failure) {
                 (Some(cause), _) => bail!("{} cannot start: {cause}", describe_host(index)),
                 (None, Some((_, cause))) if is_lost && self.launcher.is_some() => {
@@ -121,7 +122,10 @@ impl ClusterHosts {
         let has_changed = |host: &KnownHost| host.reachability == reachability && host.announced != reachability;
         let indices: Vec<usize> = (0..self.hosts.len()).filter(|&index| has_changed(&self.hosts[index])).collect();
         indices.iter().for_each(|&index| self.hosts[index].announced = reachability);
-        let (&first_index, other_indices) = indices.split_first()?;
+        // Once the protocol clock runs, the supervisor says for what it waits.
+        let plan = self.fleet.get_plan();
+        let (&first_index, other_indices) =
+            indices.split_first().filter(|_| plan.clock_table.is_none() || plan.genesis_unix_nanos.is_none())?;
         let text = match reachability {
             Reachability::Lost => "is lost; its nodes count as down until it answers".into(),
             Reachability::Silent => {
@@ -152,9 +156,10 @@ impl ClusterHosts {
                 sample.append_to(&self.layout.get_host_directory(index).join(resources::FILE_NAME))?;
             }
         }
-        let has_started = self.hosts.iter().all(|host| host.report.state.phase != HostPhase::Starting);
+        let is_started = |index: usize| self.hosts[index].report.state.phase != HostPhase::Starting;
+        let has_started = self.fleet.get_plan().iter_remaining_hosts().all(is_started);
         if pids != self.published_pids && (has_started || !self.published_pids.is_empty()) {
-            let get_layout = |node: NodeId| &self.hosts[node.as_usize() % self.hosts.len()].report.layout;
+            let get_layout = |node: NodeId| &self.hosts[self.fleet.get_node_host(node)].report.layout;
             write_endpoints(&self.layout, &self.genesis, &pids, get_layout)?;
             self.published_pids = pids;
         }
@@ -175,6 +180,9 @@ impl Hosts for ClusterHosts {
     }
 
     fn advance_start(&mut self, shared_plan: &SharedPlan) -> Result<()> {
+        if let Some(membership) = self.find_newer_membership(shared_plan.get_copy().membership.epoch) {
+            shared_plan.adopt_membership(membership)?;
+        }
         self.check_start().map_err(StartError::from)?;
         if let Some(restart) = shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending) {
             let time = find_interruption_time(&self.fleet, &self.genesis.config, &restart, &self.stored_times);
@@ -193,6 +201,15 @@ impl Hosts for ClusterHosts {
             _ => host.report.state.phase == HostPhase::Stopped,
         };
         Ok(self.hosts.iter().all(has_stopped))
+    }
+
+    fn get_answer_count(&self, host_index: usize) -> Option<u64> {
+        Some(self.fleet.get_contact(host_index).answer_count)
+    }
+
+    fn find_newer_membership(&self, epoch: u64) -> Option<Membership> {
+        (0..self.hosts.len()).find(|&index| self.fleet.get_contact(index).plan_version.1 > epoch)?;
+        Some(find_running_plan(&self.fleet.cluster)?.membership).filter(|membership| membership.epoch > epoch)
     }
 
     fn wait_for_exit(&mut self) -> Result<()> {

@@ -1,16 +1,16 @@
 //! The services: the plan and the time on the coordinator, and also events and stores on a host.
 
+use std::collections::HashSet;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
-use std::time::Instant;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use slotsim_channel::{generate_random_bytes, serve_requests};
-use slotsim_clock::ClockReport;
+use slotsim_channel::{Mesh, serve_requests};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, SECOND};
+use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::fleet::Fleet;
@@ -23,6 +23,8 @@ use crate::tail::LogTail;
 
 /// The longest time span of one batch of events.
 const MAX_BATCH_DURATION: Nanos = 3 * SECOND;
+const MAX_RESPONSE_DELAY: Duration = Duration::from_millis(100);
+const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CHAIN_LIMIT: u32 = 1024;
 /// A node writes an entry within about this time of its timestamp. A later one goes into a later batch.
 const LOG_WRITE_DELAY: Nanos = 10 * MILLISECOND;
@@ -56,12 +58,10 @@ pub struct DataService {
     layout: Layout,
     config: Arc<Config>,
     scenario: Scenario,
-    nodes: Vec<NodeId>,
+    host_index: usize,
     stores: LocalStores,
-    process_id: [u8; 8],
     plan: Arc<Mutex<Plan>>,
     report: Arc<Mutex<HostReport>>,
-    clock_reports: Sender<ClockReport>,
     reader: Mutex<Option<EventReader>>,
     events_requested_at: Mutex<Instant>,
 }
@@ -81,26 +81,23 @@ impl DataService {
         host_index: usize,
         plan: Arc<Mutex<Plan>>,
         report: Arc<Mutex<HostReport>>,
-        clock_reports: Sender<ClockReport>,
+        mesh: Option<Arc<Mesh>>,
     ) -> Result<Arc<DataService>> {
-        let nodes = plan.lock().list_host_nodes(config, host_index);
         let service = Arc::new(DataService {
             stores: LocalStores::open(config, |_| layout),
-            process_id: generate_random_bytes()?,
             layout: layout.clone(),
             config: config.clone(),
             scenario: scenario.clone(),
             reader: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
-            nodes,
+            host_index,
             plan,
             report,
-            clock_reports,
         });
         // The audit never takes more than one core from the nodes.
         service.stores.set_parallel(false);
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
-        serve_requests(listener, cluster.key, None, move |request| handler.handle_request(request));
+        serve_requests(listener, cluster.key, mesh, move |request| handler.handle_request(request));
         Ok(service)
     }
 
@@ -112,12 +109,11 @@ impl DataService {
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
         Ok(match request {
             Request::Plan => encode_plan(self.plan.lock().clone())?,
-            Request::Events { from, checker_limit } => borsh::to_vec(&self.read_events(from, checker_limit)?)?,
-            Request::Clock { attempt, report } => {
-                if attempt == self.plan.lock().attempt {
-                    self.clock_reports.send(report)?;
-                }
-                Vec::new()
+            Request::Events { from, checker_limit, plan } => {
+                plan.into_iter().for_each(|plan| self.plan.lock().adopt_plan(plan.0));
+                *self.events_requested_at.lock() = Instant::now();
+                self.wait_for_slot_end(from.time, checker_limit);
+                borsh::to_vec(&self.read_events(from)?)?
             }
             Request::Chain { node, after_slot, limit } => {
                 borsh::to_vec(&self.stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
@@ -137,14 +133,23 @@ impl DataService {
         })
     }
 
-    fn read_events(&self, cursor: EventCursor, checker_limit: CheckerLimit) -> Result<EventBatch> {
-        let plan = self.plan.lock().clone();
-        if let Some(table) = &plan.clock_table
-            && table.get_applied_command_count() >= checker_limit.fault_command_count
-        {
-            table.set_checker_limit(checker_limit.time);
+    /// Lets the protocol clock run to `checker_limit`, and waits for the end of the slot that contains `time`.
+    fn wait_for_slot_end(&self, time: Nanos, checker_limit: CheckerLimit) {
+        let Some(table) = self.plan.lock().clock_table.clone() else { return };
+        let (slot_end, started_at) = (self.config.get_slot_start(self.config.get_slot_at(time) + 1), Instant::now());
+        loop {
+            if table.get_applied_command_count() >= checker_limit.fault_command_count {
+                table.set_checker_limit(checker_limit.time);
+            }
+            if table.get_watermark() >= slot_end.min(checker_limit.time) || started_at.elapsed() >= MAX_RESPONSE_DELAY {
+                return;
+            }
+            sleep(WATERMARK_POLL_INTERVAL);
         }
-        *self.events_requested_at.lock() = Instant::now();
+    }
+
+    fn read_events(&self, cursor: EventCursor) -> Result<EventBatch> {
+        let plan = self.plan.lock().clone();
         let mut reader = self.reader.lock();
         if let Some(reader) = reader.as_ref().filter(|reader| reader.cursor == cursor) {
             return Ok(reader.batch.clone());
@@ -153,10 +158,12 @@ impl DataService {
             let (batch_index, time) = (reader.cursor.batch_index + 1, reader.batch.end_time);
             cursor == EventCursor { batch_index, time, ..reader.cursor }
         };
-        let mut tail = match reader.take().filter(is_continued) {
-            Some(reader) => reader.tail,
-            None => LogTail::open(&self.layout, &self.config, self.nodes.iter().copied(), cursor.time)?,
-        };
+        let known_tail = reader.take().filter(is_continued).map(|reader| reader.tail);
+        let known_nodes: HashSet<_> = known_tail.iter().flat_map(LogTail::iter_nodes).collect();
+        let new_nodes =
+            plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(|node| !known_nodes.contains(node));
+        let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time)?;
+        known_tail.into_iter().for_each(|known_tail| tail.add_logs(known_tail));
         // The report is read first, so that a batch of a stopped host never misses a later entry.
         let report = Json(self.report.lock().clone());
         let time = plan.get_time();
@@ -171,7 +178,7 @@ impl DataService {
         let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
         let has_later_entries = tail.consume_until(end_time, |node, entry| entries.push((node, entry)))?;
-        let batch = EventBatch { process_id: self.process_id, report, entries, end_time, has_later_entries, time };
+        let batch = EventBatch { plan_version: plan.get_version(), report, entries, end_time, has_later_entries, time };
         *reader = Some(EventReader { tail, cursor, batch: batch.clone() });
         Ok(batch)
     }

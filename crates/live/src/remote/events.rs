@@ -13,11 +13,12 @@ use slotsim_results::{Collector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::fleet::Fleet;
-use super::messages::{EventBatch, EventCursor, PlanResponse, Request};
-use crate::layout::iter_nodes;
+use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
+use crate::plan::{HostPhase, Plan};
 use crate::tail::{EventSource, record_entry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// While the check waits for one host, the others' entries are gathered up to this many in all.
 const MAX_BUFFERED_ENTRY_COUNT: usize = 4_000_000;
 /// A host's entries up to this far beyond the check are gathered even then, because the check needs them.
@@ -54,9 +55,17 @@ impl RemoteEvents {
     /// Starts one thread for each host, which gathers its reports and its entries from `watermark` on.
     pub fn start(fleet: Arc<Fleet>, config: &Config, watermark: Nanos) -> Result<RemoteEvents> {
         let cursor = EventCursor { reader_id: generate_random_bytes()?, batch_index: 0, time: watermark };
+        let plan = fleet.get_plan();
         let start_host = |host_index| {
-            let queues =
-                iter_nodes(config).skip(host_index).step_by(fleet.get_host_count()).map(|node| (node, VecDeque::new()));
+            // The checker still needs to learn of the end of a host that was lost at or after the watermark.
+            let is_loss_unchecked = plan
+                .membership
+                .lost_hosts
+                .get(&host_index)
+                .is_some_and(|time| time.is_none_or(|time| time >= watermark));
+            let moves = plan.membership.moves.iter().filter(|it| it.from_host == host_index && is_loss_unchecked);
+            let nodes = plan.list_host_nodes(config, host_index).into_iter().chain(moves.map(|it| it.node));
+            let queues = nodes.map(|node| (node, VecDeque::new()));
             let buffer = Arc::new(Mutex::new(HostBuffer {
                 queues: queues.collect(),
                 end_time: watermark,
@@ -76,7 +85,7 @@ impl RemoteEvents {
 fn gather_events(fleet: &Fleet, host_index: usize, buffer: &Mutex<HostBuffer>, mut cursor: EventCursor) {
     let mut client = Client::new(fleet.cluster.host_addresses[host_index], fleet.cluster.key);
     let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / fleet.get_host_count());
-    while !fleet.is_closed() {
+    while !fleet.is_closed() && !fleet.is_excluded(host_index) {
         let is_full = |buffer: &HostBuffer| {
             buffer.queues.values().map(VecDeque::len).sum::<usize>() > max_entry_count
                 && buffer.end_time > buffer.needed_time.saturating_add(MIN_BUFFERED_DURATION)
@@ -86,31 +95,44 @@ fn gather_events(fleet: &Fleet, host_index: usize, buffer: &Mutex<HostBuffer>, m
             true => client.send_request::<PlanResponse>(&Request::Plan).map(|_| None),
             false => Ok(Some(())),
         };
-        let checker_limit = *fleet.checker_limit.lock();
-        let request_batch = |()| client.send_request::<EventBatch>(&Request::Events { from: cursor, checker_limit });
-        let mut is_behind = false;
+        let (checker_limit, plan) = (fleet.get_checker_limit(), fleet.get_plan());
+        let new_plan = (fleet.get_contact(host_index).plan_version < plan.get_version())
+            .then(|| Box::new(Json(Plan::clone(&plan))));
+        let request_batch =
+            |()| client.send_request::<EventBatch>(&Request::Events { from: cursor, checker_limit, plan: new_plan });
+        let (mut is_behind, requested_at) = (false, Instant::now());
         match response.and_then(|is_needed| is_needed.map(request_batch).transpose()) {
             Err(error) => fleet.get_contact(host_index).failure = Some((Instant::now(), format!("{error:#}"))),
-            Ok(None) => fleet.get_contact(host_index).answered_at = Instant::now(),
+            Ok(None) => fleet.get_contact(host_index).record_answer(),
+            Ok(Some(_)) if fleet.is_excluded(host_index) => {}
             Ok(Some(batch)) => {
-                batch.time.into_iter().for_each(|time| fleet.clock_mirror.mirror_time(time));
+                plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
+                let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
-                if process_id.replace(batch.process_id).is_some_and(|id| id != batch.process_id) && cursor.time >= 0 {
+                if process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id) && cursor.time >= 0 {
                     buffer.add_measurement(Measurement::NodeUnobserved);
                 }
                 for (node, entry) in batch.entries {
-                    buffer.queues.entry(node).and_modify(|queue| queue.push_back(entry));
+                    buffer.queues.entry(node).or_default().push_back(entry);
                 }
                 (buffer.end_time, buffer.has_later_entries) = (batch.end_time, batch.has_later_entries);
                 buffer.is_loss_recorded = false;
-                is_behind = batch.end_time > cursor.time.max(0) + 2 * SECOND;
+                // On the protocol clock the host answers when a slot has ended.
+                is_behind =
+                    batch.end_time > cursor.time.max(0) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
+                is_behind &= batch.report.0.state.phase != HostPhase::Stopped || batch.has_later_entries;
                 cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = fleet.get_contact(host_index);
-                (contact.report, contact.answered_at) = (batch.report.0, Instant::now());
+                (contact.report, contact.plan_version) = (batch.report.0, batch.plan_version);
+                contact.record_answer();
             }
         }
-        if !is_behind {
-            sleep(POLL_INTERVAL);
+        let is_held = plan.clock_table.is_some() && cursor.time >= checker_limit.time;
+        while (is_held || !is_behind)
+            && requested_at.elapsed() < POLL_INTERVAL
+            && fleet.get_checker_limit() == checker_limit
+        {
+            sleep(LIMIT_POLL_INTERVAL);
         }
     }
 }
@@ -135,7 +157,10 @@ impl EventSource for RemoteEvents {
             "the check was waiting for a host that does not answer"
         );
         let mut has_later_entries = false;
-        for (index, buffer) in self.buffers.iter().enumerate() {
+        // The entries of a node's lost host precede those of its new one.
+        let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
+        buffers.sort_by_cached_key(|&(index, _)| !self.fleet.is_lost(index));
+        for (index, buffer) in buffers {
             let (is_lost, mut buffer) = (self.fleet.is_lost(index), buffer.lock());
             for (&node, queue) in &mut buffer.queues {
                 while let Some(entry) = queue.pop_front_if(|entry| entry.time < watermark) {
@@ -162,7 +187,8 @@ impl EventSource for RemoteEvents {
 
     fn list_unreachable_nodes(&self) -> Vec<NodeId> {
         let has_failed = |(failed_at, _): &(Instant, _)| failed_at.elapsed() < OUTAGE_AFTERMATH;
-        let hosts = self.buffers.iter().enumerate();
+        // The protocol clock waits for such a host, so its outage excuses nothing there.
+        let hosts = self.buffers.iter().enumerate().filter(|_| self.fleet.get_plan().clock_table.is_none());
         let hosts = hosts.filter(|&(index, _)| self.fleet.get_contact(index).failure.as_ref().is_some_and(has_failed));
         hosts.flat_map(|(_, buffer)| buffer.lock().queues.keys().copied().collect::<Vec<_>>()).collect()
     }

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_channel::Client;
-use slotsim_clock::ClockTable;
-use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, Slot};
+use slotsim_clock::ClockMode;
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
 use super::bundle::ClusterSettings;
 use super::messages::{CheckerLimit, HostReport, Request};
 use crate::audit::{ShardSearch, Stores};
+use crate::plan::{Plan, PlanVersion};
 
 const MAX_PARALLEL_REQUEST_COUNT: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,6 +29,8 @@ pub struct HostContact {
     pub report: HostReport,
     /// When the host last answered, or else when the coordinator started.
     pub answered_at: Instant,
+    pub answer_count: u64,
+    pub plan_version: PlanVersion,
     /// When the latest request failed, and why.
     pub failure: Option<(Instant, String)>,
     /// The error with which the host said that it exits.
@@ -35,6 +38,10 @@ pub struct HostContact {
 }
 
 impl HostContact {
+    pub fn record_answer(&mut self) {
+        (self.answered_at, self.answer_count) = (Instant::now(), self.answer_count + 1);
+    }
+
     fn has_failed_last(&self) -> bool {
         self.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > self.answered_at)
     }
@@ -42,16 +49,15 @@ impl HostContact {
 
 pub struct Fleet {
     pub cluster: ClusterSettings,
-    /// Reads the latest time that any host has reported.
-    pub clock_mirror: Arc<ClockTable>,
-    /// Goes to the hosts with each request for events.
-    pub checker_limit: Mutex<CheckerLimit>,
-    /// A host that has not answered for this long counts as lost, and the check continues without it.
-    host_timeout: Duration,
+    config: Arc<Config>,
+    /// The coordinator's plan, with the host of each node.
+    plan: Mutex<(Arc<Plan>, Vec<usize>)>,
+    fault_command_count: Mutex<usize>,
     contacts: Vec<Mutex<HostContact>>,
     store_clients: Vec<Mutex<Client>>,
     pool: ThreadPool,
     is_interrupted: Arc<AtomicBool>,
+    has_failed: AtomicBool,
     /// Set once a read of a store was given up, although the host may still have the data.
     has_abandoned_read: AtomicBool,
     is_closed: AtomicBool,
@@ -60,23 +66,33 @@ pub struct Fleet {
 impl Fleet {
     pub fn new(
         cluster: ClusterSettings,
-        host_timeout: Duration,
+        plan: &Plan,
+        config: &Arc<Config>,
         is_interrupted: Arc<AtomicBool>,
     ) -> Result<Arc<Fleet>> {
         let (addresses, answered_at) = (&cluster.host_addresses, Instant::now());
-        let create_contact =
-            |_| Mutex::new(HostContact { report: HostReport::default(), answered_at, failure: None, exit_cause: None });
+        let create_contact = |_| {
+            Mutex::new(HostContact {
+                report: HostReport::default(),
+                answered_at,
+                answer_count: 0,
+                plan_version: PlanVersion::default(),
+                failure: None,
+                exit_cause: None,
+            })
+        };
         Ok(Arc::new(Fleet {
             contacts: addresses.iter().map(create_contact).collect(),
             store_clients: addresses.iter().map(|&address| Mutex::new(Client::new(address, cluster.key))).collect(),
             pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
-            clock_mirror: Arc::new(ClockTable::create(0, 0)?),
-            checker_limit: Mutex::default(),
+            config: config.clone(),
+            plan: Mutex::new((Arc::new(plan.clone()), plan.list_node_hosts(config))),
+            fault_command_count: Mutex::new(plan.fault_commands.len()),
+            has_failed: AtomicBool::new(false),
             is_interrupted,
             has_abandoned_read: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             cluster,
-            host_timeout,
         }))
     }
 
@@ -88,15 +104,63 @@ impl Fleet {
         self.contacts[host_index].lock()
     }
 
-    pub fn is_lost(&self, host_index: usize) -> bool {
-        let contact = self.get_contact(host_index);
-        contact.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > contact.answered_at + self.host_timeout)
+    pub fn get_plan(&self) -> Arc<Plan> {
+        self.plan.lock().0.clone()
     }
 
-    /// Returns whether a host is lost and no other answers. That is a stop of the run, and no loss of its disks.
+    pub fn set_plan(&self, plan: &Plan) {
+        *self.plan.lock() = (Arc::new(plan.clone()), plan.list_node_hosts(&self.config));
+    }
+
+    pub fn get_node_host(&self, node: NodeId) -> usize {
+        self.plan.lock().1[node.as_usize()]
+    }
+
+    fn get_limit_time(&self) -> Nanos {
+        self.get_plan().clock_table.as_ref().map_or(0, |table| table.get_checker_limit())
+    }
+
+    /// Returns what goes to the hosts with each request for events.
+    pub fn get_checker_limit(&self) -> CheckerLimit {
+        let count = self.fault_command_count.lock();
+        CheckerLimit { time: self.get_limit_time(), fault_command_count: *count }
+    }
+
+    /// Returns the latest limit that a host without `count` fault commands can have.
+    pub fn set_fault_command_count(&self, count: usize) -> Nanos {
+        *self.fault_command_count.lock() = count;
+        self.get_limit_time()
+    }
+
+    pub fn has_timed_out(&self, host_index: usize) -> bool {
+        let (timeout, contact) = (self.get_plan().host_timeout, self.get_contact(host_index));
+        contact.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > contact.answered_at + timeout)
+    }
+
+    /// Returns whether the host's nodes have moved to the other hosts.
+    pub fn is_excluded(&self, host_index: usize) -> bool {
+        self.get_plan().membership.lost_hosts.contains_key(&host_index)
+    }
+
+    /// Returns whether the check continues without the host.
+    pub fn is_lost(&self, host_index: usize) -> bool {
+        self.is_excluded(host_index) || (self.get_plan().clock == ClockMode::Wall && self.has_timed_out(host_index))
+    }
+
+    /// Returns whether the run must stop for hosts that do not answer, which is no loss of their disks. On the wall clock
+    /// that takes all of them. On the protocol clock the supervisor decides until the last slot, and then one is enough.
     pub fn is_unreachable(&self) -> bool {
-        let indices = || 0..self.get_host_count();
-        indices().any(|index| self.is_lost(index)) && indices().all(|index| self.get_contact(index).has_failed_last())
+        let plan = self.get_plan();
+        let is_decisive = match plan.clock {
+            ClockMode::Wall => plan.iter_remaining_hosts().all(|index| self.get_contact(index).has_failed_last()),
+            _ => plan.is_stop_requested,
+        };
+        is_decisive && plan.iter_remaining_hosts().any(|index| self.has_timed_out(index))
+    }
+
+    /// Ends the waits for hosts that do not answer, as an interruption does.
+    pub fn abandon_waits(&self) {
+        self.has_failed.store(true, Ordering::Relaxed);
     }
 
     /// Returns whether the check must end instead of waiting for a host or continuing without it.
@@ -106,7 +170,7 @@ impl Fleet {
     }
 
     pub fn is_interrupted(&self) -> bool {
-        self.is_interrupted.load(Ordering::Relaxed)
+        self.is_interrupted.load(Ordering::Relaxed) || self.has_failed.load(Ordering::Relaxed)
     }
 
     /// Ends the threads that poll the hosts, and every wait for a host.
@@ -141,7 +205,7 @@ impl Fleet {
     ) -> Vec<T> {
         let mut shares = vec![Bitmap::default(); self.get_host_count()];
         for validator in validators.iter() {
-            shares[validator.as_usize() % self.get_host_count()].insert(validator);
+            shares[self.get_node_host(validator)].insert(validator);
         }
         self.pool.install(|| {
             let shares = shares.into_par_iter().enumerate().with_max_len(1).filter(|(_, share)| !share.is_empty());
@@ -152,7 +216,7 @@ impl Fleet {
 
 impl Stores for Fleet {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
-        self.request_from_store(node.as_usize() % self.get_host_count(), &Request::Chain { node, after_slot, limit })?
+        self.request_from_store(self.get_node_host(node), &Request::Chain { node, after_slot, limit })?
     }
 
     fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
@@ -200,7 +264,10 @@ mod tests {
         let address = listener.local_addr().unwrap();
         serve_requests(listener, key, None, |_: Request| anyhow::bail!("the host is exiting"));
         let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] };
-        let fleet = Fleet::new(cluster, Duration::from_secs(10), Arc::new(is_interrupted.into())).unwrap();
+        let (hosts, host_timeout) = (vec![String::new(); 2], Duration::from_secs(10));
+        let plan = Plan { clock: ClockMode::Wall, hosts, host_timeout, ..Plan::default() };
+        let config = Arc::new(crate::setup::create_unkeyed_config(&crate::setup::parse_scenario("slots = 1").unwrap()));
+        let fleet = Fleet::new(cluster, &plan, &config, Arc::new(is_interrupted.into())).unwrap();
         for (index, seconds) in silent_seconds.into_iter().enumerate() {
             let mut contact = fleet.get_contact(index);
             contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));

@@ -3,7 +3,6 @@
 //! Every request for the plan is also a clock sample, as in NTP. The host's system clock is never set: the start of
 //! slot 0 is converted to it instead.
 
-use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::{self, sleep};
@@ -164,23 +163,19 @@ impl Follower {
     fn join_attempt(&mut self, response: PlanResponse) {
         let mut plan = self.plan.lock();
         if response.plan.0.attempt != plan.attempt || response.genesis_unix_nanos.is_none() {
-            plan.clone_from(&response.plan.0);
+            // The source may be a coordinator that was resumed from an old copy of the run directory.
+            let membership = std::cmp::max_by_key(&plan.membership, &response.plan.0.membership, |it| it.epoch).clone();
+            *plan = Plan { membership, ..response.plan.0.clone() };
         }
         drop(plan);
         self.apply_response(response);
     }
 
     fn apply_response(&mut self, response: PlanResponse) {
-        let (mut plan, source_plan) = (self.plan.lock(), response.plan.0);
-        match source_plan.attempt.cmp(&plan.attempt) {
-            Ordering::Less => return,
-            // The run was resumed without this host, whose slot clock is now wrong.
-            Ordering::Greater => return plan.release_hosts(),
-            Ordering::Equal if source_plan.revision > plan.revision => {
-                let clock_table = plan.clock_table.take();
-                *plan = Plan { genesis_unix_nanos: plan.genesis_unix_nanos, clock_table, ..source_plan }
-            }
-            Ordering::Equal => {}
+        let (mut plan, source_attempt) = (self.plan.lock(), response.plan.0.attempt);
+        plan.adopt_plan(response.plan.0);
+        if source_attempt != plan.attempt {
+            return;
         }
         let estimate = response.genesis_unix_nanos.map(|genesis| genesis + estimate_offset(&self.samples));
         plan.genesis_unix_nanos = match plan.genesis_unix_nanos.zip(estimate) {

@@ -5,21 +5,21 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use slotsim_clock::ClockReport;
 use slotsim_node::LogEntry;
 use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
 
 use crate::audit::ShardSearch;
 use crate::layout::Layout;
-use crate::plan::{HostState, Plan};
+use crate::plan::{HostState, Plan, PlanVersion};
 use crate::resources::ResourceSample;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Returns a [`PlanResponse`].
     Plan,
-    /// Returns an [`EventBatch`] that starts at `from`. Repeating a request returns the same batch.
-    Events { from: EventCursor, checker_limit: CheckerLimit },
+    /// Returns an [`EventBatch`] that starts at `from`. Repeating a request returns the same entries. The plan is
+    /// there if the host has an older one.
+    Events { from: EventCursor, checker_limit: CheckerLimit, plan: Option<Box<Json<Plan>>> },
     /// Returns an `Option<ChainSegment>`.
     Chain { node: NodeId, after_slot: Slot, limit: u32 },
     /// Returns a `Bitmap` of those of `validators` that hold their shard.
@@ -34,12 +34,10 @@ pub enum Request {
     Snapshots { validators: Bitmap },
     /// Lets the host's validators delete their expired shards up to `audited_slot`. Returns `()`.
     ReleaseShards { audited_slot: Slot },
-    /// A notification from another host's keeper.
-    Clock { attempt: u32, report: ClockReport },
 }
 
 /// How far the protocol clock may run before it waits for the checker.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct CheckerLimit {
     pub time: Nanos,
     /// Only a host that has applied this many fault commands takes `time`, so it cannot pass one that it lacks.
@@ -65,8 +63,7 @@ pub struct EventCursor {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct EventBatch {
-    /// Identifies the host's process, so that a reader notices a restart.
-    pub process_id: [u8; 8],
+    pub plan_version: PlanVersion,
     pub report: Json<HostReport>,
     pub entries: Vec<(NodeId, LogEntry)>,
     /// The time of the next request's cursor.

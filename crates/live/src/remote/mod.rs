@@ -10,7 +10,6 @@
 //! so a host can rejoin without the coordinator.
 
 mod bundle;
-mod clock_link;
 mod cluster;
 mod data_service;
 mod events;
@@ -21,7 +20,6 @@ mod messages;
 mod restart;
 
 pub use bundle::{Bundle, ClusterSettings, assign_addresses};
-pub use clock_link::ClockLinks;
 pub use cluster::ClusterHosts;
 pub use data_service::{DataService, serve_plan};
 pub use events::RemoteEvents;

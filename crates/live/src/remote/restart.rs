@@ -67,7 +67,7 @@ pub fn find_interruption_time(
     known_times: &[Nanos],
 ) -> Result<Option<Nanos>> {
     let mut interruption_time = restart.watermark;
-    for (index, &known_time) in known_times.iter().enumerate() {
+    for (index, &known_time) in known_times.iter().enumerate().filter(|&(index, _)| !fleet.is_excluded(index)) {
         let report = &fleet.get_contact(index).report;
         let Some(time) = report.last_active_time else { return Ok(None) };
         ensure!(

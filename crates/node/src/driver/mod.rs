@@ -5,28 +5,27 @@
 //! On the protocol clock that is the node's time, and the time scale applies to the CPU time. On the wall clock the
 //! modelled core only lets modelled latency absorb short waits for a real core.
 
+mod completions;
+mod maintenance;
 mod outputs;
 
 use self::outputs::HandlerTiming;
 use crate::handler_time::HandlerStopwatch;
 use crate::host_delay::{HostDelays, Receipt};
-use crate::jobs::{Job, PendingJobs};
-use crate::network::{Delivery, InFlight};
+use crate::jobs::PendingJobs;
+use crate::network::{Delivery, Envelope, InFlight};
 use crate::process::Process;
+use crate::prover::Prover;
 use crate::queue::{TimeQueue, Urgency};
-use crate::scheduling::PriorityThread;
-use crate::workers::{Completion, Workers};
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
-use anyhow::Context as _;
 use slotsim_backend::{get_thread_cpu_time, scale_duration};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
 use slotsim_types::{
-    BackgroundResult, Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority, Slot, StoredState,
-    Timer,
+    Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority, Slot, Status, StoredState, Timer,
 };
-use std::{mem, sync::atomic::Ordering};
+use std::{mem, thread};
 
 /// An entry of the queue.
 pub enum Item {
@@ -37,8 +36,18 @@ pub enum Item {
     Input(TimedInput),
 }
 
+impl Item {
+    /// Returns whether the item must follow every message that arrives before it: a deadline, the choice of a bid, or
+    /// a timeout that starts retries on the slot path.
+    pub fn is_gated(&self) -> bool {
+        use Timer::*;
+        let Item::Input(TimedInput { input: Input::Timer(timer), .. }) = self else { return false };
+        matches!(timer, Deadline(_) | SlotStart(_) | Broadcast(_) | ObservationCollection(_))
+    }
+}
+
 pub struct TimedInput {
-    pub input: Input,
+    input: Input,
     /// The delay that hosts added before the input was due.
     host_delay: Nanos,
 }
@@ -47,12 +56,10 @@ pub struct TimedInput {
 pub struct Driver<'process> {
     pub process: &'process mut Process,
     pub clock: Clock,
-    pub store: Store,
+    store: Store,
     pub jobs: PendingJobs,
     pub queue: TimeQueue<Item>,
     host_delays: HostDelays,
-    /// The forced releases of the protocol clock that precede this start or are in the log.
-    forced_release_count: u64,
     /// Earlier records are catch-up, and have no time to save.
     start_slot: Slot,
     /// When the latest handler finished.
@@ -61,8 +68,10 @@ pub struct Driver<'process> {
     pub resume_time: Nanos,
     pub has_handled_deadline: bool,
     /// The buffers of a rebuild may have been freed since the last release of memory.
-    pub has_rebuilt: bool,
-    workers: Workers,
+    has_rebuilt: bool,
+    /// What clients were last told.
+    pub published_status: Status,
+    prover: Prover,
     /// The latest timestamp of a handled input.
     latest_due: Nanos,
     node: Box<dyn Node>,
@@ -73,7 +82,6 @@ pub struct Driver<'process> {
     clock_offset: Option<Nanos>,
     clock_step_time: Option<Nanos>,
     stopwatch: HandlerStopwatch,
-    unrequested_flush_count: usize,
     retrievals: Vec<(PayloadId, Option<Payload>)>,
     has_handled_input: bool,
     /// Whether the log has this start's `Measurement::CaughtUp`.
@@ -81,28 +89,18 @@ pub struct Driver<'process> {
 }
 
 impl<'process> Driver<'process> {
-    pub fn new(
-        process: &'process mut Process,
-        clock: Clock,
-        store: Store,
-        priority_thread: &PriorityThread,
-    ) -> Result<Self, NodeError> {
-        let workers = Workers::start(
-            clock.clone(),
-            process.notifier.clone(),
-            store.get_flusher(),
-            store.get_reader(),
-            priority_thread,
-        )
-        .context("cannot start the flusher thread")?;
-        let forced_release_count = clock.get_forced_release_count();
-        Ok(Driver {
+    pub fn new(process: &'process mut Process, clock: Clock, store: Store) -> Self {
+        // On the wall clock the duration of the burn is the proving time.
+        let is_parallel = matches!(clock, Clock::Protocol(_)) && !process.config.is_validator(process.id);
+        let prover_thread_count = if is_parallel { thread::available_parallelism().map_or(1, usize::from) } else { 1 };
+        Driver {
+            prover: Prover::new(prover_thread_count, process.notifier.clone()),
             queue: TimeQueue::new(process.get_bulk_slack()),
             node: process.environment.create_node(),
             process,
             clock,
             store,
-            workers,
+            published_status: Status::default(),
             jobs: PendingJobs::default(),
             now: Nanos::MIN,
             resume_time: Nanos::MIN,
@@ -110,35 +108,49 @@ impl<'process> Driver<'process> {
             has_rebuilt: false,
             latest_due: Nanos::MIN,
             host_delays: HostDelays::default(),
-            forced_release_count,
             start_slot: Slot::GENESIS,
             outputs: Vec::new(),
             modelled_finish: Nanos::MIN,
             clock_offset: None,
             clock_step_time: None,
             stopwatch: HandlerStopwatch::default(),
-            unrequested_flush_count: 0,
             retrievals: Vec::new(),
             has_handled_input: false,
             is_caught_up: false,
-        })
+        }
     }
 
-    pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError> {
-        self.poll_attachment();
-        // The protocol clock may already be a window past the time at which the agent started the node.
-        let time = if self.resume_time == Nanos::MIN { self.clock.get_time() } else { self.resume_time };
+    pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: Nanos) -> Result<(), NodeError> {
         self.start_slot = self.process.config.get_slot_at(time);
-        self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })?;
-        self.release_effects()
+        self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })
     }
 
-    /// Stops the workers and closes the store.
-    pub fn stop(self) {
-        self.workers.stop();
+    /// Queues a message for the modelled downlink. Returns false if [`crate::network::Network::hold_message`] dropped it.
+    pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> bool {
+        let (arrival, urgency) = (envelope.stamp.arrival, self.get_urgency(&envelope.message));
+        let in_flight = self.process.network.hold_message(envelope, receipt_time, held_size);
+        in_flight.map(|in_flight| self.queue.push(arrival, urgency, Item::Arrival(in_flight))).is_some()
     }
 
-    pub fn queue_input(&mut self, due: Nanos, input: Input) {
+    /// Queues what clients have submitted at `time`. A payload that the node has needs no protocol time.
+    pub fn queue_client_inputs(&mut self, time: Nanos) {
+        while let Ok(input) = self.process.client_inputs.try_recv() {
+            if let Input::PayloadRequested(id) = input
+                && let Some(payload) = self.node.find_payload(&id)
+            {
+                self.process.api.complete_retrieval(id, Some(payload));
+            } else {
+                self.queue_input(time, input);
+            }
+        }
+    }
+
+    /// Removes the earliest item if it is due by `horizon`, and a gated one also by `gate`.
+    pub fn pop_due_item(&mut self, horizon: Nanos, gate: Nanos) -> Option<(Nanos, Item)> {
+        self.queue.pop_if(|due, item| due <= horizon && (due <= gate || !item.is_gated()))
+    }
+
+    fn queue_input(&mut self, due: Nanos, input: Input) {
         self.queue_timed_input(due, TimedInput { input, host_delay: 0 });
     }
 
@@ -165,76 +177,20 @@ impl<'process> Driver<'process> {
         }
     }
 
-    /// Queues what the workers have finished and what clients have submitted.
-    pub fn queue_completions(&mut self) -> Result<(), NodeError> {
-        self.process.notifier.clear_readable();
-        while let Some(completion) = self.workers.take_completion() {
-            match completion {
-                Completion::Flushed { flush_count, finished_at } => {
-                    for _ in 0..flush_count {
-                        let job = self.jobs.flushes.pop_front().expect("a flush is pending");
-                        self.queue_completion(job, finished_at, Input::Flushed);
-                    }
-                }
-                Completion::Read { purpose, result, finished_at } => {
-                    let job = self.jobs.reads.pop_front().expect("a read is pending");
-                    self.queue_completion(job, finished_at, Input::ReadCompleted { purpose, result });
-                }
-                Completion::Proved { job, .. } if job.is_cancelled.load(Ordering::Relaxed) => {}
-                Completion::Proved { job, used_cpu_time } => {
-                    self.log_measurement(Measurement::ProverCpu { slot: job.block.slot, cpu_time: used_cpu_time });
-                    // A wait for a core shows as host delay when the proof departs.
-                    let pending = self.jobs.proofs.extract_if(.., |(block, _)| *block == job.block).next();
-                    let due = pending.expect("the proof is pending").1.modelled_finish;
-                    self.queue_input(due, Input::ProofComputed(job.block));
-                }
-                Completion::Background { result, finished_at } => {
-                    match &result {
-                        BackgroundResult::ShardsRead { .. } => {}
-                        BackgroundResult::Rebuilt { .. } => self.has_rebuilt = true,
-                        BackgroundResult::ShardsStored(shards) => self.store.confirm_repaired_shards(shards),
-                    }
-                    let job = self.jobs.background.pop_front().expect("a background job is pending");
-                    self.queue_completion(job, finished_at, Input::BackgroundCompleted(result));
-                }
-                Completion::Failed(error) => return Err(NodeError::Disk(error.into())),
-            }
-        }
-        while let Ok(input) = self.process.client_inputs.try_recv() {
-            let time = match self.clock {
-                Clock::Wall => self.clock.get_time(),
-                Clock::Protocol(_) => self.process.network.get_participant().hold_current_time(),
-            };
-            self.queue_input(time, input);
-        }
-        Ok(())
-    }
-
-    fn queue_completion(&mut self, job: Job, finished_at: Nanos, input: Input) {
-        let due = self.clock.select_time(job.modelled_finish, || finished_at);
-        let host_delay = job.host_delay.saturating_add((due - job.modelled_finish).max(0));
-        self.queue_timed_input(due, TimedInput { input, host_delay });
-    }
-
-    pub fn get_urgency(&self, message: &Message) -> Urgency {
+    fn get_urgency(&self, message: &Message) -> Urgency {
         let is_prompt =
             message.get_priority(&self.process.config) == Priority::Control || message.get_proof().is_some();
         if is_prompt { Urgency::Prompt } else { Urgency::Deferrable }
     }
 
-    pub fn log_measurement(&mut self, measurement: Measurement) {
-        let time = self.clock.select_time(self.now, || self.clock.get_time());
-        self.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+    /// Returns the true time between two handlers.
+    fn get_time(&self) -> Nanos {
+        self.clock.select_time(self.now, || self.clock.get_time())
     }
 
-    /// Logs what the host has done to the node's timings since the previous call.
-    pub fn log_host_delays(&mut self) {
-        let count = self.clock.get_forced_release_count();
-        let is_released = mem::replace(&mut self.forced_release_count, count) < count;
-        for measurement in self.host_delays.take_measurements().chain(is_released.then_some(Measurement::ForcedRelease))
-        {
-            self.log_measurement(measurement);
-        }
+    pub fn log_measurement(&mut self, measurement: Measurement) {
+        let time = self.get_time();
+        self.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
     }
 
     pub fn handle_item(&mut self, due: Nanos, item: Item) -> Result<(), NodeError> {

@@ -1,13 +1,14 @@
 //! Carries out a handler's outputs.
 
 use super::{Driver, Item, TimedInput};
-use crate::background::BackgroundTask;
+use crate::disk::{create_background_task, create_read_task};
 use crate::jobs::Job;
+use crate::network::Outgoing;
 use crate::process::Process;
 use crate::queue::Urgency;
 use crate::{LogEntry, LogItem, NodeError};
 use anyhow::Context as _;
-use slotsim_backend::{FSYNC_DURATION, READ_DURATION, get_background_duration, scale_duration};
+use slotsim_backend::{READ_DURATION, get_background_duration, scale_duration};
 use slotsim_results::Measurement;
 use slotsim_types::{BackgroundJob, Event, Input, Nanos, Outcome, Output, Write};
 use std::mem;
@@ -30,7 +31,7 @@ impl Driver<'_> {
                 let departure = self.modelled_finish.max(now - credit);
                 let host_delay = timing.host_delay.saturating_add(departure - self.modelled_finish);
                 let conditions = process.environment.get_network_conditions(now);
-                process.network.queue_message(conditions, (to, message), departure, host_delay, now);
+                process.network.queue_message(conditions, (to, message), departure, host_delay);
             }
             Output::SetTimer { at, timer } => {
                 // A timer for a time that had passed before the handler's input was due is not late.
@@ -49,29 +50,27 @@ impl Driver<'_> {
                 }
             }
             Output::Flush => {
-                let environment = &mut process.environment;
-                let duration =
-                    scale_duration(FSYNC_DURATION, environment.work_time_factor) + environment.get_flush_delay(now);
-                let modelled_finish = self.jobs.flush_timer.start_flush(now, duration);
+                let modelled_finish =
+                    self.jobs.flush_timer.start_flush(now, process.environment.get_fsync_duration(now));
                 self.jobs
                     .flushes
                     .push_back(Job { modelled_finish, host_delay: timing.host_delay + now - self.modelled_finish });
-                self.unrequested_flush_count += 1;
+                self.jobs.unstarted_flush_count += 1;
             }
             Output::WriteSnapshot(snapshot) => self.store.write_snapshot(snapshot),
             Output::Read { purpose, read } => {
                 let modelled_finish = now + scale_duration(READ_DURATION, process.environment.work_time_factor);
                 self.jobs.reads.push_back(Job { modelled_finish, host_delay: timing.host_delay });
-                self.workers.request_read(purpose, read).context("cannot start a read")?
+                self.jobs.unstarted_reads.push(create_read_task(&self.store, purpose, read));
             }
             Output::Prove { block, cpu_time } => {
-                if std::mem::replace(&mut self.jobs.proof_slot, block.slot) != block.slot {
+                if mem::replace(&mut self.jobs.proof_slot, block.slot) != block.slot {
                     self.jobs.proofs.clear();
-                    self.workers.cancel_proofs();
+                    self.prover.cancel_proofs();
                 }
                 let job = Job { modelled_finish: self.modelled_finish.saturating_add(cpu_time), host_delay: 0 };
                 self.jobs.proofs.push((block, job));
-                self.workers.start_proof(process.id, block, cpu_time).context("cannot start the prover")?;
+                self.prover.start_proof(block, cpu_time).context("cannot start the prover")?;
             }
             Output::Background(job) => self.start_background_job(job)?,
             Output::PayloadRetrieved { id, payload } => self.retrievals.push((id, payload)),
@@ -95,18 +94,18 @@ impl Driver<'_> {
         let Process { environment, backend, .. } = &mut *self.process;
         let mut duration = scale_duration(get_background_duration(&job), environment.work_time_factor);
         if matches!(job, BackgroundJob::StoreShards(_)) {
-            duration +=
-                scale_duration(FSYNC_DURATION, environment.work_time_factor) + environment.get_flush_delay(self.now);
+            duration += environment.get_fsync_duration(self.now);
             self.store.set_disk_full(environment.is_disk_full(self.now));
         }
         let start = self.jobs.background.back().map_or(self.now, |job| job.modelled_finish.max(self.now));
         self.jobs.background.push_back(Job { modelled_finish: start + duration, host_delay: 0 });
-        let task = BackgroundTask::new(job, &self.store, backend).map_err(|error| NodeError::Disk(error.into()))?;
-        Ok(self.workers.start_background_task(task).context("cannot start a background job")?)
+        let task = create_background_task(&self.store, backend, job).map_err(|error| NodeError::Disk(error.into()))?;
+        self.jobs.unstarted_background.push(task);
+        Ok(())
     }
 
-    /// Makes the outputs of a batch of inputs visible to peers and clients, after their events are in the log.
-    pub fn release_effects(&mut self) -> Result<(), NodeError> {
+    /// Writes the events of a batch of inputs to the log, shows its results to clients, and returns its messages.
+    pub fn release_effects(&mut self) -> Result<Vec<Outgoing>, NodeError> {
         self.stopwatch.finish_batch();
         if !self.is_caught_up
             && self.has_handled_input
@@ -116,17 +115,8 @@ impl Driver<'_> {
             self.is_caught_up = true;
             self.log_measurement(Measurement::CaughtUp { node: self.process.id, saved_slot: status.saved_slot });
         }
-        let now = self.clock.select_time(self.now, || self.clock.get_time());
-        let process = &mut *self.process;
+        let (now, process) = (self.get_time(), &mut *self.process);
         process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
-        process.network.transport.send_queued_messages(now);
-        if self.unrequested_flush_count > 0 {
-            let flush_count = mem::take(&mut self.unrequested_flush_count);
-            // On the protocol clock a slow disk is part of the flush's timestamp, and costs no wall time.
-            self.workers
-                .request_flush(flush_count, self.clock.select_time(0, || process.environment.get_flush_delay(now)));
-            process.api.get_counters().flushes.inc_by(flush_count as u64);
-        }
         if mem::take(&mut self.has_handled_input) {
             if let Some(snapshot) = self.node.get_saved_state() {
                 process.api.publish_saved_state(snapshot);
@@ -135,9 +125,10 @@ impl Driver<'_> {
             let mut status = self.node.get_status();
             status.is_ready &= self.store.is_custody_verified();
             process.api.publish_status(status, slot);
+            self.published_status = status;
             self.retrievals.drain(..).for_each(|(id, payload)| process.api.complete_retrieval(id, payload));
         }
-        Ok(())
+        Ok(mem::take(&mut process.network.outbox))
     }
 }
 

@@ -5,32 +5,23 @@
 //! data, which the recipient verifies against the commitment (P1), so that those bytes are hashed once.
 
 use crate::TransportKey;
+use crate::encoding::{create_proof_padding, get_fragment_data};
+use crate::network::{Envelope, Stamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_types::{Blob, Config, GossipMessage, Message, Nanos, NodeId, Proof, RepairMessage, SECOND};
+use slotsim_types::{Config, Message, Nanos, NodeId, SECOND};
 use std::{mem, ops::Range};
 
 const MAC_BYTES: usize = 16;
 
 /// The bytes of the MAC and the header.
-pub const PREFIX_BYTES: usize = MAC_BYTES + 40;
+pub const PREFIX_BYTES: usize = MAC_BYTES + 32;
 
 /// The largest frame, besides the padding of a proof. It holds a snapshot or a sync response.
 const MIN_FRAME_LIMIT: usize = 8 << 20;
 
 /// A handshake whose time differs by more than this from the recipient's is refused, which limits replays.
 const MAX_HANDSHAKE_AGE: Nanos = 60 * SECOND;
-
-/// What the link model and the measurements attach to a message.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stamp {
-    /// The modelled arrival at the recipient's downlink, as time since genesis.
-    pub arrival: Nanos,
-    /// The delay that hosts added to this message and to those that caused it.
-    pub host_delay: Nanos,
-    /// The number by which the protocol clock of another host waits for this message, or else 0.
-    pub sequence: u64,
-}
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Header {
@@ -41,16 +32,7 @@ struct Header {
     stamp: Stamp,
 }
 
-/// An authenticated message.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Envelope {
-    pub from: NodeId,
-    pub stamp: Stamp,
-    pub message: Message,
-}
-
 /// An encoded frame. The fragment's data and the padding are shared, not copied.
-#[derive(Clone)]
 pub struct Frame(pub [Bytes; 3]);
 
 impl Frame {
@@ -70,13 +52,13 @@ pub struct Codec {
 
 impl Codec {
     pub fn new(config: &Config, node: NodeId, key: TransportKey) -> Codec {
-        let padding_length = (config.proof_wire_bytes as usize).saturating_sub(Proof::WIRE_SIZE);
+        let proof_padding = create_proof_padding(config);
         Codec {
             node,
             node_count: config.get_node_count(),
             key: blake3::derive_key("slotsim frame format 1", &[key.0, config.chain_id.0].concat()),
-            proof_padding: vec![0; padding_length].into(),
-            max_frame_bytes: MIN_FRAME_LIMIT.max(2 * config.max_payload_bytes as usize) + padding_length,
+            max_frame_bytes: MIN_FRAME_LIMIT.max(2 * config.max_payload_bytes as usize) + proof_padding.len(),
+            proof_padding,
         }
     }
 
@@ -182,14 +164,4 @@ impl Codec {
 
 fn decode_header(prefix: &[u8; PREFIX_BYTES]) -> Header {
     Header::try_from_slice(&prefix[MAC_BYTES..]).expect("a header consists of integers and fills the prefix")
-}
-
-fn get_fragment_data(message: &mut Message) -> Option<&mut Blob> {
-    match message {
-        Message::Gossip(GossipMessage::Chunk(fragment))
-        | Message::Shard(fragment)
-        | Message::Repair(RepairMessage::Shard(fragment))
-        | Message::PayloadChunk(fragment) => Some(&mut fragment.data),
-        _ => None,
-    }
 }

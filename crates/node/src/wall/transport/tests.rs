@@ -3,6 +3,7 @@
 use super::frame::{Frame, PREFIX_BYTES};
 use super::stream::{MAX_CONNECTION_COUNT, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
 use super::*;
+use crate::network::Stamp;
 use crate::{PortReservation, sys};
 use slotsim_types::*;
 use std::io::Write;
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 
 const KEY: TransportKey = TransportKey([1; 32]);
 const FOREIGN_KEY: TransportKey = TransportKey([2; 32]);
-const STAMP: Stamp = Stamp { arrival: 5, host_delay: 7, sequence: 9 };
+const STAMP: Stamp = Stamp { arrival: 5, host_delay: 7 };
 const SENDER: NodeId = NodeId(0);
 const RECIPIENT: NodeId = NodeId(1);
 
@@ -76,7 +77,8 @@ impl Pair {
     }
 
     fn send_message(&mut self, message: Message) -> bool {
-        let is_queued = self.sender.queue_message((RECIPIENT, message), STAMP, sys::get_unix_time(), |_, _| true);
+        let is_queued =
+            self.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time());
         self.sender.send_queued_messages(sys::get_unix_time());
         is_queued
     }
@@ -218,7 +220,7 @@ fn refuses_peer_without_the_key() {
     let mut pair = Pair::new();
     let mut foreign = bind_transport(&pair.ports, NodeId(2), FOREIGN_KEY);
     for message in [create_block(), create_chunk(7)] {
-        assert!(foreign.queue_message((RECIPIENT, message), STAMP, sys::get_unix_time(), |_, _| true));
+        assert!(foreign.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time()));
     }
     foreign.send_queued_messages(sys::get_unix_time());
     pair.expect_only_valid_traffic();
@@ -313,7 +315,7 @@ fn drops_for_a_stalled_peer_and_reconnects_to_a_restarted_one() {
     drop(recipient);
     for _ in 0..3 {
         poll_transport(&mut sender, &mut Vec::new());
-        sender.queue_message((RECIPIENT, chunk.clone()), STAMP, sys::get_unix_time(), |_, _| true);
+        sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message: chunk.clone() }, sys::get_unix_time());
         sender.send_queued_messages(sys::get_unix_time());
     }
     let mut pair = Pair { recipient: bind_transport(&ports, RECIPIENT, KEY), ports, sender, received };
@@ -329,20 +331,9 @@ fn chunk_overtakes_queued_repair_shards() {
     let mut pair = Pair::new();
     let shard = Message::Repair(RepairMessage::Shard(create_fragment(1, 700_000)));
     for message in std::iter::repeat_n(shard, 16).chain([create_chunk(0)]) {
-        assert!(pair.sender.queue_message((RECIPIENT, message), STAMP, sys::get_unix_time(), |_, _| true));
+        assert!(pair.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time()));
     }
     pair.sender.send_queued_messages(sys::get_unix_time());
     pair.poll_until(|pair| pair.received.len() == 17);
     assert_eq!(pair.received[0].envelope.message, create_chunk(0));
-}
-
-#[test]
-fn resends_datagrams_until_the_watermark_passes_their_arrival() {
-    let mut pair = Pair::new();
-    pair.expect_only_valid_traffic();
-    pair.sender.update_retained_datagrams(STAMP.arrival, true);
-    pair.sender.send_queued_messages(0);
-    pair.expect_messages(&[create_block()]);
-    pair.sender.update_retained_datagrams(STAMP.arrival + 1, true);
-    pair.expect_only_valid_traffic();
 }

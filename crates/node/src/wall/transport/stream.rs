@@ -19,7 +19,7 @@ use std::{
 pub const MAX_CONNECTION_COUNT: usize = 400;
 
 /// Further inbound connections that may wait for their senders to close them. Closing one here instead would lose the
-/// frame that its sender is just writing, for which the protocol clock would wait in vain.
+/// frame that its sender is just writing.
 const MAX_CLOSING_COUNT: usize = 200;
 
 /// Accepted connections that have not completed the handshake. A further one replaces the oldest.
@@ -49,6 +49,8 @@ pub struct Streams {
     last_inbound_token: Token,
     /// The peers whose queues became non-empty since the last send.
     unsent_peers: Vec<NodeId>,
+    /// Whether a frame was lost to a limit of this host, and not to a peer that is down or paused.
+    pub has_host_drop: bool,
 }
 
 impl Streams {
@@ -71,6 +73,7 @@ impl Streams {
             inbound: HashMap::new(),
             last_inbound_token: LISTENER,
             unsent_peers: Vec::new(),
+            has_host_drop: false,
         })
     }
 
@@ -89,7 +92,11 @@ impl Streams {
         is_background: bool,
         now: Nanos,
     ) -> bool {
-        if !self.outbound.contains_key(&to) && self.open_connection(codec, to, address, now).is_err() {
+        if !self.outbound.contains_key(&to)
+            && let Err(error) = self.open_connection(codec, to, address, now)
+        {
+            self.has_host_drop |=
+                !matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset);
             return false;
         }
         let connection = self.outbound.get_mut(&to).expect("the connection exists or was just opened");
@@ -112,7 +119,8 @@ impl Streams {
             // The kernel still delivers what a closed socket has accepted.
             self.send_queued_frames(now);
             let candidates = self.outbound.iter().map(|(&peer, end)| (end.queued_bytes > 0, end.active_at, peer));
-            if let Some((.., peer)) = candidates.min() {
+            if let Some((has_queued_frames, _, peer)) = candidates.min() {
+                self.has_host_drop |= has_queued_frames;
                 self.outbound.remove(&peer);
             }
         }
@@ -131,14 +139,6 @@ impl Streams {
         for peer in mem::take(&mut self.unsent_peers) {
             self.write_connection(peer, now);
         }
-    }
-
-    pub fn iter_blocked_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.outbound.iter().filter(|(_, connection)| connection.queued_bytes > 0).map(|(&peer, _)| peer)
-    }
-
-    pub fn close_connections(&mut self, is_affected: impl Fn(NodeId) -> bool) {
-        self.outbound.retain(|&peer, _| !is_affected(peer));
     }
 
     fn write_connection(&mut self, peer: NodeId, now: Nanos) {

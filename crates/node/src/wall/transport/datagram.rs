@@ -3,7 +3,6 @@
 use super::frame::{Codec, Frame};
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
-use slotsim_clock::{ClockTable, get_monotonic_time};
 use slotsim_types::Nanos;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::collections::VecDeque;
@@ -11,7 +10,6 @@ use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
-use std::{sync::Arc, thread, time::Duration};
 
 /// Longer frames use a stream. A shard of 2 MB fits from 400 validators up.
 pub const MAX_DATAGRAM_BYTES: usize = 16 * 1024;
@@ -26,20 +24,10 @@ const SEND_BATCH_SIZE: usize = 64;
 const PACING_INTERVAL: Nanos = 30_000;
 const PACING_BURST_COUNT: Nanos = 1024;
 
-/// On the protocol clock all nodes of a host share that rate and this burst, because each lost datagram holds the clock
-/// and a wait costs no protocol time (`journal/multi-host-clock.md`).
-const HOST_BURST_COUNT: Nanos = 256;
-
 /// Batches that one call reads from a socket, so that a flood cannot starve timers.
 const MAX_RECEIVE_BATCHES: usize = 256;
 
 const MAX_SOCKET_COUNT: usize = 8;
-
-/// Returns an upper bound of what the kernel charges to a socket's buffer for `frame`: it rounds the allocation up to a
-/// power of two, and adds its own structures.
-pub fn estimate_buffer_bytes(frame: &Frame) -> u64 {
-    (frame.get_length() as u64 + 512).next_power_of_two() + 512
-}
 
 /// The UDP sockets of a node.
 ///
@@ -47,8 +35,6 @@ pub fn estimate_buffer_bytes(frame: &Frame) -> u64 {
 /// is too small, several share the port, and the kernel spreads the senders over them.
 pub struct DatagramSockets {
     sockets: Vec<Socket>,
-    /// The size of one socket's receive buffer, which is the same for every node of a host.
-    pub buffer_bytes: u64,
     /// Control frames, and shards. The second queue waits for the first, so that a builder's proof does not wait for
     /// its paced shards (`journal/multi-host.md`).
     send_queues: [VecDeque<(SocketAddr, Frame)>; 2],
@@ -58,8 +44,6 @@ pub struct DatagramSockets {
     /// When the datagrams sent so far would have left at the paced rate.
     paced_time: Nanos,
     is_throttled: bool,
-    /// Where the nodes of a host on the protocol clock take turns.
-    pub host_pacer: Option<Arc<ClockTable>>,
 }
 
 impl DatagramSockets {
@@ -80,14 +64,12 @@ impl DatagramSockets {
         let pacing_interval = if address.ip().is_loopback() { 0 } else { PACING_INTERVAL };
         let send_queues = Default::default();
         Ok(DatagramSockets {
-            buffer_bytes: (buffer_bytes / sockets.len()) as u64,
             sockets,
             send_queues,
             receive_buffer,
             pacing_interval,
             paced_time: 0,
             is_throttled: false,
-            host_pacer: None,
         })
     }
 
@@ -117,28 +99,20 @@ impl DatagramSockets {
             .then(|| self.paced_time - (PACING_BURST_COUNT - SEND_BATCH_SIZE as Nanos) * self.pacing_interval)
     }
 
-    /// Sends queued frames until the send buffer is full or the burst is used up. With a `host_pacer` it sleeps
-    /// for its turns instead.
+    /// Sends queued frames until the send buffer is full or the burst is used up.
     pub fn send_queued_frames(&mut self, now: Nanos) {
         let burst_end = now + PACING_BURST_COUNT * self.pacing_interval;
         // The upper bound matters after the clock has stepped back.
         self.paced_time = self.paced_time.clamp(now, burst_end + SEND_BATCH_SIZE as Nanos * self.pacing_interval);
         self.is_throttled = false;
         while let Some(queue) = self.send_queues.iter_mut().find(|queue| !queue.is_empty()) {
-            self.is_throttled = self.host_pacer.is_none() && self.paced_time > burst_end;
+            self.is_throttled = self.paced_time > burst_end;
             if self.is_throttled {
                 return;
             }
             let batch: Vec<_> = (queue.iter().take(SEND_BATCH_SIZE))
                 .map(|(address, frame)| (SockAddr::from(*address), frame.0.each_ref().map(|part| IoSlice::new(part))))
                 .collect();
-            if let Some(table) = self.host_pacer.as_ref().filter(|_| self.pacing_interval > 0) {
-                let [duration, burst] =
-                    [batch.len() as Nanos, HOST_BURST_COUNT].map(|count| count * self.pacing_interval);
-                thread::sleep(Duration::from_nanos(
-                    table.reserve_send_time(get_monotonic_time(), duration, burst) as u64
-                ));
-            }
             let finished_count = match sys::send_datagrams(&self.sockets[0], &batch) {
                 Ok(sent_count) => sent_count,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,

@@ -1,7 +1,7 @@
-//! Authenticated, unreliable delivery of messages between the nodes of a run.
+//! Authenticated, unreliable delivery of messages between the nodes of a run on the wall clock.
 //!
 //! Small messages go between arbitrary pairs, so they are datagrams. Chunks and other large messages use streams.
-//! Only shared pacing blocks, and a full queue drops. Each `now` is a true time. `journal/transport.md` compares the options.
+//! Nothing blocks, and a full queue drops. Each `now` is a true time. `journal/transport.md` compares the options.
 
 mod connection;
 mod datagram;
@@ -10,15 +10,14 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{Envelope, Stamp};
-
 use crate::TransportKey;
-use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES, estimate_buffer_bytes};
-use frame::{Codec, Frame};
+use crate::network::{Envelope, Outgoing};
+use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES};
+use frame::Codec;
 use libc::{POLLIN, POLLOUT, pollfd};
-use slotsim_clock::{ClockTable, get_monotonic_time};
+use slotsim_clock::get_monotonic_time;
 use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage};
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc};
+use std::{io, mem, net::SocketAddr};
 use stream::Streams;
 
 /// The kernel buffer that a socket asks for in each direction. It holds a wave of shards or a stripe of a payload.
@@ -45,9 +44,9 @@ pub struct Transport {
     /// Indexed by node id.
     addresses: Vec<SocketAddr>,
     datagrams: DatagramSockets,
-    /// The datagrams for which another host's clock may still wait, with their modelled arrivals.
-    retained_datagrams: VecDeque<(Nanos, SocketAddr, Frame)>,
     streams: Streams,
+    /// Whether a limit of this host has dropped a message.
+    pub has_host_drop: bool,
 }
 
 impl Transport {
@@ -56,31 +55,16 @@ impl Transport {
         // The listener is first because it is exclusive: the UDP sockets would share their port with another process.
         let streams = Streams::bind(addresses[node.as_usize()])?;
         let datagrams = DatagramSockets::bind(addresses[node.as_usize()])?;
-        Ok(Transport {
-            codec: Codec::new(config, node, key),
-            addresses,
-            datagrams,
-            retained_datagrams: VecDeque::new(),
-            streams,
-        })
+        Ok(Transport { codec: Codec::new(config, node, key), addresses, datagrams, has_host_drop: false, streams })
     }
 
-    /// Makes datagrams wait for those of the other nodes that use `table`.
-    pub fn share_pacing(&mut self, table: Arc<ClockTable>) {
-        self.datagrams.host_pacer = Some(table);
+    /// Returns whether a limit of this host has dropped a message since the previous call.
+    pub fn take_host_drop(&mut self) -> bool {
+        mem::take(&mut self.has_host_drop) | mem::take(&mut self.streams.has_host_drop)
     }
 
-    /// Queues `message` for [`Transport::send_queued_messages`]. Returns false if it was dropped.
-    ///
-    /// A datagram uses the stream instead unless `reserve_space` accepts the buffer space that it needs and the space
-    /// that a socket has for it.
-    pub fn queue_message(
-        &mut self,
-        (to, message): (NodeId, Message),
-        stamp: Stamp,
-        now: Nanos,
-        reserve_space: impl FnOnce(u64, u64) -> bool,
-    ) -> bool {
+    /// Queues a message for [`Transport::send_queued_messages`]. Returns false if it was dropped.
+    pub fn queue_message(&mut self, Outgoing { to, stamp, message }: Outgoing, now: Nanos) -> bool {
         // Short chunks also need flow control, because they come in bursts.
         let is_chunk = matches!(&message, Message::Gossip(gossip) if gossip.is_bulk())
             || matches!(message, Message::PayloadChunk(_));
@@ -88,24 +72,12 @@ impl Transport {
         let is_control = !is_repair_shard && !matches!(message, Message::Shard(_));
         let frame = self.codec.encode_frame(to, stamp, message);
         let address = self.addresses[to.as_usize()];
-        if is_chunk
-            || frame.get_length() > MAX_DATAGRAM_BYTES
-            || !reserve_space(estimate_buffer_bytes(&frame), self.datagrams.buffer_bytes)
-        {
+        if is_chunk || frame.get_length() > MAX_DATAGRAM_BYTES {
             self.streams.queue_frame(&self.codec, (to, address), frame, is_repair_shard, now)
         } else {
-            self.retained_datagrams.extend((stamp.sequence != 0).then(|| (stamp.arrival, address, frame.clone())));
-            self.datagrams.queue_frame(address, frame, is_control)
-        }
-    }
-
-    /// Forgets the datagrams to other hosts that arrive before `watermark`, and queues the others again if `should_resend`.
-    pub fn update_retained_datagrams(&mut self, watermark: Nanos, should_resend: bool) {
-        while self.retained_datagrams.pop_front_if(|(arrival, ..)| *arrival < watermark).is_some() {}
-        if should_resend {
-            for (_, address, frame) in self.retained_datagrams.iter().filter(|(arrival, ..)| *arrival >= watermark) {
-                self.datagrams.queue_frame(*address, frame.clone(), false);
-            }
+            let is_queued = self.datagrams.queue_frame(address, frame, is_control);
+            self.has_host_drop |= !is_queued;
+            is_queued
         }
     }
 
@@ -117,16 +89,6 @@ impl Transport {
     /// Returns the wall time after which [`Transport::send_queued_messages`] must be called again, if paced datagrams wait.
     pub fn get_pacing_delay(&self) -> Option<Nanos> {
         self.datagrams.get_resume_time().map(|time| (time - get_monotonic_time()).max(0))
-    }
-
-    /// Closes the outbound connections to the peers that `is_affected` selects, and drops their queued frames.
-    pub fn close_connections(&mut self, is_affected: impl Fn(NodeId) -> bool) {
-        self.streams.close_connections(is_affected);
-    }
-
-    /// Iterates over the peers whose frames wait until they read their streams.
-    pub fn iter_blocked_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.streams.iter_blocked_peers()
     }
 
     /// Appends the descriptors to wait for. Unless `should_watch_streams`, stream data does not end the wait.

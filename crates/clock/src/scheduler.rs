@@ -1,0 +1,305 @@
+//! Decides which of a host's nodes may run, and how far.
+
+use crate::minimum_tree::{Keys, MinimumTree};
+use crate::window::{Minima, Position, Window};
+use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_types::{Nanos, NodeId};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// The permission for a node to run once. The node answers with its [`NodeTimes`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The node may handle inputs up to this time.
+    pub horizon: Nanos,
+    /// Deadlines up to this time may fire, because the node has every message that precedes them (O1).
+    pub gate: Nanos,
+    /// The timestamp of what clients have submitted.
+    pub input_time: Nanos,
+    /// When the node last started or continued. Whatever fell due before happens then.
+    pub resume_time: Nanos,
+}
+
+/// What a node has not finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeTimes {
+    pub next_time: Nanos,
+    /// The earliest input that can lead to a message on which a frozen view depends.
+    pub active_time: Nanos,
+    /// Whether the input at `next_time` waits for the gate.
+    pub is_gated: bool,
+}
+
+impl NodeTimes {
+    fn with_input(self, time: Nanos) -> NodeTimes {
+        NodeTimes {
+            next_time: self.next_time.min(time),
+            active_time: self.active_time.min(time),
+            is_gated: self.is_gated && self.next_time <= time,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Attachment {
+    /// The node holds nothing, and loses the messages that arrive.
+    Down,
+    /// The node holds nothing, and its messages wait.
+    Paused,
+    /// The node has no process that could run, and holds the clock at its `resume_time`.
+    Starting,
+    Attached,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Activity {
+    Idle,
+    Running,
+    /// The node has a grant, and waits for its disk or its prover.
+    Blocked,
+}
+
+struct Entry<M> {
+    attachment: Attachment,
+    activity: Activity,
+    times: NodeTimes,
+    resume_time: Nanos,
+    /// Keyed by arrival and sequence number.
+    inbox: BTreeMap<(Nanos, u64), M>,
+    /// Increases whenever the node shows that it is not stuck.
+    answer_count: u64,
+}
+
+/// `M` is a message, which the scheduler keeps until its arrival is due.
+pub struct Scheduler<M> {
+    window: Arc<Window>,
+    entries: Vec<Entry<M>>,
+    tree: MinimumTree,
+    position: Position,
+    /// Another host's clock may read up to this time without hearing from this host again.
+    promised_time: Nanos,
+    start_time: Nanos,
+    woken_nodes: VecDeque<NodeId>,
+    message_count: u64,
+    running_count: usize,
+    blocked_count: usize,
+    max_running_count: usize,
+}
+
+impl<M> Scheduler<M> {
+    /// Every node is down at first. At most `max_running_count` nodes run at once, so that the earliest get the cores.
+    pub fn new(window: Arc<Window>, max_running_count: usize) -> Scheduler<M> {
+        let create_entry = |_| Entry {
+            attachment: Attachment::Down,
+            activity: Activity::Idle,
+            times: NodeTimes { next_time: Nanos::MAX, active_time: Nanos::MAX, is_gated: false },
+            resume_time: 0,
+            inbox: BTreeMap::new(),
+            answer_count: 0,
+        };
+        Scheduler {
+            entries: (0..window.get_node_count()).map(create_entry).collect(),
+            tree: MinimumTree::new(window.get_node_count()),
+            window,
+            position: Position::START,
+            promised_time: -1,
+            start_time: 0,
+            woken_nodes: VecDeque::new(),
+            message_count: 0,
+            running_count: 0,
+            blocked_count: 0,
+            max_running_count,
+        }
+    }
+
+    pub fn get_time(&self) -> Nanos {
+        self.position.time
+    }
+
+    pub fn get_watermark(&self) -> Nanos {
+        self.position.watermark
+    }
+
+    pub fn get_minima(&self) -> Minima {
+        self.tree.get_minima()
+    }
+
+    /// Returns the earliest timestamp that a new input can get. No node of any host has reached it.
+    pub fn get_input_time(&self) -> Nanos {
+        (self.position.time.max(self.promised_time) + 1).max(self.start_time)
+    }
+
+    /// Sets the input time after all hosts have agreed that no clock has reached `start_time`.
+    pub fn set_start_time(&mut self, start_time: Nanos) {
+        (self.start_time, self.promised_time) = (start_time, self.position.time);
+    }
+
+    /// Returns what the clock would read after [`Scheduler::advance_clock`].
+    pub fn predict_time(&self, minima: Minima, limit: Nanos) -> Nanos {
+        self.window.compute_position(minima, limit).time.max(self.position.time)
+    }
+
+    /// Records that the other hosts are told this host's minima and `limit`.
+    pub fn promise_minima(&mut self, limit: Nanos) {
+        self.promised_time = self.predict_time(self.get_minima(), limit);
+    }
+
+    /// Moves the clock as far as the `minima` of all hosts allow, but not beyond `limit`.
+    pub fn advance_clock(&mut self, minima: Minima, limit: Nanos) {
+        self.position = self.position.max(self.window.compute_position(minima, limit));
+        self.promised_time = self.position.time;
+    }
+
+    /// Makes the clock wait for the next process of `node`, and returns the time at which that starts.
+    pub fn hold_node(&mut self, node: NodeId) -> Nanos {
+        let time = self.get_input_time();
+        self.set_activity(node, Activity::Idle);
+        self.update_entry(node, |entry| {
+            if entry.attachment != Attachment::Starting {
+                (entry.attachment, entry.resume_time) = (Attachment::Starting, time);
+                entry.times = NodeTimes { next_time: time, active_time: time, is_gated: false };
+                entry.inbox = entry.inbox.split_off(&(time, 0));
+            }
+            entry.resume_time
+        })
+    }
+
+    /// Lets `node` run, after [`Scheduler::hold_node`] or a pause.
+    pub fn attach_node(&mut self, node: NodeId) {
+        let time = self.get_input_time();
+        self.update_entry(node, |entry| {
+            if std::mem::replace(&mut entry.attachment, Attachment::Attached) == Attachment::Paused {
+                (entry.resume_time, entry.times) = (time, entry.times.with_input(time));
+            }
+        });
+    }
+
+    /// Stops waiting for `node`, which a fault holds down.
+    pub fn detach_node(&mut self, node: NodeId) {
+        self.set_activity(node, Activity::Idle);
+        self.update_entry(node, |entry| entry.attachment = Attachment::Down);
+    }
+
+    /// Stops waiting for `node`, and keeps its messages.
+    pub fn pause_node(&mut self, node: NodeId) {
+        self.update_entry(node, |entry| entry.attachment = Attachment::Paused);
+    }
+
+    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, message: M) {
+        self.message_count += 1;
+        let (key, watermark) = ((arrival, self.message_count), self.position.watermark);
+        self.update_entry(recipient, |entry| {
+            if entry.attachment == Attachment::Down {
+                entry.inbox.extract_if(..(watermark, 0), |_, _| true).for_each(drop);
+            }
+            if entry.attachment != Attachment::Starting || arrival >= entry.resume_time {
+                entry.inbox.insert(key, message);
+            }
+        });
+    }
+
+    /// Gives `node` a grant even if it has no input that is due.
+    pub fn wake_node(&mut self, node: NodeId) {
+        self.woken_nodes.push_back(node);
+    }
+
+    /// Returns whether [`Scheduler::take_grant`] is likely to return a grant.
+    pub fn has_grant(&self) -> bool {
+        !self.woken_nodes.is_empty() || self.find_due_node().is_some()
+    }
+
+    /// Returns whether no node has a grant or is due for one.
+    pub fn is_idle(&self) -> bool {
+        self.running_count + self.blocked_count == 0 && self.find_due_node().is_none()
+    }
+
+    /// Returns whether `node` has a grant that it has not answered.
+    pub fn is_busy(&self, node: NodeId) -> bool {
+        self.entries[node.as_usize()].activity != Activity::Idle
+    }
+
+    pub fn get_answer_count(&self, node: NodeId) -> u64 {
+        self.entries[node.as_usize()].answer_count
+    }
+
+    fn find_due_node(&self) -> Option<NodeId> {
+        (self.running_count < self.max_running_count).then(|| self.tree.find_due_node(&self.position))?
+    }
+
+    /// Returns a node that may run, with its grant and the messages that arrive up to its horizon.
+    pub fn take_grant(&mut self) -> Option<(NodeId, Grant, Vec<M>)> {
+        let can_run = |entry: &Entry<M>| (entry.attachment, entry.activity) == (Attachment::Attached, Activity::Idle);
+        let woken =
+            std::iter::from_fn(|| self.woken_nodes.pop_front()).find(|node| can_run(&self.entries[node.as_usize()]));
+        let node = woken.or_else(|| self.find_due_node())?;
+        let (Position { time, horizon, gate, .. }, lookahead) = (self.position, self.window.get_lookahead(node));
+        let [horizon, gate] = [horizon, gate].map(|limit| (limit + lookahead).min(time));
+        let input_time = self.get_input_time();
+        self.set_activity(node, Activity::Running);
+        Some(self.update_entry(node, |entry| {
+            entry.times = entry.get_times().with_input(input_time);
+            let messages = entry.inbox.extract_if(..(horizon + 1, 0), |_, _| true).map(|(_, message)| message);
+            (node, Grant { horizon, gate, input_time, resume_time: entry.resume_time }, messages.collect())
+        }))
+    }
+
+    /// Records that `node` is alive, and needs no core until its disk or its prover has finished.
+    pub fn block_node(&mut self, node: NodeId) {
+        if self.is_busy(node) {
+            self.set_activity(node, Activity::Blocked);
+        }
+    }
+
+    /// Records the answer to a grant. The messages that the node sent must be queued first.
+    pub fn finish_grant(&mut self, node: NodeId, times: NodeTimes) {
+        if self.is_busy(node) {
+            self.set_activity(node, Activity::Idle);
+            self.update_entry(node, |entry| entry.times = times);
+        }
+    }
+
+    fn set_activity(&mut self, node: NodeId, activity: Activity) {
+        let entry = &mut self.entries[node.as_usize()];
+        entry.answer_count += 1;
+        let previous = std::mem::replace(&mut entry.activity, activity);
+        for (count, counted) in
+            [(&mut self.running_count, Activity::Running), (&mut self.blocked_count, Activity::Blocked)]
+        {
+            *count = *count + usize::from(activity == counted) - usize::from(previous == counted);
+        }
+    }
+
+    fn update_entry<T>(&mut self, node: NodeId, change: impl FnOnce(&mut Entry<M>) -> T) -> T {
+        let entry = &mut self.entries[node.as_usize()];
+        let result = change(entry);
+        self.tree.set_keys(node, entry.get_keys(self.window.get_lookahead(node)));
+        result
+    }
+}
+
+impl<M> Entry<M> {
+    /// Returns the node's own times, merged with those of its inbox.
+    fn get_times(&self) -> NodeTimes {
+        let times = self.inbox.first_key_value().map_or(self.times, |(key, _)| self.times.with_input(key.0));
+        let [next_time, active_time] = [times.next_time, times.active_time].map(|time| time.max(self.resume_time));
+        NodeTimes { next_time, active_time, ..times }
+    }
+
+    fn get_keys(&self, lookahead: Nanos) -> Keys {
+        if matches!(self.attachment, Attachment::Down | Attachment::Paused) {
+            return Keys::NONE;
+        }
+        let NodeTimes { next_time, active_time, is_gated } = self.get_times();
+        let [send_time, active_send_time] = [next_time, active_time].map(|time| time.saturating_add(lookahead));
+        let keys = Keys { minima: Minima { next_time, send_time, active_send_time }, ..Keys::NONE };
+        match (self.attachment, self.activity, is_gated) {
+            (Attachment::Attached, Activity::Idle, true) => {
+                Keys { due_time: next_time, gate: next_time - lookahead, ..keys }
+            }
+            (Attachment::Attached, Activity::Idle, false) => {
+                Keys { due_time: next_time, horizon: next_time - lookahead, ..keys }
+            }
+            _ => keys,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! How far nodes may run, given the earliest unfinished inputs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_types::{Nanos, NodeId};
+
+/// The earliest times among a set of unfinished inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Minima {
+    /// The earliest timestamp.
+    pub next_time: Nanos,
+    /// The least sum of a timestamp and the lookahead of its node. No message that follows from these inputs arrives
+    /// before this time plus the lookahead of its recipient.
+    pub send_time: Nanos,
+    /// The same among the inputs that can lead to a message on which a frozen view depends.
+    pub active_send_time: Nanos,
+}
+
+impl Minima {
+    pub const NONE: Minima = Minima { next_time: Nanos::MAX, send_time: Nanos::MAX, active_send_time: Nanos::MAX };
+
+    pub fn merge(self, other: Minima) -> Minima {
+        Minima {
+            next_time: self.next_time.min(other.next_time),
+            send_time: self.send_time.min(other.send_time),
+            active_send_time: self.active_send_time.min(other.active_send_time),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Window {
+    tolerance: Nanos,
+    lookaheads: Vec<Nanos>,
+    max_lookahead: Nanos,
+}
+
+impl Window {
+    /// A node may handle an input although a message that is up to `tolerance` earlier can still be sent to it.
+    /// `lookaheads` is indexed by node, and no message takes less than the sum of those of its sender and recipient.
+    pub fn new(tolerance: Nanos, lookaheads: Vec<Nanos>) -> Window {
+        Window { tolerance, max_lookahead: lookaheads.iter().copied().max().unwrap_or(0), lookaheads }
+    }
+
+    pub fn get_tolerance(&self) -> Nanos {
+        self.tolerance
+    }
+
+    /// The horizon moves in multiples of this, so that one grant covers several inputs.
+    pub fn get_step(&self) -> Nanos {
+        (self.tolerance / 2).max(1)
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.lookaheads.len()
+    }
+
+    pub fn get_lookahead(&self, node: NodeId) -> Nanos {
+        self.lookaheads[node.as_usize()]
+    }
+
+    /// Returns the minima of one message that `node` must handle at `time`.
+    pub fn get_input_minima(&self, node: NodeId, time: Nanos) -> Minima {
+        let send_time = time.saturating_add(self.get_lookahead(node));
+        Minima { next_time: time, send_time, active_send_time: send_time }
+    }
+
+    /// Returns the position that `minima` allow, if no node may pass `limit`.
+    pub(crate) fn compute_position(&self, minima: Minima, limit: Nanos) -> Position {
+        let horizon = minima.send_time.saturating_add(self.tolerance);
+        let horizon = (horizon - horizon.rem_euclid(self.get_step())).min(limit);
+        let time = horizon.saturating_add(self.max_lookahead).min(limit);
+        let gate = (minima.active_send_time - 1).min(horizon);
+        Position { time, horizon, gate, watermark: minima.next_time.min(time.saturating_add(1)) }
+    }
+}
+
+/// The state of the clock. No field ever decreases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Position {
+    /// The clock's reading. No node has handled a later input.
+    pub time: Nanos,
+    /// A node may handle inputs up to this time plus its lookahead.
+    pub horizon: Nanos,
+    /// The same for deadlines. Every message that precedes them is at the scheduler.
+    pub gate: Nanos,
+    /// Every input before this time has been handled, and its events are in the log.
+    pub watermark: Nanos,
+}
+
+impl Position {
+    pub const START: Position = Position { time: -1, horizon: -1, gate: -1, watermark: 0 };
+
+    pub fn max(self, other: Position) -> Position {
+        Position {
+            time: self.time.max(other.time),
+            horizon: self.horizon.max(other.horizon),
+            gate: self.gate.max(other.gate),
+            watermark: self.watermark.max(other.watermark),
+        }
+    }
+}

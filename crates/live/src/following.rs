@@ -1,0 +1,80 @@
+//! The coordinator's thread that checks each slot after its end.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::mpsc::{Receiver, Sender};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use slotsim_clock::ClockMode;
+use slotsim_results::Measurement;
+use slotsim_scenario::Scenario;
+use slotsim_types::{Config, MILLISECOND, Nanos};
+
+use crate::Notification;
+use crate::checking::StreamingCheck;
+use crate::plan::Plan;
+use crate::remote::Fleet;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The protocol clock runs at most this many slots beyond the start of the first unchecked slot.
+const MAX_UNCHECKED_SLOTS: u64 = 3;
+/// On the wall clock: the least time between the end of a slot and its check, for the nodes' log entries to arrive.
+const MIN_CHECK_LAG: Nanos = 300 * MILLISECOND;
+
+pub struct SlotFollower<'a> {
+    pub check: &'a mut StreamingCheck,
+    pub config: &'a Config,
+    pub scenario: &'a Scenario,
+    pub plan: Plan,
+    pub fleet: Option<Arc<Fleet>>,
+    pub interrupt: &'a AtomicBool,
+    /// The time at which every host had stopped; `Nanos::MAX` while any runs.
+    pub stop_time: &'a AtomicI64,
+    /// What the supervisor has measured, each with its time.
+    pub measurements: Receiver<(Nanos, Measurement)>,
+    pub notifications: Sender<Notification>,
+}
+
+impl SlotFollower<'_> {
+    /// Returns true once the run has ended, and false if it was interrupted.
+    pub fn follow_slots(self) -> Result<bool> {
+        let SlotFollower { check, config, scenario, plan, fleet, .. } = self;
+        let (final_slot, end_time) = (plan.get_final_slot(config, scenario), plan.get_end_time(config, scenario));
+        // Just after the observation deadline the check competes with neither proofs nor votes.
+        let wall_lag = (config.timing.observation_deadline + config.timing.slot_duration / 20).max(MIN_CHECK_LAG);
+        while !self.interrupt.load(Ordering::Relaxed) && !fleet.as_ref().is_some_and(|fleet| fleet.is_unreachable()) {
+            let slot = check.get_open_slot();
+            let (slot_end, stop_time) = (config.get_slot_start(slot + 1), self.stop_time.load(Ordering::Relaxed));
+            plan.clock_table
+                .iter()
+                .for_each(|table| table.set_checker_limit(config.get_slot_start(slot + MAX_UNCHECKED_SLOTS)));
+            let has_entries = match &plan.clock_table {
+                Some(table) if fleet.is_none() => table.get_watermark() >= slot_end,
+                Some(_) => check.has_entries_until(slot_end),
+                None => {
+                    plan.get_time() >= Some(slot_end + wall_lag) && check.has_entries_until(slot_end + MIN_CHECK_LAG)
+                }
+            };
+            let is_clock_stopped = stop_time < Nanos::MAX && fleet.is_none() && plan.clock != ClockMode::Wall;
+            if stop_time < slot_end || (is_clock_stopped && !has_entries) {
+                break;
+            }
+            if !has_entries {
+                sleep(POLL_INTERVAL);
+                continue;
+            }
+            self.measurements.try_iter().for_each(|(time, measurement)| check.record_measurement(time, measurement));
+            check.check_open_slot()?;
+            let (results, findings) = (check.get_progress(), Box::new(check.get_findings()));
+            let has_ended = slot_end >= end_time || (slot >= final_slot && results.is_settled);
+            if self.notifications.send(Notification::Progress { slot, final_slot, results, findings }).is_err()
+                || has_ended
+            {
+                return Ok(has_ended);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,68 @@
+//! The agent's measurements, and their way to the reporter.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use slotsim_clock::get_monotonic_time;
+
+use super::Agent;
+use crate::host::node::HostedNode;
+use crate::host::reporter::Report;
+use crate::resources::CpuTime;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Agent {
+    /// Adds the CPU time since the previous call to the totals. The first slot of an attempt counts as start-up.
+    pub(super) fn measure_cpu_time(&mut self) -> Result<()> {
+        let Some(now) = self.get_running_time() else { return Ok(()) };
+        let config = &self.context.config;
+        self.state.time = now;
+        if config.get_slot_at(now) > self.plan.get_start_slot(config) {
+            let cpu_time = CpuTime::measure(self.nodes.values().filter_map(HostedNode::get_pid), self.coordinator_pid)?;
+            let (wall_time, counters) = (get_monotonic_time(), self.read_counters());
+            if let Some((previous_time, previous_wall_time, previous_cpu_time, previous_counters)) =
+                self.cpu_measurement.replace((now, wall_time, cpu_time, counters.clone()))
+            {
+                self.state.measured_wall_duration += wall_time - previous_wall_time;
+                self.state.cpu_time = self.state.cpu_time.add_scaled(cpu_time, 1.0).add_scaled(previous_cpu_time, -1.0);
+                self.state.measured_duration += now - previous_time;
+                for ((name, count), (_, previous_count)) in counters.into_iter().zip(previous_counters) {
+                    *self.state.counters.entry(name.into()).or_default() += count - previous_count;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_counters(&self) -> Vec<(&'static str, u64)> {
+        let Some(clock) = &self.context.clock else { return Vec::new() };
+        let figures = clock.switch.get_figures();
+        let mut counters = vec![("grants", figures.grant_count)];
+        if let Some((mesh, _)) = &clock.mesh {
+            counters
+                .extend([("rounds", figures.round_count), ("received_bytes", mesh.get_traffic().received_byte_count)]);
+        }
+        counters
+    }
+
+    pub(super) fn send_report(&mut self) -> Result<()> {
+        if self.reported_at.elapsed() >= REPORT_INTERVAL {
+            self.reported_at = Instant::now();
+            self.measure_cpu_time()?;
+        } else if !self.is_report_due {
+            return Ok(());
+        }
+        (self.is_report_due, self.state.report_count) = (false, self.state.report_count + 1);
+        self.state.time = self.get_running_time().unwrap_or(self.state.time);
+        match self.context.clock.clone() {
+            Some(clock) => self.update_clock_state(&clock),
+            None => {
+                let nodes = self.nodes.values().filter(|node| node.is_stopped_from_outside());
+                self.state.stopped_nodes = nodes.map(|node| node.id).collect();
+            }
+        }
+        let pids = self.nodes.values().map(|node| (node.id, node.get_pid().filter(|_| node.is_listening()))).collect();
+        self.report_sender.send(Report { state: self.state.clone(), pids }).ok().context("the reporter thread ended")
+    }
+}

@@ -1,0 +1,40 @@
+//! Measures the wall time that a loop has observed, for timeouts.
+
+use std::time::{Duration, Instant};
+
+/// A longer gap between two readings means that the observer itself was stopped, and counts as this much.
+const MAX_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Stopwatch {
+    read_at: Instant,
+    time: Duration,
+}
+
+impl Stopwatch {
+    pub fn start() -> Stopwatch {
+        Stopwatch { read_at: Instant::now(), time: Duration::ZERO }
+    }
+
+    pub fn read_time(&mut self) -> Duration {
+        self.time += std::mem::replace(&mut self.read_at, Instant::now()).elapsed().min(MAX_INTERVAL);
+        self.time
+    }
+}
+
+/// Tells for how long a value has stayed the same.
+#[derive(Clone)]
+pub struct ChangeTimer<T>(Option<(T, Duration)>);
+
+impl<T> Default for ChangeTimer<T> {
+    fn default() -> Self {
+        ChangeTimer(None)
+    }
+}
+
+impl<T: PartialEq> ChangeTimer<T> {
+    /// `now` is the reading of a [`Stopwatch`].
+    pub fn measure_age(&mut self, value: T, now: Duration) -> Duration {
+        self.0.take_if(|(known, _)| *known != value);
+        now - self.0.get_or_insert((value, now)).1
+    }
+}

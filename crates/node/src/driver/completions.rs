@@ -1,0 +1,63 @@
+//! Turns finished jobs into inputs.
+
+use super::{Driver, TimedInput};
+use crate::NodeError;
+use crate::disk::{Completion, DiskTask, create_flush_task};
+use crate::jobs::Job;
+use slotsim_results::Measurement;
+use slotsim_store::StoreError;
+use slotsim_types::{BackgroundResult, Input, Nanos};
+
+impl Driver<'_> {
+    /// Returns the fsync for the flushes that no earlier call has covered.
+    pub fn take_flush_task(&mut self) -> Option<DiskTask> {
+        let flush_count = std::mem::take(&mut self.jobs.unstarted_flush_count);
+        self.process.api.get_counters().flushes.inc_by(flush_count as u64);
+        (flush_count > 0).then(|| create_flush_task(&self.store, flush_count))
+    }
+
+    /// Takes the result of a [`DiskTask`]. `finished_at` matters only on the wall clock.
+    pub fn queue_completion(
+        &mut self,
+        result: Result<Completion, StoreError>,
+        finished_at: Nanos,
+    ) -> Result<(), NodeError> {
+        match result.map_err(|error| NodeError::Disk(error.into()))? {
+            Completion::Flushed { flush_count } => {
+                for _ in 0..flush_count {
+                    let job = self.jobs.flushes.pop_front().expect("a flush is pending");
+                    self.finish_job(job, finished_at, Input::Flushed);
+                }
+            }
+            Completion::Read { purpose, result } => {
+                let job = self.jobs.reads.pop_front().expect("a read is pending");
+                self.finish_job(job, finished_at, Input::ReadCompleted { purpose, result });
+            }
+            Completion::Background(result) => {
+                match &result {
+                    BackgroundResult::ShardsRead { .. } => {}
+                    BackgroundResult::Rebuilt { .. } => self.has_rebuilt = true,
+                    BackgroundResult::ShardsStored(shards) => self.store.confirm_repaired_shards(shards),
+                }
+                let job = self.jobs.background.pop_front().expect("a background job is pending");
+                self.finish_job(job, finished_at, Input::BackgroundCompleted(result));
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_job(&mut self, job: Job, finished_at: Nanos, input: Input) {
+        let due = self.clock.select_time(job.modelled_finish, || finished_at);
+        let host_delay = job.host_delay.saturating_add((due - job.modelled_finish).max(0));
+        self.queue_timed_input(due, TimedInput { input, host_delay });
+    }
+
+    pub fn queue_finished_proofs(&mut self) {
+        while let Some((block, cpu_time)) = self.prover.take_finished_proof() {
+            self.log_measurement(Measurement::ProverCpu { slot: block.slot, cpu_time });
+            let pending = self.jobs.proofs.extract_if(.., |(pending_block, _)| *pending_block == block).next();
+            // A wait for a core shows as host delay when the proof departs.
+            self.queue_input(pending.expect("the proof is pending").1.modelled_finish, Input::ProofComputed(block));
+        }
+    }
+}

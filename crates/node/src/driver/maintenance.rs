@@ -1,0 +1,38 @@
+//! The work of once a slot, after its observation deadline.
+
+use super::Driver;
+use crate::event_loop::LoopExit;
+use crate::{NodeError, sys};
+use slotsim_store::Damage;
+use slotsim_types::Input;
+use std::mem;
+
+/// A rebuild needs several times a validator's usual memory, so validators take turns to release what they have freed.
+/// Otherwise a run's memory grows until every validator has rebuilt a payload (`journal/multi-host.md`). Repair
+/// involves too many of them for that, so a rebuilder also does so at its next deadline.
+const TRIM_INTERVAL_SLOTS: u64 = 64;
+
+impl Driver<'_> {
+    /// Does nothing unless a deadline was handled since the previous call.
+    pub fn run_maintenance(&mut self) -> Result<Option<LoopExit>, NodeError> {
+        if !mem::take(&mut self.has_handled_deadline) {
+            return Ok(None);
+        }
+        let (config, id, now) = (&self.process.config, self.process.id, self.now);
+        let is_trim_due = (config.get_slot_at(now).0 + u64::from(id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
+        if config.is_validator(id) && (mem::take(&mut self.has_rebuilt) || is_trim_due) {
+            sys::release_freed_memory();
+        }
+        for measurement in self.process.network.take_traffic().chain(self.host_delays.take_measurements()) {
+            self.log_measurement(measurement);
+        }
+        let mut exit = None;
+        for damage in self.store.take_damage().map_err(|error| NodeError::Disk(error.into()))? {
+            match damage {
+                Damage::Shard(payload) => self.queue_input(now, Input::ShardLost(payload)),
+                Damage::Chain(_) => exit = Some(LoopExit::ChainDamaged),
+            }
+        }
+        Ok(exit)
+    }
+}

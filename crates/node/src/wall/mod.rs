@@ -1,0 +1,169 @@
+//! The event loop on the wall clock. Nodes connect to each other directly, and nothing waits for a slow one.
+
+mod control;
+mod disk_threads;
+mod transport;
+
+use self::control::ControlPipe;
+use self::disk_threads::DiskThread;
+use self::transport::{Received, Transport};
+use crate::driver::Driver;
+use crate::event_loop::{EventLoop, LoopExit, MAX_BATCH_DURATION};
+use crate::sys::{self, WakeTimer};
+use crate::{Command, NodeAddress, NodeError, TransportKey, clock};
+use anyhow::{Context, Result};
+use libc::{POLLIN, pollfd};
+use slotsim_clock::get_monotonic_time;
+use slotsim_results::{FailureKind, Measurement};
+use slotsim_types::{Config, Nanos, NodeId, StoredState};
+use std::os::fd::{AsFd, AsRawFd};
+use std::{io, sync::mpsc, thread::sleep, time::Duration};
+
+/// Indices of the descriptors that the loop waits for. The first is the timer.
+const NOTIFIER_INDEX: usize = 1;
+const CONTROL_INDEX: usize = 2;
+const TRANSPORT_INDEX: usize = 3;
+
+pub struct WallLoop {
+    transport: Transport,
+    control: ControlPipe,
+    timer: WakeTimer,
+    /// A Unix time.
+    timer_expiry: Nanos,
+    descriptors: Vec<pollfd>,
+    received: Vec<Received>,
+}
+
+impl EventLoop for WallLoop {
+    fn read_command(&mut self) -> Result<Option<Command>> {
+        self.control.read_command()
+    }
+
+    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<LoopExit, NodeError> {
+        let (sender, results) = mpsc::channel();
+        let threads: [(_, fn()); 3] = [("flusher", || ()), ("reader", || ()), ("background", sys::use_idle_scheduling)];
+        let mut threads = threads
+            .map(|(name, configure)| DiskThread::new(name, configure, sender.clone(), driver.process.notifier.clone()));
+        driver.start_node(stored_state, driver.clock.get_time())?;
+        let mut exit = None;
+        loop {
+            self.send_messages(driver)?;
+            if let Some(exit) = exit {
+                return Ok(exit);
+            }
+            start_disk_tasks(driver, &mut threads).context("cannot start a disk thread")?;
+            // The sockets are read after this time, so every message that precedes it is queued before a deadline (O1).
+            let gate = driver.clock.get_time();
+            self.wait_for_work(driver, gate).context("cannot poll the sockets")?;
+            let horizon = driver.clock.get_time();
+            if self.descriptors[CONTROL_INDEX].revents != 0 || self.control.has_buffered_command() {
+                let Some(command) = self.control.read_command()? else { return Ok(LoopExit::InputClosed) };
+                driver.process.apply_command(command)?;
+            }
+            if self.descriptors[NOTIFIER_INDEX].revents != 0 {
+                driver.process.notifier.clear_readable();
+                results
+                    .try_iter()
+                    .try_for_each(|(result, finished_at)| driver.queue_completion(result, finished_at))?;
+                driver.queue_finished_proofs();
+                driver.queue_client_inputs(horizon);
+            }
+            let start = get_monotonic_time();
+            while let Some((due, item)) = driver.pop_due_item(horizon, gate) {
+                driver.handle_item(due, item)?;
+                if get_monotonic_time() - start > MAX_BATCH_DURATION {
+                    break;
+                }
+            }
+            if driver.has_handled_deadline {
+                self.transport.expire_connections(horizon, &mut self.received);
+                self.queue_received_messages(driver);
+                self.log_message_loss(driver);
+            }
+            exit = driver.run_maintenance()?;
+        }
+    }
+}
+
+impl WallLoop {
+    pub fn bind(config: &Config, node: NodeId, addresses: &[NodeAddress], key: TransportKey) -> Result<WallLoop> {
+        Ok(WallLoop {
+            transport: Transport::bind(config, node, addresses.iter().map(|address| address.peer).collect(), key)
+                .with_context(|| format!("cannot listen on {}", addresses[node.as_usize()].peer))?,
+            control: ControlPipe::open()?,
+            timer: WakeTimer::new().context("cannot create a timer")?,
+            timer_expiry: 0,
+            descriptors: Vec::new(),
+            received: Vec::new(),
+        })
+    }
+
+    fn send_messages(&mut self, driver: &mut Driver) -> Result<(), NodeError> {
+        let now = driver.clock.get_time();
+        for message in driver.release_effects()? {
+            if !self.transport.queue_message(message, now) {
+                driver.process.api.get_counters().dropped_messages.inc_by(1);
+            }
+        }
+        self.transport.send_queued_messages(now);
+        Ok(())
+    }
+
+    /// Sleeps until an item is due or a descriptor is ready, and reads the sockets.
+    fn wait_for_work(&mut self, driver: &mut Driver, now: Nanos) -> io::Result<()> {
+        let send_time = self.transport.get_pacing_delay().map_or(Nanos::MAX, |delay| now + delay);
+        let wake_time = driver.queue.get_wake_time().min(send_time);
+        let should_block = wake_time > now && !self.control.has_buffered_command();
+        let expiry = clock::convert_to_unix(wake_time);
+        if should_block && expiry != self.timer_expiry {
+            self.timer.set_expiry(expiry)?;
+            self.timer_expiry = expiry;
+        }
+        // Stream data can wait in the kernel, which timestamps it, for a wake-up that is due soon in any case.
+        let should_watch_streams = !should_block || wake_time.saturating_sub(now) > 2 * driver.process.get_bulk_slack();
+        let notifier = driver.process.notifier.as_fd().as_raw_fd();
+        let own_descriptors = [self.timer.as_raw_fd(), notifier, self.control.get_descriptor()];
+        self.descriptors.clear();
+        self.descriptors.extend(own_descriptors.map(|fd| pollfd { fd, events: POLLIN, revents: 0 }));
+        self.transport.append_descriptors(&mut self.descriptors, should_watch_streams);
+        sys::poll_descriptors(&mut self.descriptors, should_block)?;
+        self.transport.receive_messages(
+            &self.descriptors[TRANSPORT_INDEX..],
+            driver.clock.get_time(),
+            &mut self.received,
+        )?;
+        driver.resume_time = clock::convert_from_unix(sys::get_resume_time());
+        self.queue_received_messages(driver);
+        Ok(())
+    }
+
+    fn queue_received_messages(&mut self, driver: &mut Driver) {
+        for received in self.received.drain(..) {
+            let held_size = received.get_held_size(&driver.process.config);
+            let is_held =
+                driver.queue_arrival(received.envelope, clock::convert_from_unix(received.unix_time), held_size);
+            self.transport.has_host_drop |= !is_held;
+        }
+    }
+
+    fn log_message_loss(&mut self, driver: &mut Driver) {
+        if self.transport.take_host_drop() {
+            let (kind, node) = (FailureKind::MessageLoss, Some(driver.process.id));
+            driver.log_measurement(Measurement::UnplannedFailure { kind, node, host: None, wall_time_lost: 0 });
+        }
+    }
+}
+
+fn start_disk_tasks(driver: &mut Driver, [flusher, reader, background]: &mut [DiskThread; 3]) -> io::Result<()> {
+    if let Some(task) = driver.take_flush_task() {
+        // A `slow-disk` fault makes the flush last until its modelled finish.
+        let (clock, is_slow) = (driver.clock.clone(), driver.process.environment.get_flush_delay(driver.now) > 0);
+        let finish = driver.jobs.flushes.back().filter(|_| is_slow).map_or(Nanos::MIN, |job| job.modelled_finish);
+        flusher.start_task(Box::new(move || {
+            sleep(Duration::from_nanos(finish.saturating_sub(clock.get_time()).max(0) as u64));
+            task()
+        }))?;
+    }
+    driver.jobs.unstarted_reads.drain(..).try_for_each(|task| reader.start_task(task))?;
+    driver.jobs.unstarted_background.drain(..).try_for_each(|task| background.start_task(task))
+}

@@ -1,0 +1,246 @@
+//! The thread that exchanges packets and the clock's rounds with the other hosts.
+
+use crate::data_cache::DataCache;
+use crate::frame::{decode_frame, encode_frame};
+use crate::packet::Packet;
+use crate::switch::{State, Switch};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use slotsim_clock::{Minima, RoundMessage, Rounds};
+use slotsim_types::{Blob, Digest, Nanos};
+use std::collections::BTreeMap;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+use std::{mem, sync::Arc};
+
+/// Up to this many hosts exchange their reports directly, in one hop. More form groups, which takes three.
+const MAX_UNGROUPED_HOST_COUNT: usize = 16;
+
+/// While nodes run, their packets leave in batches at this interval. The limits in the table are read as often.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A host whose nodes have run for this long in one round reports as soon as that moves the horizon.
+const EARLY_REPORT_DELAY: Duration = Duration::from_millis(2);
+
+/// While nothing is due, the `paced` clock takes this many rounds a slot.
+const IDLE_ROUNDS_PER_SLOT: Nanos = 120;
+
+/// Reliable, ordered connections to the other hosts.
+pub trait RemoteHosts: Send {
+    /// Sends the concatenation of `parts`, without blocking.
+    fn send_frame(&self, host_index: usize, parts: Vec<Bytes>);
+}
+
+/// A set of host processes, and the nodes that each runs.
+#[derive(Debug)]
+pub struct Epoch {
+    pub number: u64,
+    /// The id of each host's process, by the host's index.
+    pub members: BTreeMap<usize, u64>,
+    /// Indexed by node.
+    pub node_hosts: Arc<[usize]>,
+}
+
+pub(crate) enum ExchangeEvent {
+    Frame(usize, Bytes),
+    Changed,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Item {
+    /// The first item of an epoch. Every packet of earlier epochs precedes it.
+    EpochStart,
+    /// The frame's packets count toward this round.
+    Batch(u64),
+    Round(RoundMessage),
+    DataRequest(Digest),
+    Data(Digest, Blob),
+}
+
+/// The number of the sender's epoch with the items, and the packets.
+type Frame = ((u64, Vec<Item>), Vec<Packet>);
+
+struct CurrentEpoch {
+    epoch: Arc<Epoch>,
+    rounds: Rounds,
+    /// The members whose [`Item::EpochStart`] has arrived, this host included.
+    started_member_count: usize,
+    /// The latest result, and when it applied.
+    minima: Minima,
+    round_started_at: Instant,
+}
+
+pub(crate) struct Exchange {
+    switch: Arc<Switch>,
+    remote_hosts: Box<dyn RemoteHosts>,
+    current: Option<CurrentEpoch>,
+    /// The frames of epochs that this host has not begun.
+    early_frames: Vec<(usize, Frame)>,
+    cache: DataCache,
+    outgoing: BTreeMap<usize, (Vec<Item>, Vec<Packet>)>,
+    batch_sent_at: Instant,
+}
+
+impl Exchange {
+    pub fn new(switch: Arc<Switch>, remote_hosts: Box<dyn RemoteHosts>) -> Exchange {
+        let (early_frames, cache, outgoing) = Default::default();
+        Exchange { switch, remote_hosts, current: None, early_frames, cache, outgoing, batch_sent_at: Instant::now() }
+    }
+
+    pub fn run_to_end(mut self, events: &Receiver<ExchangeEvent>) {
+        loop {
+            for event in events.recv_timeout(BATCH_INTERVAL).into_iter().chain(events.try_iter()) {
+                if let ExchangeEvent::Frame(host_index, frame) = event {
+                    self.handle_frame(host_index, decode_frame(frame).expect("the hosts of a run have one version"));
+                }
+            }
+            while self.advance_rounds() {}
+            self.send_frames();
+        }
+    }
+
+    fn queue_item(&mut self, host_index: usize, item: Item) {
+        self.outgoing.entry(host_index).or_default().0.push(item);
+    }
+
+    fn begin_epoch(&mut self, epoch: Arc<Epoch>) {
+        let (host_index, members) = (self.switch.settings.host_index, Vec::from_iter(epoch.members.keys().copied()));
+        self.send_frames();
+        if let Some(previous) = &self.current {
+            self.cache.cancel_requests(|index| epoch.members.get(&index) != previous.epoch.members.get(&index));
+        }
+        members
+            .iter()
+            .filter(|&&index| index != host_index)
+            .for_each(|&index| self.queue_item(index, Item::EpochStart));
+        let leader_count =
+            if members.len() <= MAX_UNGROUPED_HOST_COUNT { members.len() } else { members.len().isqrt() };
+        self.current = Some(CurrentEpoch {
+            epoch,
+            rounds: Rounds::new(members, host_index, leader_count),
+            started_member_count: 1,
+            minima: Minima { next_time: Nanos::MIN, send_time: Nanos::MIN, active_send_time: Nanos::MIN },
+            round_started_at: Instant::now(),
+        });
+        mem::take(&mut self.early_frames).into_iter().for_each(|(index, frame)| self.handle_frame(index, frame));
+    }
+
+    fn handle_frame(&mut self, host_index: usize, frame: Frame) {
+        let Some(current) = self.current.as_mut().filter(|current| current.epoch.number >= frame.0.0) else {
+            return self.early_frames.push((host_index, frame));
+        };
+        let ((epoch_number, items), packets) = frame;
+        packets.into_iter().for_each(|packet| self.cache.receive_packet(host_index, packet));
+        for item in items {
+            match item {
+                Item::DataRequest(digest) => {
+                    // A repeated request can follow the answer to the first, after which the data may be gone.
+                    let answer = self.cache.get_data(&digest).map(|data| Item::Data(digest, Blob(data)));
+                    self.outgoing.entry(host_index).or_default().0.extend(answer);
+                }
+                Item::Data(digest, data) => self.cache.insert_data(digest, data.0),
+                _ if epoch_number < current.epoch.number => {}
+                Item::EpochStart => current.started_member_count += 1,
+                Item::Batch(round) => current.rounds.record_received_batch(round),
+                Item::Round(message) => current.rounds.handle_message(message),
+            }
+        }
+    }
+
+    /// Passes packets in both directions, applies a result and reports. Returns whether another call can do more.
+    fn advance_rounds(&mut self) -> bool {
+        let switch = self.switch.clone();
+        let (window, waiting_minima) = (&switch.settings.window, self.get_waiting_minima());
+        let mut state = switch.state.lock();
+        for packet in self.cache.complete_packets.drain(..) {
+            state.scheduler.queue_message(packet.route.to, packet.route.arrival, packet);
+        }
+        let Some(epoch) = state.epoch.clone().filter(|epoch| epoch.members.len() > 1) else { return false };
+        let Some(current) = self.current.as_mut().filter(|current| current.epoch.number == epoch.number) else {
+            drop(state);
+            self.begin_epoch(epoch);
+            return true;
+        };
+        if let Some(result) = current.rounds.take_result() {
+            let (previous_watermark, slot_duration) = (state.scheduler.get_watermark(), switch.settings.slot_duration);
+            (current.minima, current.round_started_at) = (result.minima, Instant::now());
+            switch.advance_clock(&mut state, result.minima.merge(waiting_minima), result.limit);
+            state.figures.round_count += 1;
+            if state.scheduler.get_watermark() / slot_duration > previous_watermark / slot_duration {
+                self.cache.remove_old_data(previous_watermark - slot_duration);
+            }
+        }
+        let minima = state.scheduler.get_minima().merge(waiting_minima);
+        let limit = current.find_report_limit(&switch, &state, minima);
+        limit.into_iter().for_each(|limit| state.scheduler.promise_minima(limit));
+        let is_batch_due =
+            limit.is_some() || state.scheduler.is_idle() || self.batch_sent_at.elapsed() >= BATCH_INTERVAL;
+        let packets = if is_batch_due { mem::take(&mut state.outbox) } else { Vec::new() };
+        let has_grant = state.scheduler.has_grant();
+        drop(state);
+        if has_grant {
+            switch.wake_worker();
+        }
+
+        let mut batch_minima = BTreeMap::new();
+        for packet in packets {
+            let (host_index, route) = (epoch.node_hosts[packet.route.to.as_usize()], packet.route);
+            let minima = batch_minima.entry(host_index).or_insert(Minima::NONE);
+            *minima = minima.merge(window.get_input_minima(route.to, route.arrival));
+            self.outgoing.entry(host_index).or_default().1.push(packet);
+        }
+        for (host_index, minima) in batch_minima {
+            let round = current.rounds.record_sent_batch(host_index, minima);
+            self.outgoing.entry(host_index).or_default().0.push(Item::Batch(round));
+            self.batch_sent_at = Instant::now();
+        }
+        limit.inspect(|&limit| current.rounds.report_minima(minima, limit)).is_some()
+    }
+
+    /// Returns the minima of the packets that wait for their data. The gate must stay below them.
+    fn get_waiting_minima(&self) -> Minima {
+        let window = &self.switch.settings.window;
+        let get_minima = |Packet { route, .. }: &Packet| Minima {
+            active_send_time: route.arrival - window.get_lookahead(route.to),
+            ..window.get_input_minima(route.to, route.arrival)
+        };
+        self.cache.iter_waiting_packets().map(get_minima).fold(Minima::NONE, Minima::merge)
+    }
+
+    fn send_frames(&mut self) {
+        let Some(current) = &mut self.current else { return };
+        let epoch_number = current.epoch.number;
+        for (host_index, message) in current.rounds.take_messages() {
+            self.queue_item(host_index, Item::Round(message));
+        }
+        for (host_index, digest) in mem::take(&mut self.cache.requests) {
+            self.queue_item(host_index, Item::DataRequest(digest));
+        }
+        for (host_index, (items, mut packets)) in mem::take(&mut self.outgoing) {
+            self.cache.remove_shared_data(host_index, &mut packets);
+            self.remote_hosts.send_frame(host_index, encode_frame(&(epoch_number, items), &packets));
+        }
+    }
+}
+
+impl CurrentEpoch {
+    /// Returns this host's limit if it should report `minima` now. The host that holds the clock withholds its report,
+    /// so that no round is wasted.
+    fn find_report_limit(&self, switch: &Switch, state: &State, minima: Minima) -> Option<Nanos> {
+        if self.rounds.has_reported() || self.started_member_count < self.epoch.members.len() {
+            return None;
+        }
+        let (settings, time) = (&switch.settings, state.scheduler.get_time());
+        let (table_limit, pace) = (settings.table.get_limit(), state.pace.map_or(Nanos::MAX, |pace| pace.get_limit()));
+        let next_time = self.minima.next_time.min(minima.next_time);
+        let is_due = if next_time > time {
+            table_limit > time && pace >= next_time.min(time + settings.slot_duration / IDLE_ROUNDS_PER_SLOT)
+        } else if state.scheduler.is_idle() || minima.next_time > time {
+            minima.next_time != self.minima.next_time || self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
+        } else {
+            minima.send_time >= self.minima.send_time + settings.window.get_step()
+                && self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
+        };
+        is_due.then_some(table_limit.min(pace).max(time))
+    }
+}

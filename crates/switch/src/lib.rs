@@ -1,0 +1,26 @@
+//! Carries the messages of a host's nodes on the protocol clock.
+//!
+//! ```text
+//! node <-- grant, messages --- switch <=== batches, rounds ===> another host's switch
+//!      --- times, messages -->
+//! ```
+//!
+//! Each node has one socket, to the [`Switch`] of its host. The switch keeps a message until the clock reaches its
+//! modelled arrival, and then writes it to the recipient's socket together with the grant to run. It never drops a message
+//! for a node that is up, and does not interpret one.
+
+#![forbid(unsafe_code)]
+
+mod connection;
+mod data_cache;
+mod exchange;
+mod frame;
+mod pace;
+mod packet;
+mod switch;
+mod worker;
+
+pub use exchange::{Epoch, RemoteHosts};
+pub use frame::{FrameReader, FrameWriter};
+pub use packet::{Body, FromNode, NodeReport, Packet, Route, ToNode};
+pub use switch::{Switch, SwitchFigures, SwitchSettings};

@@ -1,0 +1,78 @@
+//! What a node and its switch tell each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use slotsim_clock::{Grant, NodeTimes};
+use slotsim_types::{Digest, Nanos, NodeId};
+use std::sync::{Arc, OnceLock};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// The modelled arrival at the recipient's downlink.
+    pub arrival: Nanos,
+    /// The delay that hosts added to this message and to those that caused it.
+    pub host_delay: Nanos,
+}
+
+/// An encoded message, which its copies to several recipients share.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Body {
+    pub encoding: Vec<u8>,
+    /// The bulk of the message, which is never copied in user space.
+    #[borsh(skip)]
+    pub data: Bytes,
+    /// Whether many nodes send the same data, so that it should enter each host once.
+    pub(crate) is_shared: bool,
+    /// Between hosts: the hash of shared data, which is left out if the recipient is likely to have it.
+    pub(crate) reference: Option<Digest>,
+    #[borsh(skip)]
+    digest: OnceLock<Digest>,
+}
+
+impl Body {
+    pub fn new(encoding: Vec<u8>, data: Bytes, is_shared: bool) -> Body {
+        Body { is_shared: is_shared && !data.is_empty(), encoding, data, reference: None, digest: OnceLock::new() }
+    }
+
+    /// Returns the hash of the data, if that is shared.
+    pub(crate) fn get_digest(&self) -> Option<Digest> {
+        self.is_shared.then(|| *self.digest.get_or_init(|| Digest(blake3::hash(&self.data).into())))
+    }
+}
+
+/// One message to one node.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub route: Route,
+    pub body: Arc<Body>,
+}
+
+/// The header of a frame to a node.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum ToNode {
+    /// A command of the host agent.
+    Command(Vec<u8>),
+    /// The frame holds the messages that arrive up to the grant's horizon.
+    Grant(Grant),
+}
+
+/// The header of a frame from a node.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum FromNode {
+    /// Ends a grant. The frame holds the messages that the node sent.
+    Report(NodeReport),
+    /// The node is alive, and waits for its disk or its prover.
+    Blocked,
+    /// A client has submitted an input, which needs a timestamp.
+    GrantRequest,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NodeReport {
+    pub times: NodeTimes,
+    /// These two are those of [`slotsim_types::Status`].
+    pub is_caught_up: bool,
+    pub is_ready: bool,
+}

@@ -1,0 +1,229 @@
+//! The state that a switch's threads share, and the host agent's interface to it.
+
+use crate::connection::Connection;
+use crate::exchange::{Epoch, Exchange, ExchangeEvent, RemoteHosts};
+use crate::pace::Pace;
+use crate::packet::{NodeReport, Packet, ToNode};
+use crate::worker::{WAKE_TOKEN, run_worker};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::{EventfdFlags, eventfd};
+use slotsim_clock::{ClockTable, Minima, Scheduler, Window, get_monotonic_time};
+use slotsim_types::{Nanos, NodeId, Slot};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::{io, thread};
+
+/// More nodes than cores have a grant, so that a core has work while the switch prepares the next one.
+const RUNNING_NODES_PER_CORE: usize = 4;
+const CORES_PER_WORKER: usize = 4;
+
+pub struct SwitchSettings {
+    pub window: Arc<Window>,
+    pub slot_duration: Nanos,
+    /// Whether the clock stays behind the wall clock.
+    pub is_paced: bool,
+    pub core_count: usize,
+    pub host_index: usize,
+    pub table: Arc<ClockTable>,
+    /// Called when the watermark has reached the table's barrier. It must not call the switch.
+    pub on_barrier: Box<dyn Fn() + Send + Sync>,
+}
+
+/// Totals since the switch started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SwitchFigures {
+    pub grant_count: u64,
+    pub round_count: u64,
+}
+
+pub(crate) struct State {
+    pub scheduler: Scheduler<Packet>,
+    /// `None` while the hosts agree on the next one. The clock then stands still.
+    pub epoch: Option<Arc<Epoch>>,
+    /// The host of each node in the latest epoch.
+    pub node_hosts: Arc<[usize]>,
+    /// The packets to other hosts that the exchange has not taken.
+    pub outbox: Vec<Packet>,
+    /// The latest report of each node's current process.
+    pub reports: Vec<Option<NodeReport>>,
+    pub pace: Option<Pace>,
+    pub figures: SwitchFigures,
+}
+
+#[derive(Default)]
+pub(crate) struct Port {
+    pub connection: Mutex<Option<Connection>>,
+    /// Increases with each connection, so that a node's next process never gets a grant of the previous one.
+    pub generation: AtomicU64,
+}
+
+/// Its threads run until the process ends.
+pub struct Switch {
+    pub(crate) settings: SwitchSettings,
+    /// A thread that needs both locks takes that of a port first.
+    pub(crate) state: Mutex<State>,
+    pub(crate) ports: Vec<Port>,
+    pub(crate) poller: OwnedFd,
+    waker: OwnedFd,
+    /// `None` in a run on one machine.
+    pub(crate) exchange: Option<Sender<ExchangeEvent>>,
+}
+
+impl Switch {
+    /// The clock stands still until [`Switch::begin_epoch`].
+    pub fn start(settings: SwitchSettings, remote_hosts: Option<Box<dyn RemoteHosts>>) -> io::Result<Arc<Switch>> {
+        let (poller, waker) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
+        epoll::add(&poller, &waker, EventData::new_u64(WAKE_TOKEN), EventFlags::IN | EventFlags::ET)?;
+        let (node_count, core_count) = (settings.window.get_node_count(), settings.core_count);
+        let (sender, events) = mpsc::channel();
+        let switch = Arc::new(Switch {
+            state: Mutex::new(State {
+                scheduler: Scheduler::new(settings.window.clone(), RUNNING_NODES_PER_CORE * core_count),
+                epoch: None,
+                node_hosts: Arc::default(),
+                outbox: Vec::new(),
+                reports: vec![None; node_count],
+                pace: None,
+                figures: SwitchFigures::default(),
+            }),
+            ports: (0..node_count).map(|_| Port::default()).collect(),
+            exchange: remote_hosts.is_some().then_some(sender),
+            settings,
+            poller,
+            waker,
+        });
+        for index in 0..core_count.div_ceil(CORES_PER_WORKER) {
+            let switch = switch.clone();
+            thread::Builder::new().name("switch".into()).spawn(move || run_worker(&switch, index == 0))?;
+        }
+        if let Some(remote_hosts) = remote_hosts {
+            let exchange = Exchange::new(switch.clone(), remote_hosts);
+            thread::Builder::new().name("exchange".into()).spawn(move || exchange.run_to_end(&events))?;
+        }
+        Ok(switch)
+    }
+
+    /// Returns the socket for the next process of `node`.
+    pub fn connect_node(&self, node: NodeId) -> io::Result<UnixStream> {
+        let port = &self.ports[node.as_usize()];
+        let mut current = port.connection.lock();
+        let (connection, node_socket) = Connection::open(node, &self.poller)?;
+        port.generation.fetch_add(1, Ordering::SeqCst);
+        *current = Some(connection);
+        Ok(node_socket)
+    }
+
+    /// Takes the last messages of a process that has exited, and returns its last report.
+    pub fn disconnect_node(&self, node: NodeId) -> Option<NodeReport> {
+        self.serve_connection(node);
+        *self.ports[node.as_usize()].connection.lock() = None;
+        self.state.lock().reports[node.as_usize()].take()
+    }
+
+    /// The node gets `command` before any later grant.
+    pub fn send_command(&self, node: NodeId, command: Vec<u8>) {
+        if let Some(connection) = &mut *self.ports[node.as_usize()].connection.lock() {
+            connection.send_frame(&ToNode::Command(command), &[], &self.poller);
+        }
+    }
+
+    pub fn request_exit(&self, node: NodeId) {
+        self.ports[node.as_usize()].connection.lock().iter().for_each(Connection::close_output);
+    }
+
+    pub fn read_scheduler<T>(&self, read: impl FnOnce(&Scheduler<Packet>) -> T) -> T {
+        read(&self.state.lock().scheduler)
+    }
+
+    /// Changes the scheduler, and then runs the nodes that have become due.
+    pub fn update_scheduler<T>(&self, change: impl FnOnce(&mut Scheduler<Packet>) -> T) -> T {
+        let result = change(&mut self.state.lock().scheduler);
+        self.notify_change();
+        result
+    }
+
+    /// Makes the switch read the limits in the table now, instead of within a millisecond.
+    pub fn notify_change(&self) {
+        self.wake_worker();
+        self.send_event(ExchangeEvent::Changed);
+    }
+
+    /// Returns the latest report of each node's current process, indexed by node.
+    pub fn list_reports(&self) -> Vec<Option<NodeReport>> {
+        self.state.lock().reports.clone()
+    }
+
+    pub fn get_figures(&self) -> SwitchFigures {
+        self.state.lock().figures
+    }
+
+    /// Stops the clock, and returns a time that no node of any host has reached or can reach in the current epoch.
+    pub fn end_epoch(&self) -> Nanos {
+        let mut state = self.state.lock();
+        state.epoch = None;
+        state.scheduler.get_input_time()
+    }
+
+    /// Starts the clock. The scheduler must already hold the nodes that start with `epoch`.
+    pub fn begin_epoch(&self, epoch: Epoch) {
+        let (mut state, SwitchSettings { is_paced, slot_duration, .. }) = (self.state.lock(), &self.settings);
+        let start_time = state.scheduler.get_input_time();
+        state.pace = state.pace.or(is_paced.then(|| Pace::start(start_time, *slot_duration)));
+        (state.node_hosts, state.epoch) = (epoch.node_hosts.clone(), Some(Arc::new(epoch)));
+        drop(state);
+        self.notify_change();
+    }
+
+    /// Takes what [`RemoteHosts::send_frame`] was given on the host `host_index`.
+    pub fn handle_frame(&self, host_index: usize, frame: Bytes) {
+        self.send_event(ExchangeEvent::Frame(host_index, frame));
+    }
+
+    pub(crate) fn send_event(&self, event: ExchangeEvent) {
+        if let Some(exchange) = &self.exchange {
+            exchange.send(event).expect("the exchange runs until the process ends");
+        }
+    }
+
+    pub(crate) fn wake_worker(&self) {
+        rustix::io::write(&self.waker, &1u64.to_ne_bytes()).expect("an eventfd counts to 2^64");
+    }
+
+    /// Moves the clock of a host that has every node.
+    pub(crate) fn advance_local_clock(&self, state: &mut State) {
+        if state.epoch.as_ref().is_some_and(|epoch| epoch.members.len() == 1) {
+            let table = &self.settings.table;
+            let limit = state.pace.map_or(Nanos::MAX, |pace| pace.get_limit()).min(table.get_limit());
+            let (minima, time) = (state.scheduler.get_minima(), state.scheduler.get_time());
+            let next_time = state.scheduler.predict_time(minima, limit);
+            let is_allowed = next_time > time && table.reserve_time(next_time);
+            self.advance_clock(state, minima, if is_allowed { limit } else { time });
+        }
+    }
+
+    /// Moves the clock, and publishes it in the table.
+    pub(crate) fn advance_clock(&self, state: &mut State, minima: Minima, limit: Nanos) {
+        let (scheduler, SwitchSettings { table, slot_duration, on_barrier, .. }) =
+            (&mut state.scheduler, &self.settings);
+        let (previous_time, previous_watermark) = (scheduler.get_time(), scheduler.get_watermark());
+        scheduler.advance_clock(minima, limit.max(previous_time));
+        let (time, watermark) = (scheduler.get_time(), scheduler.get_watermark());
+        if time.div_euclid(*slot_duration) > previous_time.div_euclid(*slot_duration) {
+            table.record_slot_start(Slot((time / slot_duration) as u64), get_monotonic_time());
+        }
+        if time > previous_time {
+            table.raise_time(time);
+        }
+        if watermark > previous_watermark {
+            table.raise_watermark(watermark);
+            if watermark >= table.get_barrier() {
+                on_barrier();
+            }
+        }
+    }
+}

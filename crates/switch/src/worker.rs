@@ -1,0 +1,94 @@
+//! The threads that read the nodes' reports and write their grants.
+
+use crate::exchange::ExchangeEvent;
+use crate::packet::{FromNode, Packet, ToNode};
+use crate::switch::Switch;
+use rustix::buffer::spare_capacity;
+use rustix::event::{Timespec, epoll};
+use rustix::io::retry_on_intr;
+use slotsim_types::{MILLISECOND, NodeId};
+use std::sync::atomic::Ordering;
+
+/// The tokens of the nodes' sockets are their ids.
+pub const WAKE_TOKEN: u64 = u64::MAX;
+
+/// Further events are left to the other workers.
+const MAX_EVENT_COUNT: usize = 8;
+
+/// A worker that has written this many grants in a row wakes another one.
+const GRANTS_PER_WAKE: usize = 4;
+
+/// How often one worker reads the limits that other processes and the wall clock move.
+const LIMIT_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: MILLISECOND };
+
+pub fn run_worker(switch: &Switch, should_poll_limits: bool) {
+    let (mut events, timeout) =
+        (Vec::with_capacity(MAX_EVENT_COUNT), should_poll_limits.then_some(&LIMIT_POLL_INTERVAL));
+    loop {
+        retry_on_intr(|| epoll::wait(&switch.poller, spare_capacity(&mut events), timeout))
+            .expect("the poller is valid");
+        for token in events.drain(..).map(|event| event.data.u64()).filter(|&token| token != WAKE_TOKEN) {
+            switch.serve_connection(NodeId(token as u32));
+        }
+        switch.send_grants();
+    }
+}
+
+impl Switch {
+    pub(crate) fn serve_connection(&self, node: NodeId) {
+        if let Some(connection) = &mut *self.ports[node.as_usize()].connection.lock() {
+            connection.write_frames(&self.poller);
+            while let Some((header, packets)) = connection.read_frame() {
+                self.handle_node_frame(node, header, packets);
+            }
+        }
+    }
+
+    fn handle_node_frame(&self, node: NodeId, header: FromNode, packets: Vec<Packet>) {
+        if self.exchange.is_some() {
+            // The workers hash in parallel, and the exchange has one thread.
+            packets.iter().for_each(|packet| _ = packet.body.get_digest());
+        }
+        let state = &mut *self.state.lock();
+        let was_outbox_empty = state.outbox.is_empty();
+        for mut packet in packets {
+            packet.route.from = node;
+            match state.node_hosts[packet.route.to.as_usize()] == self.settings.host_index {
+                true => state.scheduler.queue_message(packet.route.to, packet.route.arrival, packet),
+                false => state.outbox.push(packet),
+            }
+        }
+        match header {
+            FromNode::Report(report) => {
+                state.scheduler.finish_grant(node, report.times);
+                state.reports[node.as_usize()] = Some(report);
+            }
+            FromNode::Blocked => state.scheduler.block_node(node),
+            FromNode::GrantRequest => state.scheduler.wake_node(node),
+        }
+        if self.exchange.is_some() && (was_outbox_empty != state.outbox.is_empty() || state.scheduler.is_idle()) {
+            self.send_event(ExchangeEvent::Changed);
+        }
+    }
+
+    fn send_grants(&self) {
+        for grant_count in 1.. {
+            let mut state = self.state.lock();
+            self.advance_local_clock(&mut state);
+            let Some((node, grant, packets)) = state.scheduler.take_grant() else { return };
+            state.figures.grant_count += 1;
+            let port = &self.ports[node.as_usize()];
+            let generation = port.generation.load(Ordering::SeqCst);
+            let needs_help = grant_count % GRANTS_PER_WAKE == 0 && state.scheduler.has_grant();
+            drop(state);
+            if needs_help {
+                self.wake_worker();
+            }
+            if let Some(connection) = &mut *port.connection.lock()
+                && port.generation.load(Ordering::SeqCst) == generation
+            {
+                connection.send_frame(&ToNode::Grant(grant), &packets, &self.poller);
+            }
+        }
+    }
+}

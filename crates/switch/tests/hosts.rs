@@ -1,0 +1,106 @@
+//! Three switches in one process, whose nodes are threads that forward data.
+
+use bytes::Bytes;
+use slotsim_clock::{ClockTable, NodeTimes, Window};
+use slotsim_switch::*;
+use slotsim_types::{Nanos, NodeId};
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::{thread, time::Duration};
+
+const HOST_COUNT: usize = 3;
+const NODE_COUNT: u32 = 12;
+const DATA_BYTES: usize = 3 << 20;
+const LATENCY: Nanos = 100;
+const END_TIME: Nanos = 1000;
+const ALTERING_NODE: NodeId = NodeId(7);
+
+#[derive(Default)]
+struct Network {
+    switches: OnceLock<Vec<Arc<Switch>>>,
+    received_bytes: [AtomicUsize; HOST_COUNT],
+}
+
+struct Link(usize, Arc<Network>);
+
+impl RemoteHosts for Link {
+    fn send_frame(&self, host_index: usize, parts: Vec<Bytes>) {
+        let frame = parts.concat();
+        self.1.received_bytes[host_index].fetch_add(frame.len(), Ordering::SeqCst);
+        self.1.switches.wait()[host_index].handle_frame(self.0, frame.into());
+    }
+}
+
+/// Node 0 sends its data to all, and each node forwards its first copy to all. Returns each sender with the byte that
+/// its data repeats, and the arrival.
+fn run_node(id: NodeId, socket: UnixStream) -> Vec<(u32, u8, Nanos)> {
+    let (mut reader, mut writer, mut received) = (FrameReader::default(), FrameWriter::default(), Vec::new());
+    let mut has_sent = false;
+    while let Ok((ToNode::Grant(grant), packets)) = reader.read_frame(&socket) {
+        for Packet { route, body } in packets {
+            assert!(route.to == id && route.arrival <= grant.horizon && body.data == vec![body.data[0]; DATA_BYTES]);
+            received.push((route.from.0, body.data[0], route.arrival));
+        }
+        let mut packets = Vec::new();
+        if (id.0 == 0 || !received.is_empty()) && !std::mem::replace(&mut has_sent, true) {
+            let body = Arc::new(Body::new(vec![0], vec![u8::from(id == ALTERING_NODE); DATA_BYTES].into(), true));
+            let arrival = received.first().map_or(0, |&(.., time)| time) + LATENCY;
+            let create_packet =
+                |to| Packet { route: Route { from: id, to, arrival, host_delay: 0 }, body: body.clone() };
+            packets.extend((0..NODE_COUNT).map(NodeId).filter(|&to| to != id).map(create_packet));
+        }
+        let times = NodeTimes { next_time: Nanos::MAX, active_time: Nanos::MAX, is_gated: false };
+        writer.queue_frame(&FromNode::Report(NodeReport { times, is_caught_up: true, is_ready: true }), &packets);
+        writer.write_frames(&socket).unwrap();
+    }
+    received.sort();
+    received
+}
+
+#[test]
+fn every_copy_arrives_as_it_was_sent_and_equal_data_enters_a_host_once() {
+    let (network, (barrier_sender, barriers)) = (Arc::<Network>::default(), mpsc::channel());
+    let start_switch = |host_index| {
+        let (table, sender) = (Arc::new(ClockTable::create().unwrap()), barrier_sender.clone());
+        table.set_checker_limit(END_TIME);
+        table.set_durable_bound(END_TIME);
+        table.set_barrier(END_TIME);
+        let window = Arc::new(Window::new(10, vec![LATENCY / 2; NODE_COUNT as usize]));
+        let on_barrier = Box::new(move || sender.send(()).unwrap());
+        let settings = SwitchSettings {
+            window,
+            slot_duration: END_TIME,
+            is_paced: false,
+            core_count: 1,
+            host_index,
+            table,
+            on_barrier,
+        };
+        Switch::start(settings, Some(Box::new(Link(host_index, network.clone())))).unwrap()
+    };
+    let switches = network.switches.get_or_init(|| (0..HOST_COUNT).map(start_switch).collect());
+    let node_hosts: Arc<[usize]> = (0..HOST_COUNT).cycle().take(NODE_COUNT as usize).collect();
+    let start_node = |id: NodeId| {
+        let switch = &switches[node_hosts[id.as_usize()]];
+        let socket = switch.connect_node(id).unwrap();
+        switch.update_scheduler(|scheduler| (scheduler.hold_node(id), scheduler.attach_node(id)));
+        (id, switch, thread::spawn(move || run_node(id, socket)))
+    };
+    let nodes: Vec<_> = (0..NODE_COUNT).map(NodeId).map(start_node).collect();
+    for switch in switches {
+        let members = (0..HOST_COUNT).map(|index| (index, 1)).collect();
+        switch.begin_epoch(Epoch { number: 1, members, node_hosts: node_hosts.clone() });
+    }
+    (0..HOST_COUNT).for_each(|_| barriers.recv_timeout(Duration::from_secs(120)).unwrap());
+
+    for (id, switch, thread) in nodes {
+        switch.request_exit(id);
+        let describe_copy =
+            |from| (from, u8::from(from == ALTERING_NODE.0), if from == 0 { LATENCY } else { 2 * LATENCY });
+        let expected: Vec<_> = (0..NODE_COUNT).filter(|&from| from != id.0).map(describe_copy).collect();
+        assert_eq!(thread.join().unwrap(), expected);
+    }
+    // Host 0 has the original, and host 1 the altered data.
+    assert_eq!(network.received_bytes.each_ref().map(|bytes| bytes.load(Ordering::SeqCst) / DATA_BYTES), [1, 1, 2]);
+}
