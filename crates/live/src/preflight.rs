@@ -142,7 +142,7 @@ impl Preflight {
             + builder_count * scenario_text.len() as f64;
         let memory_bytes = SUPERVISOR_MEMORY_BYTES
             + validator_count * VALIDATOR_MEMORY_BYTES
-            + validator_count * config.custody_retention_slots.map_or(0.0, |_| SNAPSHOT_MEMORY_BYTES)
+            + validator_count * if slot_count < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_MEMORY_BYTES }
             + builder_count * BUILDER_MEMORY_BYTES
             + parsed_bytes * MEMORY_BYTES_PER_SCENARIO_BYTE
             + receiver_count * BUFFERED_PAYLOAD_COUNT as f64 * f64::from(config.max_payload_bytes);

@@ -119,6 +119,7 @@ impl Collector {
             &Event::BidReceived { slot, parent, view } => {
                 frame.milestones.push(create_milestone(parent, MilestoneKind::BidReceived { slot, view }))
             }
+            Event::DeletionOverdue => frame.add_count(frame.slot, CounterKind::OverdueDeletions, 1),
             &Event::ProofOverdue(block) => frame.milestones.push(create_milestone(block, MilestoneKind::ProofOverdue)),
         }
     }

@@ -259,10 +259,12 @@ pub(crate) enum CounterKind {
     /// Of [`crate::Measurement::ForcedRelease`].
     ForcedReleases,
     InputsAfterDeadline,
+    /// Validators that reported [`slotsim_types::Event::DeletionOverdue`].
+    OverdueDeletions,
 }
 
 impl CounterKind {
-    pub const COUNT: usize = 9;
+    pub const COUNT: usize = 10;
 }
 
 /// The delay that the host added during a slot.

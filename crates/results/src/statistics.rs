@@ -18,6 +18,7 @@ const MAX_OVERLOADED_SLOT_PERCENT: u64 = 1;
 pub(crate) struct Statistics {
     slot_count: u64,
     slot_duration: Nanos,
+    witness_threshold: u64,
     /// The number of frames of slots 1 to `slot_count`.
     frame_count: u64,
     bin_counts: [Vec<u64>; SampleKind::COUNT],
@@ -40,6 +41,7 @@ impl Statistics {
         Statistics {
             slot_count,
             slot_duration: config.timing.slot_duration,
+            witness_threshold: config.get_witness_threshold() as u64,
             frame_count: 0,
             bin_counts: Default::default(),
             noop_run_length: 0,
@@ -66,6 +68,9 @@ impl Statistics {
         }
         if run_slots.contains(&frame.slot.0) {
             self.frame_count += 1;
+            if frame.counters.get(&(frame.slot, CounterKind::OverdueDeletions)) >= Some(&self.witness_threshold) {
+                self.slots.overdue_deletion_slots.push(frame.slot.0);
+            }
             let has_count = |kind| frame.counters.contains_key(&(frame.slot, kind));
             if has_count(CounterKind::ForcedReleases)
                 || has_count(CounterKind::InputsAfterDeadline)

@@ -104,6 +104,9 @@ pub struct SlotStatistics {
     pub delay_bound: DelayBound,
     /// How many runs of consecutive no-op blocks had each length. An empty slot does not end a run.
     pub noop_run_lengths: Vec<RunLength>,
+    /// Slots in which at least W validators kept expired shards, because no recent snapshot was certified.
+    #[serde(default)]
+    pub overdue_deletion_slots: SlotSet,
     pub traffic: Traffic,
     pub builders: Vec<BuilderResult>,
 }

@@ -76,6 +76,13 @@ impl Summary {
         if let Some(count @ 1..) = self.queue_drop_count {
             lines.push(("overload", format!("full link queues dropped {count} messages")));
         }
+        if slots.overdue_deletion_slots.slot_count > 0 {
+            let slots = describe_slots(&slots.overdue_deletion_slots);
+            lines.push((
+                "deletion",
+                format!("overdue in {slots}: no recent snapshot was certified, so expired shards stayed"),
+            ));
+        }
         if self.lost_payload_count > 0 {
             lines.push(("payloads", format!("{} lost", self.lost_payload_count)));
         }

@@ -115,6 +115,7 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
             ("evidence_formed", json!({"slot": slot, "block": describe_block(*block), "view": view}))
         }
         Event::ExecutionLag { is_lagging } => ("execution_lag", json!({"is_lagging": is_lagging})),
+        Event::DeletionOverdue => ("deletion_overdue", json!({})),
         Event::ProofOverdue(block) => ("proof_overdue", json!({"block": describe_block(*block)})),
         Event::BidReceived { slot, parent, view } => {
             ("bid_received", json!({"slot": slot, "parent": describe_block(*parent), "view": view}))

@@ -69,6 +69,8 @@ pub enum Event {
     ExecutionLag {
         is_lagging: bool,
     },
+    /// In this slot, a validator keeps expired shards because it knows no recent certified snapshot (C4).
+    DeletionOverdue,
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

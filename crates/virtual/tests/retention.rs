@@ -115,6 +115,7 @@ fn slow_links_carry_each_snapshot_about_once_and_builders_recover_from_it() {
         assert_eq!(summary.get_exit_status(), 0, "{summary}");
         assert!(summary.slots.traffic.bytes < SNAPSHOT_TRAFFIC_BYTES * 5 / 4, "{:?}", summary.slots.traffic);
         assert!(summary.finality_stalls.slot_count <= 30, "{summary}");
+        assert!(summary.slots.overdue_deletion_slots.ranges.iter().all(|range| range.0 > 300), "{summary}");
     }
 }
 
@@ -128,4 +129,14 @@ fn builders_recover_within_30_slots_without_retention() {
     .summary;
     assert_eq!(summary.get_exit_status(), 0, "{summary}");
     assert!((1..=30).contains(&summary.finality_stalls.slot_count), "{summary}");
+}
+
+#[test]
+fn summary_names_the_slots_in_which_deletion_is_overdue() {
+    let summary = run_faults(&[format_fault("withhold-snapshot", "30-100", "")]).summary;
+    // The last certified snapshot is that of slot 16, and the next one that of slot 96.
+    let [(first_slot, last_slot)] = summary.slots.overdue_deletion_slots.ranges[..] else { panic!("{summary}") };
+    assert!(first_slot == 50 && (101..=106).contains(&last_slot), "{summary}");
+    assert!(summary.to_string().contains("deletion      overdue in"), "{summary}");
+    assert!(!run_faults(&[]).summary.to_string().contains("deletion"));
 }

@@ -8,8 +8,9 @@ use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
 use slotsim_types::{
-    Aggregate, Attestation, Bitmap, Block, Context, Fragment, Message, NodeId, Output, PayloadId, PayloadPart, Read,
-    ReadPurpose, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage, SnapshotWrite, Work, Write, derive_index,
+    Aggregate, Attestation, Bitmap, Block, Context, Event, Fragment, Message, NodeId, Output, PayloadId, PayloadPart,
+    Read, ReadPurpose, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage, SnapshotWrite, Work, Write,
+    derive_index,
 };
 use std::sync::Arc;
 
@@ -126,6 +127,7 @@ impl SnapshotCustodian {
         // While catching up, the chain's latest snapshot block is not the one that the others work on.
         if follower.get_restart_slot().is_none() {
             request_missed_certificate(context, follower);
+            report_overdue_deletion(context, follower);
             self.advance_download(context);
             self.send_attestations(context, follower);
         }
@@ -332,5 +334,15 @@ fn request_missed_certificate(context: &mut Context, follower: &Follower) {
         let counters = [context.node.0.into(), context.get_slot().0];
         let index = derive_index(config.seed, "certificate source", &counters, config.validator_count as usize);
         context.send(NodeId(index as u32), Message::SnapshotCertificateRequest);
+    }
+}
+
+/// C4: reports that expired shards stay for longer than the two intervals that they may take without faults.
+fn report_overdue_deletion(context: &mut Context, follower: &Follower) {
+    if let Some(retention_slot_count) = context.config.custody_retention_slots {
+        let max_age_slots = retention_slot_count.max(2 * context.config.get_snapshot_interval());
+        if follower.certified_snapshot_slot + max_age_slots < follower.chain.get_tip_slot() - 1 {
+            context.report(Event::DeletionOverdue);
+        }
     }
 }
