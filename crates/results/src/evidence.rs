@@ -1,6 +1,8 @@
 //! The compact record of a run. It is the checker's only input, during the run and in `check`.
 
-use crate::{FailureKind, RetrievalResult, arrivals::Arrivals, histogram::Histogram, recheck::seal::Seal};
+use crate::{
+    FailureKind, RetrievalResult, arrivals::Arrivals, attacks::AttackTarget, histogram::Histogram, recheck::seal::Seal,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{
     Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PayloadId, PrevoteRefusal, Record, Slot, Statement, View,
@@ -36,6 +38,8 @@ pub(crate) enum Entry {
     Failures(FrameFailures),
     /// It precedes each frame of an engine whose disks are ahead of the checker.
     ShardWrites(ShardWrites),
+    /// It precedes the frame in which these blocks were proposed.
+    AttackTargets(Vec<(BlockRef, AttackTarget)>),
 }
 
 impl Entry {

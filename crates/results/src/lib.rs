@@ -9,6 +9,7 @@
 //! events interleave. [`Recorder`] documents what an engine calls.
 
 mod arrivals;
+mod attacks;
 mod auditor;
 mod build_id;
 mod checker;
@@ -36,6 +37,7 @@ mod table;
 mod trace;
 mod verdict;
 
+pub use attacks::AttackResult;
 pub use build_id::get_build_id;
 pub use checker::{Findings, Progress};
 pub use collector::Collector;

@@ -3,6 +3,7 @@
 use crate::{
     Audit, CHECKPOINT_FILE, Collector, DiskTime, EVIDENCE_FILE, EngineReport, Error, Findings, Progress, Result,
     RunDirectory, SCENARIO_FILE, SlotRow, Summary, TraceFilter,
+    attacks::list_attack_targets,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
     custody_auditor::CustodyAuditor,
@@ -224,7 +225,11 @@ impl Recorder {
         }
         let (mut frame, arrivals) =
             open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
-        frame.faults = self.schedule.describe_faults(&frame);
+        frame.faults = self.schedule.describe_faults(&frame, self.checker.find_proposed_builder(frame.slot));
+        let attack_targets = list_attack_targets(&self.options.config, &self.options.faults.load(), &frame);
+        if !attack_targets.is_empty() {
+            self.add_entry(Entry::AttackTargets(attack_targets))?;
+        }
         let conditions = self.schedule.describe_conditions(&frame, &timely_views);
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;

@@ -57,14 +57,16 @@ impl ScheduleReader {
         }
     }
 
-    /// Reads the schedule up to the end of `frame`.
-    pub fn describe_faults(&mut self, frame: &Frame) -> SlotFaults {
+    /// Reads the schedule up to the end of `frame`. `early_builder` is the builder of the slot's block if it was
+    /// proposed before the frame, as it is whenever the proposer's clock is ahead.
+    pub fn describe_faults(&mut self, frame: &Frame, early_builder: Option<NodeId>) -> SlotFaults {
         use FaultKind::*;
         let (schedule, config) = (self.faults.load(), self.config.clone());
         let builder = frame.milestones.iter().find_map(|milestone| match milestone.kind {
             MilestoneKind::Proposed { builder } if milestone.block.slot == frame.slot => Some(builder),
             _ => None,
         });
+        let builder = early_builder.or(builder);
         let kinds = schedule.list_slot_faults(frame.slot, builder);
         let is_impairment =
             |kind: &FaultKind| matches!(kind, Partition | Delay | Loss | Pause | SlowDisk | ClockOffset);

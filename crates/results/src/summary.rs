@@ -1,8 +1,9 @@
 //! The contents of `summary.json`; `docs/results.md` describes every field.
 
-use crate::{LossCause, RowOutcome, UnplannedFailure};
+use crate::{AttackResult, LossCause, RowOutcome, UnplannedFailure};
 use crate::{ModelExcess, PromiseStatus, Promises, Reason, Stall};
 use serde::{Deserialize, Serialize};
+use slotsim_scenario::FaultKind;
 use slotsim_types::Digest;
 use std::collections::BTreeMap;
 
@@ -34,6 +35,9 @@ pub struct Summary {
     /// The faults that `--slots` dropped or shortened.
     #[serde(default)]
     pub dropped_faults: Vec<String>,
+    /// The attacks that have a target, and those that missed it.
+    #[serde(default)]
+    pub attacks: BTreeMap<FaultKind, AttackResult>,
     /// What `check` could not verify. It is not part of the file.
     #[serde(skip)]
     pub notes: Vec<String>,

@@ -92,6 +92,12 @@ impl Summary {
         for excess in &self.fault_model_excesses {
             lines.push(("fault model", format!("exceeded in slot {}: {}", excess.first_slot, excess.message)));
         }
+        for (kind, result) in &self.attacks {
+            lines.extend(result.first_miss.as_ref().map(|first_miss| {
+                let slots = describe_slots(&result.missed_slots);
+                ("attack missed", format!("{kind} in {slots} of {}; {first_miss}", result.attack_count))
+            }));
+        }
         if !self.dropped_faults.is_empty() {
             lines.push(("not injected", format!("--slots dropped {}", self.dropped_faults.join("; "))));
         }

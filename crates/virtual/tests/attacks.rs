@@ -1,7 +1,19 @@
 //! Attacks reach their targets on the modelled network, and the summary reports those that do not.
 
-use slotsim_scenario::{Overrides, Scenario};
+use slotsim_scenario::{FaultKind, Overrides, Scenario};
+use slotsim_types::{Digest, Slot};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
+
+fn parse_scenario(text: &str) -> Scenario {
+    Scenario::parse("test", text, &Overrides::default(), &slotsim_core::voting::list_rule_names()).unwrap()
+}
+
+fn run_scenario(text: &str) -> RunOutcome {
+    let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
+    let outcome = run_in_memory(&parse_scenario(text), options).unwrap();
+    assert_eq!(outcome.summary.get_exit_status(), 0, "{}", outcome.summary);
+    outcome
+}
 
 /// Runs 6 slots of 200 validators and 3 builders, of which builder 0 always bids highest.
 fn run_faults(proof_size: &str, faults: &str) -> RunOutcome {
@@ -9,11 +21,7 @@ fn run_faults(proof_size: &str, faults: &str) -> RunOutcome {
         "slots = 6\nextra_slots = 3\nvalidators.count = 200\nbuilders = {{ count = 3, win_shares = [1.0] }}\n\
          payload.size = '50kB'\nprover.proof_wire_size = '{proof_size}'\nfaults = [{faults}]"
     );
-    let scenario = Scenario::parse("test", &text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
-    let outcome =
-        run_in_memory(&scenario.unwrap(), RunOptions { thread_count: Some(1), ..RunOptions::default() }).unwrap();
-    assert_eq!(outcome.summary.get_exit_status(), 0, "{}", outcome.summary);
-    outcome
+    run_scenario(&text)
 }
 
 #[test]
@@ -26,4 +34,64 @@ fn split_view_reaches_the_requested_share_at_every_size_that_the_uplink_allows()
         );
         assert_eq!([1, 3, 5].map(|index| outcome.rows[index].timely_count), [1, 100, 180], "{proof_size}");
     }
+}
+
+#[test]
+fn split_view_that_exceeds_the_uplink_is_reported() {
+    let outcome = run_faults(
+        "4MB",
+        "{ kind = 'split-view', slots = '4', recipients = '90%' }, { kind = 'prover-killer', slots = '4', cost = '600ms' }",
+    );
+    let timely_count = outcome.rows[3].timely_count;
+    assert!(timely_count < 180);
+    let expected = format!(
+        "attack missed split-view in 1 slot (4) of 1; in slot 4, {timely_count} validators were timely instead of 180\n"
+    );
+    assert!(outcome.summary.to_string().contains(&expected), "{}", outcome.summary);
+    assert_eq!(outcome.summary.attacks.len(), 1);
+}
+
+#[test]
+fn each_attack_is_compared_with_its_target() {
+    for (keys, expected_attack_count, expected_miss_count) in [
+        ("kind = 'split-view'", 2, 0),
+        ("kind = 'split-view', margin = '30%'", 2, 2),
+        ("kind = 'withhold-proof'", 2, 0),
+        ("kind = 'withhold-proof', recipients = 5", 2, 2),
+        ("kind = 'withhold-proof', release_at = '50%'", 0, 0),
+        ("kind = 'withhold-proof', builders = '1'", 0, 0),
+        ("kind = 'withhold-payload'", 2, 0),
+        ("kind = 'withhold-payload', recipients = 50", 2, 2),
+        ("kind = 'prover-killer', cost = '80%'", 2, 0),
+        ("kind = 'prover-killer', cost = '50%'", 2, 2),
+        ("kind = 'slow-builder', factor = 20", 2, 0),
+        ("kind = 'slow-builder', factor = 2", 2, 2),
+        ("kind = 'omit-proof'", 2, 0),
+        ("kind = 'omit-proof', builders = '0'", 2, 2),
+        ("kind = 'vanish'", 0, 0),
+    ] {
+        let summary = run_faults("256B", &format!("{{ slots = '2,5', {keys} }}")).summary;
+        let result = summary.attacks.into_values().next().unwrap_or_default();
+        let counts = (result.attack_count, result.missed_slots.slot_count);
+        assert_eq!(counts, (expected_attack_count, expected_miss_count), "{keys}");
+    }
+}
+
+#[test]
+fn proposer_with_one_bid_cannot_equivocate() {
+    for (builder_count, expected_miss_count) in [(1, 1), (3, 0)] {
+        let settings = format!("slots = 1\nvalidators.count = 10\nbuilders.count = {builder_count}\n");
+        let proposer = parse_scenario(&settings).create_config(Digest::default()).get_scheduled_proposer(Slot(1));
+        let outcome =
+            run_scenario(&format!("{settings}faults = [{{ kind = 'equivocate', validators = '{proposer}' }}]"));
+        let result = &outcome.summary.attacks[&FaultKind::Equivocate];
+        assert_eq!((result.attack_count, result.missed_slots.slot_count), (1, expected_miss_count));
+    }
+}
+
+#[test]
+fn fault_of_one_builder_labels_its_slots_also_if_the_proposers_clock_is_ahead() {
+    let outcome = run_faults("256B", "{ kind = 'withhold-proof', builders = '0' }");
+    assert_eq!(outcome.rows.iter().map(|row| &*row.fault).collect::<Vec<_>>(), ["withhold-proof"; 6]);
+    assert_eq!(outcome.summary.slots.fault_free.slot_count, 0);
 }

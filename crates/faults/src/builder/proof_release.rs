@@ -3,7 +3,7 @@
 use super::false_proof::ProofForgery;
 use crate::delay::DelayedOutputs;
 use slotsim_scenario::{BuilderFaults, NodeSet};
-use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, Output, Proof, Slot};
+use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, Slot};
 use std::sync::Arc;
 
 /// The data of one TCP segment. `split-view` sends a larger proof in two parts.
@@ -107,7 +107,11 @@ impl ProofRelease {
         if proof.claim.block == valid_proof.claim.block {
             delayed_outputs.emit_at(context, release_at, Output::Report(Event::ProofPublished(proof.clone())));
         }
-        for to in self.recipients.iter() {
+        // Connections to other regions need the most time for slow start, so their prefixes leave first.
+        let get_region = |node: NodeId| context.config.placements[node.as_usize()].region;
+        let mut recipients: Vec<_> = self.recipients.iter().collect();
+        recipients.sort_by_key(|&recipient| self.sends_prefix && get_region(recipient) == get_region(context.node));
+        for to in recipients {
             let message = if self.sends_prefix {
                 context.send(to, Message::ProofPrefix(proof.clone()));
                 Message::ProofSuffix(proof.claim.block)

@@ -7,10 +7,11 @@ use super::{
 };
 use crate::{
     Reason, RowOutcome, SlotRow,
+    attacks::AttackOutcome,
     evidence::{CounterKind, MilestoneKind, SampleKind},
     histogram::{BinScale, to_milliseconds},
 };
-use slotsim_types::{Nanos, NodeId, Outcome, Slot};
+use slotsim_types::{BlockRef, Nanos, NodeId, Outcome, Slot};
 
 impl Checker {
     /// Makes the rows of the verified slots final that were saved during `saved_in_slot` or before.
@@ -84,6 +85,14 @@ impl Checker {
             ..self.measure_slot(slot, activity, block)
         };
         self.measure_delays(&mut row, activity, block);
+        let attack_outcome = AttackOutcome {
+            timely_count: block.timely.len(),
+            proof_on_time_count: block.proof_on_time_count,
+            payload_on_time_count: block.payload_on_time_count,
+            proposer: NodeId(row.proposer),
+            proposed_block_count: activity.blocks.iter().filter(|block| block.proposal.is_some()).count(),
+        };
+        self.attacks.add_outcome(BlockRef { slot, id: block.id }, &attack_outcome);
         self.statistics.add_row(&row);
         self.add_pending_row(row, activity);
     }
@@ -136,6 +145,11 @@ impl Checker {
             vote_host_lateness_p99_ms: get_milliseconds(VoteHostDelay, 99),
             ..SlotRow::default()
         }
+    }
+
+    /// Returns the builder of a block that was proposed for `slot` in the frames so far.
+    pub fn find_proposed_builder(&self, slot: Slot) -> Option<NodeId> {
+        self.activities.get(&slot)?.blocks.iter().find_map(|block| block.proposal).map(|(builder, _)| builder)
     }
 
     pub(super) fn get_proposer(&self, slot: Slot, activity: &SlotActivity) -> NodeId {
