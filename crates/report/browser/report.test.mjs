@@ -1,122 +1,28 @@
-// Opens the reports of real runs in Chromium. `./run` sets SLOTSIM and CHROMIUM.
+// What the reports of real runs and sweeps show.
 
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
-import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { spawnSync } from "node:child_process";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { test } from "node:test";
 import { fileURLToPath, pathToFileURL } from "node:url";
-import { chromium } from "playwright-core";
-
-const TIMEOUT_MS = 120_000;
-const MARKUP = "<img src=x onerror=alert`1`>";
-const directory = mkdtempSync(join(tmpdir(), "slotsim-report-"));
-let browser;
-
-before(async () => {
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
-});
-
-after(async () => {
-  await browser?.close();
-  rmSync(directory, { recursive: true });
-});
-
-/** Runs slotsim with the words of `command`, followed by `moreArguments`. */
-function runSlotsim(expectedStatus, command, ...moreArguments) {
-  const options = { cwd: directory, encoding: "utf8" };
-  const result = spawnSync(process.env.SLOTSIM, [...command.split(" "), ...moreArguments], options);
-  assert.equal(result.status, expectedStatus, result.stdout + result.stderr);
-}
-
-function writeScenario(name, ...lines) {
-  writeFileSync(join(directory, name), ["validators.count = 9", "builders.count = 2", ...lines].join("\n"));
-}
-
-/** Starts slotsim with the words of `command`, calls `inspect` with the process, and ends it. */
-async function inspectProcess(command, inspect) {
-  const child = spawn(process.env.SLOTSIM, command.split(" "), { cwd: directory, stdio: ["ignore", "ignore", "pipe"] });
-  const exit = once(child, "exit");
-  try {
-    await inspect(child, exit);
-  } finally {
-    child.kill("SIGTERM");
-    await exit;
-  }
-}
-
-function readLiveUrl(child) {
-  return new Promise((resolve, reject) => {
-    const lines = [];
-    const reader = createInterface(child.stderr).on("close", () => reject(new Error(lines.join("\n"))));
-    reader.on("line", (line) => (line.startsWith("live report: ") ? resolve(line.split(" ")[2]) : lines.push(line)));
-  });
-}
-
-/** Runs `scenario` on the virtual engine, and sends `signal` once it has written 150 rows. */
-function stopVirtualRun(scenario, output, signal) {
-  return inspectProcess(`run ${scenario} --engine virtual --output ${output}`, async (child, exit) => {
-    const path = join(output, "slots.csv");
-    while (!existsSync(join(directory, path)) || readText(path).split("\n").length < 152) {
-      assert.equal(child.exitCode, null);
-      await setTimeout(10);
-    }
-    child.kill(signal);
-    await exit;
-  });
-}
-
-const listLanes = (page) => page.locator('#timeline [aria-label="y-axis tick label"] text').allTextContents();
-const waitForVerdict = (page, pattern) => page.locator(".verdict", { hasText: pattern }).waitFor();
-const readText = (path) => readFileSync(join(directory, path), "utf8");
-const getReportUrl = (output) => pathToFileURL(join(directory, output, "report.html")).href;
-
-/**
- * Calls `inspect` with the page at `url`. Fails on any error or warning, and on any request beyond `url`, unless its
- * text matches `expectedProblem`. Saves a screenshot into the directory SCREENSHOTS, if that is set.
- */
-async function inspectPage(url, inspect, expectedProblem = /^$/) {
-  const [page, problems] = [await browser.newPage({ viewport: { width: 1280, height: 1600 } }), []];
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => problems.push(error.stack));
-  const addProblem = (text) => expectedProblem.test(text) || problems.push(text);
-  page.on("console", (message) => addProblem(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || addProblem(request.url()));
-  await page.goto(url);
-  await page.waitForSelector("h1, #notice:not([hidden])");
-  assert.deepEqual(problems, []);
-  await inspect(page);
-  assert.doesNotMatch(await page.innerHTML("main"), /NaN|undefined|<img/);
-  assert.deepEqual(problems, []);
-  if (process.env.SCREENSHOTS) {
-    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${url.split("/").at(-2)}.png`), fullPage: true });
-  }
-  await page.close();
-}
-
-async function downloadFile(page, figureId, format) {
-  const button = page.locator(`#${figureId}`).getByRole("button", { name: format });
-  const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);
-  return readFileSync(await download.path());
-}
-
-const downloadLines = async (page, figureId) =>
-  String(await downloadFile(page, figureId, "CSV"))
-    .trim()
-    .split("\n");
-
-/** Returns the position of `slot` in the timeline's first lane, in the viewport. */
-function getSlotPosition(page, slot) {
-  return page.locator("#timeline > svg").evaluate((svg, slot) => {
-    const point = new DOMPoint(svg.scale("x").apply(slot), svg.scale("y").apply("proven") + 5);
-    const { x, y } = point.matrixTransform(svg.getScreenCTM());
-    return [x, y];
-  }, slot);
-}
+import {
+  MARKUP,
+  directory,
+  downloadFile,
+  downloadLines,
+  getReportUrl,
+  getSlotPosition,
+  inspectPage,
+  inspectProcess,
+  listLanes,
+  readLiveUrl,
+  readText,
+  runSlotsim,
+  stopVirtualRun,
+  waitForVerdict,
+  writeScenario,
+} from "./support.mjs";
 
 test("a run's report shows the verdicts and every plot, explains a clicked slot, and downloads", async () => {
   runSlotsim(0, "run quickstart --engine virtual --output quick");
@@ -147,7 +53,9 @@ test("a run's report shows the verdicts and every plot, explains a clicked slot,
     const png = await downloadFile(page, "arrival-cdf", "PNG");
     assert.deepEqual([String(png.subarray(1, 4)), png.readUInt32BE(16)], ["PNG", 2240]);
     const { builders } = JSON.parse(readText("quick/summary.json"));
-    const expected = builders.filter(({ wins }) => wins > 0).map((builder) => Object.values(builder).join());
+    const expected = builders
+      .filter(({ wins }) => wins > 0)
+      .map((builder) => [...Object.values(builder), "gwei"].join());
     assert.deepEqual((await downloadLines(page, "builders")).slice(1).sort(), expected.sort());
   });
 });
@@ -221,7 +129,7 @@ test("a sweep's report plots the means of its table against the chosen key", asy
     const inspectRun = async (page) => assert.match(await page.innerText(".verdict"), /All five promises hold/);
     await inspectPage(pathToFileURL(join(directory, "grid", link)).href, inspectRun, /\/grid\/report\.js$/);
 
-    const readSaveTime = async () => Number((await downloadLines(page, "time_to_save_p50_ms"))[1].split(",").at(-3));
+    const readSaveTime = async () => Number((await downloadLines(page, "time_to_save_p50_ms"))[1].split(",")[5]);
     const saveTime = await readSaveTime();
     await page.getByLabel("12 s terms").check();
     assert.ok(Math.abs((await readSaveTime()) / saveTime - 12 / 1.8) < 1e-3);
@@ -265,6 +173,10 @@ test("a sweep names the run of a violation, and plots paired differences", async
       /2 of 4 runs.*point-001-seed-2 \(protocol.voting_rule = view-merge-unsigned, seed 2\) violates validity in slot 4/s,
     );
     assert.deepEqual(await page.locator("#violations a").allInnerTexts(), ["point-001-seed-1", "point-001-seed-2"]);
+    assert.equal(
+      await page.locator(".verdict a").first().getAttribute("href"),
+      "runs/point-001-seed-1/report.html#slot=4",
+    );
     assert.deepEqual(await downloadLines(page, "differences-0"), readText("rules/differences.csv").trim().split("\n"));
     await page
       .getByRole("combobox", { name: "Show" })
@@ -478,3 +390,37 @@ test("a live page follows a partition without a quorum, and does not outlast its
     assert.equal(await page.locator(".card", { hasText: /^Not saved/ }).count(), 1);
   });
 });
+
+for (const [rule, expectedStatus, expectedVerdict] of [
+  ["view-merge", 0, /^All five promises hold/],
+  ["view-merge-unsigned", 1, /^Violated: validity\./],
+]) {
+  test(`a live page under ${rule} keeps the focus, and ends with the verdict of the saved report`, async () => {
+    writeScenario("final.toml", "slots = 24", 'faults = [{ kind = "split-view", recipients = 0, slots = "22" }]');
+    const settings = `--set prover.cost=100ms --set timing.slot=600ms --set protocol.voting_rule=${rule}`;
+    await inspectProcess(`run final.toml ${settings} --allow-overload --output ${rule}`, async (child, exit) => {
+      const readVerdicts = (page) => page.locator(".verdict, .card .status").allInnerTexts();
+      let liveVerdicts;
+      await inspectPage(await readLiveUrl(child), async (page) => {
+        const waitForUpdate = async () => {
+          const verdict = await page.locator(".verdict", { hasText: "in progress" }).elementHandle();
+          await page.waitForFunction((element) => !element.isConnected, verdict);
+        };
+        await page.getByLabel("12 s terms").focus();
+        await waitForUpdate();
+        assert.equal(await page.locator(".time-scale input:focus").count(), 1);
+        await page.getByLabel("Range").pressSequentially("1-");
+        await waitForUpdate();
+        await page.keyboard.type("2");
+        assert.equal(await page.getByLabel("Range").inputValue(), "1-2");
+        await page.locator("#promise-order summary").press("Enter");
+        await page.getByText("The run has ended").waitFor();
+        assert.equal(await page.locator("#promise-order details[open] summary:focus").count(), 1);
+        liveVerdicts = await readVerdicts(page);
+      });
+      assert.match(liveVerdicts[0], expectedVerdict);
+      assert.deepEqual(await exit, [expectedStatus, null]);
+      await inspectPage(getReportUrl(rule), async (page) => assert.deepEqual(await readVerdicts(page), liveVerdicts));
+    });
+  });
+}

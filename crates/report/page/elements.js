@@ -1,4 +1,4 @@
-// DOM construction, number formats, downloads and tables. Text only ever enters the page as text nodes.
+// DOM construction, number formats and downloads. Text only ever enters the page as text nodes.
 
 /** Creates an element. `properties` are assigned to it, and false or null children are skipped. */
 function createElement(tag, properties = {}, ...children) {
@@ -19,7 +19,11 @@ function createVerdict(status, headline, details) {
   return createElement("div", { className: `verdict ${status}` }, createElement("strong", {}, headline), paragraphs);
 }
 
+/** The title and the facts of the header, which exported plots repeat. */
+let pageDescription = "";
+
 function createPageHeader(title, facts, control) {
+  pageDescription = [title, ...facts].join(" · ");
   document.title = `${title} · slotsim`;
   return createElement("header", {}, createElement("h1", {}, title), createMutedText(facts.join(" · ")), control);
 }
@@ -57,9 +61,10 @@ function escapeFormula(cell) {
   return typeof cell === "string" && /^[=+\-@\t\r]/.test(cell) && !Number.isFinite(Number(cell)) ? `'${cell}` : cell;
 }
 
-/** `rows` are objects with the same keys. */
-function createCsvButton(id, rows) {
+/** `listRows` returns objects with the same keys. */
+function createCsvButton(id, listRows) {
   return createButton("CSV", () => {
+    const rows = listRows().map((row) => (isInRealTerms ? { ...row, protocol_times: REAL_TERMS_LABEL } : row));
     const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((cells) => cells.map(escapeFormula));
     downloadBlob(id, "csv", new Blob([`${d3.csvFormatRows(lines)}\n`], { type: "text/csv" }));
   });
@@ -75,43 +80,3 @@ function createFigureFrame({ id, title, caption, isWide, placeholder = "No data.
     content && caption && createElement("figcaption", {}, caption),
   );
 }
-
-/** The most rows that a table displays. Its CSV file has all. */
-const MAX_TABLE_ROW_COUNT = 1000;
-
-/**
- * Creates a table whose CSV file holds `options.rows`.
- * `options.columns` are `{ title, getValue, isNumeric }`; `getValue` returns a number, text or an element.
- */
-function createTable(options) {
-  const { id, rows, columns } = options;
-  if (rows.length === 0) return createFigureFrame(options, null);
-  const createRow = (tag, getContent) => {
-    const createCell = (column) =>
-      createElement(tag, { className: column.isNumeric ? "number" : "" }, getContent(column));
-    return createElement("tr", {}, columns.map(createCell));
-  };
-  const formatCell = (value) => (typeof value === "number" || value === null ? formatNumber(value) : value);
-  const displayedRows = rows.slice(0, MAX_TABLE_ROW_COUNT);
-  const table = createElement(
-    "table",
-    {},
-    createElement(
-      "thead",
-      {},
-      createRow("th", (column) => column.title),
-    ),
-    createElement(
-      "tbody",
-      {},
-      displayedRows.map((row) => createRow("td", (column) => formatCell(column.getValue(row)))),
-    ),
-  );
-  const note =
-    rows.length > displayedRows.length && createMutedText(`The CSV file has all ${formatCount(rows.length, "row")}.`);
-  const content = createElement("div", { className: "scroll", tabIndex: 0 }, table, note);
-  return createFigureFrame(options, content, [createCsvButton(id, options.csvRows ?? rows)]);
-}
-
-const defineTextColumn = (title, key) => ({ title, getValue: (row) => row[key] });
-const defineNumberColumn = (title, key) => ({ ...defineTextColumn(title, key), isNumeric: true });

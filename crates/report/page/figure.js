@@ -18,11 +18,14 @@ const SYMBOLS = [d3.symbolCircle, d3.symbolSquare, d3.symbolTriangle, d3.symbolD
 
 const FONT_FAMILY = "Helvetica, Arial, sans-serif";
 const FONT_SIZE = 13;
+const LINE_HEIGHT = 16;
 const FIGURE_WIDTH = 560;
 const WIDE_FIGURE_WIDTH = 1152;
 const LEGEND_LINE_HEIGHT = 20;
 const LEGEND_SWATCH_WIDTH = 28;
 const MARGIN_LEFT = 78;
+const MARGIN_RIGHT = 24;
+const EXPORT_PADDING = 8;
 /** 2,240 pixels across, which is above 300 dpi at the width of a page. */
 const PNG_SCALE = 4;
 
@@ -31,40 +34,79 @@ const textContext = Object.assign(document.createElement("canvas").getContext("2
 });
 const measureText = (text) => textContext.measureText(text).width;
 
+/** Splits `text` after spaces, and after the punctuation of keys and TOML values. Numbers stay whole. */
+const splitWords = (text) => text.split(/(?<=[ =_]|[a-z][.-]|\D,)(?! )/i);
+
+/** Returns the lines of `text`, each at most `width` wide. A word that is wider is broken. */
+function wrapText(text, width) {
+  const lines = [""];
+  const exceedsWidth = (line) => measureText(line.trimEnd()) > width;
+  for (const part of splitWords(text).flatMap((word) => (exceedsWidth(word) ? [...word] : word))) {
+    if (lines.at(-1) && exceedsWidth(lines.at(-1) + part)) lines.push("");
+    lines[lines.length - 1] += part;
+  }
+  return lines.map((line) => line.trimEnd());
+}
+
+/** Appends `lines` to the d3 selection `parent`, with the top left corner at `left` and `top`. */
+function drawTextLines(parent, lines, left, top) {
+  const group = parent.append("g").attr("text-anchor", "start");
+  lines.forEach((line, index) =>
+    group
+      .append("text")
+      .attr("x", left)
+      .attr("y", top + FONT_SIZE + index * LINE_HEIGHT)
+      .text(line),
+  );
+  return group;
+}
+
+/** An entry without a colour is the legend's title. */
+const getSwatchWidth = ({ color }) => (color ? LEGEND_SWATCH_WIDTH : 0);
+
 /** Returns `entries` with the position of each, wrapped to `width`. */
-function layOutLegend(entries, left, width) {
-  let [x, y] = [left, LEGEND_LINE_HEIGHT / 2 + 2];
+function layOutLegend(entries, left, top, width) {
+  let [x, y] = [left, top + LEGEND_LINE_HEIGHT / 2 + 2];
   return entries.map((entry) => {
-    const entryWidth = LEGEND_SWATCH_WIDTH + measureText(entry.label) + 16;
+    const entryWidth = getSwatchWidth(entry) + measureText(entry.label) + 16;
     if (x > left && x + entryWidth > width) [x, y] = [left, y + LEGEND_LINE_HEIGHT];
+    const placedEntry = { ...entry, x, y, lines: wrapText(entry.label, width - x - LEGEND_SWATCH_WIDTH) };
     x += entryWidth;
-    return { ...entry, x: x - entryWidth, y };
+    y += (placedEntry.lines.length - 1) * LEGEND_LINE_HEIGHT;
+    return placedEntry;
   });
 }
 
 function drawLegend(svg, entries) {
   const legend = d3.select(svg).append("g").attr("aria-label", "legend").attr("text-anchor", "start");
-  for (const { label, color, dash, symbol, x, y } of entries) {
+  for (const { lines, color, dash, symbol, x, y } of entries) {
     const entry = legend.append("g").attr("transform", `translate(${x},${y})`);
     if (symbol) {
       entry.append("path").attr("d", d3.symbol(symbol, 60)()).attr("transform", "translate(14,0)").attr("fill", color);
-    } else {
+    } else if (color) {
       entry.append("line").attr("x2", 22).attr("stroke", color).attr("stroke-width", 2).attr("stroke-dasharray", dash);
     }
-    entry.append("text").attr("x", LEGEND_SWATCH_WIDTH).attr("y", 4.5).text(label);
+    drawTextLines(entry, lines, getSwatchWidth({ color }), 4.5 - FONT_SIZE);
   }
 }
 
 /** Draws Observable Plot `options` with the report's defaults. `legend` has `{ label, color, dash or symbol }`. */
-function drawPlot({ title, legend = [], isWide, hasProtocolTimes }, options) {
+function drawPlot({ title, subtitle, legend = [], isWide, hasProtocolTimes }, options) {
   const width = isWide ? WIDE_FIGURE_WIDTH : FIGURE_WIDTH;
-  const entries = layOutLegend(legend, options.marginLeft ?? MARGIN_LEFT, width);
-  const legendHeight = entries.length > 0 ? entries.at(-1).y + LEGEND_LINE_HEIGHT / 2 : 0;
+  const left = options.marginLeft ?? MARGIN_LEFT;
+  const subtitleText = [subtitle, hasProtocolTimes && isInRealTerms && `Times in ${REAL_TERMS_LABEL}`]
+    .filter(Boolean)
+    .join(" · ");
+  const subtitleLines = subtitleText ? wrapText(subtitleText, width - left - MARGIN_RIGHT) : [];
+  const subtitleHeight = subtitleLines.length * LINE_HEIGHT;
+  const entries = layOutLegend(legend, left, subtitleHeight, width);
+  const legendHeight =
+    entries.length > 0 ? entries.at(-1).y + LEGEND_LINE_HEIGHT * (entries.at(-1).lines.length - 0.5) : subtitleHeight;
   const axisDefaults = { labelAnchor: "center", labelArrow: "none" };
   const svg = Plot.plot({
     width,
     marginLeft: MARGIN_LEFT,
-    marginRight: 24,
+    marginRight: MARGIN_RIGHT,
     marginBottom: 44,
     ariaLabel: title,
     ...options,
@@ -77,37 +119,50 @@ function drawPlot({ title, legend = [], isWide, hasProtocolTimes }, options) {
   selection.attr("color", COLORS.black).attr("role", "img");
   selection.insert("rect", ":first-child").attr("width", "100%").attr("height", "100%").attr("fill", "white");
   drawLegend(svg, entries);
-  if (hasProtocolTimes && isInRealTerms) {
-    const label = selection.append("text").text(REAL_TERMS_LABEL).attr("text-anchor", "end").attr("font-size", 11);
-    label.attr("x", width - 4).attr("y", svg.getAttribute("height") - 6);
-  }
+  drawTextLines(selection, subtitleLines, left, 0);
   return svg;
 }
 
-function serializeSvg(svg) {
-  const copy = svg.cloneNode(true);
-  d3.select(copy).selectAll('.brush, [aria-label="tip"]').remove();
-  return new XMLSerializer().serializeToString(copy);
+/** Returns the text of an SVG file with `plot`, its title above, and what the page says about it below. */
+function exportSvg(plot, { title, caption, exportNote = caption }) {
+  const { width, height: plotHeight } = plot.viewBox.baseVal;
+  // Bold text is wider than `measureText` says.
+  const titleLines = wrapText(title, 0.85 * width);
+  const noteLines = [exportNote, pageDescription]
+    .filter(Boolean)
+    .flatMap((note) => wrapText(note, width - 2 * EXPORT_PADDING));
+  const plotTop = 2 * EXPORT_PADDING + titleLines.length * LINE_HEIGHT;
+  const noteTop = plotTop + plotHeight + EXPORT_PADDING;
+  const height = Math.ceil(noteTop + noteLines.length * LINE_HEIGHT + EXPORT_PADDING);
+  const svg = d3
+    .select(plot.cloneNode(true))
+    .attr("height", height)
+    .attr("viewBox", `0 ${-plotTop} ${width} ${height}`);
+  svg.selectAll('.brush, [aria-label="tip"]').remove();
+  svg.select("rect").attr("y", -plotTop);
+  drawTextLines(svg, titleLines, EXPORT_PADDING, EXPORT_PADDING - plotTop).attr("font-weight", "bold");
+  drawTextLines(svg, noteLines, EXPORT_PADDING, noteTop - plotTop).attr("fill", "#57606a");
+  return new XMLSerializer().serializeToString(svg.node());
 }
 
-async function convertToPng(svg) {
+async function convertToPng(svgText) {
   const image = new Image();
-  image.src = `data:image/svg+xml,${encodeURIComponent(serializeSvg(svg))}`;
+  image.src = `data:image/svg+xml,${encodeURIComponent(svgText)}`;
   await image.decode();
   const canvas = createElement("canvas", { width: image.width * PNG_SCALE, height: image.height * PNG_SCALE });
   canvas.getContext("2d").drawImage(image, 0, 0, canvas.width, canvas.height);
   return new Promise((resolve) => canvas.toBlob(resolve));
 }
 
-/** Creates a figure whose CSV file holds `options.rows`. `getPlotOptions` is called only if there are rows. */
+/** Creates a figure of `options.rows`, with a CSV file as a table has. `getPlotOptions` is called only if there are rows. */
 function createFigure(options, getPlotOptions) {
-  const { id, rows } = options;
+  const { id, rows, listCsvRows = (row) => [row] } = options;
   if (rows.length === 0) return createFigureFrame(options, null);
   const svg = drawPlot(options, getPlotOptions());
   return createFigureFrame(options, svg, [
-    createButton("SVG", () => downloadBlob(id, "svg", new Blob([serializeSvg(svg)], { type: "image/svg+xml" }))),
-    createButton("PNG", async () => downloadBlob(id, "png", await convertToPng(svg))),
-    createCsvButton(id, rows),
+    createButton("SVG", () => downloadBlob(id, "svg", new Blob([exportSvg(svg, options)], { type: "image/svg+xml" }))),
+    createButton("PNG", async () => downloadBlob(id, "png", await convertToPng(exportSvg(svg, options)))),
+    createCsvButton(id, () => rows.flatMap(listCsvRows)),
   ]);
 }
 
@@ -129,3 +184,5 @@ const createLineLegend = (labels) =>
 
 /** Returns at most about `count` whole-number ticks from `first` to `last`. */
 const listIntegerTicks = (first, last, count) => d3.ticks(first, last, count).filter(Number.isInteger);
+
+const formatTick = (value) => (Math.abs(value) >= 1e5 ? d3.format("~s")(value) : formatNumber(value));

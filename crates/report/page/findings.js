@@ -135,7 +135,7 @@ function createFindingSections({ promises, violations, stalls, finality_stalls }
       caption: `${formatCount(violationCount, "violation")} in total. The table has the first of each slot, for up to 1,000 slots of each promise.`,
       rows: violations,
       columns: [
-        { title: "Slot", getValue: ({ slot }) => createSlotLink(slot, showSlot) },
+        { title: "Slot", getValue: ({ slot }) => createSlotLink(slot, showSlot), getSortValue: ({ slot }) => slot },
         defineTextColumn("Promise", "promise"),
         defineTextColumn("Finding", "message"),
       ],
@@ -148,7 +148,11 @@ function createFindingSections({ promises, violations, stalls, finality_stalls }
         `This run recorded only ${stalls.length} of its ${formatCount(finality_stalls.range_count, "stall")}.`,
       rows: stalls,
       columns: [
-        { title: "Slots", getValue: (stall) => createSlotLink(stall.first_slot, showSlot, stall.last_slot) },
+        {
+          title: "Slots",
+          getValue: (stall) => createSlotLink(stall.first_slot, showSlot, stall.last_slot),
+          getSortValue: (stall) => stall.first_slot,
+        },
         defineNumberColumn("Length", "slot_count"),
         defineTextColumn("Cause", "message"),
         defineTextColumn("Injected faults", "faults"),

@@ -246,11 +246,13 @@ function createBuilderFigures({ statistics }) {
   const defineEthColumn = (title, key) => ({
     title: `${title} (ETH)`,
     getValue: (row) => d3.format(",.3f")(row[key] / GWEI_PER_ETH),
+    getSortValue: (row) => row[key],
     isNumeric: true,
   });
+  const listCsvRows = (row) => [{ ...row, currency_unit: "gwei" }];
   const caption = "A proven block earns its value and pays its bid. A no-op pays its bid and earns nothing.";
   return [
-    createFigure({ id: "builder-profit", title: "Profit", caption, rows }, () =>
+    createFigure({ id: "builder-profit", title: "Profit", caption, rows, listCsvRows }, () =>
       createBarOptions(bars, "Profit (ETH)"),
     ),
     createTable({
@@ -258,6 +260,7 @@ function createBuilderFigures({ statistics }) {
       title: "Wins, no-ops and profit",
       caption: "The CSV file is in gwei; 1 ETH is 10⁹ gwei.",
       rows,
+      listCsvRows,
       columns: [
         defineNumberColumn("Builder", "builder"),
         defineNumberColumn("Wins", "wins"),
@@ -295,6 +298,7 @@ function createTrafficTable({ statistics: { traffic }, parameters, row_count }) 
   const defineColumn = (title, key) => ({
     title,
     getValue: (row) => (row.quantity === "messages" ? row[key] : formatBytes(row[key])),
+    getSortValue: (row) => row[key],
     isNumeric: true,
   });
   const createRow = ([quantity, total]) => ({ quantity, total, per_node_and_slot: total / nodeSlotCount });

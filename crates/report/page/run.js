@@ -115,7 +115,7 @@ function createFigureCards({ statistics: { outcomes, late_proofs_accepted }, sum
   return createCardGrid(cards);
 }
 
-function createRunHeader({ manifest, parameters, summary, recorded_slot_ms }, redraw) {
+function createRunHeader({ manifest, parameters, summary, recorded_slot_ms }) {
   return createPageHeader(
     manifest.scenario,
     [
@@ -126,7 +126,7 @@ function createRunHeader({ manifest, parameters, summary, recorded_slot_ms }, re
       parameters.voting_rule,
       `seed ${parameters.seed}`,
     ],
-    createTimeScaleControl([recorded_slot_ms], redraw),
+    createTimeScaleControl([recorded_slot_ms]),
   );
 }
 
@@ -165,16 +165,19 @@ function createRunPage(main) {
     timeline.selectSlot(slot);
     timeline.element.scrollIntoView();
   };
-  return function showRun(recordedRun) {
+  let shownRun = null;
+  function showRun(recordedRun) {
     const run = { ...addPendingSlots(scaleRunTimes(recordedRun)), findings: collectFindings(recordedRun) };
-    overview.replaceChildren(
-      createRunHeader(run, () => showRun(recordedRun)),
+    replaceContent(
+      overview,
+      createRunHeader(run),
       createRunVerdict(run, showSlot),
       createCardGrid(Object.keys(PROMISES).map((name) => createPromiseCard(run, name, showSlot))),
       createFigureCards(run),
     );
     timeline.setRun(run);
-    results.replaceChildren(
+    replaceContent(
+      results,
       ...createFindingSections(run.findings, showSlot),
       createSection(
         "Timing",
@@ -189,5 +192,14 @@ function createRunPage(main) {
     );
     provenance.replaceChildren(...createProvenance(run));
     scenario.textContent = run.scenario_text;
-  };
+    // A link to a slot or a range opens at the timeline.
+    if (!shownRun && ["slot", "slots"].some((name) => readViewParameters().has(name)))
+      timeline.element.scrollIntoView();
+    shownRun = recordedRun;
+  }
+  redrawOnViewChange(
+    () => shownRun && showRun(shownRun),
+    () => shownRun && timeline.drawView(),
+  );
+  return showRun;
 }

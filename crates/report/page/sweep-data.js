@@ -39,9 +39,8 @@ function prepareSweep(recordedSweep) {
     const { unit, has_protocol_times } = results.axis_types[index];
     const pointsByValue = d3.group(points, (point) => point.valueIndices[index]);
     const scaleLabel = (label, valueIndex) => {
-      if (!isInRealTerms || !containsDuration(label)) return label;
       const scaledLabels = [...new Set(pointsByValue.get(valueIndex)?.map((point) => point.labels[index]))];
-      return has_protocol_times && scaledLabels.length === 1 ? scaledLabels[0] : `${label} (${UNSCALED_LABEL})`;
+      return has_protocol_times && scaledLabels.length === 1 ? scaledLabels[0] : markUnscaled(label);
     };
     const timeUnit = isInRealTerms && !has_protocol_times ? `ms, ${UNSCALED_LABEL}` : getTimeUnit();
     const getQuantity = (valueIndex) => d3.min(pointsByValue.get(valueIndex) ?? [], (point) => point.quantities[index]);
@@ -55,16 +54,21 @@ function prepareSweep(recordedSweep) {
   };
   return {
     manifest,
+    fixedSettings: manifest.fixed_settings.map(markUnscaled),
     points,
     axes: manifest.axes.map(createAxis),
-    metrics: metrics.map((metric) => (metric.unit === "ms" ? { ...metric, unit: getTimeUnit() } : metric)),
+    metrics: metrics.map((metric) =>
+      metric.unit === "ms" ? { ...metric, unit: getTimeUnit(), difference_unit: getTimeUnit() } : metric,
+    ),
     unfinishedRunCount: results.unfinished_run_count,
   };
 }
 
 const describeLabels = (axes, labels) => Object.fromEntries(axes.map(({ key }, index) => [key, labels[index]]));
 const describePoint = (axes, labels) => axes.map(({ key, index }) => `${key} = ${labels[index]}`).join(", ");
-const getDifferenceUnit = (unit) => (unit.startsWith("%") ? "percentage points" : unit);
+const describeComparison = ({ key, labels }) => `Differences from ${key} = ${labels[0]}`;
+const DIFFERENCE_NOTE =
+  "A difference compares runs that share a seed. The interval of a percentage holds for the networks that these seeds drew.";
 
 function listEstimateCells(metric, estimate) {
   const { run_count, mean, interval } = estimate ?? { run_count: 0, mean: null };
@@ -76,6 +80,7 @@ function listEstimateCells(metric, estimate) {
 const createMeanRow = ({ axes, metrics }, point, metricIndex) => ({
   ...describeLabels(axes, point.labels),
   ...listEstimateCells(metrics[metricIndex], point.estimates[metricIndex]),
+  unit: metrics[metricIndex].unit,
 });
 
 /** Returns a row of differences.csv, or null if `point` has no pair of runs along `comparedAxis`. */
@@ -92,6 +97,7 @@ function createDifferenceRow({ axes, metrics }, point, metricIndex, comparedAxis
     all_seeds_ci_high,
     higher_count: difference.higher_count,
     lower_count: difference.lower_count,
+    unit: metrics[metricIndex].difference_unit,
   };
 }
 

@@ -3,13 +3,22 @@
 /** What a varied key does in the plots. A key without one of these roles is fixed at one value. */
 const AXIS_ROLES = { x: "Horizontal axis", series: "Series", panels: "Panels" };
 const MAX_VERDICT_RUN_COUNT = 3;
-const DIFFERENCE_NOTE =
-  "A difference compares runs that share a seed. The interval of a percentage holds for the networks that these seeds drew.";
 
-/** Returns the initial role of each key, as the index of the axis that has each role or -1, and the fixed values. */
-function createAxisSelection(axes) {
-  const roles = Object.keys(AXIS_ROLES).map((role, index) => [role, index < axes.length ? index : -1]);
-  return { roles: Object.fromEntries(roles), fixedIndices: axes.map(() => 0), comparedIndex: -1 };
+/**
+ * Returns the selection in the view parameters: the index of the axis that has each role, the index of the compared
+ * axis, and the index of each axis's fixed value. An axis index of -1 means none. Invalid parameters give the defaults.
+ */
+function readAxisSelection({ axes }) {
+  const parameters = readViewParameters();
+  const findAxis = (name) => axes.findIndex(({ key }) => key === parameters.get(name));
+  const roles = {};
+  for (const role of d3.sort(Object.keys(AXIS_ROLES), (role) => role !== "x" && !parameters.has(role))) {
+    const freeIndices = d3.range(axes.length).filter((index) => !Object.values(roles).includes(index));
+    const defaultIndex = role === "x" || !parameters.has(role) ? (freeIndices[0] ?? -1) : -1;
+    roles[role] = freeIndices.includes(findAxis(role)) ? findAxis(role) : defaultIndex;
+  }
+  const fixedIndices = axes.map(({ key, labels }) => Math.max(0, labels.indexOf(parameters.get(`fixed.${key}`))));
+  return { roles, fixedIndices, comparedIndex: findAxis("compare") };
 }
 
 /** States which runs the means rest on. In an unfinished sweep, points may have finished different seeds. */
@@ -27,149 +36,71 @@ function describeSeeds({ points }) {
 }
 
 const listComparableAxes = (axes) => axes.filter(({ labels }) => labels.length > 1);
-const describeComparison = ({ key, labels }) => `Differences from ${key} = ${labels[0]}`;
 
-/** Returns the metric plots with the controls that assign the keys to roles, which modify the selection. */
-function createMetricSection(sweep, selection) {
-  const [{ axes }, { roles, fixedIndices }] = [sweep, selection];
-  const [controls, figures] = [createElement("div", { className: "controls" }), createFigureGrid()];
+/** `entries` are pairs of an index and its text. */
+function createSelect(title, entries, selectedIndex, selectIndex) {
+  const options = entries.map(([value, text]) =>
+    createElement("option", { value, selected: value === selectedIndex }, text),
+  );
+  const onchange = ({ target }) => selectIndex(Number(target.value));
+  return createElement("label", {}, `${title} `, createElement("select", { onchange, ariaLabel: title }, options));
+}
 
-  const createSelect = (title, entries, selectedValue, setValue) => {
-    const options = entries.map(([value, text]) =>
-      createElement("option", { value, selected: value === selectedValue }, text),
-    );
-    const onchange = ({ target }) => {
-      setValue(Number(target.value));
-      drawSection();
-    };
-    return createElement("label", {}, `${title} `, createElement("select", { onchange, ariaLabel: title }, options));
-  };
+/** Returns the menus that write the view parameters which `readAxisSelection` reads. */
+function createAxisControls({ axes, manifest }, { roles, fixedIndices, comparedIndex }, fixedAxes) {
   const createRoleSelect = ([role, title]) => {
     const entries = axes
-      .map(({ key }, index) => [index, key])
+      .map(({ key, index }) => [index, key])
       .filter(([index]) => roles[role] !== -1 || index !== roles.x);
     return createSelect(title, role === "x" ? entries : [[-1, "none"], ...entries], roles[role], (index) => {
       const previousRole = Object.keys(roles).find((other) => index !== -1 && roles[other] === index);
-      if (previousRole) roles[previousRole] = roles[role];
-      roles[role] = index;
+      const newRoles = { ...roles, ...(previousRole && { [previousRole]: roles[role] }), [role]: index };
+      updateView(Object.fromEntries(Object.entries(newRoles).map(([name, index]) => [name, axes[index]?.key ?? ""])));
     });
   };
-
-  function drawSection() {
-    const fixedAxes = d3.range(axes.length).filter((index) => !Object.values(roles).includes(index));
-    const createValueSelect = (index) =>
-      createSelect(
-        axes[index].key,
-        [...axes[index].labels.entries()],
-        fixedIndices[index],
-        (value) => (fixedIndices[index] = value),
-      );
-    const comparisons = listComparableAxes(axes).map((axis) => [axis.index, describeComparison(axis)]);
-    controls.replaceChildren(
-      createSelect(
-        "Show",
-        [[-1, "Means"], ...comparisons],
-        selection.comparedIndex,
-        (index) => (selection.comparedIndex = index),
-      ),
-      ...Object.entries(AXIS_ROLES).slice(0, axes.length).map(createRoleSelect),
-      ...fixedAxes.map(createValueSelect),
+  const createValueSelect = ({ key, index, labels }) =>
+    createSelect(key, [...labels.entries()], fixedIndices[index], (valueIndex) =>
+      updateView({ [`fixed.${key}`]: manifest.axes[index].labels[valueIndex] }),
     );
-    const points = sweep.points.filter(({ valueIndices }) =>
-      fixedAxes.every((index) => valueIndices[index] === fixedIndices[index]),
-    );
-    const layout = {
-      x: axes[roles.x],
-      series: axes[roles.series],
-      panels: axes[roles.panels],
-      compared: axes[selection.comparedIndex],
-      points,
-    };
-    figures.replaceChildren(...sweep.metrics.map((_, index) => createMetricFigure(sweep, index, layout)));
-  }
-
-  drawSection();
-  const note = `Points are means over seeds, and bars are 95% confidence intervals. ${describeSeeds(sweep)} ${DIFFERENCE_NOTE}`;
-  return createSection("Metrics", createMutedText(note), controls, figures);
+  const comparisons = listComparableAxes(axes).map((axis) => [axis.index, describeComparison(axis)]);
+  return createElement(
+    "div",
+    { className: "controls" },
+    createSelect("Show", [[-1, "Means"], ...comparisons], comparedIndex, (index) =>
+      updateView({ compare: axes[index]?.key ?? null }),
+    ),
+    Object.entries(AXIS_ROLES)
+      .slice(0, axes.length > 1 ? undefined : 1)
+      .map(createRoleSelect),
+    fixedAxes.map(createValueSelect),
+  );
 }
 
-const defineLabelColumns = (axes) =>
-  axes.map(({ key }, index) => ({ title: key, getValue: (row) => row.labels[index] }));
-
-function createMeanTable(sweep) {
-  const defineMetricColumn = ({ title, unit }, index) => ({
-    title: `${title} (${unit})`,
-    getValue: (point) => formatEstimate(createMeanRow(sweep, point, index)),
-    isNumeric: true,
-  });
-  return createTable({
-    id: "means",
-    title: "Means with 95% confidence intervals",
-    isWide: true,
-    rows: sweep.points,
-    csvRows: sweep.points.flatMap((point) => sweep.metrics.map((_, index) => createMeanRow(sweep, point, index))),
-    columns: [
-      ...defineLabelColumns(sweep.axes),
-      { title: "Runs", getValue: (point) => point.runs.length, isNumeric: true },
-      ...sweep.metrics.map(defineMetricColumn),
-    ],
-  });
-}
-
-function createDifferenceTable(sweep, axis) {
-  const defineMetricColumn = ({ title, unit }, index) => ({
-    title: `${title} (${getDifferenceUnit(unit)})`,
-    getValue: (point) => {
-      const row = createDifferenceRow(sweep, point, index, axis);
-      return row && formatDifference(row);
-    },
-    isNumeric: true,
-  });
-  const points = sweep.points.filter(({ differences }) => differences[axis.index]?.some(Boolean));
-  return createTable({
-    id: `differences-${axis.index}`,
-    title: describeComparison(axis),
-    isWide: true,
-    caption: `${DIFFERENCE_NOTE} *: it excludes zero. **: so does the interval for all seeds, which is in the CSV file.`,
-    rows: points,
-    csvRows: d3
-      .cross(points, sweep.metrics.keys(), (point, index) => createDifferenceRow(sweep, point, index, axis))
-      .filter(Boolean),
-    columns: [...defineLabelColumns(sweep.axes), ...sweep.metrics.map(defineMetricColumn)],
-    placeholder: "No pair of runs has finished.",
-  });
-}
-
-const createRunLink = ({ name }) => createElement("a", { href: `runs/${name}/report.html` }, name);
-
-/** Returns a section with the first violation of each promise in each run, or nothing if there is none. */
-function createViolationSections({ axes }, runs) {
-  const rows = runs.flatMap((run) => run.violations.map((violation) => ({ ...run, ...violation })));
-  if (rows.length === 0) return [];
-  const createCsvRow = ({ labels, seed, name, promise, slot, message }) => ({
-    ...describeLabels(axes, labels),
-    seed,
-    run: name,
-    promise,
-    slot,
-    message,
-  });
-  const table = createTable({
-    id: "violations",
-    title: "First violation of each promise in each run",
-    isWide: true,
-    rows,
-    csvRows: rows.map(createCsvRow),
-    columns: [
-      ...defineLabelColumns(axes),
-      defineTextColumn("Seed", "seed"),
-      { title: "Report", getValue: createRunLink },
-      defineTextColumn("Promise", "promise"),
-      defineNumberColumn("Slot", "slot"),
-      defineTextColumn("Finding", "message"),
-    ],
-  });
-  return [createSection("Violations", createFigureGrid(table))];
+/** Returns the metric plots and their menus, as the view parameters select them. */
+function createMetricSection(sweep) {
+  const selection = readAxisSelection(sweep.manifest);
+  const [{ axes }, { roles, fixedIndices, comparedIndex }] = [sweep, selection];
+  const fixedAxes = axes.filter(({ index }) => !Object.values(roles).includes(index));
+  const view = {
+    x: axes[roles.x],
+    series: axes[roles.series],
+    panels: axes[roles.panels],
+    compared: axes[comparedIndex],
+    points: sweep.points.filter(({ valueIndices }) =>
+      fixedAxes.every(({ index }) => valueIndices[index] === fixedIndices[index]),
+    ),
+    subtitle: describePoint(
+      fixedAxes,
+      axes.map(({ labels, index }) => labels[fixedIndices[index]]),
+    ),
+  };
+  const note = `Points are means over seeds, and bars are 95% confidence intervals. ${describeSeeds(sweep)}`;
+  return createSection(
+    "Metrics",
+    createMutedText(note, view.compared && ` ${DIFFERENCE_NOTE}`),
+    createAxisControls(sweep, selection, fixedAxes),
+    createFigureGrid(sweep.metrics.map((_, index) => createMetricFigure(sweep, index, view))),
+  );
 }
 
 function describeRunResult({ exit_status, is_complete, promises }) {
@@ -178,32 +109,6 @@ function describeRunResult({ exit_status, is_complete, promises }) {
   if (exit_status === 0) return ["holds", "✓ no violation"];
   const hasMissingData = !is_complete || promises.some(([, status]) => status === "incomplete");
   return ["incomplete", hasMissingData ? "? incomplete" : "? invalid timing"];
-}
-
-function createRunTable({ axes, metrics }, runs) {
-  const createStatus = ([status, text]) => createElement("span", { className: `status ${status}` }, text);
-  const createCsvRow = ({ labels, seed, exit_status, promises, values, name, digest }) => ({
-    ...describeLabels(axes, labels),
-    seed,
-    exit_status,
-    ...Object.fromEntries([...promises, ...metrics.map((metric, index) => [metric.name, values[index]])]),
-    run: name,
-    digest,
-  });
-  return createTable({
-    id: "runs",
-    title: "Runs",
-    isWide: true,
-    caption: "Each link opens the report in the run's directory.",
-    rows: runs,
-    csvRows: runs.map(createCsvRow),
-    columns: [
-      ...defineLabelColumns(axes),
-      defineTextColumn("Seed", "seed"),
-      { title: "Promises", getValue: (run) => createStatus(describeRunResult(run)) },
-      { title: "Report", getValue: createRunLink },
-    ],
-  });
 }
 
 function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs) {
@@ -244,23 +149,26 @@ function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs)
   );
 }
 
-function showSweepPage(main, recordedSweep, selection = createAxisSelection(recordedSweep.manifest.axes)) {
+function drawSweepPage(main, metricContainer, recordedSweep) {
   const sweep = prepareSweep(recordedSweep);
   const { manifest, points } = sweep;
-  const runs = points.flatMap(({ labels, runs }) => runs.map((run) => ({ ...run, labels })));
+  const runs = points.flatMap(({ labels, quantities, runs }) => runs.map((run) => ({ ...run, labels, quantities })));
   const facts = [
     `${manifest.engine} engine`,
     ...manifest.axes.map(({ key, labels }) => `${formatCount(labels.length, "value")} of ${key}`),
+    ...sweep.fixedSettings,
     formatCount(manifest.seed_count, "seed"),
     describeBuild(manifest),
   ];
   const slotDurations = runs.map((run) => run.slot_ms);
-  const control = createTimeScaleControl(slotDurations, () => showSweepPage(main, recordedSweep, selection));
-  main.replaceChildren(
+  const control = createTimeScaleControl(slotDurations);
+  replaceContent(metricContainer, createMetricSection(sweep));
+  replaceContent(
+    main,
     createPageHeader(`Sweep of ${manifest.scenario}`, facts, control),
     createSweepVerdict(sweep, runs),
     ...createViolationSections(sweep, runs),
-    createMetricSection(sweep, selection),
+    metricContainer,
     createSection(
       "Tables",
       createFigureGrid(
@@ -270,4 +178,11 @@ function showSweepPage(main, recordedSweep, selection = createAxisSelection(reco
       ),
     ),
   );
+}
+
+function showSweepPage(main, recordedSweep) {
+  const metricContainer = createElement("div");
+  const drawPage = () => drawSweepPage(main, metricContainer, recordedSweep);
+  redrawOnViewChange(drawPage, () => replaceContent(metricContainer, createMetricSection(prepareSweep(recordedSweep))));
+  drawPage();
 }

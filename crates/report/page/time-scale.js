@@ -2,8 +2,21 @@
 
 const REAL_SLOT_MS = 12_000;
 
+/** The value of the view parameter `terms`. */
+const REAL_TERMS_VALUE = "12s";
+
+const hasRealTermsParameter = () => readViewParameters().get("terms") === REAL_TERMS_VALUE;
 /** Whether the page shows 12 s terms. Downloads follow it. */
-let isInRealTerms = false;
+let isInRealTerms = hasRealTermsParameter();
+
+/** After a change of the view, calls `redrawPage` if the terms have changed, and otherwise `redrawView`. */
+function redrawOnViewChange(redrawPage, redrawView) {
+  addViewListener(() => {
+    if (isInRealTerms === hasRealTermsParameter()) return redrawView();
+    isInRealTerms = !isInRealTerms;
+    redrawPage();
+  });
+}
 
 /** Returns the factor by which the page multiplies the protocol times of a run with slots of `slotMs`. */
 const getTimeFactor = (slotMs) => (isInRealTerms ? REAL_SLOT_MS / slotMs : 1);
@@ -28,6 +41,7 @@ function scaleDurationsInText(text, factor) {
 }
 
 const containsDuration = (text) => scaleDurationsInText(text, 2) !== text;
+const markUnscaled = (text) => (isInRealTerms && containsDuration(text) ? `${text} (${UNSCALED_LABEL})` : text);
 
 /** Fields that end in `_ms` are protocol times, except those that were measured on the host's clock. */
 const isProtocolTime = (name) => name.endsWith("_ms") && !/host_lateness|wall_/.test(name);
@@ -55,12 +69,9 @@ function scaleRunTimes(run) {
   return { ...(isInRealTerms ? scaleTimeFields(run, getTimeFactor(slot_ms)) : run), recorded_slot_ms: slot_ms };
 }
 
-/** Returns a checkbox that calls `redraw` after a change, or false if every one of `slotDurations` is 12 s. */
-function createTimeScaleControl(slotDurations, redraw) {
-  const onchange = ({ target }) => {
-    isInRealTerms = target.checked;
-    redraw();
-  };
+/** Returns the checkbox that selects the terms, or false if every one of `slotDurations` is 12 s. */
+function createTimeScaleControl(slotDurations) {
+  const onchange = ({ target }) => updateView({ terms: target.checked ? REAL_TERMS_VALUE : null });
   const checkbox = createElement("input", { type: "checkbox", checked: isInRealTerms, onchange });
   return (
     slotDurations.some((slotMs) => slotMs !== REAL_SLOT_MS) &&

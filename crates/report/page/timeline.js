@@ -8,6 +8,15 @@ const LANE_HEIGHT = 24;
 /** A drag shorter than this many pixels is a click. */
 const MIN_DRAG_DISTANCE = 4;
 
+/** Parses `5200-5400`, `5,200 to 5,400` or one slot. Returns null unless 1 <= first <= last. */
+function parseSlotRange(text) {
+  const match = /^(\d{1,15})(?:\s*(?:[-–]|\.\.|to)\s*(\d{1,15}))?$/.exec(
+    text.trim().replace(/(?<=\d),(?=\d{3}\b)/g, ""),
+  );
+  const range = match && [Number(match[1]), Number(match[2] ?? match[1])];
+  return range && range[0] >= 1 && range[0] <= range[1] ? range : null;
+}
+
 /** Splits the slots `first` to `last` into inclusive ranges of equal length. */
 function listBins([first, last]) {
   const length = Math.max(1, Math.ceil((last - first + 1) / MAX_BIN_COUNT));
@@ -65,13 +74,20 @@ function createLaneFigure(run, lanes, range, selectedSlot) {
     return counts.map(([lane, slot_count]) => ({ first_slot, last_slot, lane, slot_count }));
   });
   const binLength = bins.length > 0 ? bins[0][1] - bins[0][0] + 1 : 1;
-  const caption =
+  const exportNote =
     (binLength > 1 ? `A cell covers ${formatCount(binLength, "slot")}, and is darker the more of them match. ` : "") +
     (lanes.some(({ label }) => label === SLOW_SAVE_LANE)
       ? "A save is slow unless it happens in the following slot. "
-      : "") +
-    "Drag to zoom. Click a slot for its explanation.";
-  const options = { id: "timeline", title: "Outcomes, findings and injected faults", caption, rows, isWide: true };
+      : "");
+  const caption = `${exportNote}Drag to zoom. Click a slot for its explanation, or a lane for its nearest slot.`;
+  const options = {
+    id: "timeline",
+    title: "Outcomes, findings and injected faults",
+    caption,
+    exportNote,
+    rows,
+    isWide: true,
+  };
   const colors = new Map(lanes.map(({ label, color }) => [label, color]));
   const isSelectionVisible = selectedSlot !== null && selectedSlot >= range[0] && selectedSlot <= range[1];
   return createFigure({ ...options, placeholder: "No slot has ended." }, () => ({
@@ -97,7 +113,7 @@ function createLaneFigure(run, lanes, range, selectedSlot) {
 }
 
 /** `series` has `{ label, column, reduce }`; `reduce` combines the values of a bin. */
-function createSeriesFigure(columns, range, { series, axisLabel, divisor = 1, threshold, ...options }) {
+function createSeriesFigure(columns, range, { series, axisLabel, unit = "ms", divisor = 1, threshold, ...options }) {
   const bins = listBins(range);
   const rows = series.flatMap(({ label, column, reduce }) =>
     bins.map((bin) => ({
@@ -105,6 +121,7 @@ function createSeriesFigure(columns, range, { series, axisLabel, divisor = 1, th
       first_slot: bin[0],
       last_slot: bin[1],
       value: reduce(sliceBin(columns[column], bin)) / divisor,
+      unit,
     })),
   );
   const legend = createLineLegend(series.map(({ label }) => label));
@@ -113,7 +130,7 @@ function createSeriesFigure(columns, range, { series, axisLabel, divisor = 1, th
   return createFigure({ ...options, caption, legend, rows: rows.filter((row) => !Number.isNaN(row.value)) }, () => ({
     height: 240,
     x: createSlotAxis(range, 5),
-    y: { label: axisLabel, nice: true, ticks: 5 },
+    y: { label: axisLabel, nice: true, ticks: 5, tickFormat: formatTick },
     marks: [
       Plot.ruleY([0]),
       legend.map(({ label, color, dash }) => {
@@ -158,6 +175,7 @@ function createRangeFigures({ columns, parameters, manifest, recorded_slot_ms },
       id: "bytes-by-slot",
       title: "Bytes and duplicates by slot",
       axisLabel: "Traffic (kB per node)",
+      unit: "kB per node",
       divisor: 1000 * (parameters.validator_count + parameters.builder_count),
       series: [
         defineSeries("all messages", "bytes", d3.mean),
@@ -181,11 +199,11 @@ function createRangeFigures({ columns, parameters, manifest, recorded_slot_ms },
   return definitions.map((definition) => createSeriesFigure(columns, range, definition));
 }
 
-/** Keeps the zoom and the selected slot while a live run replaces the data. */
+/** The zoom and the selected slot are the view parameters `slots` and `slot`. */
 class Timeline {
   #run = null;
   #lanes = [];
-  /** The first and last visible slot; null shows every slot, also those still to come. */
+  /** The first and last slot of the zoom; null shows every slot, also those still to come. */
   #range = null;
   #selectedSlot = null;
   #laneContainer = createElement("div");
@@ -195,6 +213,11 @@ class Timeline {
     type: "number",
     min: 1,
     onchange: () => this.selectSlot(this.#slotInput.valueAsNumber),
+  });
+  #rangeInput = createElement("input", {
+    size: 14,
+    oninput: () => this.#rangeInput.setCustomValidity(""),
+    onchange: () => this.#showTypedRange(),
   });
 
   element = createSection(
@@ -207,6 +230,7 @@ class Timeline {
       createButton("Earlier", () => this.#panBy(-0.5)),
       createButton("Later", () => this.#panBy(0.5)),
       createButton("Show all", () => this.#showRange(0, Infinity)),
+      createElement("label", {}, "Range ", this.#rangeInput),
       createElement("label", {}, "Slot ", this.#slotInput),
       createButton("Previous not proven", () => this.#selectUnprovenSlot(-1)),
       createButton("Next not proven", () => this.#selectUnprovenSlot(1)),
@@ -219,6 +243,21 @@ class Timeline {
   setRun(run) {
     this.#run = run;
     this.#lanes = listLanes(run);
+    this.drawView();
+  }
+
+  /** Shows the range and the slot of the view parameters. */
+  drawView() {
+    const [range, slots] = ["slots", "slot"].map((name) => parseSlotRange(readViewParameters().get(name) ?? ""));
+    const slot = slots?.[0] ?? null;
+    // An update of a live run must not overwrite what is being typed.
+    if (String(range) !== String(this.#range)) {
+      this.#rangeInput.value = range?.join("-") ?? "";
+      this.#rangeInput.setCustomValidity("");
+    }
+    if (slot !== this.#selectedSlot) this.#slotInput.value = slot ?? "";
+    [this.#range, this.#selectedSlot] = [range, slot];
+    this.#rangeInput.placeholder = `1-${this.#getSlotCount()}`;
     this.#drawFigures();
     this.#drawExplanation();
   }
@@ -226,10 +265,9 @@ class Timeline {
   /** Explains `slot`, and scrolls the timeline to it. */
   selectSlot(slot) {
     if (!Number.isInteger(slot)) return;
-    this.#selectedSlot = this.#slotInput.value = slot;
     const [first, last] = this.#getRange();
-    this.#showRange(slot < first || slot > last ? slot : (first + last) / 2, last - first + 1);
-    this.#drawExplanation();
+    if (slot >= first && slot <= last) updateView({ slot });
+    else this.#showRange(slot, last - first + 1, { slot });
   }
 
   #getSlotCount() {
@@ -237,14 +275,24 @@ class Timeline {
   }
 
   #getRange() {
-    return this.#range ?? [1, this.#getSlotCount()];
+    const slotCount = this.#getSlotCount();
+    return this.#range?.[0] <= slotCount ? [this.#range[0], Math.min(this.#range[1], slotCount)] : [1, slotCount];
   }
 
-  #showRange(center, requestedLength) {
-    const [length, slotCount] = [Math.max(MIN_VISIBLE_SLOT_COUNT, Math.round(requestedLength)), this.#getSlotCount()];
+  #showRange(center, requestedLength, otherChanges = {}) {
+    // A typed range may be shorter than zooming makes it.
+    const minLength = Math.min(MIN_VISIBLE_SLOT_COUNT, this.#getRange()[1] - this.#getRange()[0] + 1);
+    const [length, slotCount] = [Math.max(minLength, Math.round(requestedLength)), this.#getSlotCount()];
     const first = Math.max(1, Math.min(slotCount - length + 1, Math.round(center - (length - 1) / 2)));
-    this.#range = length < slotCount ? [first, first + length - 1] : null;
-    this.#drawFigures();
+    updateView({ ...otherChanges, slots: length < slotCount ? `${first}-${first + length - 1}` : null });
+  }
+
+  #showTypedRange() {
+    const text = this.#rangeInput.value.trim();
+    const range = parseSlotRange(text);
+    if (!text || range?.[0] <= this.#getSlotCount()) return updateView({ slots: range?.join("-") ?? null });
+    this.#rangeInput.setCustomValidity(`Expected FIRST-LAST within 1-${this.#getSlotCount()}; got "${text}".`);
+    this.#rangeInput.reportValidity();
   }
 
   #zoomBy(factor) {
@@ -265,12 +313,12 @@ class Timeline {
     if (outcome[slot - 1] !== undefined) this.selectSlot(slot);
   }
 
-  /** Selects the slot of `lane` that is nearest to `position` within its bin, or else the slot at `position`. */
+  /** Selects the visible slot of `lane` that is nearest to `position`. In the lane of proven slots, any slot matches. */
   #handleClick(position, lane) {
     const [first, last] = this.#getRange();
     const slot = Math.max(first, Math.min(last, Math.round(position)));
-    const [binFirst, binLast] = listBins([first, last]).find((bin) => slot <= bin[1]);
-    const matches = d3.range(binFirst, binLast + 1).filter((other) => listSlotLanes(this.#run, other).includes(lane));
+    const candidates = lane === OUTCOMES.proven.label ? [] : d3.range(first, last + 1);
+    const matches = candidates.filter((other) => listSlotLanes(this.#run, other).includes(lane));
     this.selectSlot(d3.least(matches, (other) => Math.abs(other - position)) ?? slot);
   }
 
@@ -296,17 +344,17 @@ class Timeline {
 
   #drawFigures() {
     const figure = createLaneFigure(this.#run, this.#lanes, this.#getRange(), this.#selectedSlot);
-    this.#laneContainer.replaceChildren(figure);
+    replaceContent(this.#laneContainer, figure);
     figure.querySelectorAll(":scope > svg").forEach((svg) => this.#attachBrush(svg));
-    this.#rangeFigures.replaceChildren(...createRangeFigures(this.#run, this.#getRange()));
+    replaceContent(this.#rangeFigures, ...createRangeFigures(this.#run, this.#getRange()));
   }
 
   #drawExplanation() {
     const hint = createMutedText("Click the timeline, or enter a slot number, to see why a slot has its outcome.");
     const content = this.#selectedSlot === null ? [hint] : explainSlot(this.#run, this.#selectedSlot);
-    // An update of a live run that changes nothing here keeps the open details and the selected text.
+    // An update of a live run that changes nothing here keeps the selected text.
     if (content.map((element) => element.textContent).join("") !== this.#explanation.textContent) {
-      this.#explanation.replaceChildren(...content);
+      replaceContent(this.#explanation, ...content);
     }
   }
 }

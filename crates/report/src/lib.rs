@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use page::ScriptLocation;
 use serde_json::json;
 use slotsim_results::{RunDirectory, replace_file};
-use slotsim_sweep::{METRICS, SweepDirectory, SweepResults};
+use slotsim_sweep::{METRICS, Metric, SweepDirectory, SweepResults};
 use std::path::{Path, PathBuf};
 
 pub const REPORT_FILE: &str = "report.html";
@@ -53,7 +53,13 @@ pub fn write_shared_script(directory: &SweepDirectory) -> Result<()> {
 
 /// The caller holds [`SweepDirectory::lock_files`].
 pub fn write_sweep_report(directory: &SweepDirectory, results: &SweepResults) -> Result<PathBuf> {
-    let data = json!({ "kind": "sweep", "manifest": directory.get_manifest(), "metrics": METRICS, "results": results });
+    let describe_metric = |metric: &Metric| {
+        let mut fields = json!(metric);
+        fields["difference_unit"] = metric.get_difference_unit().into();
+        fields
+    };
+    let metrics: Vec<_> = METRICS.iter().map(describe_metric).collect();
+    let data = json!({ "kind": "sweep", "manifest": directory.get_manifest(), "metrics": metrics, "results": results });
     write_page(directory.get_path(), &data, ScriptLocation::Embedded)
 }
 

@@ -33,6 +33,9 @@ pub struct Manifest {
     pub scenario: String,
     pub engine: String,
     pub axes: Vec<Axis>,
+    /// The `--set` and `--slots` options, as `KEY=VALUE`; empty before format version 3.
+    #[serde(default)]
+    pub fixed_settings: Vec<String>,
     pub first_seed: u64,
     pub seed_count: u64,
     /// A hash of the resolved scenario of every point.
@@ -140,6 +143,7 @@ impl Grid {
             scenario: scenario.into(),
             engine: engine.into(),
             axes: dimensions.iter().map(create_axis).collect(),
+            fixed_settings: list_fixed_settings(&overrides, &dimensions),
             first_seed: 0,
             seed_count,
             scenario_digest: Digest::default(),
@@ -187,12 +191,22 @@ impl Grid {
     }
 }
 
+fn parse_key(assignment: &str) -> &str {
+    assignment.split('=').next().unwrap_or_default().trim()
+}
+
+/// Leaves out the assignments that a varied key overrides in every run.
+fn list_fixed_settings(overrides: &Overrides, dimensions: &[Dimension]) -> Vec<String> {
+    let is_fixed = |assignment: &&String| dimensions.iter().all(|dimension| dimension.key != parse_key(assignment));
+    let slot_assignment = overrides.slots.map(|slot_count| format!("slots={slot_count}"));
+    overrides.assignments.iter().filter(is_fixed).cloned().chain(slot_assignment).collect()
+}
+
 /// Rejects keys that would unpair the seeds, repeat a column name, or be overridden by another option.
 fn check_keys(options: &GridOptions) -> Result<()> {
-    let parse_key = |assignment: &String| assignment.split('=').next().unwrap_or_default().trim().to_owned();
     for (index, Dimension { key, values }) in options.dimensions.iter().enumerate() {
         let list_keys = |values: &[crate::dimension::Value]| -> Vec<String> {
-            values.iter().flat_map(|value| value.assignments.iter().map(parse_key)).collect()
+            values.iter().flat_map(|value| &value.assignments).map(|text| parse_key(text).to_owned()).collect()
         };
         let earlier_dimensions = &options.dimensions[..index];
         for assigned_key in list_keys(values) {

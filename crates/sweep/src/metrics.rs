@@ -75,6 +75,10 @@ impl Measurement {
 }
 
 impl Metric {
+    pub fn get_difference_unit(&self) -> &'static str {
+        if self.unit.starts_with('%') { "percentage points" } else { self.unit }
+    }
+
     pub(crate) fn measure_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
         let Measurement { sample, events } = self.measure_unmarked_slots(summary, rows)?;
         // Without the marked slots, the index of an event is no longer its slot.

@@ -16,6 +16,8 @@ const MEAN_COLUMNS: [Column; 5] = [
     ("ci_high", ColumnType::Float),
 ];
 
+const UNIT_COLUMN: Column = ("unit", ColumnType::Text);
+
 const COMPARISON_COLUMNS: [Column; 2] = [("compared_key", ColumnType::Text), ("baseline_label", ColumnType::Text)];
 
 const PAIR_COLUMNS: [Column; 4] = [
@@ -40,7 +42,7 @@ fn list_run_columns() -> Vec<Column<'static>> {
 }
 
 fn list_difference_columns() -> Vec<Column<'static>> {
-    [&COMPARISON_COLUMNS[..], &MEAN_COLUMNS, &PAIR_COLUMNS].concat()
+    [&COMPARISON_COLUMNS[..], &MEAN_COLUMNS, &PAIR_COLUMNS, &[UNIT_COLUMN]].concat()
 }
 
 pub(crate) fn is_reserved_column<'a>(name: &str, varied_keys: impl Iterator<Item = &'a str>) -> bool {
@@ -93,7 +95,7 @@ fn write_selected_tables(
             run_rows.push((point, cells));
         }
         for (metric, &estimate) in METRICS.iter().zip(&point.estimates) {
-            mean_rows.push((point, format_estimate(metric.name, estimate)));
+            mean_rows.push((point, [format_estimate(metric.name, estimate), vec![metric.unit.into()]].concat()));
         }
         for ((axis, _), differences) in axes.iter().zip(&point.differences) {
             for (metric, difference) in METRICS.iter().zip(differences.iter().flatten()) {
@@ -103,13 +105,14 @@ fn write_selected_tables(
                 cells.extend(format_estimate(metric.name, Some(difference.estimate)));
                 cells.extend([low, high].map(format_number));
                 cells.extend([difference.higher_count, difference.lower_count].map(|count| count.to_string()));
+                cells.push(metric.get_difference_unit().into());
                 difference_rows.push((point, cells));
             }
         }
     }
     for (name, columns, rows) in [
         ("runs", list_run_columns(), run_rows),
-        ("means", MEAN_COLUMNS.into(), mean_rows),
+        ("means", [&MEAN_COLUMNS[..], &[UNIT_COLUMN]].concat(), mean_rows),
         ("differences", list_difference_columns(), difference_rows),
     ] {
         let stem = directory.get_path().join(name);

@@ -1,0 +1,122 @@
+// Runs slotsim and opens its pages in Chromium. `./run` sets SLOTSIM and CHROMIUM.
+
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { pathToFileURL } from "node:url";
+import { chromium } from "playwright-core";
+
+const TIMEOUT_MS = 120_000;
+export const MARKUP = "<img src=x onerror=alert`1`>";
+export const directory = mkdtempSync(join(tmpdir(), "slotsim-report-"));
+let browser;
+
+before(async () => {
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
+});
+
+after(async () => {
+  await browser?.close();
+  rmSync(directory, { recursive: true });
+});
+
+/** Runs slotsim with the words of `command`, followed by `moreArguments`. */
+export function runSlotsim(expectedStatus, command, ...moreArguments) {
+  const options = { cwd: directory, encoding: "utf8" };
+  const result = spawnSync(process.env.SLOTSIM, [...command.split(" "), ...moreArguments], options);
+  assert.equal(result.status, expectedStatus, result.stdout + result.stderr);
+}
+
+export function writeScenario(name, ...lines) {
+  writeFileSync(join(directory, name), ["validators.count = 9", "builders.count = 2", ...lines].join("\n"));
+}
+
+/** Starts slotsim with the words of `command`, calls `inspect` with the process, and ends it. */
+export async function inspectProcess(command, inspect) {
+  const child = spawn(process.env.SLOTSIM, command.split(" "), { cwd: directory, stdio: ["ignore", "ignore", "pipe"] });
+  const exit = once(child, "exit");
+  try {
+    await inspect(child, exit);
+  } finally {
+    child.kill("SIGTERM");
+    await exit;
+  }
+}
+
+export function readLiveUrl(child) {
+  return new Promise((resolve, reject) => {
+    const lines = [];
+    const reader = createInterface(child.stderr).on("close", () => reject(new Error(lines.join("\n"))));
+    reader.on("line", (line) => (line.startsWith("live report: ") ? resolve(line.split(" ")[2]) : lines.push(line)));
+  });
+}
+
+/** Runs `scenario` on the virtual engine, and sends `signal` once it has written 150 rows. */
+export function stopVirtualRun(scenario, output, signal) {
+  return inspectProcess(`run ${scenario} --engine virtual --output ${output}`, async (child, exit) => {
+    const path = join(output, "slots.csv");
+    while (!existsSync(join(directory, path)) || readText(path).split("\n").length < 152) {
+      assert.equal(child.exitCode, null);
+      await setTimeout(10);
+    }
+    child.kill(signal);
+    await exit;
+  });
+}
+
+export const listLanes = (page) => page.locator('#timeline [aria-label="y-axis tick label"] text').allTextContents();
+export const waitForVerdict = (page, pattern) => page.locator(".verdict", { hasText: pattern }).waitFor();
+export const readText = (path) => readFileSync(join(directory, path), "utf8");
+export const getReportUrl = (output) => pathToFileURL(join(directory, output, "report.html")).href;
+
+/**
+ * Calls `inspect` with the page at `url`. Fails on any error or warning, and on any request beyond `url`, unless its
+ * text matches `expectedProblem`. Saves a screenshot into the directory SCREENSHOTS, if that is set.
+ */
+export async function inspectPage(url, inspect, expectedProblem = /^$/) {
+  const [page, problems] = [await browser.newPage({ viewport: { width: 1280, height: 1600 } }), []];
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => problems.push(error.stack));
+  const addProblem = (text) => expectedProblem.test(text) || problems.push(text);
+  page.on("console", (message) => addProblem(message.text()));
+  page.on("request", (request) => request.url().startsWith(url.split("#")[0]) || addProblem(request.url()));
+  await page.goto(url);
+  await page.waitForSelector("h1, #notice:not([hidden])");
+  assert.deepEqual(problems, []);
+  await inspect(page);
+  assert.doesNotMatch(await page.innerHTML("main"), /NaN|undefined|<img/);
+  assert.deepEqual(problems, []);
+  if (process.env.SCREENSHOTS) {
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${url.split("/").at(-2)}.png`), fullPage: true });
+  }
+  await page.close();
+}
+
+export async function downloadFile(page, figureId, format) {
+  const button = page.locator(`#${figureId}`).getByRole("button", { name: format });
+  const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);
+  return readFileSync(await download.path());
+}
+
+export const downloadLines = async (page, figureId) =>
+  String(await downloadFile(page, figureId, "CSV"))
+    .trim()
+    .split("\n");
+
+/** Returns the position of `slot` in `lane` of the timeline, in the viewport. */
+export function getSlotPosition(page, slot, lane = "proven") {
+  return page.locator("#timeline > svg").evaluate(
+    (svg, [slot, lane]) => {
+      const point = new DOMPoint(svg.scale("x").apply(slot), svg.scale("y").apply(lane) + 5);
+      const { x, y } = point.matrixTransform(svg.getScreenCTM());
+      return [x, y];
+    },
+    [slot, lane],
+  );
+}

@@ -1,0 +1,146 @@
+// Tables that sort and filter their rows, and keep their key columns in view.
+
+/** The most rows that a table displays. Its CSV file has all that match. */
+const MAX_TABLE_ROW_COUNT = 1000;
+const MIN_FILTERED_ROW_COUNT = 11;
+/** A printed table has its key columns and this many more, which fit on a page. */
+const MAX_PRINTED_COLUMN_COUNT = 6;
+const FILTER_HELP =
+  "Rows must match every term. A term is text, or part of a column's title with a comparison, such as seed=2 or lost>0.";
+
+/** The filter and the sort order of each table by its id, so that a redraw keeps them. */
+const tableStates = new Map();
+
+const defineTextColumn = (title, key) => ({ title, getValue: (row) => row[key] });
+const defineNumberColumn = (title, key) => ({ ...defineTextColumn(title, key), isNumeric: true });
+const getSortValue = (column, row) => (column.getSortValue ?? column.getValue)(row);
+
+function getCellText(column, row) {
+  const value = column.getValue(row);
+  return String(value?.textContent ?? value ?? "").toLowerCase();
+}
+
+/** Returns a predicate for one term of a filter, which is in lower case. */
+function parseFilterTerm(term, { rows, columns }) {
+  const [, name, operator, operand] = /^([^<>=]+)(<=|>=|[<>=])(.+)$/.exec(term) ?? [];
+  const hasName = (column) => [column.title, column.name].some((text) => text?.toLowerCase().includes(name));
+  const column = name && columns.find(hasName);
+  if (column) {
+    // An operand that is a cell's text, such as `1s`, stands for that cell's value.
+    const equalRow = rows.find((row) => getCellText(column, row) === operand);
+    const limit = equalRow ? getSortValue(column, equalRow) : Number(operand.replace(/,|(%|ms)$/g, ""));
+    return (row) => {
+      const order = d3.ascending(getSortValue(column, row), limit);
+      return !Number.isNaN(order) && operator.includes("<=>"[order + 1]);
+    };
+  }
+  const textColumns = columns.filter(({ isNumeric }) => !isNumeric);
+  const hasEqualCell = (row) => textColumns.some((column) => getCellText(column, row) === term);
+  // `view-merge` selects that rule, and not `view-merge-unsigned` as well.
+  if (rows.some(hasEqualCell)) return hasEqualCell;
+  return (row) => textColumns.some((column) => getCellText(column, row).includes(term));
+}
+
+/** Returns the rows that match `filter`, in order. Rows without a value are last in either direction. */
+function selectRows(table, { filter, sortIndex, isDescending }) {
+  const terms =
+    filter
+      .toLowerCase()
+      .replace(/\s*([<>=]+)\s*/g, "$1")
+      .match(/\S+/g) ?? [];
+  const predicates = terms.map((term) => parseFilterTerm(term, table));
+  const rows = table.rows.filter((row) => predicates.every((matchesRow) => matchesRow(row)));
+  if (sortIndex === null) return rows;
+  const compareValues = isDescending ? d3.descending : d3.ascending;
+  const entries = rows.map((row) => ({ row, value: getSortValue(table.columns[sortIndex], row) }));
+  return d3.sort(entries, (first, second) => compareValues(first.value, second.value)).map(({ row }) => row);
+}
+
+/** Offsets each sticky key column by the widths of those before it. */
+const keyColumnObserver = new ResizeObserver((entries) => {
+  for (const { target } of entries) {
+    if (!target.isConnected) keyColumnObserver.unobserve(target);
+    let offset = 0;
+    for (const cell of target.parentElement.querySelectorAll(".key")) {
+      target.closest("table").style.setProperty(`--key-offset-${cell.cellIndex}`, `${offset}px`);
+      offset += cell.getBoundingClientRect().width;
+    }
+  }
+});
+
+function createTableRow(tag, columns, getContent) {
+  const keyCount = columns.filter(({ isKey }) => isKey).length;
+  const createCell = (column, index) => {
+    const content = getContent(column, index);
+    const cell = createElement(tag, {}, column.isKey ? createElement("div", {}, content) : content);
+    cell.classList.toggle("number", Boolean(column.isNumeric));
+    cell.classList.toggle("screen-only", index >= keyCount + MAX_PRINTED_COLUMN_COUNT);
+    cell.classList.toggle("key", Boolean(column.isKey));
+    if (column.isKey) cell.style.cssText = `left: var(--key-offset-${index}); --key-count: ${keyCount}`;
+    return cell;
+  };
+  return createElement("tr", {}, columns.map(createCell));
+}
+
+/** Lets a scenario key wrap after its dots and underscores. */
+const insertWordBreaks = (text) => text.split(/(?<=[._])/).flatMap((part) => [part, createElement("wbr")]);
+
+/**
+ * Creates a table of `options.rows`. `options.listCsvRows` maps a row to those of the CSV file.
+ *
+ * A column has a `title`, and `getValue`, which returns a number, text or an element. Optionally it has `getSortValue`,
+ * a second `name` for filters, `isNumeric`, and `isKey`, which keeps it in view. Key columns come first.
+ */
+function createTable(options) {
+  const { id, title, rows, columns, listCsvRows = (row) => [row] } = options;
+  if (rows.length === 0) return createFigureFrame(options, null);
+  if (!tableStates.has(id)) tableStates.set(id, { filter: "", sortIndex: null, isDescending: false });
+  const state = tableStates.get(id);
+  const updateState = (changes) => {
+    Object.assign(state, changes);
+    drawRows();
+  };
+  const createSortButton = (column, sortIndex) =>
+    createButton(insertWordBreaks(column.title), () =>
+      updateState({ sortIndex, isDescending: state.sortIndex === sortIndex && !state.isDescending }),
+    );
+  const [header, body] = [createTableRow("th", columns, createSortButton), createElement("tbody")];
+  const rowCountNote = createMutedText();
+  const csvButton = createCsvButton(id, () => selectRows(options, state).flatMap(listCsvRows));
+
+  function drawRows() {
+    const formatCell = (value) => (typeof value === "number" || value === null ? formatNumber(value) : value);
+    const createRow = (row) => createTableRow("td", columns, (column) => formatCell(column.getValue(row)));
+    const matches = selectRows(options, state);
+    body.replaceChildren(...matches.slice(0, MAX_TABLE_ROW_COUNT).map(createRow));
+    const direction = state.isDescending ? "descending" : "ascending";
+    for (const cell of header.cells) cell.ariaSort = cell.cellIndex === state.sortIndex ? direction : null;
+    csvButton.disabled = matches.length === 0;
+    const notes = [
+      state.filter &&
+        `The filter "${state.filter}" matches ${formatNumber(matches.length)} of ${formatCount(rows.length, "row")}.`,
+      matches.length > MAX_TABLE_ROW_COUNT && `The CSV file has all ${formatCount(matches.length, "row")}.`,
+    ];
+    rowCountNote.textContent = notes.filter(Boolean).join(" ");
+  }
+
+  drawRows();
+  header.querySelectorAll(".key").forEach((cell) => keyColumnObserver.observe(cell));
+  const filterInput = createElement("input", {
+    type: "search",
+    placeholder: "Filter: text, or column>0",
+    title: FILTER_HELP,
+    ariaLabel: `Filter: ${title}`,
+    value: state.filter,
+    oninput: () => updateState({ filter: filterInput.value }),
+  });
+  const table = createElement("table", {}, createElement("thead", {}, header), body);
+  const content = [
+    createElement("div", { className: "scroll", tabIndex: 0 }, table),
+    rowCountNote,
+    header.querySelector(".screen-only") &&
+      createElement("p", { className: "muted print-only" }, "The CSV file has further columns."),
+  ];
+  const hasFilter = columns[0].isKey || rows.length >= MIN_FILTERED_ROW_COUNT;
+  return createFigureFrame(options, content, [hasFilter && filterInput, csvButton]);
+}
