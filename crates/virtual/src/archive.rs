@@ -273,17 +273,15 @@ impl Archive {
     #[inline]
     pub fn has_shard(&self, shared: &SharedChain, payload: &PayloadId, shared_height: Option<usize>) -> bool {
         let is_on_shared_chain = shared_height.is_some_and(|height| height + 1 < self.length);
-        if self.find_snapshot_shard(payload).is_some() {
-            return true;
-        }
-        self.is_validator
+        let has_payload_shard = self.is_validator
             && payload.slot >= self.get_custody_start()
             && match &self.differences {
                 None => is_on_shared_chain,
                 Some(differences) if differences.missing_shard_slots.contains(&payload.slot.0) => false,
                 Some(differences) if differences.blocks.is_empty() => is_on_shared_chain,
                 Some(_) => self.has_proven(shared, payload),
-            }
+            };
+        has_payload_shard || self.find_snapshot_shard(payload).is_some()
     }
 
     fn find_snapshot_shard(&self, snapshot: &PayloadId) -> Option<&Fragment> {
