@@ -1,5 +1,6 @@
 //! Runs one case and judges its outcome.
 
+use crate::consistency::find_contradiction;
 use crate::requirement::Requirement;
 use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
@@ -31,6 +32,8 @@ pub enum Failure {
     AbsentValidators { slot: u64, action: &'static str, count: u32, expected: u32 },
     #[error("node {node} has not recovered by slot {final_slot}: {status:?}")]
     UnrecoveredNode { node: usize, final_slot: u64, status: Option<Status> },
+    #[error("the results are inconsistent: {0}")]
+    Contradiction(String),
     #[error("the checks are incomplete: {0}")]
     Incomplete(String),
 }
@@ -48,7 +51,7 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
     }
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
     check_completeness(&outcome.summary)?;
-    Ok(outcome.summary)
+    find_contradiction(&outcome.summary, &outcome.rows).map(Failure::Contradiction).map_or(Ok(outcome.summary), Err)
 }
 
 fn reject_case(error: impl std::fmt::Display) -> Failure {

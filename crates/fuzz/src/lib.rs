@@ -4,8 +4,10 @@
 //! progress, so a stored case does not depend on the generator. `docs/fuzzing.md` describes both.
 
 mod check;
+mod consistency;
 mod generator;
 mod requirement;
 
 pub use check::{Failure, check_case};
+pub use consistency::find_contradiction;
 pub use generator::generate_case;

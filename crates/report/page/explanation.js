@@ -14,6 +14,8 @@ const REASONS = {
   timely: "A quorum of validators had the payload and a valid proof by the observation deadline.",
   "split-view":
     "Fewer than a quorum of validators were timely, mainly for lack of the proof, so the next block decided the outcome.",
+  "views-missing":
+    "Fewer than a quorum of views counted, because validators were down, paused, faulty or without the block, so the next block decided the outcome.",
   "late-proof-accepted":
     "The next block carried the proof although no honest validator had it on time. This violates validity.",
   "timely-proof-dropped": "The next block dropped the proof although a quorum of non-faulty validators had it on time.",
@@ -30,19 +32,24 @@ const REASONS = {
   "below-lock": "Too many validators were locked on a later block than this block's parent (rule V1).",
   "block-late": "Too many validators received the block after the prevote deadline (rule V1).",
   "validators-recovering": "Too many validators were still recovering from a restart (rule R1).",
-  "no-quorum": "A block was proposed, but no prevote certificate formed, as happens in a partition.",
+  "validators-behind":
+    "Too many validators had the block by the prevote deadline and could not act on it by then, for example for lack of its parent.",
+  "prevotes-late": "A quorum of validators prevoted, but the proposer formed no certificate.",
+  "no-quorum": "A block was proposed, but too few validators answered it, as happens in a partition.",
   orphaned: "The block was certified, but the chain continued without it.",
   unsaved: "The run ended before any honest node had saved this slot.",
 };
 
 /** The first step that failed, for each value of the `loss_cause` column. */
 const LOSS_CAUSES = {
-  "proposer-down": "the proposer was down, paused or recovering",
+  "proposer-down": "the proposer was down or recovering",
+  "proposer-paused": "the proposer was paused",
   "no-bid": "no bid reached the proposer by the prevote deadline",
-  "bids-refused": "the proposer had bids, and could take none of them",
+  "bids-refused": "the proposer had bids, and could take none of them, or none that had evidence",
   "competing-blocks": "several blocks were signed for the slot",
   "validators-down": "too many validators were down, paused or recovering",
   "block-late": "the block reached too few validators by the prevote deadline",
+  "validators-behind": "validators had the block by the prevote deadline, and could not act on it by then",
   "below-lock": "validators were locked above the block's parent, or had prevoted in a later slot",
   "no-evidence": "validators refused the parent's outcome, for which the proposer never had evidence",
   "evidence-late": "validators refused the parent's outcome, and the proposer had evidence only after it had proposed",

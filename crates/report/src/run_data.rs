@@ -89,7 +89,14 @@ impl RunData {
         // A run creates its table once the header of its evidence is whole.
         let has_table = path.join(SLOTS_CSV_FILE).exists();
         let (verdict, rows) = match progress {
-            Some(progress) => (Verdict::Live(progress), if has_table { directory.read_rows()? } else { Vec::new() }),
+            Some(mut progress) => {
+                let mut rows = if has_table { directory.read_rows()? } else { Vec::new() };
+                for row in std::mem::take(&mut progress.findings.pending_rows) {
+                    // The table may have gained the row since.
+                    rows.extend((row.slot == rows.len() as u64 + 1).then_some(row));
+                }
+                (Verdict::Live(progress), rows)
+            }
             // The summary is read first, because the rows are whole once it exists.
             None if path.join(SUMMARY_FILE).exists() => {
                 (Verdict::Ended { summary: directory.read_summary()? }, directory.read_rows()?)
@@ -143,7 +150,7 @@ fn replay_evidence(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> 
     Ok(slotsim_results::replay_evidence(directory, backend)?)
 }
 
-/// A row is final three slots after its first save, so its times leave out the nodes that saved later.
+/// The evidence also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.
 fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, follower: &FrameFollower) {
     let save_times: Vec<_> = (1..=columns["slot"].len() as u64).map(|slot| follower.get_save_times(slot)).collect();
     let mut set_column = |name, get_value: fn(SaveTimes) -> Value| {

@@ -77,9 +77,10 @@ impl Collector {
                 frame.add_action(node, Action::PrevoteWithheld { block, reason }, 0)
             }
             Event::ViewFrozen(view) => {
+                let report = compare_with_deadline(config, view);
                 let sampled_at = view.payload_received_at.filter(|_| config.availability != Availability::Full);
                 for (kind, time) in [
-                    (SampleKind::BlockArrival, Some(view.block_received_at)),
+                    (SampleKind::BlockArrival, report.is_block_on_time.then_some(view.block_received_at)),
                     (SampleKind::ProofArrival, view.proof_received_at),
                     (SampleKind::PayloadArrival, sampled_at),
                 ] {
@@ -88,7 +89,7 @@ impl Collector {
                     frame.add_arrival(ArrivalKey::from_block(view.block, kind), arrival);
                 }
                 frame.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
-                frame.add_action(node, Action::ViewFrozen(compare_with_deadline(config, view)), 0);
+                frame.add_action(node, Action::ViewFrozen(report), 0);
             }
             &Event::LateProofReceived { block, received_at } => {
                 let key = ArrivalKey::from_block(block, SampleKind::ProofArrival);

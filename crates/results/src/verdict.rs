@@ -122,6 +122,7 @@ pub struct Stall {
     pub faults: String,
 }
 
+/// A slot of a stall has the first of these that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum StallCause {
@@ -130,8 +131,8 @@ pub enum StallCause {
     BuildersDown,
     BuildersWithoutState,
     BlocksRefused,
-    Partition,
     ProposersDown,
+    Partition,
     ClocksBehind,
     Overload,
     NoBlock,

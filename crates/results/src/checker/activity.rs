@@ -86,6 +86,8 @@ pub(super) struct BlockActivity {
     pub voters: Bitmap,
     /// Validators that froze any view.
     pub viewers: Bitmap,
+    /// Those of them whose block arrived by the deadline, on their clocks.
+    pub receivers: Bitmap,
     /// Validators that froze a `timely` view.
     pub timely: Bitmap,
     /// Those of `timely` that had no Byzantine fault then, and whose arrival times are all within the deadline.
@@ -229,6 +231,9 @@ impl Checker {
                 block.payload_on_time_count += nodes.len() * usize::from(report.is_payload_on_time);
                 block.proof_on_time_count += nodes.len() * usize::from(report.is_proof_on_time);
                 block.invalid_proof_count += nodes.len() * usize::from(report.has_invalid_proof);
+                if report.is_block_on_time {
+                    block.receivers.union_with(nodes);
+                }
                 if report.view == View::Timely {
                     block.timely.union_with(nodes);
                 }

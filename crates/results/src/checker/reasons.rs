@@ -10,8 +10,9 @@ use slotsim_types::{Availability, Bitmap, Config, Nanos, PrevoteRefusal, Slot, V
 
 /// Returns whether the views that were not frozen, or do not count, matter more than the `late` ones.
 fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
-    let view_count = block.viewers.len();
-    let (late_count, missing_count) = (view_count - block.timely.len(), config.validator_count as usize - view_count);
+    let view_count = block.receivers.len();
+    let (late_count, missing_count) =
+        (block.receivers.subtract(&block.timely).len(), (config.validator_count as usize).saturating_sub(view_count));
     late_count == 0 || (view_count < config.get_quorum() && missing_count > late_count)
 }
 
@@ -78,11 +79,16 @@ impl Checker {
         }
     }
 
+    pub(super) fn find_proposer_absence(&self, slot: Slot, activity: &SlotActivity) -> Option<LossCause> {
+        if self.is_proposer_down(slot, activity) {
+            return Some(LossCause::ProposerDown);
+        }
+        activity.paused_candidates.contains(&self.get_proposer(slot, activity)).then_some(LossCause::ProposerPaused)
+    }
+
     /// Returns the first step of the empty `slot` that failed, in the order proposal, prevotes, certificate.
     pub(super) fn find_loss_cause(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> LossCause {
-        let is_proposer_paused = activity.paused_candidates.contains(&self.get_proposer(slot, activity));
-        let proposer_absence = (self.is_proposer_down(slot, activity).then_some(LossCause::ProposerDown))
-            .or(is_proposer_paused.then_some(LossCause::ProposerPaused));
+        let proposer_absence = self.find_proposer_absence(slot, activity);
         let block_count = activity.iter_signed_blocks().count();
         if block_count == 0 {
             let prevote_deadline = self.config.get_slot_start(slot) + self.config.timing.prevote_deadline;
@@ -120,8 +126,8 @@ impl Checker {
         let deciders = list_deciders(block);
         let arrival_count = activity.samples[SampleKind::BlockArrival as usize].count_up_to(deadline_bin) as usize;
         // A validator that stops before the observation deadline reports no arrival time.
-        let on_time_count = arrival_count + deciders.subtract(&block.viewers).len();
-        let absent_count = activity.absent_validators.subtract(&deciders).subtract(&block.viewers).len();
+        let on_time_count = arrival_count + deciders.subtract(&block.receivers).len();
+        let absent_count = activity.absent_validators.subtract(&deciders).subtract(&block.receivers).len();
         let unreached_count = (self.config.validator_count as usize).saturating_sub(on_time_count + absent_count);
         let refusers = block.list_refusers(|refusal| refusal != PrevoteRefusal::DeadlinePassed);
         let counts = [

@@ -20,6 +20,20 @@ pub(super) struct Stalls {
     /// How many of the frames since the last save had each cause.
     cause_counts: BTreeMap<StallCause, u64>,
     fault_kinds: BTreeSet<String>,
+    /// How many of `listed` have their final cause, and the causes in the frames of the others.
+    confirmed_count: usize,
+    frame_causes: BTreeMap<Slot, FrameCause>,
+}
+
+struct FrameCause {
+    /// With the proposer that the chain had at that time.
+    provisional: StallCause,
+    if_proposer_is_up: StallCause,
+}
+
+/// Returns the most frequent cause, and among equals the first in the order of [`StallCause`].
+fn find_main_cause(counts: &BTreeMap<StallCause, u64>) -> Option<StallCause> {
+    counts.iter().rev().max_by_key(|&(_, count)| count).map(|(&cause, _)| cause)
 }
 
 impl Checker {
@@ -34,15 +48,20 @@ impl Checker {
     /// Clocks that are ahead can certify a block beyond the run, which saves all its remaining slots as empty. That is
     /// no progress: no block is saved for any of them.
     pub(super) fn update_stalls(&mut self, frame: &Frame) {
+        self.confirm_stall_causes();
         let (slot, last_slot) = (frame.slot, Slot(self.slot_count));
         let previous_saved_slot = std::mem::replace(&mut self.stalls.saved_slot, self.saved_slot);
         let has_progress = self.saved_slot > previous_saved_slot && self.saved_slot <= last_slot.max(slot);
         let is_save_due = self.saved_slot < last_slot || (slot <= last_slot && self.stalls.last_block_slot < slot);
         if has_progress || !is_save_due || slot < FIRST_SAVE_SLOT {
-            self.stalls.cause_counts.clear();
+            if std::mem::take(&mut self.stalls.cause_counts).values().sum::<u64>() == 1 {
+                self.stalls.frame_causes.pop_last();
+            }
             return self.stalls.fault_kinds.clear();
         }
-        let cause = self.find_stall_cause(frame);
+        let if_proposer_is_up = self.find_stall_cause(frame);
+        let cause = self.include_proposer(slot, if_proposer_is_up).unwrap_or(if_proposer_is_up);
+        self.stalls.frame_causes.insert(slot, FrameCause { provisional: cause, if_proposer_is_up });
         let Stalls { slots, listed, cause_counts, fault_kinds, .. } = &mut self.stalls;
         *cause_counts.entry(cause).or_default() += 1;
         fault_kinds.extend(frame.faults.iter_kinds().map(String::from));
@@ -52,13 +71,40 @@ impl Checker {
         slots.push(slot.0 - 1);
         slots.push(slot.0);
         if let Some((first_slot, last_slot)) = slots.last_range {
-            let cause = cause_counts.iter().rev().max_by_key(|&(_, count)| count).map_or(cause, |(&cause, _)| cause);
+            let cause = find_main_cause(cause_counts).unwrap_or(cause);
             let faults = fault_kinds.iter().map(String::as_str).collect::<Vec<_>>().join("+");
             listed.truncate(slots.range_count as usize - 1);
             listed.push(Stall { first_slot, last_slot, cause, message: cause.to_string(), faults });
         }
     }
 
+    /// Revises each stall that has ended once the chain covers it, because the chain decides who the proposers were (S3).
+    fn confirm_stall_causes(&mut self) {
+        let known_slot = self.chain.get_last_slot().min(self.current_slot - 2);
+        while let Some(stall) = self.stalls.listed.get(self.stalls.confirmed_count)
+            && stall.last_slot <= known_slot.0
+        {
+            let later_causes = self.stalls.frame_causes.split_off(&Slot(stall.last_slot + 1));
+            let mut counts = BTreeMap::new();
+            for (slot, cause) in std::mem::replace(&mut self.stalls.frame_causes, later_causes) {
+                *counts
+                    .entry(self.include_proposer(slot, cause.if_proposer_is_up).unwrap_or(cause.provisional))
+                    .or_default() += 1;
+            }
+            let stall = &mut self.stalls.listed[self.stalls.confirmed_count];
+            stall.cause = find_main_cause(&counts).unwrap_or(stall.cause);
+            stall.message = stall.cause.to_string();
+            self.stalls.confirmed_count += 1;
+        }
+    }
+
+    /// Returns `cause`, unless the absence of the proposer of `slot` outranks it; `None` if the row is final.
+    fn include_proposer(&self, slot: Slot, cause: StallCause) -> Option<StallCause> {
+        let absence = self.find_proposer_absence(slot, self.activities.get(&slot)?);
+        Some(if absence.is_some() { cause.min(StallCause::ProposersDown) } else { cause })
+    }
+
+    /// Returns the cause on the assumption that the proposer was up.
     fn find_stall_cause(&self, frame: &Frame) -> StallCause {
         let slot = frame.slot;
         let blocks_quorum = |count: usize| count + self.quorum > self.config.validator_count as usize;
@@ -92,8 +138,6 @@ impl Checker {
             StallCause::BlocksRefused
         } else if frame.faults.iter_kinds().any(|kind| kind == "partition") {
             StallCause::Partition
-        } else if self.is_proposer_down(slot, activity) || self.conditions.paused.contains(proposer) {
-            StallCause::ProposersDown
         } else if slow_clocks.contains(proposer) || blocks_quorum(slow_clocks.len()) {
             StallCause::ClocksBehind
         } else if frame.get_queue_drop_count() > Some(0) {

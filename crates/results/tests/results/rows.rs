@@ -87,6 +87,31 @@ fn payload_fetched_after_a_restart_is_not_a_delay() {
 }
 
 #[test]
+fn validator_counts_once_and_only_for_the_payload_of_the_saved_block() {
+    let mut run = Run::new("pppp");
+    let payload = run.disks.blocks[1].get_payload_id();
+    for (node, received_at) in (0..10).flat_map(|node| [(node, get_time(2, 800)), (node, get_time(3, 50))]) {
+        for payload in [payload, PayloadId { commitment: Digest([7; 32]), ..payload }] {
+            run.add_event(received_at, node, Event::PayloadReceived { payload, received_at });
+        }
+    }
+    let row = run.check().1.remove(1);
+    assert_eq!((row.payload_received_count, row.payload_max_ms), (10, Some(109.0)));
+}
+
+#[test]
+fn time_to_save_is_unknown_while_a_running_node_has_not_saved_and_a_row_waits_at_most_256_slots() {
+    let mut run = Run::new(&"p".repeat(300));
+    run.alter_events(|slot, node, event| node != 0 || slot < 3 || !matches!(event, Event::Saved(_)));
+    let mut recorder = Recorder::new_in_memory(run.options.clone());
+    run.feed(&mut recorder, 1, 290);
+    assert!(recorder.get_findings().pending_rows.iter().map(|row| row.slot).eq(30..=285));
+    let rows = run.complete(recorder, 1).1;
+    assert_eq!(rows[0].time_to_save_max_ms, Some(211.0));
+    assert!(rows[1..].iter().all(|row| (row.time_to_save_p50_ms, row.time_to_save_max_ms) == (Some(206.0), None)));
+}
+
+#[test]
 fn timing_is_invalid_above_one_percent_of_overloaded_slots_and_a_violation_outranks_it() {
     let get_exit_status = |delays: &[Nanos], has_violation: bool| {
         let mut run = Run::new(&"p".repeat(100));

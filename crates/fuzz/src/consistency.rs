@@ -1,0 +1,235 @@
+//! The property that no reason, cause or figure contradicts its own row or the summary.
+//!
+//! It reads only what a user sees: the rows and the summary. The matches are exhaustive, so a new reason or cause
+//! needs its condition here.
+
+use slotsim_results::{LossCause, Reason, RowOutcome, SlotRow, Stall, StallCause, Summary};
+use std::collections::BTreeMap;
+
+/// A builder that catches up during a slot misses that slot, and may miss the bid cutoff of the next.
+const BID_DELAY_SLOTS: f64 = 2.0;
+
+/// Returns the first contradiction in the results of a complete run.
+pub fn find_contradiction(summary: &Summary, rows: &[SlotRow]) -> Option<String> {
+    let validator_count = u64::from(summary.validator_count);
+    let results = Results { summary, rows, validator_count, quorum: validator_count - validator_count / 3 };
+    let describe_row = |row| Some(format!("{} contradicts {row:?}", find_failure(results.list_row_conditions(row))?));
+    let stall = || summary.stalls.iter().find(|stall| !results.fits_stall(stall));
+    (rows.iter().find_map(describe_row))
+        .or_else(|| Some(format!("{:?} contradicts its rows", stall()?)))
+        .or_else(|| Some(format!("{} contradicts the rows", find_failure(results.list_summary_conditions())?)))
+}
+
+/// The name of a column or field, and whether its value is consistent.
+type Condition = (&'static str, bool);
+
+fn find_failure(conditions: Vec<Condition>) -> Option<&'static str> {
+    conditions.into_iter().find_map(|(name, is_consistent)| (!is_consistent).then_some(name))
+}
+
+struct Results<'a> {
+    summary: &'a Summary,
+    rows: &'a [SlotRow],
+    validator_count: u64,
+    quorum: u64,
+}
+
+fn has_fault(row: &SlotRow, kind: &str) -> bool {
+    row.fault.split('+').any(|known| known == kind)
+}
+
+fn has_block(row: &SlotRow) -> bool {
+    row.block_id.or(row.victim_block_id).is_some() || row.block_received_count > 0 || row.prevote_count > 0
+}
+
+fn is_certified(row: &SlotRow) -> bool {
+    row.prevote_certificate_ms.is_some() || row.vote_count > 0
+}
+
+/// Returns whether `percentiles` increase, and exist exactly if there are samples.
+fn fits_percentiles(sample_count: u64, percentiles: &[Option<f64>]) -> bool {
+    percentiles.is_sorted() && percentiles.iter().all(|time| time.is_some() == (sample_count > 0))
+}
+
+fn count_values<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, u64> {
+    let mut counts = BTreeMap::new();
+    values.for_each(|value| *counts.entry(value).or_default() += 1);
+    counts
+}
+
+impl Results<'_> {
+    fn list_row_conditions(&self, row: &SlotRow) -> Vec<Condition> {
+        let signer_counts = [row.timely_count, row.prevote_count, row.vote_count, row.down_validator_count];
+        let received_counts = [row.block_received_count, row.payload_received_count, row.proof_received_count];
+        let mut counts = signer_counts.map(u64::from).into_iter().chain(received_counts);
+        let payload_times =
+            [row.payload_p10_ms, row.payload_p50_ms, row.payload_p90_ms, row.payload_p99_ms, row.payload_max_ms];
+        let save_times = [row.time_to_save_p50_ms, row.time_to_save_p99_ms, row.time_to_save_max_ms];
+        // An unknown time to save is later than every known one.
+        let save_times = save_times.map(|time| time.unwrap_or(f64::INFINITY));
+        let first_save_ms = row.saved_in_slot.unwrap_or(0).saturating_sub(row.slot + 2) as f64 * self.summary.slot_ms;
+        vec![
+            ("a count above validator_count", counts.all(|count| count <= self.validator_count)),
+            ("timely_count", u64::from(row.timely_count) <= row.block_received_count.min(row.proof_received_count)),
+            ("block_received_count", fits_percentiles(row.block_received_count, &[row.block_p50_ms, row.block_p99_ms])),
+            ("payload_received_count", fits_percentiles(row.payload_received_count, &payload_times)),
+            ("proof_received_count", fits_percentiles(row.proof_received_count, &[row.proof_p50_ms, row.proof_p99_ms])),
+            ("the time to save", save_times.is_sorted() && save_times[2] >= first_save_ms),
+            ("the reason", self.fits_reason(row)),
+            (
+                "loss_cause",
+                row.loss_cause.map_or(row.outcome != RowOutcome::Empty, |cause| self.fits_cause(row, cause)),
+            ),
+        ]
+    }
+
+    /// Returns whether a validator that froze a view can have lacked an item at the observation deadline.
+    fn can_be_late(&self, received_count: u64, last_arrival_ms: Option<f64>) -> bool {
+        received_count < self.validator_count || last_arrival_ms > Some(self.summary.observation_deadline_ms)
+    }
+
+    /// Returns whether the row shows that Q validators had the block by the prevote deadline.
+    fn has_block_reached_quorum(&self, row: &SlotRow) -> bool {
+        row.block_p99_ms.is_some_and(|time| time <= self.summary.prevote_deadline_ms)
+            && (row.block_received_count * 99).div_ceil(100) >= self.quorum
+    }
+
+    fn has_restarts(&self) -> bool {
+        self.summary.recovery_slots.caught_up.is_some() || self.summary.recovery_slots.unfinished_count > 0
+    }
+
+    fn fits_reason(&self, row: &SlotRow) -> bool {
+        let [is_proven, is_noop, is_empty] =
+            [RowOutcome::Proven, RowOutcome::Noop, RowOutcome::Empty].map(|outcome| row.outcome == outcome);
+        let (timely_count, view_count) = (u64::from(row.timely_count), row.block_received_count);
+        let has_late_view = (is_proven || is_noop) && timely_count < view_count;
+        let is_all_late = is_noop && has_late_view && timely_count == 0;
+        let has_payload = row.payload_received_count > 0;
+        // From 100 samples on, the 99th percentile is not the last one.
+        let can_proof_be_late =
+            row.proof_received_count >= 100 || self.can_be_late(row.proof_received_count, row.proof_p99_ms);
+        let is_uncertified = is_empty && has_block(row) && !is_certified(row);
+        let lacks_prevotes = is_uncertified && u64::from(row.prevote_count) < self.quorum;
+        match row.reason {
+            Reason::Timely => is_proven && timely_count >= self.quorum,
+            Reason::SplitView => {
+                has_late_view && timely_count > 0 && (is_noop || timely_count < self.quorum) && can_proof_be_late
+            }
+            Reason::ViewsMissing => match is_proven {
+                true => view_count < self.quorum,
+                false => is_noop && (view_count < self.quorum || timely_count == view_count),
+            },
+            Reason::LateProofAccepted => {
+                is_proven && self.summary.promises.validity.violations.iter().any(|finding| finding.slot == row.slot)
+            }
+            Reason::TimelyProofDropped => is_noop && timely_count >= self.quorum,
+            Reason::PayloadMissing => is_all_late && !has_payload,
+            Reason::PayloadLate => has_late_view && self.can_be_late(row.payload_received_count, row.payload_max_ms),
+            Reason::ProofMissing => {
+                is_all_late && has_payload && row.proof_received_count == 0 && row.proof_release_ms.is_none()
+            }
+            Reason::ProofInvalid => is_all_late && has_payload && row.proof_received_count == 0,
+            Reason::ProofLate => is_all_late && has_payload && can_proof_be_late,
+            Reason::ProposerDown => is_empty && !has_block(row) && row.proposer_down,
+            Reason::NoBlock => is_empty && !has_block(row) && !row.proposer_down,
+            Reason::OutcomeRejected
+            | Reason::ShardMissing
+            | Reason::ParentProofMissing
+            | Reason::BelowLock
+            | Reason::NoQuorum => lacks_prevotes,
+            Reason::BlockLate => lacks_prevotes && !self.has_block_reached_quorum(row),
+            Reason::ValidatorsBehind => lacks_prevotes && view_count > 0,
+            Reason::ValidatorsRecovering => lacks_prevotes && self.has_restarts(),
+            Reason::PrevotesLate => is_uncertified && !lacks_prevotes,
+            Reason::Orphaned => is_empty && is_certified(row),
+            Reason::Unsaved => row.outcome == RowOutcome::Unsaved && row.saved_in_slot.is_none(),
+        }
+    }
+
+    fn fits_cause(&self, row: &SlotRow, cause: LossCause) -> bool {
+        // The reason names a refusal only if the block would have had a quorum without any refusal.
+        let has_reason = |reason| row.reason == reason || row.reason == Reason::NoQuorum;
+        let lacks_prevotes = has_block(row) && u64::from(row.prevote_count) < self.quorum;
+        row.outcome == RowOutcome::Empty
+            && match cause {
+                LossCause::ProposerDown => row.proposer_down,
+                LossCause::ProposerPaused => !row.proposer_down && has_fault(row, "pause"),
+                LossCause::NoBid => row.reason == Reason::NoBlock,
+                LossCause::BidsRefused if row.reason == Reason::NoBlock => true,
+                LossCause::CompetingBlocks => lacks_prevotes,
+                LossCause::ValidatorsDown => lacks_prevotes && self.can_lack_validators(row),
+                LossCause::BlockLate => has_reason(Reason::BlockLate) && !self.has_block_reached_quorum(row),
+                LossCause::ValidatorsBehind => has_reason(Reason::ValidatorsBehind) && row.block_received_count > 0,
+                LossCause::BelowLock => has_reason(Reason::BelowLock),
+                LossCause::NoEvidence => has_reason(Reason::OutcomeRejected) && row.evidence_delay_ms.is_none(),
+                LossCause::EvidenceLate | LossCause::BidLate | LossCause::BidsRefused => {
+                    has_reason(Reason::OutcomeRejected) && row.evidence_delay_ms.is_some()
+                }
+                LossCause::ParentShardLate => has_reason(Reason::ShardMissing),
+                LossCause::ParentProofLate => has_reason(Reason::ParentProofMissing),
+                LossCause::PrevotesLate => row.reason == Reason::PrevotesLate,
+                LossCause::CertificateLate => row.reason == Reason::Orphaned,
+            }
+    }
+
+    fn can_lack_validators(&self, row: &SlotRow) -> bool {
+        row.down_validator_count > 0 || has_fault(row, "pause") || self.has_restarts()
+    }
+
+    /// A stall has the cause of most of its slots, so one row must show that cause.
+    fn fits_stall(&self, stall: &Stall) -> bool {
+        let slots = stall.first_slot..=stall.last_slot;
+        let shows_cause = |row: &SlotRow| match stall.cause {
+            StallCause::ClocksAhead => self.rows.iter().any(|row| has_fault(row, "clock-offset")),
+            StallCause::ValidatorsDown => self.can_lack_validators(row),
+            StallCause::BuildersDown | StallCause::BuildersWithoutState => !has_block(row),
+            StallCause::BlocksRefused => has_block(row) && !is_certified(row),
+            StallCause::Partition => has_fault(row, "partition"),
+            StallCause::ProposersDown => row.proposer_down || has_fault(row, "pause"),
+            StallCause::ClocksBehind => has_fault(row, "clock-offset"),
+            StallCause::Overload => self.summary.queue_drop_count > Some(0),
+            StallCause::NoBlock => row.reason == Reason::NoBlock,
+            StallCause::NoQuorum => has_block(row),
+        };
+        let is_saved_meanwhile = |row: &SlotRow| row.saved_in_slot.is_some_and(|slot| slots.contains(&slot));
+        // Clocks that are ahead save the slots up to a future block at once, which is no progress.
+        (stall.cause == StallCause::ClocksAhead || !self.rows.iter().any(is_saved_meanwhile))
+            && (stall.last_slot > self.summary.slot_count
+                || self.rows.iter().filter(|row| slots.contains(&row.slot)).any(shows_cause))
+    }
+
+    fn list_summary_conditions(&self) -> Vec<Condition> {
+        let (summary, slots) = (self.summary, &self.summary.slots);
+        let iter_rows = |outcome| self.rows.iter().filter(move |row| row.outcome == outcome);
+        let count_reasons = |outcome| count_values(iter_rows(outcome).map(|row| row.reason));
+        let outcomes = [RowOutcome::Proven, RowOutcome::Noop, RowOutcome::Empty, RowOutcome::Unsaved];
+        let outcome_counts = [slots.outcomes.proven, slots.outcomes.noop, slots.outcomes.empty, slots.outcomes.unsaved];
+        let down_count = iter_rows(RowOutcome::Empty).filter(|row| row.proposer_down).count() as u64;
+        let save_times = self.rows.iter().filter(|row| row.block_id.is_some()).map(|row| row.time_to_save_max_ms);
+        let row_max_ms = save_times.clone().flatten().reduce(f64::max);
+        let max_ms = summary.time_to_save_ms.map(|times| times.max);
+        vec![
+            ("outcomes", outcome_counts == outcomes.map(|outcome| iter_rows(outcome).count() as u64)),
+            ("noop_reasons", slots.noop_reasons == count_reasons(RowOutcome::Noop)),
+            ("empty_reasons", slots.empty_reasons == count_reasons(RowOutcome::Empty)),
+            ("loss_causes", slots.loss_causes == count_values(self.rows.iter().filter_map(|row| row.loss_cause))),
+            ("lost_slots", slots.lost_slots.proposer_down == down_count),
+            (
+                "time_to_save_ms",
+                row_max_ms == max_ms || (row_max_ms < max_ms && save_times.clone().any(|time| time.is_none())),
+            ),
+            ("recovery_slots", summary.stalls.iter().all(|stall| self.fits_recovery(stall))),
+        ]
+    }
+
+    /// Once every crashed node has restarted, bids are absent only until a builder has caught up.
+    fn fits_recovery(&self, stall: &Stall) -> bool {
+        let recovery = &self.summary.recovery_slots;
+        let rows = self.rows.iter().filter(|row| (stall.first_slot..=stall.last_slot).contains(&row.slot));
+        let slot_count =
+            rows.filter(|row| row.fault.is_empty() && row.loss_cause == Some(LossCause::NoBid)).count() as f64;
+        let has_only_crashes = self.rows.iter().all(|row| matches!(&*row.fault, "" | "crash"));
+        !(has_only_crashes && recovery.unfinished_count == 0)
+            || recovery.caught_up.is_none_or(|slots| slot_count <= slots.max + BID_DELAY_SLOTS)
+    }
+}
