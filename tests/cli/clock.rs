@@ -31,6 +31,9 @@ fn both_modes_have_the_outcomes_of_the_virtual_engine() {
         let summary = workspace.open_run().read_summary().unwrap();
         assert_eq!(summary.clock.as_deref(), option.strip_prefix("--clock "));
         assert_eq!(summary.wall_time_to_save_ms.is_some(), summary.clock.is_some());
+        let expected_parts = if summary.clock.is_some() { ["clock", "disk times"] } else { ["time", "disks"] };
+        assert!(expected_parts.iter().all(|part| summary.modelled.contains(&part.to_string())), "{summary}");
+        assert!(summary.to_string().contains("ms (protocol time)"), "{summary}");
         list_outcomes(&rows)
     });
     assert_eq!(expected[1..3], [(RowOutcome::Proven, 7), (RowOutcome::Noop, 0)]);
@@ -42,7 +45,10 @@ fn wall_clock_keeps_the_promises() {
     let _lock = lock_machine();
     let workspace = Workspace::new(8, r#"faults = [{ kind = "crash", validators = "0", slots = "2" }]"#);
     workspace.assert_promises_hold(&workspace.execute("run small.toml --output out --clock wall"));
-    assert_eq!(workspace.open_run().read_summary().unwrap().clock.as_deref(), Some("wall"));
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert_eq!(summary.clock.as_deref(), Some("wall"));
+    assert_eq!(summary.modelled, ["network links", "proofs"]);
+    assert!(!summary.to_string().contains("protocol time"), "{summary}");
     assert_output(&workspace.execute("run small.toml --engine virtual --clock wall"), 2, "--clock needs --engine live");
 }
 

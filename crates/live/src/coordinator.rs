@@ -97,11 +97,10 @@ impl Coordinator<'_> {
             };
             let clock_seconds = hosts.states.iter().map(get_duration).max().unwrap_or(0) as f64 / SECOND as f64;
             let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
-            let mut report = create_engine_report(&self.genesis.config, &hosts.states);
+            let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
             report.failures.extend(hosts.stop_cause.clone());
             let wall_seconds = if fleet.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
-            let clock = Some(plan.clock.to_string());
-            self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, clock, ..report })
+            self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
         });
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
+use slotsim_clock::ClockMode;
 use slotsim_results::EngineReport;
 use slotsim_types::{Config, MILLISECOND, Nanos};
 
@@ -28,7 +29,7 @@ fn describe_clock(clock: ClockFigures) -> Option<serde_json::Value> {
 }
 
 /// Returns a report without its wall time and completion.
-pub fn create_engine_report(config: &Config, hosts: &[HostState]) -> EngineReport {
+pub fn create_engine_report(config: &Config, clock: ClockMode, hosts: &[HostState]) -> EngineReport {
     let add_host = |sum: CpuTime, host: &HostState| {
         sum.add_scaled(host.cpu_time, config.timing.slot_duration as f64 / host.measured_duration as f64)
     };
@@ -59,9 +60,11 @@ pub fn create_engine_report(config: &Config, hosts: &[HostState]) -> EngineRepor
         }
     }
     let counter_figures = counter_figures.into_iter().map(|(name, value)| (name, json!(value)));
+    let timed_parts = ["clock", "disk times"].into_iter().filter(|_| clock != ClockMode::Wall);
     EngineReport {
+        clock: Some(clock.to_string()),
         cpu_seconds_per_slot: per_slot.node_seconds + per_slot.supervisor_seconds,
-        modelled: ["network links", "proofs"].map(String::from).into(),
+        modelled: timed_parts.chain(["network links", "proofs"]).map(String::from).collect(),
         failures: exits().filter(|exit| exit.is_failure).map(|exit| exit.description.clone()).collect(),
         figures: figures.into_iter().map(|(name, value)| (name.to_owned(), value)).chain(counter_figures).collect(),
         ..EngineReport::default()
