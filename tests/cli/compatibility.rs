@@ -98,7 +98,7 @@ fn interrupted_live_run_continues_from_its_node_data() {
     for version in VERSIONS {
         let (_lock, workspace) = (lock_machine(), extract_run(version, "live-interrupted"));
         let earlier_rows = check_interrupted_run(&workspace, "out");
-        let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+        let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
         for (row, earlier_row) in rows[..earlier_rows.len()].iter().zip(earlier_rows) {
             // Since 0.3.0, `proof_delay_ms` excludes the hosts' delay, and an empty slot has a `loss_cause`.
             assert_eq!(row.proof_delay_ms.is_some(), earlier_row.proof_delay_ms.is_some());
@@ -111,7 +111,7 @@ fn interrupted_live_run_continues_from_its_node_data() {
         let manifest = workspace.open_run().read_manifest().unwrap();
         assert_eq!((manifest.build_id.is_some(), manifest.resume_build_ids.len()), (version >= "0.3.0", 1));
         assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
-        workspace.assert_promises_hold(&workspace.execute("check out"));
+        workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
     }
 }
 
@@ -121,10 +121,10 @@ fn interrupted_run_with_retention_continues_from_its_snapshot() {
     let earlier_rows = check_interrupted_run(&workspace, "out");
     // The only builder must retrieve the state from the validators' snapshot shards.
     fs::remove_dir_all(workspace.get_path("out/nodes/builder-0/data")).unwrap();
-    let rows = workspace.assert_promises_hold(&workspace.execute("resume out"));
+    let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.outcome == earlier_row.outcome));
     assert!(rows[40..].iter().any(|row| row.outcome == RowOutcome::Proven));
-    workspace.assert_promises_hold(&workspace.execute("check out"));
+    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn data_directory_that_the_operator_erases_counts_as_a_lost_disk() {
     fs::remove_dir_all(get_data_path(1)).unwrap();
     fs::create_dir(get_data_path(1)).unwrap();
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
-    workspace.assert_promises_hold(&workspace.execute("check out"));
+    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() 
     delete_data_files(&workspace, "builder", 2, "snapshot");
     let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     assert!(rows[56..].iter().any(|row| row.outcome == RowOutcome::Proven));
-    workspace.assert_promises_hold(&workspace.execute("check out"));
+    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
     delete_data_files(&workspace, "validator", 7, "snapshot-shard");
     assert_output(&workspace.execute("check out"), 1, "state lost");
 }
