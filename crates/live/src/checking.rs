@@ -7,7 +7,7 @@ use slotsim_backend::RealBackend;
 use slotsim_node::Genesis;
 use slotsim_results::{
     Collector, DISRUPTED_RETRIEVAL_COUNT, EngineReport, Findings, Measurement, Progress, Recorder, RecorderOptions,
-    RetrievalResult, RunDirectory, Summary, is_disrupted,
+    RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, Slot};
@@ -124,11 +124,6 @@ impl StreamingCheck {
     fn sample_retrievals(&mut self, slot: Slot) {
         let Some(probe) = &mut self.probe else { return };
         for (time, result) in probe.take_results(self.config.get_slot_start(slot + 1)) {
-            if matches!(result, Measurement::Retrieval { result: RetrievalResult::Failed, .. }) {
-                for node in self.tail.list_unreachable_nodes() {
-                    self.collector.record_measurement(time, Measurement::NodeUnreachable(node));
-                }
-            }
             self.collector.record_measurement(time, result);
         }
         // The check of a slot takes place during the next one.

@@ -273,6 +273,8 @@ pub struct HostState {
     pub unrepaired_nodes: BTreeSet<NodeId>,
     /// On the wall clock: the nodes that are stopped without a `pause` fault.
     pub stopped_nodes: Vec<NodeId>,
+    /// On the wall clock: the start and the end of the latest stop of the agent itself, as by Ctrl-Z.
+    pub suspension: Option<(Nanos, Nanos)>,
     /// The longest delay between the scheduled time of a crash or pause and its signal.
     pub max_signal_delay: Nanos,
     pub max_validator_memory_bytes: u64,

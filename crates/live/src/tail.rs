@@ -59,9 +59,6 @@ pub trait EventSource {
 
     /// Returns the highest timestamp that was recorded.
     fn get_latest_time(&self) -> Nanos;
-
-    /// Returns the nodes whose host has recently failed to answer, which no fault schedule shows.
-    fn list_unreachable_nodes(&self) -> Vec<NodeId>;
 }
 
 pub fn record_entry(collector: &mut Collector, node: NodeId, LogEntry { time, item }: LogEntry) {
@@ -126,10 +123,6 @@ impl EventSource for LogTail {
 
     fn get_latest_time(&self) -> Nanos {
         self.latest_time
-    }
-
-    fn list_unreachable_nodes(&self) -> Vec<NodeId> {
-        Vec::new()
     }
 }
 

@@ -89,6 +89,7 @@ impl Host {
             acceptance: None,
             wait_cause: Some("the start".into()),
             stop_cause: None,
+            suspension: None,
             ..HostState::read(&layout, index)?
         };
         let cluster = bundle.as_ref().map(|bundle| &bundle.cluster);

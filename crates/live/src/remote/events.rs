@@ -23,8 +23,6 @@ const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_BUFFERED_ENTRY_COUNT: usize = 4_000_000;
 /// A host's entries up to this far beyond the check are gathered even then, because the check needs them.
 const MIN_BUFFERED_DURATION: Nanos = 3 * SECOND;
-/// A retrieval that fails this soon after a host did not answer may have met an outage that no schedule shows.
-const OUTAGE_AFTERMATH: Duration = Duration::from_secs(30);
 
 /// The entries of one host that the checker does not have yet.
 struct HostBuffer {
@@ -183,13 +181,5 @@ impl EventSource for RemoteEvents {
 
     fn get_latest_time(&self) -> Nanos {
         self.latest_time
-    }
-
-    fn list_unreachable_nodes(&self) -> Vec<NodeId> {
-        let has_failed = |(failed_at, _): &(Instant, _)| failed_at.elapsed() < OUTAGE_AFTERMATH;
-        // The protocol clock waits for such a host, so its outage excuses nothing there.
-        let hosts = self.buffers.iter().enumerate().filter(|_| self.fleet.get_plan().clock_table.is_none());
-        let hosts = hosts.filter(|&(index, _)| self.fleet.get_contact(index).failure.as_ref().is_some_and(has_failed));
-        hosts.flat_map(|(_, buffer)| buffer.lock().queues.keys().copied().collect::<Vec<_>>()).collect()
     }
 }

@@ -79,6 +79,8 @@ pub struct Agent {
     cpu_measurement: Option<CpuMeasurement>,
     started_at: Instant,
     reported_at: Instant,
+    /// The time of the previous iteration of the event loop.
+    active_at: Option<Nanos>,
     is_report_due: bool,
     stop_requested_at: Option<Instant>,
 }
@@ -115,6 +117,7 @@ impl Agent {
             cpu_measurement: None,
             started_at: Instant::now(),
             reported_at: Instant::now(),
+            active_at: None,
             is_report_due: true,
             stop_requested_at: None,
         };
@@ -176,6 +179,7 @@ impl Agent {
                 epoch.into_iter().for_each(|epoch| clock.switch.begin_epoch(epoch));
                 self.watch_nodes(clock);
             }
+            self.detect_suspension();
             self.send_report()?;
 
             let time_to_action = self.timeline.get_next_time().zip(self.plan.get_time()).map(|(at, now)| at - now);

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use slotsim_clock::get_monotonic_time;
+use slotsim_types::{Nanos, SECOND};
 
 use super::Agent;
 use crate::host::node::HostedNode;
@@ -11,6 +12,7 @@ use crate::host::reporter::Report;
 use crate::resources::CpuTime;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_SUSPENSION_DURATION: Nanos = SECOND;
 
 impl Agent {
     /// Adds the CPU time since the previous call to the totals. The first slot of an attempt counts as start-up.
@@ -44,6 +46,15 @@ impl Agent {
                 .extend([("rounds", figures.round_count), ("received_bytes", mesh.get_traffic().received_byte_count)]);
         }
         counters
+    }
+
+    pub(super) fn detect_suspension(&mut self) {
+        let now = self.get_running_time().filter(|_| self.context.clock.is_none());
+        if let Some((start, end)) = std::mem::replace(&mut self.active_at, now).zip(now)
+            && end - start > MIN_SUSPENSION_DURATION
+        {
+            (self.state.suspension, self.is_report_due) = (Some((start, end)), true);
+        }
     }
 
     pub(super) fn send_report(&mut self) -> Result<()> {
