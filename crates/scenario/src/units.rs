@@ -288,6 +288,11 @@ impl FromStr for SlotTime {
             }
             return Ok(SlotTime::Ratio { time, slot });
         }
+        if let Some(magnitude) = text.strip_prefix('-').filter(|magnitude| magnitude.ends_with('%')) {
+            // A `Share` is not negative, so a clock offset of `-30%` is the ratio `-300ms/1s`.
+            let slot = Duration(BILLION as Nanos);
+            return Ok(SlotTime::Ratio { time: Duration(-magnitude.parse::<Share>()?.multiply(slot.0)), slot });
+        }
         if text.ends_with('%') { text.parse().map(SlotTime::Share) } else { text.parse().map(SlotTime::Duration) }
     }
 }

@@ -189,6 +189,9 @@ pub const METRICS: &[Metric] = &[
         Some(run.promises.iter().map(|(_, promise)| promise.violation_count as f64).sum())
     }),
     define_metric("lost_payload_count", "Lost payloads", "count", |run| Some(run.lost_payload_count as f64)),
+    define_metric("missed_attack_count", "Attacks that missed their target", "count", |run| {
+        Some(run.attacks.values().map(|result| result.missed_slots.slot_count).sum::<u64>() as f64)
+    }),
     define_set_rate("stalled_percent", "Finality stalled", |run| &run.finality_stalls),
     define_metric("longest_noop_run", "Longest no-op run", "blocks", |run| {
         Some(run.slots.noop_run_lengths.last().map_or(0, |entry| entry.length) as f64)

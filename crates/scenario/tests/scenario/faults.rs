@@ -218,3 +218,9 @@ fn invalid_commands_are_rejected_with_their_cause() {
     }
     assert!(FaultChange::parse_add("crsh", &[]).unwrap_err().to_string().contains("did you mean `crash`"));
 }
+
+#[test]
+fn clock_offset_takes_a_negative_share_of_the_slot() {
+    let schedule = parse_faults("{ kind = 'clock-offset', validators = 2, slots = 3, amount = '-30%' }");
+    assert_eq!(schedule.get_local_faults(NodeId(2), 3000 * MILLISECOND).clock_offset, -300 * MILLISECOND);
+}
