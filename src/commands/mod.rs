@@ -42,6 +42,7 @@ pub enum Command {
 impl Command {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
         if !matches!(self, Self::Node(_)) {
+            slotsim_live::limit_allocator_arenas();
             slotsim_live::install_job_control().context("cannot install signal handlers")?;
         }
         match self {

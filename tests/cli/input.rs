@@ -1,9 +1,14 @@
 //! Invalid input and failed preflights exit with status 2 and start nothing.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use crate::cluster::{Workspace, assert_output, get_text};
+
+fn execute_with_limit(workspace: &Workspace, limit: &str, arguments: &str) -> Output {
+    let script = format!("ulimit {limit} && exec '{}' {arguments}", env!("CARGO_BIN_EXE_slotsim"));
+    Command::new("sh").args(["-c", &script]).current_dir(workspace.get_path("")).output().unwrap()
+}
 
 #[test]
 fn refuses_invalid_input() {
@@ -43,8 +48,19 @@ fn preflight_names_each_unmet_limit_and_the_value_needed() {
     assert_output(&output, 2, "disk: needs ");
     assert!(!get_text(&output).contains("cores: needs "));
 
-    let script = format!("ulimit -n 100 && exec '{}' run small.toml --output out", env!("CARGO_BIN_EXE_slotsim"));
-    let output = Command::new("sh").args(["-c", &script]).current_dir(workspace.get_path("")).output().unwrap();
+    let output = execute_with_limit(&workspace, "-n 100", "run small.toml --output out");
     assert_output(&output, 2, "open files per process: needs 265, has 100");
     assert!(!workspace.get_path("out").exists());
+}
+
+#[test]
+fn run_fits_the_address_space_that_the_preflight_names() {
+    let (workspace, arguments) = (Workspace::new(5, ""), "run small.toml --output out --clock fast");
+    let output = execute_with_limit(&workspace, "-v 200000", arguments);
+    assert_output(&output, 2, "has 204.8 MB; raise `ulimit -v`");
+    let text = get_text(&output);
+    let needed = text.split_once("address space per process: needs ").unwrap().1.split_once(',').unwrap().0;
+    // The message rounds to a tenth of its unit.
+    let limit_kib = needed.parse::<bytesize::ByteSize>().unwrap().as_u64() * 105 / 100 / 1024;
+    workspace.assert_promises_hold(&execute_with_limit(&workspace, &format!("-v {limit_kib}"), arguments));
 }

@@ -58,6 +58,7 @@ pub use crate::layout::lock_directory;
 use crate::layout::{Durability, Layout, iter_nodes, write_json};
 use crate::plan::Plan;
 use crate::preflight::Preflight;
+pub use crate::preflight::limit_allocator_arenas;
 pub use crate::recheck::check;
 use crate::remote::{Bundle, ClusterSettings, Fleet, Launcher, assign_addresses};
 pub use crate::resume::{DeploymentChanges, resume};

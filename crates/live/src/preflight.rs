@@ -1,5 +1,9 @@
 //! Estimates what a run needs from a host, and refuses one that cannot fit.
 
+mod advice;
+mod memory;
+mod usage;
+
 use std::fmt;
 use std::path::{Path, PathBuf};
 
@@ -13,41 +17,20 @@ use procfs::sys::{fs as kernel_files, kernel};
 use procfs::{Current, LoadAverage};
 use serde::Serialize;
 use slotsim_clock::ClockMode;
-use slotsim_node::BUFFERED_PAYLOAD_COUNT;
-use slotsim_scenario::{Scenario, remove_workload_tables};
-use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
+use slotsim_scenario::Scenario;
+use slotsim_types::{NodeId, Slot};
 use sysinfo::System;
 
+use self::advice::list_fitting_options;
+use self::memory::get_address_space_limit;
+pub use self::memory::limit_allocator_arenas;
+use self::usage::HostWorkload;
 use crate::cgroup::{Allowance, CgroupAllowances};
-use crate::setup::create_unkeyed_config;
 
 pub const FILE_NAME: &str = "preflight.json";
 
-// Unit costs, measured as described in journal/supervisor.md.
-const NODE_CPU_SECONDS_PER_SLOT: f64 = 0.006;
-const GOSSIP_CPU_SECONDS_PER_BYTE: f64 = 1.7e-9;
-const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
-/// `whole` gossip delivers about this many copies of a payload to each node.
-const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
-const VALIDATOR_MEMORY_BYTES: f64 = 6e6;
-/// What a validator adds for verifying and coding a snapshot (journal/retention.md).
-const SNAPSHOT_MEMORY_BYTES: f64 = 8e6;
-const BUILDER_MEMORY_BYTES: f64 = 60e6;
-/// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
-const MEMORY_BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
-const SUPERVISOR_MEMORY_BYTES: f64 = 200e6;
-const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
-/// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
-const THREADS_PER_NODE: f64 = 3.05;
-const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
-/// The threads of the coordinator and the host agent, besides a pool of one thread a core in each.
-const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
-const DESCRIPTORS_PER_NODE: f64 = 100.0;
-/// Descriptors that a process needs besides one for each node, which the host agent and a builder may hold.
-const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;
 /// The share of the cores that nodes keep busy while the protocol clock waits for them (journal/protocol-clock.md).
 const PROTOCOL_CLOCK_UTILIZATION: f64 = 0.6;
-const SAMPLED_SLOT_COUNT: u64 = 2000;
 /// A message shows up to this many decimals to distinguish what is needed from what is available.
 const MAX_DECIMAL_COUNT: usize = 12;
 
@@ -60,6 +43,8 @@ pub enum Limit {
     DescriptorsPerProcess,
     Descriptors,
     Threads,
+    /// Of the largest process.
+    AddressSpaceBytes,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -70,21 +55,33 @@ pub struct Requirement {
     /// The file of the cgroup limit that determines `available`, if one does.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cgroup_path: Option<PathBuf>,
+    /// Command-line options, each of which alone would meet this requirement.
+    #[serde(skip)]
+    pub fitting_options: Vec<String>,
+}
+
+impl Requirement {
+    fn is_met(&self) -> bool {
+        self.needed <= self.available
+    }
 }
 
 impl fmt::Display for Requirement {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let format_value = |value: f64, precision: usize| match self.limit {
             Limit::Cores => format!("{value:.precision$}"),
-            Limit::MemoryBytes | Limit::DiskBytes => format!("{:.precision$}", ByteSize(value as u64).display().si()),
+            Limit::MemoryBytes | Limit::DiskBytes | Limit::AddressSpaceBytes => {
+                format!("{:.precision$}", ByteSize(value as u64).display().si())
+            }
             _ => format!("{value:.0}"),
         };
         let (name, remedy) = match self.limit {
             Limit::Cores => {
                 ("cores", "use --clock paced, lengthen timing.slot, lower validators.count or pass --allow-overload")
             }
-            Limit::MemoryBytes => ("memory", "lower validators.count or payload.max_size"),
-            Limit::DiskBytes => ("disk", "lower --slots, set protocol.custody_retention_slots or change --output"),
+            Limit::MemoryBytes => ("memory", "spread the nodes over more machines with --hosts"),
+            Limit::AddressSpaceBytes => ("address space per process", "raise `ulimit -v`"),
+            Limit::DiskBytes => ("disk", "use a directory with more free space"),
             Limit::DescriptorsPerProcess => ("open files per process", "raise the hard limit, `ulimit -Hn`"),
             Limit::Descriptors => ("open files", "raise the sysctl fs.file-max"),
             Limit::Threads => ("threads", "raise `ulimit -Hu`, kernel.pid_max or kernel.threads-max"),
@@ -96,10 +93,13 @@ impl fmt::Display for Requirement {
         });
         let [needed, available] = format_values(precision.unwrap_or(1));
         write!(formatter, "{name}: needs {needed}, has {available}")?;
+        let options: String = self.fitting_options.iter().map(|option| format!("pass `{option}`, or ")).collect();
         match (&self.cgroup_path, self.limit) {
-            (None, _) => write!(formatter, "; {remedy}"),
+            (None, _) => write!(formatter, "; {options}{remedy}"),
             (Some(path), Limit::Threads) => write!(formatter, " under the cgroup limit {}; raise it", path.display()),
-            (Some(path), _) => write!(formatter, " under the cgroup limit {}; raise it, or {remedy}", path.display()),
+            (Some(path), _) => {
+                write!(formatter, " under the cgroup limit {}; raise it, or {options}{remedy}", path.display())
+            }
         }
     }
 }
@@ -123,67 +123,45 @@ impl Preflight {
         directory: &Path,
     ) -> Result<Preflight> {
         raise_soft_limits()?;
-        let config = create_unkeyed_config(scenario);
-        let slot_count = (scenario.get_final_slot() - first_slot.0).0;
-        let (payload_bytes, proving_seconds) = sample_workload(scenario, &config);
-        let node_count = nodes.len() as f64;
-        let builder_count = nodes.iter().filter(|&&node| config.is_builder(node)).count() as f64;
-        let validator_count = node_count - builder_count;
-
-        let copy_count = if config.gossip.mode == GossipMode::Whole { WHOLE_GOSSIP_COPY_COUNT } else { 1.0 };
-        let receiver_count = if config.availability == Availability::Full { node_count } else { builder_count };
-        let cpu_seconds_per_slot = node_count * NODE_CPU_SECONDS_PER_SLOT
-            + receiver_count * payload_bytes * copy_count * GOSSIP_CPU_SECONDS_PER_BYTE
-            + builder_count * payload_bytes * BUILDER_CPU_SECONDS_PER_BYTE
-            + builder_count.min(1.0) * proving_seconds;
-        let cores = cpu_seconds_per_slot * SECOND as f64 / config.timing.slot_duration as f64;
-        let scenario_text = scenario.to_toml();
-        let parsed_bytes = validator_count * remove_workload_tables(&scenario_text).len() as f64
-            + builder_count * scenario_text.len() as f64;
-        let memory_bytes = SUPERVISOR_MEMORY_BYTES
-            + validator_count * VALIDATOR_MEMORY_BYTES
-            + validator_count * if slot_count < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_MEMORY_BYTES }
-            + builder_count * BUILDER_MEMORY_BYTES
-            + parsed_bytes * MEMORY_BYTES_PER_SCENARIO_BYTE
-            + receiver_count * BUFFERED_PAYLOAD_COUNT as f64 * f64::from(config.max_payload_bytes);
-        let estimate_store =
-            |&node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32);
-        let disk_bytes = nodes.iter().map(estimate_store).sum::<u64>() as f64
-            + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT;
-
-        let pool_thread_count = std::thread::available_parallelism()?.get() as f64;
-        let threads_per_node = if clock == ClockMode::Wall { WALL_CLOCK_THREADS_PER_NODE } else { THREADS_PER_NODE };
-        let thread_count = node_count * threads_per_node + SUPERVISOR_THREAD_COUNT + 2.0 * pool_thread_count;
-
-        let requirements = [
-            (Limit::Cores, cores, get_allowed_core_count()?),
-            (Limit::MemoryBytes, memory_bytes, get_available_memory_bytes()),
-            (Limit::DiskBytes, disk_bytes, get_available_disk_bytes(directory)?),
-            (
-                Limit::DescriptorsPerProcess,
-                config.get_node_count() as f64 + SPARE_DESCRIPTOR_COUNT,
-                getrlimit(Resource::RLIMIT_NOFILE)?.0,
-            ),
-            (Limit::Descriptors, node_count * DESCRIPTORS_PER_NODE, kernel_files::file_max()? as u64),
-            (Limit::Threads, thread_count, get_available_thread_count()?),
+        let workload = HostWorkload::new(scenario, nodes, clock, first_slot)?;
+        let limits = [
+            (Limit::Cores, get_allowed_core_count()?),
+            (Limit::MemoryBytes, get_available_memory_bytes()),
+            (Limit::DiskBytes, get_available_disk_bytes(directory)?),
+            (Limit::DescriptorsPerProcess, getrlimit(Resource::RLIMIT_NOFILE)?.0),
+            (Limit::Descriptors, kernel_files::file_max()? as u64),
+            (Limit::Threads, get_available_thread_count()?),
         ];
+        let address_space_limit = get_address_space_limit().map(|bytes| (Limit::AddressSpaceBytes, bytes));
+        let estimate = workload.estimate_usage(scenario);
         let cgroups = CgroupAllowances::read_own();
-        let create_requirement = |(limit, needed, available)| {
+        let create_requirement = |(limit, available): (Limit, u64)| {
             let allowance = match limit {
                 Limit::Cores => cgroups.cores.clone(),
                 Limit::MemoryBytes => cgroups.memory_bytes.clone(),
                 Limit::Threads => cgroups.threads.clone(),
                 _ => None,
             };
-            match allowance.filter(|allowance| allowance.available < available as f64) {
-                Some(Allowance { available, path }) => {
-                    Requirement { limit, needed, available, cgroup_path: Some(path) }
-                }
-                None => Requirement { limit, needed, available: available as f64, cgroup_path: None },
+            let (available, cgroup_path) = match allowance.filter(|allowance| allowance.available < available as f64) {
+                Some(Allowance { available, path }) => (available, Some(path)),
+                None => (available as f64, None),
+            };
+            Requirement {
+                limit,
+                needed: estimate.get_amount(limit),
+                available,
+                cgroup_path,
+                fitting_options: Vec::new(),
             }
         };
-        let proving_ratio = proving_seconds * SECOND as f64 / config.timing.slot_duration as f64;
-        Ok(Preflight { requirements: requirements.map(create_requirement).into(), proving_ratio })
+        let mut requirements: Vec<_> = limits.into_iter().chain(address_space_limit).map(create_requirement).collect();
+        // The scenario of a run that has started cannot change.
+        if first_slot == Slot::GENESIS {
+            for index in 0..requirements.len() {
+                requirements[index].fitting_options = list_fitting_options(scenario, &workload, &requirements, index);
+            }
+        }
+        Ok(Preflight { requirements, proving_ratio: estimate.proving_ratio })
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
@@ -200,7 +178,7 @@ impl Preflight {
     /// Fails with every requirement that the host does not meet.
     pub fn check_requirements(&self, is_overload_allowed: bool) -> Result<()> {
         let unmet: String = (self.requirements.iter())
-            .filter(|requirement| requirement.needed > requirement.available)
+            .filter(|requirement| !requirement.is_met())
             .filter(|requirement| !(is_overload_allowed && requirement.limit == Limit::Cores))
             .map(|requirement| format!("\n  {requirement}"))
             .collect();
@@ -216,19 +194,6 @@ pub fn raise_soft_limits() -> Result<()> {
         setrlimit(resource, hard_limit, hard_limit).with_context(|| format!("cannot raise {resource:?}"))?;
     }
     Ok(())
-}
-
-/// Returns the mean payload size in bytes and the mean proving time in seconds, over slots spread across the run.
-fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
-    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
-    let (builder, slot_count) = (config.get_builder_id(0), scenario.get_slot_count());
-    let slots = (1..=slot_count).step_by(slot_count.div_ceil(SAMPLED_SLOT_COUNT) as usize);
-    let plans: Vec<_> = slots.map(|slot| workload.get_bid_plan(Slot(slot), builder)).collect();
-    let payload_bytes: f64 = plans.iter().map(|plan| f64::from(plan.payload_bytes)).sum();
-    // The next block cancels an unfinished proof.
-    let get_proving_time = |cost| workload.get_proving_time(builder, cost).min(config.timing.slot_duration) as f64;
-    let proving_time: f64 = plans.iter().map(|plan| get_proving_time(plan.proving_cost)).sum();
-    (payload_bytes / plans.len() as f64, proving_time / SECOND as f64 / plans.len() as f64)
 }
 
 fn get_allowed_core_count() -> Result<u64> {
@@ -267,7 +232,8 @@ mod tests {
             (Limit::MemoryBytes, 2.003e9, 2e9, "memory: needs 2.003 GB, has 2.000 GB;"),
             (Limit::Threads, 101.0, 100.0, "threads: needs 101, has 100;"),
         ] {
-            let message = Requirement { limit, needed, available, cgroup_path: None }.to_string();
+            let message =
+                Requirement { limit, needed, available, cgroup_path: None, fitting_options: Vec::new() }.to_string();
             assert!(message.starts_with(expected), "{message}");
         }
     }

@@ -1,0 +1,171 @@
+//! Estimates memory and address space. `journal/preflight.md` has the measurements behind the constants.
+
+use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
+use slotsim_node::BUFFERED_PAYLOAD_COUNT;
+use slotsim_scenario::{FaultKind, Scenario, remove_workload_tables};
+use slotsim_types::{Availability, Config, GossipMode, GossipsubLibrary};
+
+use crate::layout::iter_nodes;
+
+const VALIDATOR_BASE_BYTES: f64 = 4e6;
+const BUILDER_BASE_BYTES: f64 = 30e6;
+/// Of the coordinator and the host agent together.
+const SUPERVISOR_BASE_BYTES: f64 = 180e6;
+// The working memory of each role, beyond its gossip buffers, as a multiple of the maximum payload size.
+const VALIDATOR_PAYLOAD_COUNT: f64 = 1.0;
+const SAMPLING_VALIDATOR_PAYLOAD_COUNT: f64 = 1.5;
+const BUILDER_PAYLOAD_COUNT: f64 = 12.0;
+const SUPERVISOR_PAYLOAD_COUNT: f64 = 10.0;
+/// What a validator adds when it rebuilds the payloads that it missed in a network fault.
+const REBUILT_PAYLOAD_COUNT: f64 = 1.5;
+/// What a validator adds for verifying and coding a snapshot (journal/retention.md).
+const SNAPSHOT_BYTES: f64 = 8e6;
+/// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
+const BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
+/// The memory of the largest node divided by the mean of its role.
+const MAX_TO_MEAN_RATIO: f64 = 2.5;
+/// The mappings of the executable and its libraries.
+const PROGRAM_BYTES: f64 = 64e6;
+const THREAD_STACK_BYTES: f64 = 2.2e6;
+/// The address space that glibc reserves for each arena after the first.
+const ARENA_BYTES: f64 = (64 << 20) as f64;
+const MAX_ARENA_SHARE: f64 = 0.125;
+
+/// The mean peak memory of a process of each role.
+pub struct MemoryEstimate {
+    validator_bytes: f64,
+    builder_bytes: f64,
+    supervisor_bytes: f64,
+}
+
+impl MemoryEstimate {
+    pub fn new(scenario: &Scenario, config: &Config) -> MemoryEstimate {
+        let payload_bytes = f64::from(config.max_payload_bytes);
+        let gossip_bytes = BUFFERED_PAYLOAD_COUNT as f64 * payload_bytes
+            + match config.gossip.mode {
+                GossipMode::Segmented => 0.0,
+                GossipMode::Announced => payload_bytes,
+                GossipMode::Whole => estimate_in_flight_bytes(scenario, config),
+            };
+        let validator_payload_bytes = match config.availability {
+            Availability::Full => gossip_bytes + VALIDATOR_PAYLOAD_COUNT * payload_bytes,
+            _ => SAMPLING_VALIDATOR_PAYLOAD_COUNT * payload_bytes,
+        };
+        let has_network_faults = (scenario.get_settings().faults.iter())
+            .any(|fault| matches!(fault.kind, FaultKind::Partition | FaultKind::Delay | FaultKind::Loss));
+        let scenario_text = scenario.to_toml();
+        MemoryEstimate {
+            validator_bytes: VALIDATOR_BASE_BYTES
+                + validator_payload_bytes
+                + if has_network_faults { REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 }
+                + config.custody_retention_slots.map_or(0.0, |_| SNAPSHOT_BYTES)
+                + remove_workload_tables(&scenario_text).len() as f64 * BYTES_PER_SCENARIO_BYTE,
+            builder_bytes: BUILDER_BASE_BYTES
+                + gossip_bytes
+                + BUILDER_PAYLOAD_COUNT * payload_bytes
+                + scenario_text.len() as f64 * BYTES_PER_SCENARIO_BYTE,
+            supervisor_bytes: SUPERVISOR_BASE_BYTES + SUPERVISOR_PAYLOAD_COUNT * payload_bytes,
+        }
+    }
+
+    pub fn get_total_bytes(&self, validator_count: f64, builder_count: f64) -> f64 {
+        self.supervisor_bytes + validator_count * self.validator_bytes + builder_count * self.builder_bytes
+    }
+
+    /// Returns the address space of the largest process, which has up to `thread_count` threads.
+    pub fn get_address_space_bytes(&self, thread_count: f64) -> f64 {
+        let heap_bytes = self.supervisor_bytes.max(MAX_TO_MEAN_RATIO * self.validator_bytes.max(self.builder_bytes));
+        (PROGRAM_BYTES + thread_count * THREAD_STACK_BYTES + heap_bytes) / (1.0 - MAX_ARENA_SHARE)
+    }
+}
+
+/// Returns the mean bytes that a node holds for `whole` gossip's messages that have not reached their modelled arrival.
+///
+/// The host delivers a message at once, so the recipients hold the contents of every modelled uplink queue.
+fn estimate_in_flight_bytes(scenario: &Scenario, config: &Config) -> f64 {
+    let recipient_count = match config.gossip.library {
+        GossipsubLibrary::Rust => config.gossip.mesh_degree,
+        // Every peer may request the message from each node that announces it.
+        GossipsubLibrary::Go => config.gossip.peer_count,
+    };
+    let node_count = config.get_node_count() as f64;
+    let recipient_count = f64::from(recipient_count).min(node_count - 1.0);
+    let message_bytes = config.max_payload_bytes as usize + config.proof_wire_bytes as usize;
+    let max_queue_delay = scenario.get_settings().network.max_queue_delay.to_duration(config.timing.slot_duration).0;
+    let count_queued_messages = |sender| {
+        let upload_time = scenario.get_topology().get_upload_time(sender, message_bytes).max(1);
+        recipient_count.min(1.0 + max_queue_delay as f64 / upload_time as f64)
+    };
+    iter_nodes(config).map(count_queued_messages).sum::<f64>() * message_bytes as f64 / node_count
+}
+
+/// Returns the limit of `ulimit -v` in bytes, if there is one.
+pub fn get_address_space_limit() -> Option<u64> {
+    getrlimit(Resource::RLIMIT_AS).ok().map(|(soft_limit, _)| soft_limit).filter(|&limit| limit != RLIM_INFINITY)
+}
+
+/// Keeps the allocator's arenas, one a thread by default, within a share of `ulimit -v`. Call it before any thread starts.
+pub fn limit_allocator_arenas() {
+    #[cfg(target_env = "gnu")]
+    if let Some(limit) = get_address_space_limit() {
+        let arena_count = 1.0 + limit as f64 * MAX_ARENA_SHARE / ARENA_BYTES;
+        // SAFETY: `mallopt` takes no pointer and is thread-safe.
+        unsafe { nix::libc::mallopt(nix::libc::M_ARENA_MAX, arena_count as i32) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_core::voting::list_rule_names;
+    use slotsim_scenario::Overrides;
+
+    use super::*;
+    use crate::setup::create_unkeyed_config;
+
+    /// The scenario, validators, builders, megabytes of payload, other settings, and the measured peak in gigabytes.
+    type MeasuredRun = (&'static str, u32, u32, Option<u32>, &'static str, f64);
+
+    const MEASURED_RUNS: &[MeasuredRun] = &[
+        ("gossip-overload", 200, 40, None, "", 35.9),
+        ("gossip-overload", 30, 4, None, "", 3.66),
+        ("gossip-overload", 50, 40, None, "", 18.01),
+        ("max-payload", 1000, 40, None, "", 8.91),
+        ("max-payload", 200, 4, None, "network.gossip=whole", 3.91),
+        ("max-payload", 30, 4, None, "network.gossip=whole network.mesh.library=go-libp2p", 1.15),
+        ("max-payload", 30, 4, Some(16), "network.gossip=whole network.mesh.library=go-libp2p", 8.44),
+        ("max-payload", 30, 4, Some(16), "network.gossip=whole", 6.35),
+        ("max-payload", 30, 4, Some(6), "network.gossip=whole network.mesh.library=go-libp2p", 3.31),
+        ("max-payload", 30, 4, Some(6), "network.gossip=whole network.profile=lan", 2.14),
+        ("max-payload", 30, 4, Some(6), "network.gossip=whole", 2.28),
+        ("max-payload", 50, 4, None, "network.gossip=announced", 0.87),
+        ("max-payload", 50, 4, None, "network.gossip=segmented", 0.73),
+        ("max-payload", 50, 4, Some(16), "network.gossip=announced", 4.95),
+        ("max-payload", 50, 4, Some(16), "network.gossip=segmented", 3.99),
+        ("max-payload", 50, 4, Some(6), "protocol.availability=sampling", 1.01),
+        ("max-payload", 50, 40, None, "network.gossip=whole", 2.89),
+        ("noop-run", 50, 8, None, "", 0.89),
+        ("partition", 50, 8, None, "", 1.16),
+        ("prover-killer", 50, 8, None, "", 0.86),
+        ("quickstart", 7, 4, None, "", 0.13),
+        ("real-time-prover", 50, 8, None, "", 0.87),
+        ("standard", 50, 8, None, "", 0.83),
+        ("third-down", 50, 8, None, "", 0.95),
+    ];
+
+    #[test]
+    fn estimate_is_between_the_measured_peak_and_twice_that_or_1_gb() {
+        for run @ &(name, validator_count, builder_count, payload_megabytes, settings, peak_gigabytes) in MEASURED_RUNS
+        {
+            let payload = payload_megabytes.map(|size| format!("payload.size={size}MB payload.max_size={size}MB"));
+            let counts = format!("validators.count={validator_count} builders.count={builder_count}");
+            let settings = [&counts, &payload.unwrap_or_default(), settings].join(" ");
+            let assignments = settings.split_whitespace().map(String::from).collect();
+            let scenario =
+                Scenario::load(name, &Overrides { assignments, ..Default::default() }, &list_rule_names()).unwrap();
+            let estimate = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario));
+            let bytes = estimate.get_total_bytes(validator_count.into(), builder_count.into());
+            let expected_bytes = peak_gigabytes * 1e9..f64::max(2.0 * peak_gigabytes, 1.0) * 1e9;
+            assert!(expected_bytes.contains(&bytes), "{run:?}: {bytes}");
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Estimates the resources that a host's nodes use.
+
+use std::io;
+
+use slotsim_clock::ClockMode;
+use slotsim_scenario::Scenario;
+use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
+
+use super::Limit;
+use super::memory::MemoryEstimate;
+use crate::setup::create_unkeyed_config;
+
+// Unit costs, measured as described in journal/supervisor.md.
+const NODE_CPU_SECONDS_PER_SLOT: f64 = 0.006;
+const GOSSIP_CPU_SECONDS_PER_BYTE: f64 = 1.7e-9;
+const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
+/// `whole` gossip delivers about this many copies of a payload to each node.
+const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
+const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
+/// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
+const THREADS_PER_NODE: f64 = 3.05;
+const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
+/// The threads of the coordinator and the host agent, besides a pool of one thread a core in each.
+const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
+const DESCRIPTORS_PER_NODE: f64 = 100.0;
+/// Descriptors that a process needs besides one for each node, which the host agent and a builder may hold.
+const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;
+const SAMPLED_SLOT_COUNT: u64 = 2000;
+
+/// The part of a run that one host executes. It applies to variants of the scenario too.
+pub struct HostWorkload {
+    /// The host's validators divided by all validators.
+    validator_share: f64,
+    builder_count: f64,
+    clock: ClockMode,
+    first_slot: Slot,
+    pool_thread_count: f64,
+}
+
+pub struct UsageEstimate {
+    cores: f64,
+    memory_bytes: f64,
+    address_space_bytes: f64,
+    disk_bytes: f64,
+    descriptors_per_process: f64,
+    descriptor_count: f64,
+    thread_count: f64,
+    /// The mean proving time divided by the slot length.
+    pub proving_ratio: f64,
+}
+
+impl UsageEstimate {
+    pub fn get_amount(&self, limit: Limit) -> f64 {
+        match limit {
+            Limit::Cores => self.cores,
+            Limit::MemoryBytes => self.memory_bytes,
+            Limit::AddressSpaceBytes => self.address_space_bytes,
+            Limit::DiskBytes => self.disk_bytes,
+            Limit::DescriptorsPerProcess => self.descriptors_per_process,
+            Limit::Descriptors => self.descriptor_count,
+            Limit::Threads => self.thread_count,
+        }
+    }
+}
+
+impl HostWorkload {
+    pub fn new(scenario: &Scenario, nodes: &[NodeId], clock: ClockMode, first_slot: Slot) -> io::Result<HostWorkload> {
+        let config = create_unkeyed_config(scenario);
+        let builder_count = nodes.iter().filter(|&&node| config.is_builder(node)).count() as f64;
+        let validator_share = (nodes.len() as f64 - builder_count) / f64::from(config.validator_count);
+        let pool_thread_count = std::thread::available_parallelism()?.get() as f64;
+        Ok(HostWorkload { validator_share, builder_count, clock, first_slot, pool_thread_count })
+    }
+
+    pub fn estimate_usage(&self, scenario: &Scenario) -> UsageEstimate {
+        let &HostWorkload { validator_share, builder_count, clock, first_slot, pool_thread_count } = self;
+        let config = create_unkeyed_config(scenario);
+        let slot_count = (scenario.get_final_slot() - first_slot.0).0;
+        let (payload_bytes, proving_seconds) = sample_workload(scenario, &config);
+        let validator_count = (validator_share * f64::from(config.validator_count)).round();
+        let node_count = validator_count + builder_count;
+
+        let copy_count = if config.gossip.mode == GossipMode::Whole { WHOLE_GOSSIP_COPY_COUNT } else { 1.0 };
+        let receiver_count = if config.availability == Availability::Full { node_count } else { builder_count };
+        let cpu_seconds_per_slot = node_count * NODE_CPU_SECONDS_PER_SLOT
+            + receiver_count * payload_bytes * copy_count * GOSSIP_CPU_SECONDS_PER_BYTE
+            + builder_count * payload_bytes * BUILDER_CPU_SECONDS_PER_BYTE
+            + builder_count.min(1.0) * proving_seconds;
+        let cores = cpu_seconds_per_slot * SECOND as f64 / config.timing.slot_duration as f64;
+
+        let estimate_store =
+            |node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32) as f64;
+        let threads_per_node = if clock == ClockMode::Wall { WALL_CLOCK_THREADS_PER_NODE } else { THREADS_PER_NODE };
+        let memory = MemoryEstimate::new(scenario, &config);
+        UsageEstimate {
+            cores,
+            memory_bytes: memory.get_total_bytes(validator_count, builder_count),
+            address_space_bytes: memory.get_address_space_bytes(SUPERVISOR_THREAD_COUNT + pool_thread_count),
+            disk_bytes: validator_count * estimate_store(NodeId(0))
+                + builder_count * estimate_store(config.get_builder_id(0))
+                + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT,
+            descriptors_per_process: config.get_node_count() as f64 + SPARE_DESCRIPTOR_COUNT,
+            descriptor_count: node_count * DESCRIPTORS_PER_NODE,
+            thread_count: node_count * threads_per_node + SUPERVISOR_THREAD_COUNT + 2.0 * pool_thread_count,
+            proving_ratio: proving_seconds * SECOND as f64 / config.timing.slot_duration as f64,
+        }
+    }
+}
+
+/// Returns the mean payload size in bytes and the mean proving time in seconds, over slots spread across the run.
+fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
+    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+    let (builder, slot_count) = (config.get_builder_id(0), scenario.get_slot_count());
+    let slots = (1..=slot_count).step_by(slot_count.div_ceil(SAMPLED_SLOT_COUNT) as usize);
+    let plans: Vec<_> = slots.map(|slot| workload.get_bid_plan(Slot(slot), builder)).collect();
+    let payload_bytes: f64 = plans.iter().map(|plan| f64::from(plan.payload_bytes)).sum();
+    // The next block cancels an unfinished proof.
+    let get_proving_time = |cost| workload.get_proving_time(builder, cost).min(config.timing.slot_duration) as f64;
+    let proving_time: f64 = plans.iter().map(|plan| get_proving_time(plan.proving_cost)).sum();
+    (payload_bytes / plans.len() as f64, proving_time / SECOND as f64 / plans.len() as f64)
+}
