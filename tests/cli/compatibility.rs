@@ -1,13 +1,16 @@
 //! The scenarios and the directories that earlier versions wrote still open. `tests/fixtures/create.sh` made them.
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use slotsim_history::{CheckOptions, check_history, read_history};
+use slotsim_node::PortReservation;
 use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, compute_percentiles, read_save_times};
 
 use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
+use crate::hosts::write_launcher;
 
 const VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
@@ -125,6 +128,21 @@ fn interrupted_run_with_retention_continues_from_its_snapshot() {
     assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.outcome == earlier_row.outcome));
     assert!(rows[40..].iter().any(|row| row.outcome == RowOutcome::Proven));
     workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+}
+
+#[test]
+fn interrupted_run_on_two_hosts_continues_at_other_addresses() {
+    let workspace = extract_run("0.3.0", "hosts-interrupted");
+    let earlier_rows = check_interrupted_run(&workspace, "out");
+    let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), 5).unwrap();
+    let options = format!("--hosts 127.0.0.3,127.0.0.4 --first-port {}", ports.get_addresses()[0].peer.port());
+    write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+    let rows = workspace.assert_promises_hold(&workspace.execute(&format!("resume out {options} --launcher ./launch")));
+    assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.block_id == earlier_row.block_id));
+    assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
+    let output = workspace.execute("check out");
+    workspace.assert_promises_hold(&output);
+    assert!(get_text(&output).contains("payloads read again"));
 }
 
 #[test]
