@@ -137,11 +137,12 @@ fn interrupted_run_on_two_hosts_continues_at_other_addresses() {
     let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), 5).unwrap();
     let options = format!("--hosts 127.0.0.3,127.0.0.4 --first-port {}", ports.get_addresses()[0].peer.port());
     write_launcher(&workspace, "[ $i -lt 2 ] || exit");
-    let rows = workspace.assert_promises_hold(&workspace.execute(&format!("resume out {options} --launcher ./launch")));
+    let rows = workspace
+        .assert_promises_hold_after_outage(&workspace.execute(&format!("resume out {options} --launcher ./launch")));
     assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.block_id == earlier_row.block_id));
     assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
     let output = workspace.execute("check out");
-    workspace.assert_promises_hold(&output);
+    workspace.assert_promises_hold_after_outage(&output);
     assert!(get_text(&output).contains("payloads read again"));
 }
 

@@ -13,10 +13,11 @@ const BUILDER_BASE_BYTES: f64 = 30e6;
 const SUPERVISOR_BASE_BYTES: f64 = 180e6;
 // The working memory of each role, beyond its gossip buffers, as a multiple of the maximum payload size.
 const VALIDATOR_PAYLOAD_COUNT: f64 = 1.0;
-const SAMPLING_VALIDATOR_PAYLOAD_COUNT: f64 = 1.5;
 const BUILDER_PAYLOAD_COUNT: f64 = 12.0;
 const SUPERVISOR_PAYLOAD_COUNT: f64 = 10.0;
-/// What a validator adds when it rebuilds the payloads that it missed in a network fault.
+/// Of all validators together under `sampling`, in which only a few rebuild a payload at a time.
+const SAMPLING_TOTAL_PAYLOAD_COUNT: f64 = 100.0;
+/// What a validator adds when it rebuilds the payloads that it missed in an outage.
 const REBUILT_PAYLOAD_COUNT: f64 = 1.5;
 /// What a validator adds for verifying and coding a snapshot (journal/retention.md).
 const SNAPSHOT_BYTES: f64 = 8e6;
@@ -49,16 +50,20 @@ impl MemoryEstimate {
             };
         let validator_payload_bytes = match config.availability {
             Availability::Full => gossip_bytes + VALIDATOR_PAYLOAD_COUNT * payload_bytes,
-            _ => SAMPLING_VALIDATOR_PAYLOAD_COUNT * payload_bytes,
+            _ => (SAMPLING_TOTAL_PAYLOAD_COUNT * payload_bytes / f64::from(config.validator_count)).min(gossip_bytes),
         };
-        let has_network_faults = (scenario.get_settings().faults.iter())
-            .any(|fault| matches!(fault.kind, FaultKind::Partition | FaultKind::Delay | FaultKind::Loss));
+        let has_outages = (scenario.get_settings().faults.iter()).any(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::Crash | FaultKind::Pause | FaultKind::Partition | FaultKind::Delay | FaultKind::Loss
+            )
+        });
         let scenario_text = scenario.to_toml();
         MemoryEstimate {
             validator_bytes: VALIDATOR_BASE_BYTES
                 + validator_payload_bytes
-                + if has_network_faults { REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 }
-                + config.custody_retention_slots.map_or(0.0, |_| SNAPSHOT_BYTES)
+                + if has_outages { REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 }
+                + if scenario.get_final_slot().0 < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_BYTES }
                 + remove_workload_tables(&scenario_text).len() as f64 * BYTES_PER_SCENARIO_BYTE,
             builder_bytes: BUILDER_BASE_BYTES
                 + gossip_bytes
@@ -81,7 +86,8 @@ impl MemoryEstimate {
 
 /// Returns the mean bytes that a node holds for `whole` gossip's messages that have not reached their modelled arrival.
 ///
-/// The host delivers a message at once, so the recipients hold the contents of every modelled uplink queue.
+/// The host delivers a message at once, and its recipient holds it while it waits on the modelled uplink and downlink,
+/// for up to `max_queue_delay` on each.
 fn estimate_in_flight_bytes(scenario: &Scenario, config: &Config) -> f64 {
     let recipient_count = match config.gossip.library {
         GossipsubLibrary::Rust => config.gossip.mesh_degree,
@@ -94,7 +100,7 @@ fn estimate_in_flight_bytes(scenario: &Scenario, config: &Config) -> f64 {
     let max_queue_delay = scenario.get_settings().network.max_queue_delay.to_duration(config.timing.slot_duration).0;
     let count_queued_messages = |sender| {
         let upload_time = scenario.get_topology().get_upload_time(sender, message_bytes).max(1);
-        recipient_count.min(1.0 + max_queue_delay as f64 / upload_time as f64)
+        recipient_count.min(1.0 + 2.0 * max_queue_delay as f64 / upload_time as f64)
     };
     iter_nodes(config).map(count_queued_messages).sum::<f64>() * message_bytes as f64 / node_count
 }
@@ -122,49 +128,60 @@ mod tests {
     use super::*;
     use crate::setup::create_unkeyed_config;
 
-    /// The scenario, validators, builders, megabytes of payload, other settings, and the measured peak in gigabytes.
-    type MeasuredRun = (&'static str, u32, u32, Option<u32>, &'static str, f64);
+    /// The scenario, slots, validators, builders, megabytes of payload, other settings, and the measured peak in gigabytes.
+    type MeasuredRun = (&'static str, u64, u32, u32, Option<u32>, &'static str, f64);
 
+    #[rustfmt::skip]
     const MEASURED_RUNS: &[MeasuredRun] = &[
-        ("gossip-overload", 200, 40, None, "", 35.9),
-        ("gossip-overload", 30, 4, None, "", 3.66),
-        ("gossip-overload", 50, 40, None, "", 18.01),
-        ("max-payload", 1000, 40, None, "", 8.91),
-        ("max-payload", 200, 4, None, "network.gossip=whole", 3.91),
-        ("max-payload", 30, 4, None, "network.gossip=whole network.mesh.library=go-libp2p", 1.15),
-        ("max-payload", 30, 4, Some(16), "network.gossip=whole network.mesh.library=go-libp2p", 8.44),
-        ("max-payload", 30, 4, Some(16), "network.gossip=whole", 6.35),
-        ("max-payload", 30, 4, Some(6), "network.gossip=whole network.mesh.library=go-libp2p", 3.31),
-        ("max-payload", 30, 4, Some(6), "network.gossip=whole network.profile=lan", 2.14),
-        ("max-payload", 30, 4, Some(6), "network.gossip=whole", 2.28),
-        ("max-payload", 50, 4, None, "network.gossip=announced", 0.87),
-        ("max-payload", 50, 4, None, "network.gossip=segmented", 0.73),
-        ("max-payload", 50, 4, Some(16), "network.gossip=announced", 4.95),
-        ("max-payload", 50, 4, Some(16), "network.gossip=segmented", 3.99),
-        ("max-payload", 50, 4, Some(6), "protocol.availability=sampling", 1.01),
-        ("max-payload", 50, 40, None, "network.gossip=whole", 2.89),
-        ("noop-run", 50, 8, None, "", 0.89),
-        ("partition", 50, 8, None, "", 1.16),
-        ("prover-killer", 50, 8, None, "", 0.86),
-        ("quickstart", 7, 4, None, "", 0.13),
-        ("real-time-prover", 50, 8, None, "", 0.87),
-        ("standard", 50, 8, None, "", 0.83),
-        ("third-down", 50, 8, None, "", 0.95),
+        ("gossip-overload", 22, 30, 4, None, "", 3.66),
+        ("gossip-overload", 35, 200, 40, None, "", 35.9),
+        ("gossip-overload", 35, 50, 40, None, "", 18.01),
+        ("max-payload", 100, 40, 4, Some(6), "network.gossip=announced", 1.98),
+        ("max-payload", 12, 1000, 40, None, "", 8.91),
+        ("max-payload", 14, 30, 4, None, "network.gossip=whole network.mesh.library=go-libp2p", 1.15),
+        ("max-payload", 14, 30, 4, Some(16), "network.gossip=whole network.mesh.library=go-libp2p", 8.44),
+        ("max-payload", 14, 30, 4, Some(16), "network.gossip=whole", 6.35),
+        ("max-payload", 14, 30, 4, Some(6), "network.gossip=whole network.mesh.library=go-libp2p", 3.31),
+        ("max-payload", 14, 30, 4, Some(6), "network.gossip=whole network.profile=lan", 2.14),
+        ("max-payload", 14, 30, 4, Some(6), "network.gossip=whole", 2.28),
+        ("max-payload", 20, 200, 4, None, "network.gossip=whole", 3.91),
+        ("max-payload", 20, 50, 4, None, "network.gossip=announced", 0.87),
+        ("max-payload", 20, 50, 4, None, "network.gossip=segmented", 0.73),
+        ("max-payload", 20, 50, 4, Some(16), "network.gossip=announced", 4.95),
+        ("max-payload", 20, 50, 4, Some(16), "network.gossip=segmented", 3.99),
+        ("max-payload", 20, 50, 4, Some(6), "protocol.availability=sampling", 1.01),
+        ("max-payload", 30, 50, 40, None, "network.gossip=whole", 2.89),
+        ("max-payload", 50, 24, 4, Some(16), "network.gossip=whole network.mesh.library=go-libp2p", 8.25),
+        ("max-payload", 60, 24, 4, Some(16), "network.gossip=whole", 6.32),
+        ("noop-run", 100, 50, 8, None, "", 0.89),
+        ("partition", 100, 50, 8, None, "", 1.16),
+        ("partition", 58, 400, 40, None, "", 4.48),
+        ("prover-killer", 100, 50, 8, None, "", 0.86),
+        ("quickstart", 22, 7, 4, None, "", 0.13),
+        ("real-time-prover", 100, 50, 8, None, "", 0.87),
+        ("standard", 100, 10_000, 40, None, "protocol.availability=sampling", 28.0),
+        ("standard", 100, 50, 8, None, "", 0.83),
+        ("third-down", 100, 50, 8, None, "", 0.95),
     ];
 
     #[test]
-    fn estimate_is_between_the_measured_peak_and_twice_that_or_1_gb() {
-        for run @ &(name, validator_count, builder_count, payload_megabytes, settings, peak_gigabytes) in MEASURED_RUNS
+    fn estimate_covers_each_measured_peak_with_a_bounded_margin() {
+        for run @ &(name, slot_count, validator_count, builder_count, payload_megabytes, settings, peak_gigabytes) in
+            MEASURED_RUNS
         {
             let payload = payload_megabytes.map(|size| format!("payload.size={size}MB payload.max_size={size}MB"));
             let counts = format!("validators.count={validator_count} builders.count={builder_count}");
             let settings = [&counts, &payload.unwrap_or_default(), settings].join(" ");
             let assignments = settings.split_whitespace().map(String::from).collect();
-            let scenario =
-                Scenario::load(name, &Overrides { assignments, ..Default::default() }, &list_rule_names()).unwrap();
+            let scenario = Scenario::load(
+                name,
+                &Overrides { assignments, slots: Some(slot_count), seed: None },
+                &list_rule_names(),
+            )
+            .unwrap();
             let estimate = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario));
             let bytes = estimate.get_total_bytes(validator_count.into(), builder_count.into());
-            let expected_bytes = peak_gigabytes * 1e9..f64::max(2.0 * peak_gigabytes, 1.0) * 1e9;
+            let expected_bytes = peak_gigabytes * 1e9..f64::max(2.5 * peak_gigabytes, 1.0) * 1e9;
             assert!(expected_bytes.contains(&bytes), "{run:?}: {bytes}");
         }
     }

@@ -1,0 +1,32 @@
+# Closed terminals and Ctrl-Z
+
+## Closed output
+
+Rust's print macros panic when a write fails. Ctrl-C through `tee`, or a terminal that closed after `disown`, therefore aborted
+a run before it wrote its summary.
+
+| Option | Result |
+|---|---|
+| Restore the default action of SIGPIPE | The process still dies without results. |
+| Ignore only `EPIPE` | A closed terminal returns `EIO`. |
+| New macro names at every call | The next `eprintln!` brings the fault back. |
+| Replace the macros for the whole crate (chosen) | No call changes. `scenarios`, whose output is its result, still reports a full disk. |
+
+A launcher shares the coordinator's streams, so it starts with SIGPIPE ignored. SIGHUP is ignored too. Treating it like Ctrl-C
+would also leave results, but would let a dropped SSH connection interrupt a run of hours.
+
+## Ctrl-Z
+
+The agent and the nodes have their own process groups, so that Ctrl-C reaches only the coordinator. SIGTSTP missed them too.
+
+| Option | Result |
+|---|---|
+| One process group | The shell's SIGCONT would wake the nodes that a `pause` fault holds. |
+| An event in the agent's loop | It needs a handshake with the coordinator, and does nothing before and after that loop. |
+| Stop the process tree, parents first (chosen) | It skips the processes that are already stopped, and so needs no knowledge of faults. |
+
+Only the chosen options were built. A `slotsim host` in a terminal is both the root of the tree and the agent, so a lock keeps it
+from starting or pausing a node meanwhile. Launchers such as `srun` are not stopped, because their connections could time out.
+
+In an interactive bash on a pseudo-terminal, we pressed Ctrl-Z for 8 s in a run of 20 slots, then ran `bg` and `disown` and closed
+the terminal. All 20 nodes stopped, and all 20 slots were proven. With `--clock wall`, 7 were empty and the timing was invalid.
