@@ -50,7 +50,7 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
     } else if reader.version >= FIRST_SEALED_VERSION {
         files.add_missing_file(format!("{EVIDENCE_FILE} ends before its seal"));
     } else {
-        files.compare_unsealed_results(&summary, &checker.rows, &checker.config);
+        files.compare_unsealed_results(&summary, &checker.rows, &checker.config, !checker.byzantine.is_empty());
     }
     files.verify_seal(&seal);
     if !seal.contains_key(SCENARIO_FILE) {

@@ -25,8 +25,7 @@ const REDEFINED_COLUMNS: [&str; 7] = [
     "vote_delay_ms",
 ];
 /// The same for the fields of the summary that do not follow from its rows. `check` names those that differ in a note.
-const REDEFINED_FIELDS: [&str; 4] =
-    ["format_version", "recovery_slots", "fault_model_exceeded_in_slot", "finality_stalls"];
+const REDEFINED_FIELDS: [&str; 3] = ["format_version", "fault_model_exceeded_in_slot", "finality_stalls"];
 
 /// `summary.json` as it was written, and with the defaults of later fields.
 pub struct RecordedSummary {
@@ -53,18 +52,29 @@ impl RecordedSummary {
 }
 
 impl FileCheck<'_> {
-    pub(super) fn compare_unsealed_results(&mut self, summary: &Summary, rows: &[SlotRow], config: &Config) {
+    pub(super) fn compare_unsealed_results(
+        &mut self,
+        summary: &Summary,
+        rows: &[SlotRow],
+        config: &Config,
+        has_byzantine_faults: bool,
+    ) {
         let earlier_findings = self.findings.clone();
         self.compare_rows(rows, true, |column| !REDEFINED_COLUMNS.contains(&column));
         // The summary is compared with the rows, and must not be blamed for a change to them.
         if *self.findings == earlier_findings
-            && let Err(error) = self.compare_unsealed_summary(summary, config)
+            && let Err(error) = self.compare_unsealed_summary(summary, config, has_byzantine_faults)
         {
             self.add_missing_file(error);
         }
     }
 
-    fn compare_unsealed_summary(&mut self, summary: &Summary, config: &Config) -> Result<()> {
+    fn compare_unsealed_summary(
+        &mut self,
+        summary: &Summary,
+        config: &Config,
+        has_byzantine_faults: bool,
+    ) -> Result<()> {
         let (recorded, (columns, rows)) = (RecordedSummary::read(self.directory)?, self.read_table()?);
         let mut expected = summary.clone();
         expected.digest = rows.iter().fold(Digest::default(), |digest, row| row.extend_digest(digest, columns.len()));
@@ -73,6 +83,8 @@ impl FileCheck<'_> {
         let expected = json!(expected);
         let fields = expected.as_object().into_iter().flatten().map(|(name, _)| name.clone());
         let fields = fields.filter(|name| name != "promises" && !REDEFINED_FIELDS.contains(&name.as_str()));
+        // Those versions did not follow the catch-up of Byzantine validators.
+        let fields = fields.filter(|name| name != "recovery_slots" || !has_byzantine_faults);
         // A promise that does not hold fails the check by itself, whatever the file says and however it is worded.
         let holding = summary.promises.iter().filter(|(_, promise)| promise.status == PromiseStatus::Holds);
         for path in fields.chain(holding.map(|(name, _)| format!("promises.{name}"))) {
