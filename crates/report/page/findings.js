@@ -17,6 +17,7 @@ const FINDING_LANES = [
   ...Object.keys(PROMISES).map((promise) => ({ label: getViolationLane(promise), color: VIOLATION_COLOR })),
   { label: STALL_LANE, color: COLORS.orange },
   { label: EXCESS_LANE, color: COLORS.green },
+  { label: MARKED_LANE, color: COLORS.black },
 ];
 
 function createStall([first_slot, last_slot], { cause = null, message = UNKNOWN_CAUSE, faults = "" } = {}) {
@@ -67,7 +68,8 @@ function collectFindings({ summary, findings, columns, parameters }) {
   );
   lists.stalls.forEach((stall) => addRange(STALL_LANE, stall.first_slot, stall.last_slot));
   lists.excesses.flatMap(({ slots }) => slots.ranges).forEach((range) => addRange(EXCESS_LANE, ...range));
-  return { promises: {}, ...source, ...lists, slotLanes };
+  columns.unplanned_failure.forEach((kinds, index) => kinds && addRange(MARKED_LANE, index + 1));
+  return { promises: {}, unplanned_failures: [], ...source, ...lists, slotLanes, marks: columns.unplanned_failure };
 }
 
 function createSlotLink(slot, showSlot, lastSlot = slot) {
@@ -107,11 +109,12 @@ function describeFindings(run, showSlot) {
   ];
 }
 
-function describeSlotFindings({ violations, stalls, excesses }, slot) {
+function describeSlotFindings({ violations, stalls, excesses, marks }, slot) {
   const isInRange = ([first, last]) => slot >= first && slot <= last;
   const describeStall = ({ first_slot, last_slot, message }) =>
     `Finality stalled from slot ${formatNumber(first_slot)} to ${formatNumber(last_slot)}: ${message}.`;
   return [
+    ...describeMarks(marks[slot - 1]),
     ...violations
       .filter((found) => found.slot === slot)
       .map(({ promise, message }) => `Violation of ${promise}: ${message}.`),
@@ -125,8 +128,9 @@ function describeSlotFindings({ violations, stalls, excesses }, slot) {
   ];
 }
 
-/** Returns a section with a table of violations and one of stalls, or nothing if the run has neither. */
-function createFindingSections({ promises, violations, stalls, finality_stalls }, showSlot) {
+/** Returns a section with the tables of violations, unplanned failures and stalls, or nothing if all are empty. */
+function createFindingSections({ findings, parameters }, showSlot) {
+  const { promises, violations, unplanned_failures, stalls, finality_stalls } = findings;
   const violationCount = d3.sum(Object.values(promises), (promise) => promise.violation_count);
   const tables = [
     {
@@ -140,6 +144,7 @@ function createFindingSections({ promises, violations, stalls, finality_stalls }
         defineTextColumn("Finding", "message"),
       ],
     },
+    defineFailureTable(unplanned_failures, parameters, showSlot),
     {
       id: "stalls",
       title: "Finality stalls",

@@ -25,6 +25,7 @@ pub const SCRIPT: &str = concat!(
     include_str!("../page/time-scale.js"),
     include_str!("../page/figure.js"),
     include_str!("../page/explanation.js"),
+    include_str!("../page/failures.js"),
     include_str!("../page/findings.js"),
     include_str!("../page/timeline.js"),
     include_str!("../page/run-figures.js"),

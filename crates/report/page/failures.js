@@ -1,0 +1,66 @@
+// Unplanned failures, and the slots that they mark.
+
+const MARKED_LANE = "marked: unplanned failure";
+
+/** Returns the verdict's sentences on unplanned failures, and on a host whose delay invalidates the timing. */
+function describeFailures({ summary, findings: { unplanned_failures }, statistics: { marked_slots } }) {
+  const counts = d3.rollups(
+    unplanned_failures,
+    (group) => group.length,
+    ({ kind }) => kind,
+  );
+  const overloadedCount = summary?.timing_valid === false ? summary.host_overloaded_slots.slot_count : 0;
+  const marks =
+    marked_slots.slot_count > 0
+      ? `They marked ${formatCount(marked_slots.slot_count, "slot")}, which shares, reasons and percentiles leave out.`
+      : "They marked no slot.";
+  return [
+    counts.length > 0 &&
+      `Unplanned failures: ${counts.map(([kind, count]) => `${formatNumber(count)} ${kind}`).join(", ")}. ${marks}`,
+    overloadedCount > 0 &&
+      (marked_slots.slot_count > 0
+        ? `The host's added delay distorted ${formatCount(overloadedCount, "other slot")}.`
+        : `${summary.complete ? "Timing is invalid: the" : "The"} host was overloaded in ${formatCount(overloadedCount, "slot")}.`),
+  ];
+}
+
+function describeMarks(kinds) {
+  return kinds ? [`An unplanned failure may have changed this slot: ${kinds.replaceAll("+", ", ")}.`] : [];
+}
+
+/** Returns the counts of the unmarked slots with each outcome, of those with an accepted late proof, and of all. */
+function countUnmarkedSlots({ statistics, columns, row_count }) {
+  const { outcomes, marked_outcomes, marked_slots, late_proofs_accepted } = statistics;
+  const counts = Object.entries(outcomes).map(([outcome, count]) => [outcome, count - marked_outcomes[outcome]]);
+  const isMarkedLateProof = (reason, index) => reason === "late-proof-accepted" && columns.unplanned_failure[index];
+  return {
+    outcomes: Object.fromEntries(counts),
+    late_proofs_accepted: late_proofs_accepted - columns.reason.filter(isMarkedLateProof).length,
+    slotCount: row_count - marked_slots.slot_count,
+  };
+}
+
+const MAX_LISTED_NODE_COUNT = 8;
+
+function defineFailureTable(failures, { validator_count }, showSlot) {
+  const formatNode = (node) => (node < validator_count ? `validator ${node}` : `builder ${node - validator_count}`);
+  const createRow = ({ marked_slots, nodes, ...failure }) => ({
+    ...failure,
+    nodes: nodes.length > MAX_LISTED_NODE_COUNT ? formatCount(nodes.length, "node") : nodes.map(formatNode).join(", "),
+    marked_slot_count: marked_slots.slot_count,
+  });
+  return {
+    id: "unplanned-failures",
+    title: "Unplanned failures",
+    caption: "Outages that no fault asked for. The promises are checked in the slots that they mark, too.",
+    rows: failures.map(createRow),
+    columns: [
+      { title: "Slot", getValue: ({ slot }) => createSlotLink(slot, showSlot) },
+      defineTextColumn("Kind", "kind"),
+      defineTextColumn("Nodes", "nodes"),
+      defineNumberColumn("Host", "host"),
+      defineNumberColumn("Marked slots", "marked_slot_count"),
+      defineNumberColumn("Wall seconds lost", "wall_seconds_lost"),
+    ],
+  };
+}
