@@ -19,7 +19,7 @@ import {
   readLiveUrl,
   readText,
   runSlotsim,
-  stopVirtualRun,
+  stopRun,
   waitForVerdict,
   writeScenario,
 } from "./support.mjs";
@@ -235,7 +235,7 @@ test("an unfinished sweep says that its points have different seeds, and keeps e
 test("a killed run shows the violations in its evidence", async () => {
   const fault = 'faults = [{ kind = "split-view", recipients = 0, slots = "1-130" }]';
   writeScenario("killed.toml", "slots = 1000000", 'protocol.voting_rule = "view-merge-unsigned"', fault);
-  await stopVirtualRun("killed.toml", "killed", "SIGKILL");
+  await stopRun("killed.toml --engine virtual", "killed", "SIGKILL", 150);
   runSlotsim(0, "report killed");
   await inspectPage(getReportUrl("killed"), async (page) => {
     assert.match(await page.innerText(".verdict"), /^Violated: validity\..*was killed/s);
@@ -251,7 +251,7 @@ test("a killed run shows the violations in its evidence", async () => {
 
 test("the shares of an interrupted run are of the slots that ran", async () => {
   writeScenario("stopped.toml", "slots = 1000000", 'faults = [{ kind = "withhold-proof", probability = "20%" }]');
-  await stopVirtualRun("stopped.toml", "stopped", "SIGINT");
+  await stopRun("stopped.toml --engine virtual", "stopped", "SIGINT", 150);
   const rows = readText("stopped/slots.csv").trim().split("\n").slice(1);
   const expectedPercent = (100 * rows.filter((row) => row.includes(",noop,")).length) / rows.length;
   await inspectPage(getReportUrl("stopped"), async (page) => {

@@ -57,11 +57,11 @@ export function readLiveUrl(child) {
   });
 }
 
-/** Runs `scenario` on the virtual engine, and sends `signal` once it has written 150 rows. */
-export function stopVirtualRun(scenario, output, signal) {
-  return inspectProcess(`run ${scenario} --engine virtual --output ${output}`, async (child, exit) => {
+/** Starts a run with the words of `runArguments`, and sends `signal` once it has written `rowCount` rows. */
+export function stopRun(runArguments, output, signal, rowCount) {
+  return inspectProcess(`run ${runArguments} --output ${output}`, async (child, exit) => {
     const path = join(output, "slots.csv");
-    while (!existsSync(join(directory, path)) || readText(path).split("\n").length < 152) {
+    while (!existsSync(join(directory, path)) || readText(path).split("\n").length < rowCount + 2) {
       assert.equal(child.exitCode, null);
       await setTimeout(10);
     }

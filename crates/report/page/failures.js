@@ -55,7 +55,7 @@ function defineFailureTable(failures, { validator_count }, showSlot) {
     caption: "Outages that no fault asked for. The promises are checked in the slots that they mark, too.",
     rows: failures.map(createRow),
     columns: [
-      { title: "Slot", getValue: ({ slot }) => createSlotLink(slot, showSlot) },
+      { title: "Slot", getValue: ({ slot }) => createSlotLink(slot, showSlot), getSortValue: ({ slot }) => slot },
       defineTextColumn("Kind", "kind"),
       defineTextColumn("Nodes", "nodes"),
       defineNumberColumn("Host", "host"),

@@ -11,7 +11,7 @@ const GWEI_PER_ETH = 1e9;
  */
 function getHistogram({ summary, columns }, histogramName, medianColumn) {
   if (summary) return summary.histograms[histogramName];
-  const times = columns[medianColumn].filter((time) => time !== null);
+  const times = columns[medianColumn].filter((time, index) => time !== null && !columns.unplanned_failure[index]);
   return d3.sort(
     d3.rollups(
       times,
@@ -99,7 +99,7 @@ function createTimelyShareFigures({ columns, parameters }) {
   const releases = columns.slot.flatMap((slot, index) => {
     const [proof_release_ms, outcome] = [columns.proof_release_ms[index], columns.outcome[index]];
     const timely_share = columns.timely_count[index] / parameters.validator_count;
-    return proof_release_ms === null ? [] : { slot, proof_release_ms, timely_share, outcome };
+    return proof_release_ms === null || columns.unplanned_failure[index] ? [] : { slot, proof_release_ms, timely_share, outcome };
   });
   const deadline = parameters.observation_deadline_ms;
   const createScatterFigure = (domain, options) => {
@@ -293,8 +293,8 @@ function createDelayTable({ statistics: { delay_bound } }) {
   });
 }
 
-function createTrafficTable({ statistics: { traffic }, parameters, row_count }) {
-  const nodeSlotCount = (parameters.validator_count + parameters.builder_count) * row_count;
+function createTrafficTable({ statistics: { traffic, marked_slots }, parameters, row_count }) {
+  const nodeSlotCount = (parameters.validator_count + parameters.builder_count) * (row_count - marked_slots.slot_count);
   const defineColumn = (title, key) => ({
     title,
     getValue: (row) => (row.quantity === "messages" ? row[key] : formatBytes(row[key])),

@@ -34,12 +34,10 @@ function describeProgress({ state, summary, parameters, row_count, ended_slot, s
 
 function createRunVerdict(run, showSlot) {
   const { summary, statistics, omitted_row_count, row_count } = run;
-  const overloadedSlots = summary && formatCount(summary.host_overloaded_slots.slot_count, "slot");
   return createVerdict(...judgeRun(run), [
     ...describeProgress(run),
     ...(summary?.failures ?? []),
-    summary?.timing_valid === false &&
-      `${summary.complete ? "Timing is invalid: the" : "The"} host was overloaded in ${overloadedSlots}.`,
+    ...describeFailures(run),
     ...describeFindings(run, showSlot),
     statistics.delay_bound.exceeded &&
       `Measured delay exceeded the bound of ${formatMilliseconds(statistics.delay_bound.bound_ms)} in some slots.`,
@@ -76,7 +74,9 @@ function createPromiseCard({ findings, summary }, name, showSlot) {
   );
 }
 
-function createFigureCards({ statistics: { outcomes, late_proofs_accepted }, summary, state, row_count, columns }) {
+function createFigureCards(run) {
+  const { summary, state, row_count, columns } = run;
+  const { outcomes, late_proofs_accepted, slotCount } = countUnmarkedSlots(run);
   const createCard = (title, value, note) =>
     createElement(
       "div",
@@ -86,7 +86,7 @@ function createFigureCards({ statistics: { outcomes, late_proofs_accepted }, sum
       createMutedText(note),
     );
   const createShareCard = (title, count) =>
-    createCard(title, formatShare(count, row_count), `${formatNumber(count)} of ${formatCount(row_count, "slot")}`);
+    createCard(title, formatShare(count, slotCount), `${formatNumber(count)} of ${formatCount(slotCount, "slot")}`);
   const lateProofCard = late_proofs_accepted > 0 && createShareCard("Late proof accepted", late_proofs_accepted);
   const cards = [
     createShareCard(lateProofCard ? "Proven on time" : "Proven", outcomes.proven - late_proofs_accepted),
@@ -178,7 +178,7 @@ function createRunPage(main) {
     timeline.setRun(run);
     replaceContent(
       results,
-      ...createFindingSections(run.findings, showSlot),
+      ...createFindingSections(run, showSlot),
       createSection(
         "Timing",
         createFigureGrid(createArrivalFigure(run), createTimeToSaveFigure(run), createTimelyShareFigures(run)),

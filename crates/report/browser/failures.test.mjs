@@ -1,0 +1,21 @@
+// Unplanned failures and marked slots.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { getReportUrl, inspectPage, listLanes, readText, runSlotsim, stopRun, writeScenario } from "./support.mjs";
+
+test("the report of a resumed run names the failure, and its shares leave out the marked slots", async () => {
+  writeScenario("resumed.toml", "slots = 60", 'prover.cost = "8ms"', 'payload.size = "1kB"');
+  await stopRun("resumed.toml --clock fast", "resumed", "SIGKILL", 5);
+  runSlotsim(3, "resume resumed");
+  const markedCount = JSON.parse(readText("resumed/summary.json")).marked_slots.slot_count;
+  await inspectPage(getReportUrl("resumed"), async (page) => {
+    const verdict = await page.innerText(".verdict");
+    assert.match(verdict, new RegExp(`Unplanned failures: .*1 resume.* They marked ${markedCount} slots`));
+    assert.doesNotMatch(verdict, /overloaded/);
+    assert.match(await page.innerText("#unplanned-failures"), /resume\s+11 nodes/);
+    assert.ok((await listLanes(page)).includes("marked: unplanned failure"));
+    const emptyCard = await page.locator(".card", { hasText: /^Empty/ }).innerText();
+    assert.match(emptyCard, new RegExp(`\\b0 of ${60 - markedCount} slots`));
+  });
+});
