@@ -47,6 +47,11 @@ The checker learns of a later loss or repair only in later frames, so an audit t
 frame in which the disks were read. That was not enough, because a loss is logged when the node restarts, which can be after the
 read. The audit also waits for validators that are down and whose shard was not found.
 
+The first version failed on the wall clock when a host was erased with its logs while the coordinator was down: 119 violations of
+availability where 0.3.0 had 20, and 128 of agreement in both. Nothing told the resumed checker that 130 slots of that host's
+events were gone, so its validators seemed never to have voted or written a shard. A log without a start before the checker's
+position now makes its node unobserved.
+
 A failed retrieval had the same dependence. Its client now reads the holders when it fails.
 
 ## Limits

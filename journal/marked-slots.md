@@ -20,8 +20,8 @@ A `resume` after a kill in slot s restarts the nodes in s + 1, and they sign fro
 Two runs of 450 slots with 16 validators were each killed and resumed ten times, with retentions of 40 and 200, on the clock of
 0.3.0. Each resume marked 5 or 6 slots. All 788 unmarked slots had the outcome of the virtual engine's undisturbed run.
 
-"Only a fault keeps the node from signing" cannot be observed, so it is approximated. A first design ended the marks whenever any
-`crash` was active. It would have hidden a killed node behind another node's crash, so the evidence names the crashed nodes. A
+"Only a fault keeps the node from signing" cannot be observed, so it is approximated. Ending the marks whenever any
+`crash` is active would hide a killed node behind another node's crash, so the evidence names the crashed nodes. A
 partition still counts whichever nodes it separates, but only after the three slots that recovery takes in any case.
 
 ## Restarts at an earlier time

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_node::{EventLogReader, LogEntry, LogItem};
 use slotsim_results::{Collector, Measurement};
-use slotsim_types::{Config, Event, Nanos, NodeId};
+use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
 use crate::layout::Layout;
 
@@ -19,18 +19,22 @@ struct NodeLog {
 }
 
 impl NodeLog {
-    /// Skips the entries before `watermark`, and queues a note of the last start among them. If the node has restarted at
-    /// a time that the checker had passed, the checker has seen none of the entries since.
-    fn skip_until(&mut self, watermark: Nanos) -> Result<()> {
-        let mut start_time = None;
-        self.consume_until(watermark, |entry| {
-            if matches!(entry.item, LogItem::Event(Event::Started { .. })) {
-                start_time = Some(entry.time);
-            }
+    /// Skips the entries before `watermark`, and queues what the checker may not know of them.
+    ///
+    /// If the node has restarted at a time that the checker had passed, the checker has not seen that start. If the log was
+    /// erased or cut short while no coordinator read it, the checker has not been told that later entries are missing.
+    fn skip_until(&mut self, watermark: Nanos, config: &Config) -> Result<()> {
+        // Every node logs its first start before slot 1.
+        let (mut start_time, mut is_unobserved) = (None, watermark >= config.get_slot_start(Slot(1)));
+        self.consume_until(watermark, |entry| match entry.item {
+            LogItem::Event(Event::Started { .. }) => (start_time, is_unobserved) = (Some(entry.time), false),
+            LogItem::Measurement(Measurement::NodeUnobserved(_)) => is_unobserved = true,
+            _ => {}
         })?;
-        if let Some(time) = start_time {
-            self.pending
-                .push_front(LogEntry { time, item: LogItem::Measurement(Measurement::SkippedStart(self.node)) });
+        let loss = is_unobserved.then_some((watermark, Measurement::NodeUnobserved(self.node)));
+        let start = start_time.map(|time| (time, Measurement::SkippedStart(self.node)));
+        for (time, measurement) in loss.into_iter().chain(start) {
+            self.pending.push_front(LogEntry { time, item: LogItem::Measurement(measurement) });
         }
         Ok(())
     }
@@ -87,7 +91,7 @@ impl LogTail {
             NodeLog { node, reader, pending: VecDeque::new() }
         };
         let mut logs: Vec<NodeLog> = nodes.map(create_log).collect();
-        logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark))?;
+        logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark, config))?;
         Ok(LogTail { logs, latest_time: Nanos::MIN })
     }
 
@@ -129,24 +133,45 @@ impl EventSource for LogTail {
 #[cfg(test)]
 mod tests {
     use slotsim_node::EventLogWriter;
-    use slotsim_types::Slot;
 
     use super::*;
 
-    #[test]
-    fn last_start_before_the_watermark_is_not_skipped_silently() {
-        let (directory, config, node) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1), NodeId(0));
+    const NODE: NodeId = NodeId(0);
+    const WATERMARK: Nanos = 100 * slotsim_types::SECOND;
+
+    fn create_start(time: Nanos) -> LogEntry {
+        LogEntry { time, item: LogItem::Event(Event::Started { saved_slot: Slot(0), is_restart: true }) }
+    }
+
+    fn create_entry(time: Nanos, create_measurement: fn(NodeId) -> Measurement) -> LogEntry {
+        LogEntry { time, item: LogItem::Measurement(create_measurement(NODE)) }
+    }
+
+    /// Returns what a tail from [`WATERMARK`] on yields for a log of `entries`.
+    fn read_tail(entries: &[LogEntry]) -> Vec<LogEntry> {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
         let layout = Layout::new(directory.path()).unwrap();
-        std::fs::create_dir_all(layout.get_node_directory(&config, node)).unwrap();
-        let item = LogItem::Event(Event::Started { saved_slot: Slot(0), is_restart: true });
-        let entries = [10, 20, 40].map(|time| LogEntry { time, item: item.clone() });
-        let mut log = EventLogWriter::open(&layout.get_node_arguments(&config, node).event_log).unwrap();
+        std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
+        let mut log = EventLogWriter::open(&layout.get_node_arguments(&config, NODE).event_log).unwrap();
         entries.iter().for_each(|entry| log.append_entry(entry));
         log.write_frames().unwrap();
+        let (mut tail, mut consumed) =
+            (LogTail::open(&layout, &config, [NODE].into_iter(), WATERMARK).unwrap(), Vec::new());
+        tail.consume_until(Nanos::MAX, |_, entry| consumed.push(entry)).unwrap();
+        consumed
+    }
 
-        let (mut tail, mut consumed) = (LogTail::open(&layout, &config, [node].into_iter(), 30).unwrap(), Vec::new());
-        tail.consume_until(50, |_, entry| consumed.push(entry)).unwrap();
-        let skipped_start = LogEntry { time: 20, item: LogItem::Measurement(Measurement::SkippedStart(node)) };
-        assert_eq!(consumed, [skipped_start, entries[2].clone()]);
+    #[test]
+    fn last_start_before_the_watermark_is_not_skipped_silently() {
+        let expected = [create_entry(20, Measurement::SkippedStart), create_start(WATERMARK)];
+        assert_eq!(read_tail(&[10, 20, WATERMARK].map(create_start)), expected);
+    }
+
+    #[test]
+    fn node_whose_log_was_erased_or_cut_short_is_unobserved_from_the_watermark() {
+        let (loss, restart) = (create_entry(WATERMARK, Measurement::NodeUnobserved), create_start(2 * WATERMARK));
+        assert_eq!(read_tail(std::slice::from_ref(&restart)), [loss.clone(), restart]);
+        let entries = [create_start(10), create_entry(20, Measurement::NodeUnobserved)];
+        assert_eq!(read_tail(&entries), [create_entry(10, Measurement::SkippedStart), loss]);
     }
 }

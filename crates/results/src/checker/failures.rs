@@ -134,7 +134,8 @@ impl Checker {
         *latest_time = report.wall_time_lost.max(*latest_time);
         failure.first_unmarked_slot = failure.first_unmarked_slot.min(first_unsaved_slot);
         if let Some(node) = report.node {
-            if matches!(report.kind, FailureKind::NodeStopped | FailureKind::HostUnreachable) {
+            // The node is not running or cannot be reached, so a request to it may get no answer.
+            if !matches!(report.kind, FailureKind::Stall | FailureKind::MessageLoss) {
                 self.nodes[node.as_usize()].cut_off_slot = Some(frame_slot);
             }
             failure.nodes.insert(node);

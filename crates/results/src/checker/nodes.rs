@@ -29,7 +29,7 @@ pub(super) struct NodeState {
     pub disk_loss_slot: Option<Slot>,
     /// When the node restarted after that loss, its disk had nothing of this slot or a later one.
     pub first_absent_slot: Option<Slot>,
-    /// The last slot in which the node was stopped from outside, or its host was unreachable.
+    /// The last slot in which an unplanned failure stopped the node, or its host was unreachable.
     pub cut_off_slot: Option<Slot>,
     /// The last slot in which a queue of the node's modelled link dropped a message.
     pub queue_drop_slot: Option<Slot>,
