@@ -32,7 +32,7 @@ pub struct RetrievalProbe {
     clients: Vec<SyncSender<(Slot, u64)>>,
     plan: Arc<SharedPlan>,
     request_count: u64,
-    receiver: Receiver<(Nanos, Measurement)>,
+    receiver: Receiver<Vec<(Nanos, Measurement)>>,
     results: Vec<(Nanos, Measurement)>,
 }
 
@@ -79,9 +79,9 @@ impl RetrievalProbe {
         _ = self.clients.iter().any(|client| client.try_send((saved_slot, self.request_count)).is_ok());
     }
 
-    /// Returns the retrievals that ended before `time`, each with its end.
+    /// Returns the measurements of the retrievals that ended before `time`, each with that end.
     pub fn take_results(&mut self, time: Nanos) -> Vec<(Nanos, Measurement)> {
-        self.results.extend(self.receiver.try_iter());
+        self.results.extend(self.receiver.try_iter().flatten());
         self.results.extract_if(.., |(ended_at, _)| *ended_at < time).collect()
     }
 }
@@ -97,7 +97,7 @@ struct Client {
 
 impl Client {
     /// Returns `None` if the node that `counters` draw is down, or has no proven block near the drawn slot.
-    fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<(Nanos, Measurement)> {
+    fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<Vec<(Nanos, Measurement)>> {
         let config = self.genesis.config.clone();
         let draw_index = |purpose, count: u64| derive_index(config.seed, purpose, &counters, count as usize) as u64;
         let node = NodeId(draw_index("probe-node", config.get_node_count() as u64) as u32);
@@ -121,7 +121,15 @@ impl Client {
             Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed) => return None,
             _ => RetrievalResult::Failed,
         };
-        Some((ended_at, Measurement::Retrieval { node, slot: payload.slot, result, requested_at }))
+        let slot = payload.slot;
+        let mut measurements = vec![Measurement::Retrieval { node, slot, result, requested_at }];
+        if result == RetrievalResult::Failed {
+            let holders = self.audit.get_shard_holders(payload);
+            let describe_shard =
+                |validator| Measurement::ShardAtFailure { validator, slot, is_held: holders.contains(validator) };
+            measurements.extend(config.iter_validators().map(describe_shard));
+        }
+        Some(measurements.into_iter().map(|measurement| (ended_at, measurement)).collect())
     }
 
     fn rebuild_payload(&mut self, payload: PayloadId) -> Option<Vec<u8>> {

@@ -190,6 +190,12 @@ impl Collector {
             Measurement::SkippedStart(node) => {
                 frame.add_action(node, Action::StartSlot { slot: self.config.get_slot_at(time), is_replayed: true }, 0)
             }
+            Measurement::ShardAtFailure { validator, slot, is_held } => {
+                let holders = frame.holders_at_failure.entry((slot, time)).or_default();
+                if is_held {
+                    holders.insert(validator);
+                }
+            }
             Measurement::NodeDown(node) => frame.add_action(node, Action::Down, 0),
             Measurement::DiskLost(node) => frame.add_action(node, Action::DiskLost, 0),
             Measurement::NodeUnobserved(node) => frame.add_action(node, Action::Unobserved, 0),

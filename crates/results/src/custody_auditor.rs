@@ -40,10 +40,10 @@ impl CustodyAuditor {
         self.repairs.insert(frame_slot, repairs);
     }
 
-    /// Returns the holders of `payload`, without those that repaired their shard in `first_slot` or later.
-    pub fn list_holders_since(&self, payload: PayloadId, first_slot: Slot, audit: &mut dyn Audit) -> Bitmap {
-        let repairs = self.repairs.range(first_slot..).filter_map(|(_, repairs)| repairs.get(&payload.slot));
-        repairs.fold(audit.get_shard_holders(payload), |holders, repairers| holders.subtract(repairers))
+    /// Returns the `holders` of the payload of `slot`, without those that repaired their shard in `first_slot` or later.
+    pub fn filter_holders_since(&self, holders: Bitmap, slot: Slot, first_slot: Slot) -> Bitmap {
+        let repairs = self.repairs.range(first_slot..).filter_map(|(_, repairs)| repairs.get(&slot));
+        repairs.fold(holders, |holders, repairers| holders.subtract(repairers))
     }
 
     /// Audits the disks after a frame, before which every slot up to `saved_slot` was saved. Returns `None` if it finds

@@ -51,6 +51,9 @@ pub enum Measurement {
     /// The time is that of the node's last start among the entries that a reader of its log skipped as already checked.
     /// No event log holds this variant.
     SkippedStart(NodeId),
+    /// Whether the disk of `validator` had its shard of `slot` when a retrieval failed. With these, the checker does not
+    /// read the disks, which may have changed since. No event log holds this variant.
+    ShardAtFailure { validator: NodeId, slot: Slot, is_held: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -35,6 +35,8 @@ pub(crate) struct OpenFrame {
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
     /// The asked node, the payload's slot, and the times of the request and of its failure.
     pub failed_retrievals: Vec<(NodeId, Slot, Nanos, Nanos)>,
+    /// The holders of a shard, by the payload's slot and the time of a failed retrieval.
+    pub holders_at_failure: BTreeMap<(Slot, Nanos), Bitmap>,
     /// By the payload's slot, the validators that repaired their shard.
     pub repairs: BTreeMap<Slot, Bitmap>,
     pub timely_views: Vec<(NodeId, FrozenView)>,
@@ -100,12 +102,13 @@ impl OpenFrame {
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
         self.failed_retrievals.extend(other.failed_retrievals);
-        other.repairs.iter().for_each(|(&slot, nodes)| self.repairs.entry(slot).or_default().union_with(nodes));
+        merge_bitmaps(&mut self.repairs, other.repairs);
         self.timely_views.extend(other.timely_views);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
         self.failures.extend(other.failures);
+        merge_bitmaps(&mut self.holders_at_failure, other.holders_at_failure);
         other.first_save_times.into_iter().for_each(|(slot, time)| self.add_save_time(slot, time));
-        other.shard_writers.iter().for_each(|(&id, nodes)| self.shard_writers.entry(id).or_default().union_with(nodes));
+        merge_bitmaps(&mut self.shard_writers, other.shard_writers);
         self.proof_delays.extend(other.proof_delays);
         self.timer_delays.extend(other.timer_delays);
         self.traced.extend(other.traced);
@@ -192,6 +195,10 @@ impl OpenFrame {
             index
         })
     }
+}
+
+fn merge_bitmaps<K: Ord>(bitmaps: &mut BTreeMap<K, Bitmap>, others: BTreeMap<K, Bitmap>) {
+    others.into_iter().for_each(|(key, nodes)| bitmaps.entry(key).or_default().union_with(&nodes));
 }
 
 #[inline]

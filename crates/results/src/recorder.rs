@@ -15,7 +15,7 @@ use crate::{
     schedule::ScheduleReader,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Nanos, NodeId, Slot};
+use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Slot};
 use std::{
     ops::Range,
     sync::Arc,
@@ -216,6 +216,7 @@ impl Recorder {
         let timely_views = std::mem::take(&mut open_frame.timely_views);
         let mut failed_retrievals = std::mem::take(&mut open_frame.failed_retrievals);
         failed_retrievals.sort();
+        let holders_at_failure = std::mem::take(&mut open_frame.holders_at_failure);
         self.custody_auditor.add_repairs(open_frame.slot, std::mem::take(&mut open_frame.repairs));
         let reports = open_frame.take_failure_reports();
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
@@ -254,21 +255,24 @@ impl Recorder {
             self.add_audit_entry(Entry::Custody(custody), audit)?;
         }
         for (node, slot, requested_at, failed_at) in failed_retrievals {
-            self.audit_retrieval(node, slot, requested_at..failed_at + 1, audit)?;
+            let Some(payload) = self.checker.chain.get_proven_payload(slot) else { continue };
+            let holders = holders_at_failure.get(&(slot, failed_at)).cloned();
+            let holders = holders.unwrap_or_else(|| audit.get_shard_holders(payload));
+            let retrieval = self.audit_retrieval(node, slot, requested_at..failed_at + 1, holders);
+            self.add_audit_entry(Entry::Retrieval(retrieval), audit)?;
         }
         Ok(())
     }
 
-    /// Records the holders that `node` could reach during the `times` in which it failed to retrieve the payload of
+    /// Finds the `holders` that `node` could reach during the `times` in which it failed to retrieve the payload of
     /// `slot`. A request can join a retrieval that is under way, so the faults of one slot before it count too.
-    fn audit_retrieval(&mut self, node: NodeId, slot: Slot, times: Range<Nanos>, audit: &mut dyn Audit) -> Result<()> {
-        let Some(payload) = self.checker.chain.get_proven_payload(slot) else { return Ok(()) };
+    fn audit_retrieval(&self, node: NodeId, slot: Slot, times: Range<Nanos>, holders: Bitmap) -> RetrievalAudit {
         let start = (times.start - self.options.config.timing.slot_duration).max(0);
         let probabilities = self.schedule.list_answer_probabilities(node, start..times.end);
         let first_slot = self.options.config.get_slot_at(start);
-        let holders = self.custody_auditor.list_holders_since(payload, first_slot, audit);
+        let holders = self.custody_auditor.filter_holders_since(holders, slot, first_slot);
         let holders = holders.iter().map(|holder| (holder, probabilities[holder.as_usize()])).collect();
-        self.add_audit_entry(Entry::Retrieval(RetrievalAudit { node, slot, first_slot, holders }), audit)
+        RetrievalAudit { node, slot, first_slot, holders }
     }
 
     /// Extends the verified chain to the reported slots, from the disks of nodes that reported them.

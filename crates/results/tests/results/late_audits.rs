@@ -92,3 +92,26 @@ fn shard_in_a_working_set_counts_although_later_repairs_fill_the_archives() {
     add_writes(&mut run, 9, 7..10);
     assert_availability(run, PromiseStatus::Holds, "all five promises hold");
 }
+
+#[test]
+fn failed_retrieval_is_judged_by_the_holders_at_its_end() {
+    for (holder_count, later_holder_count, expected_count) in [(3, 10, 0), (4, 3, 1)] {
+        let mut run = create_run(0..10, 0..10);
+        run.disks.final_holders.insert(PAYLOAD_SLOT, create_bitmap(0..later_holder_count));
+        let (slot, result, requested_at) = (PAYLOAD_SLOT, RetrievalResult::Failed, get_time(10, 0));
+        run.add_measurement(
+            get_time(10, 500),
+            0,
+            Measurement::Retrieval { node: NodeId(0), slot, result, requested_at },
+        );
+        for validator in (0..10).map(NodeId) {
+            let shard = Measurement::ShardAtFailure { validator, slot, is_held: validator.0 < holder_count };
+            run.add_measurement(get_time(10, 500), 0, shard);
+        }
+        let violations = run.check().0.promises.availability.violations;
+        assert_eq!(
+            violations.iter().filter(|finding| finding.message.contains("failed to return")).count(),
+            expected_count
+        );
+    }
+}
