@@ -99,7 +99,9 @@ function createTimelyShareFigures({ columns, parameters }) {
   const releases = columns.slot.flatMap((slot, index) => {
     const [proof_release_ms, outcome] = [columns.proof_release_ms[index], columns.outcome[index]];
     const timely_share = columns.timely_count[index] / parameters.validator_count;
-    return proof_release_ms === null || columns.unplanned_failure[index] ? [] : { slot, proof_release_ms, timely_share, outcome };
+    return proof_release_ms === null || columns.unplanned_failure[index]
+      ? []
+      : { slot, proof_release_ms, timely_share, outcome };
   });
   const deadline = parameters.observation_deadline_ms;
   const createScatterFigure = (domain, options) => {
