@@ -41,6 +41,10 @@ function createRunVerdict(run, showSlot) {
     ...describeFindings(run, showSlot),
     statistics.delay_bound.exceeded &&
       `Measured delay exceeded the bound of ${formatMilliseconds(statistics.delay_bound.bound_ms)} in some slots.`,
+    ...Object.entries(summary?.attacks ?? {}).map(
+      ([kind, { attack_count, missed_slots, first_miss }]) =>
+        first_miss && `${missed_slots.slot_count} of ${attack_count} ${kind} attacks missed: ${first_miss}.`,
+    ),
     ...(summary?.dropped_faults ?? []).map((fault) => `Dropped by --slots: ${fault}`),
     omitted_row_count > 0 &&
       `Plots with a point for each slot cover the first ${formatCount(row_count - omitted_row_count, "slot")}.`,
