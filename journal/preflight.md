@@ -56,8 +56,12 @@ And under `whole` gossip the host delivers every duplicate at once, so the recip
 Under `ulimit -v 1600000` even the quickstart aborted. The coordinator reserved 3.1 GB and the agent 0.9 GB while they used 10 MB,
 because glibc gives each thread an arena of 64 MiB. Nodes already had one arena. Refusing every limit below 3.1 GB would have
 been correct and useless. With `MALLOC_ARENA_MAX=1` the run passed at 200 MB, but one arena would serialize the virtual engine's
-allocations. So the number of arenas is limited only under `ulimit -v`, to an eighth of it. The preflight then needs 443 MB for
-2 MB payloads on 32 cores.
+allocations. So the number of arenas is limited only under `ulimit -v`, to an eighth of it. The preflight then needs about 450 MB for
+a small run on 32 cores.
+
+The switch of 0.4.0 then moved queued messages from their senders into the agent. In seven further runs on a development build,
+two of them cut short, the totals stayed below the estimate. But the agent took 77 MB for 1,040 nodes under `segmented`, one payload a node
+under `announced`, and up to 3.4 under `whole`: 1.8 GB in `gossip-overload` with 50 validators. The address space counts that.
 
 ## Advice
 

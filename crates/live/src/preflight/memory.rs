@@ -23,6 +23,8 @@ const REBUILT_PAYLOAD_COUNT: f64 = 1.5;
 const SNAPSHOT_BYTES: f64 = 8e6;
 /// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
 const BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
+const SWITCH_BASE_BYTES_PER_NODE: f64 = 0.1e6;
+const SWITCH_PAYLOADS_PER_NODE: f64 = 5.0;
 /// The memory of the largest node divided by the mean of its role.
 const MAX_TO_MEAN_RATIO: f64 = 2.5;
 /// The mappings of the executable and its libraries.
@@ -37,17 +39,19 @@ pub struct MemoryEstimate {
     validator_bytes: f64,
     builder_bytes: f64,
     supervisor_bytes: f64,
+    /// The part of a node's memory that may be in the host agent's switch instead.
+    switch_bytes_per_node: f64,
 }
 
 impl MemoryEstimate {
     pub fn new(scenario: &Scenario, config: &Config) -> MemoryEstimate {
         let payload_bytes = f64::from(config.max_payload_bytes);
-        let gossip_bytes = BUFFERED_PAYLOAD_COUNT as f64 * payload_bytes
-            + match config.gossip.mode {
-                GossipMode::Segmented => 0.0,
-                GossipMode::Announced => payload_bytes,
-                GossipMode::Whole => estimate_in_flight_bytes(scenario, config),
-            };
+        let in_flight_bytes = match config.gossip.mode {
+            GossipMode::Segmented => 0.0,
+            GossipMode::Announced => payload_bytes,
+            GossipMode::Whole => estimate_in_flight_bytes(scenario, config),
+        };
+        let gossip_bytes = BUFFERED_PAYLOAD_COUNT as f64 * payload_bytes + in_flight_bytes;
         let validator_payload_bytes = match config.availability {
             Availability::Full => gossip_bytes + VALIDATOR_PAYLOAD_COUNT * payload_bytes,
             _ => (SAMPLING_TOTAL_PAYLOAD_COUNT * payload_bytes / f64::from(config.validator_count)).min(gossip_bytes),
@@ -70,6 +74,8 @@ impl MemoryEstimate {
                 + BUILDER_PAYLOAD_COUNT * payload_bytes
                 + scenario_text.len() as f64 * BYTES_PER_SCENARIO_BYTE,
             supervisor_bytes: SUPERVISOR_BASE_BYTES + SUPERVISOR_PAYLOAD_COUNT * payload_bytes,
+            switch_bytes_per_node: SWITCH_BASE_BYTES_PER_NODE
+                + in_flight_bytes.min(SWITCH_PAYLOADS_PER_NODE * payload_bytes),
         }
     }
 
@@ -78,8 +84,9 @@ impl MemoryEstimate {
     }
 
     /// Returns the address space of the largest process, which has up to `thread_count` threads.
-    pub fn get_address_space_bytes(&self, thread_count: f64) -> f64 {
-        let heap_bytes = self.supervisor_bytes.max(MAX_TO_MEAN_RATIO * self.validator_bytes.max(self.builder_bytes));
+    pub fn get_address_space_bytes(&self, node_count: f64, thread_count: f64) -> f64 {
+        let agent_bytes = self.supervisor_bytes + node_count * self.switch_bytes_per_node;
+        let heap_bytes = agent_bytes.max(MAX_TO_MEAN_RATIO * self.validator_bytes.max(self.builder_bytes));
         (PROGRAM_BYTES + thread_count * THREAD_STACK_BYTES + heap_bytes) / (1.0 - MAX_ARENA_SHARE)
     }
 }
@@ -184,5 +191,14 @@ mod tests {
             let expected_bytes = peak_gigabytes * 1e9..f64::max(2.5 * peak_gigabytes, 1.0) * 1e9;
             assert!(expected_bytes.contains(&bytes), "{run:?}: {bytes}");
         }
+    }
+
+    #[test]
+    fn address_space_covers_the_measured_peak_of_the_switch() {
+        let overrides = Overrides { assignments: vec!["validators.count=50".into()], ..Overrides::default() };
+        let scenario = Scenario::load("gossip-overload", &overrides, &list_rule_names()).unwrap();
+        let bytes =
+            MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_address_space_bytes(90.0, 0.0);
+        assert!((1.82e9..3.64e9).contains(&(bytes * (1.0 - MAX_ARENA_SHARE))), "{bytes}");
     }
 }

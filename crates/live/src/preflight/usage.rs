@@ -95,7 +95,8 @@ impl HostWorkload {
         UsageEstimate {
             cores,
             memory_bytes: memory.get_total_bytes(validator_count, builder_count),
-            address_space_bytes: memory.get_address_space_bytes(SUPERVISOR_THREAD_COUNT + pool_thread_count),
+            address_space_bytes: memory
+                .get_address_space_bytes(node_count, SUPERVISOR_THREAD_COUNT + pool_thread_count),
             disk_bytes: validator_count * estimate_store(NodeId(0))
                 + builder_count * estimate_store(config.get_builder_id(0))
                 + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT,
