@@ -30,5 +30,6 @@ written only when the view changes, so a live update does not overwrite half a r
 ## What the first attempt got wrong
 
 - Metric columns in the table of runs were as narrow as their numbers, which made the header nine lines tall.
+- With those columns, a keystroke in the filter of 480 runs redrew 17,000 cells and took 2.5 s on a busy machine. A table now starts with 4,000 cells.
 - In a PDF the table header was blank on every page after the first, once its titles had become sort buttons.
 - Moving to another slot widened a typed range of 7 slots to the least zoom of 10.

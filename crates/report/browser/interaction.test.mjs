@@ -206,3 +206,15 @@ test("a click selects the nearest no-op, a range can be typed, and the URL keeps
     assert.match((await downloadLines(page, "bytes-by-slot"))[1], /^all messages,1230,1230,[\d.]+,kB per node$/);
   });
 });
+
+test("a long table sorts all of its rows, and shows more on request", async () => {
+  const command = "sweep quickstart --slots 3 --seeds 150 --threads 4 --vary builders.count=2";
+  await inspectPage(prepareReport("seeds", command), async (page) => {
+    const table = page.locator("#runs");
+    await table.getByRole("button", { name: "Seed" }).dblclick();
+    const seeds = await readColumn(page, "runs", 2);
+    assert.ok(seeds.length < 150 && seeds[0] === "150", String(seeds));
+    await table.getByRole("button", { name: "Show more rows" }).click();
+    assert.equal((await readColumn(page, "runs", 2)).at(-1), "1");
+  });
+});

@@ -1,7 +1,7 @@
 // Tables that sort and filter their rows, and keep their key columns in view.
 
-/** The most rows that a table displays. Its CSV file has all that match. */
-const MAX_TABLE_ROW_COUNT = 1000;
+/** A table displays this many cells until more rows are requested, which keeps typing in its filter responsive. */
+const INITIAL_CELL_COUNT = 4000;
 const MIN_FILTERED_ROW_COUNT = 11;
 /** A printed table has its key columns and this many more, which fit on a page. */
 const MAX_PRINTED_COLUMN_COUNT = 6;
@@ -94,7 +94,13 @@ const insertWordBreaks = (text) => text.split(/(?<=[._])/).flatMap((part) => [pa
 function createTable(options) {
   const { id, title, rows, columns, listCsvRows = (row) => [row] } = options;
   if (rows.length === 0) return createFigureFrame(options, null);
-  if (!tableStates.has(id)) tableStates.set(id, { filter: "", sortIndex: null, isDescending: false });
+  if (!tableStates.has(id))
+    tableStates.set(id, {
+      filter: "",
+      sortIndex: null,
+      isDescending: false,
+      rowLimit: Math.ceil(INITIAL_CELL_COUNT / columns.length),
+    });
   const state = tableStates.get(id);
   const updateState = (changes) => {
     Object.assign(state, changes);
@@ -106,20 +112,23 @@ function createTable(options) {
     );
   const [header, body] = [createTableRow("th", columns, createSortButton), createElement("tbody")];
   const rowCountNote = createMutedText();
+  const moreRowsButton = createButton("Show more rows", () => updateState({ rowLimit: 2 * state.rowLimit }));
   const csvButton = createCsvButton(id, () => selectRows(options, state).flatMap(listCsvRows));
 
   function drawRows() {
     const formatCell = (value) => (typeof value === "number" || value === null ? formatNumber(value) : value);
     const createRow = (row) => createTableRow("td", columns, (column) => formatCell(column.getValue(row)));
     const matches = selectRows(options, state);
-    body.replaceChildren(...matches.slice(0, MAX_TABLE_ROW_COUNT).map(createRow));
+    body.replaceChildren(...matches.slice(0, state.rowLimit).map(createRow));
     const direction = state.isDescending ? "descending" : "ascending";
     for (const cell of header.cells) cell.ariaSort = cell.cellIndex === state.sortIndex ? direction : null;
+    moreRowsButton.hidden = matches.length <= state.rowLimit;
     csvButton.disabled = matches.length === 0;
     const notes = [
       state.filter &&
         `The filter "${state.filter}" matches ${formatNumber(matches.length)} of ${formatCount(rows.length, "row")}.`,
-      matches.length > MAX_TABLE_ROW_COUNT && `The CSV file has all ${formatCount(matches.length, "row")}.`,
+      matches.length > state.rowLimit &&
+        `These are the first ${formatCount(state.rowLimit, "row")}; the CSV file has all ${formatNumber(matches.length)}.`,
     ];
     rowCountNote.textContent = notes.filter(Boolean).join(" ");
   }
@@ -138,6 +147,7 @@ function createTable(options) {
   const content = [
     createElement("div", { className: "scroll", tabIndex: 0 }, table),
     rowCountNote,
+    moreRowsButton,
     header.querySelector(".screen-only") &&
       createElement("p", { className: "muted print-only" }, "The CSV file has further columns."),
   ];
