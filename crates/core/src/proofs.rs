@@ -1,4 +1,4 @@
-//! F1 to F4: a valid proof that one honest node holds reaches every other.
+//! F1 to F5: a valid proof that one honest node holds reaches every other.
 //!
 //! Each group has two proof relays. They send the proof to their members and to the relays of a few other groups, so
 //! that it reaches every group within two further hops. Every other holder hands it to those relays.
@@ -6,7 +6,7 @@
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
 use slotsim_types::{
-    Announcement, BlockRef, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
+    Announcement, BlockRef, Config, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
 };
 use std::sync::Arc;
 
@@ -105,7 +105,7 @@ fn forward_proof(context: &mut Context, groups: &Groups, chain: &mut Chain, bloc
     offer_to_other_groups(context, groups, chain, &proof);
 }
 
-fn list_relays(groups: &Groups, chain: &Chain, group_index: usize, slot: Slot) -> [NodeId; 2] {
+pub fn list_relays(groups: &Groups, chain: &Chain, group_index: usize, slot: Slot) -> [NodeId; 2] {
     groups.groups[group_index].list_proof_relays(slot, &chain.tree.get_head_certificate().signers)
 }
 
@@ -196,6 +196,22 @@ pub fn query_proof(context: &mut Context, entry: &Entry) {
     for index in first_index..first_index + query_count {
         context.send(NodeId(index % validator_count), Message::ProofQuery(block));
     }
+}
+
+/// F5: at the deadline of `slot`, a proof relay asks the next proposer for a large proof that it lacks.
+pub fn query_next_proposer(context: &mut Context, groups: &Groups, chain: &Chain, slot: Slot) {
+    for entry in chain.tree.get_slot_entries(slot) {
+        if entry.proof.is_none() && is_large_proof_relay(context.config, groups, chain, context.node, slot) {
+            for proposer in context.config.iter_proposers(slot + 1, &entry.block) {
+                context.send(proposer, Message::ProofQuery(entry.reference));
+            }
+        }
+    }
+}
+
+pub fn is_large_proof_relay(config: &Config, groups: &Groups, chain: &Chain, node: NodeId, slot: Slot) -> bool {
+    !config.has_small_proofs()
+        && groups.get_group_index(node).is_some_and(|index| list_relays(groups, chain, index, slot).contains(&node))
 }
 
 pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {

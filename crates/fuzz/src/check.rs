@@ -1,11 +1,12 @@
 //! Runs one case and judges its outcome.
 
 use crate::consistency::find_contradiction;
+use crate::honest_blocks::check_honest_blocks;
 use crate::requirement::Requirement;
 use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::Status;
-use slotsim_virtual::{RunOptions, run_in_memory};
+use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
 /// A node that has caught up holds a few slots of blocks, shards and payloads, and a full payload cache.
 const MAX_BUFFERED_ITEMS: usize = 32;
@@ -40,21 +41,27 @@ pub enum Failure {
 
 /// Runs the scenario in `text` on the calling thread, and returns the first check that fails.
 pub fn check_case(text: &str) -> Result<Summary, Failure> {
-    let scenario = Scenario::parse("case", text, &Overrides::default(), &slotsim_core::voting::list_rule_names())
-        .map_err(reject_case)?;
     let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
-    let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
-    let outcome = run_in_memory(&scenario, options).map_err(reject_case)?;
+    let (scenario, outcome) = run_scenario(text)?;
     check_promises(&outcome.summary, &outcome.rows)?;
     for requirement in &requirements {
         check_progress(requirement, &outcome.rows, outcome.summary.validator_count)?;
+        check_honest_blocks(text, requirement, &outcome.rows)?;
     }
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
     check_completeness(&outcome.summary)?;
     find_contradiction(&outcome.summary, &outcome.rows).map(Failure::Contradiction).map_or(Ok(outcome.summary), Err)
 }
 
-fn reject_case(error: impl std::fmt::Display) -> Failure {
+pub fn run_scenario(text: &str) -> Result<(Scenario, RunOutcome), Failure> {
+    let scenario = Scenario::parse("case", text, &Overrides::default(), &slotsim_core::voting::list_rule_names())
+        .map_err(reject_case)?;
+    let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
+    let outcome = run_in_memory(&scenario, options).map_err(reject_case)?;
+    Ok((scenario, outcome))
+}
+
+pub fn reject_case(error: impl std::fmt::Display) -> Failure {
     Failure::InvalidCase(error.to_string())
 }
 
@@ -81,7 +88,7 @@ fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding)
 }
 
 fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: u32) -> Result<(), Failure> {
-    let Requirement { first_slot, last_slot, excluded, grace_slots, has_faulty_builders } = requirement;
+    let Requirement { first_slot, last_slot, excluded, grace_slots, has_faulty_builders, .. } = requirement;
     let last_row = rows.iter().find(|row| row.slot == *last_slot);
     let last_row = last_row.ok_or_else(|| reject_case(format!("last_slot {last_slot} is not a slot of the run")))?;
     let is_required =

@@ -122,6 +122,7 @@ impl Results<'_> {
             Reason::LateProofAccepted => {
                 is_proven && self.summary.promises.validity.violations.iter().any(|finding| finding.slot == row.slot)
             }
+            Reason::DataUncertain => is_noop && timely_count > 0,
             Reason::TimelyProofDropped => is_noop && timely_count >= self.quorum,
             Reason::PayloadMissing => is_all_late && !has_payload,
             Reason::PayloadLate => has_late_view && self.can_be_late(row.payload_received_count, row.payload_max_ms),

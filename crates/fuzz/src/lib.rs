@@ -6,6 +6,7 @@
 mod check;
 mod consistency;
 mod generator;
+mod honest_blocks;
 mod requirement;
 
 pub use check::{Failure, check_case};

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 const COMMENT_PREFIX: &str = "#fuzz ";
 
 /// An interval in which Q honest validators and an honest builder are connected and free of faults.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Requirement {
     pub first_slot: u64,
@@ -17,6 +17,10 @@ pub struct Requirement {
     /// All builders but one misbehave. Blocks may then be no-ops, and `grace_slots` in a row may be lost anywhere.
     #[serde(default)]
     pub has_faulty_builders: bool,
+    /// An honest block must be proven if, without the attacks, its data reaches every validator this far into the slot.
+    pub early_arrival_ms: Option<u64>,
+    /// An excluded validator that is outside the delay bound. The blocks that it proposes may be no-ops.
+    pub slow_validator: Option<u32>,
 }
 
 impl Requirement {

@@ -64,7 +64,7 @@ fn first_seeds_cover_every_fault_disk_mode_and_size_class() {
                  omit-proof equivocate false-observation false-sync invalid-signature crash pause clock-offset \
                  disk-full slow-disk partition delay loss withhold-snapshot false-snapshot";
     let modes = "keep drop-unsynced stale corrupt empty full sampling segmented whole announced global lan \
-                 scheduled skip-absent";
+                 scheduled skip-absent tcp tcp-warm ideal 300000B";
     for value in kinds.split(' ').chain(modes.split(' ')) {
         assert!(text.matches(&format!("= \"{value}\"")).count() >= 20, "{value} is rare");
     }
@@ -99,6 +99,16 @@ fn first_seeds_include_attacks_that_may_cost_no_slot() {
         matches!(check_case(&text), Err(Failure::Stall { slot_count: 1, .. }))
     };
     assert!(cases.iter().any(is_lost));
+}
+
+#[test]
+fn honest_noop_fails_only_if_its_data_is_early_without_the_attack() {
+    let requirement = "[], has_faulty_builders = true, early_arrival_ms = 600";
+    check_small_case(requirement, "kind = \"withhold-proof\"\nslots = \"14\"").unwrap();
+    let fault = "kind = \"pause\"\nbuilders = \"all\"\nslots = \"14\"\noffset = \"5%\"\nduration = \"70%\"";
+    let result = check_small_case(requirement, fault);
+    assert!(matches!(result, Err(Failure::LostSlot { slot: 14, .. })), "{result:?}");
+    check_small_case(requirement, &format!("{fault}\n[prover]\ncost = \"700ms\"")).unwrap();
 }
 
 #[test]

@@ -19,6 +19,8 @@ const REASONS = {
   "late-proof-accepted":
     "The next block carried the proof although no honest validator had it on time. This violates validity.",
   "timely-proof-dropped": "The next block dropped the proof although a quorum of non-faulty validators had it on time.",
+  "data-uncertain":
+    "The next proposer had evidence for both outcomes, and could not tell that a quorum would have the proof and its shards by the prevote deadline.",
   "payload-missing": "The payload reached no validator.",
   "payload-late": "Fewer than a quorum of validators were timely, mainly because the payload was late.",
   "proof-missing": "The builder sent no proof.",

@@ -60,6 +60,8 @@ pub enum Reason {
     ValidatorsBehind,
     /// Empty: Q validators prevoted, but the proposer formed no certificate.
     PrevotesLate,
+    /// No-op: the next proposer had evidence for both outcomes, and could not tell that a quorum would have the data (A2).
+    DataUncertain,
 }
 
 impl std::fmt::Display for Reason {

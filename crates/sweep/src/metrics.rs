@@ -171,7 +171,7 @@ pub const METRICS: &[Metric] = &[
         Some(row.reason == Reason::TimelyProofDropped)
     }),
     define_row_rate("split_view_noop_percent", "No-ops after a split view", |row| {
-        Some(row.outcome == RowOutcome::Noop && row.reason == Reason::SplitView)
+        Some(row.outcome == RowOutcome::Noop && matches!(row.reason, Reason::SplitView | Reason::DataUncertain))
     }),
     Metric {
         name: "fault_free_proven_percent",

@@ -98,11 +98,12 @@ pub enum Message {
     Transfer(Transfer),
     /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
     Heartbeat(Slot),
-    /// F3: asks for the proof of this block, now or when the recipient obtains it.
+    /// F3 and F5: asks for the proof of this block, now or when the recipient obtains it.
     ProofQuery(BlockRef),
     /// F4: the sender holds the large proof of this block. The response, if any, is a `ProofRequest`.
     ProofOffer(BlockRef),
-    /// A5: from a proposer to a builder, which sends each of `validators` its shard of `payload`.
+    /// A5: asks a builder to send each of `validators` its shard of `payload`, now or when it obtains the payload. Only a
+    /// proposer may name other validators than itself.
     ShardPushRequest {
         payload: PayloadId,
         validators: Arc<Bitmap>,

@@ -1,6 +1,6 @@
 //! Inside the delay bound an honest block with an early proof is proven, and no builder costs its successor the slot.
 
-use slotsim_results::{RowOutcome, SlotRow};
+use slotsim_results::{Reason, RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, run_in_memory};
 
@@ -26,4 +26,93 @@ fn both_bids_that_an_equivocating_proposer_signs_are_proven() {
         ));
         assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven);
     }
+}
+
+/// A2. Validators 0 to 32 lie, and validator 50 completes their `late` evidence because its link is slow.
+fn run_with_late_evidence(settings: &str, extra_fault: &str) -> Vec<SlotRow> {
+    run_scenario(&format!(
+        "seed = 5252\nslots = 20\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '1200kB'\n{settings}
+         network.classes = [
+             {{ name = 'home', share = '80%', uplink = '50Mbit/s', downlink = '100Mbit/s', access_latency = '10ms' }},
+             {{ name = 'hosted', share = '20%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' }},
+             {{ name = 'slow', share = '0%', uplink = '5Mbit/s', downlink = '500kbit/s', access_latency = '10ms' }},
+         ]
+         network.overrides = [{{ validators = '50-50', class = 'slow' }}]
+         faults = [{{ kind = 'false-observation', validators = '0-32' }}, {extra_fault}]"
+    ))
+}
+
+#[test]
+fn lying_third_and_a_slow_validator_veto_no_early_proof() {
+    for availability in ["full", "sampling"] {
+        for proof_size in ["256B", "8193B", "300kB", "1MB"] {
+            let settings = format!("protocol.availability = '{availability}'\nprover.proof_wire_size = '{proof_size}'");
+            let rows = run_with_late_evidence(&settings, "");
+            // As the next proposer, the slow validator may itself lack the proof.
+            let is_decided_by_slow_validator =
+                |row: &SlotRow| rows.get(row.slot as usize).is_some_and(|next| next.proposer == 50);
+            assert_no_row(&rows, |row| {
+                row.outcome != RowOutcome::Proven
+                    && !(is_decided_by_slow_validator(row) && row.reason == Reason::DataUncertain)
+            });
+        }
+    }
+}
+
+#[test]
+fn higher_bid_with_late_evidence_drops_no_early_proof() {
+    let rows = run_with_late_evidence("builders.win_shares = [1.0]", "{ kind = 'omit-proof', builders = '0-0' }");
+    assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven);
+}
+
+/// A2 and F5: the proof reaches the validators around the deadline.
+#[test]
+fn large_proof_that_w_validators_had_on_time_is_proven_unless_it_is_too_slow_to_send() {
+    let list_split_reasons = |proof_size, min_cost, max_cost| {
+        let rows = run_scenario(&format!(
+            "slots = 60\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '100kB'
+             prover = {{ proof_wire_size = '{proof_size}', cost = {{ uniform = ['{min_cost}', '{max_cost}'] }} }}"
+        ));
+        let split_rows = rows.iter().filter(|row| (34..67).contains(&row.timely_count));
+        split_rows.map(|row| (row.outcome, row.reason)).collect::<Vec<_>>()
+    };
+    let reasons = list_split_reasons("300kB", "800ms", "860ms");
+    assert!(
+        reasons.len() >= 5 && reasons.iter().all(|it| *it == (RowOutcome::Proven, Reason::SplitView)),
+        "{reasons:?}"
+    );
+    let mut reasons = list_split_reasons("4MB", "760ms", "800ms");
+    reasons.retain(|&(outcome, _)| outcome == RowOutcome::Noop);
+    assert!(!reasons.is_empty() && reasons.iter().all(|it| it.1 == Reason::DataUncertain), "{reasons:?}");
+}
+
+/// A5: only `proven` has evidence, and the other builders are still rebuilding the payload when the slot starts.
+#[test]
+fn withheld_shards_cost_no_slot_while_validators_are_down() {
+    for (validator_count, sample_count, deadline, hop_delay) in [(40, 13, "90%", "40ms"), (16, 5, "75%", "100ms")] {
+        let rows = run_scenario(&format!(
+            "seed = 778\nslots = 50\nvalidators.count = {validator_count}\npayload.size = '2MB'
+             timing.observation_deadline = '{deadline}'
+             protocol = {{ availability = 'sampling', sample_count = {sample_count} }}
+             faults = [
+                 {{ kind = 'crash', validators = 'random:20%' }},
+                 {{ kind = 'withhold-payload', slots = '5', every = 3, recipients = 'random:70%' }},
+                 {{ kind = 'delay', amount = '{hop_delay}' }},
+             ]"
+        ));
+        assert_no_row(&rows, |row| row.outcome == RowOutcome::Empty && !row.proposer_down);
+    }
+}
+
+/// Forty builders pull the withheld payload from ten validators, whose uplinks the next payload needs.
+#[test]
+fn repair_of_a_withheld_payload_leaves_the_next_block_proven() {
+    let rows = run_scenario(
+        "seed = 778\nslots = 50\nvalidators.count = 10\npayload.size = '2MB'
+         faults = [
+             { kind = 'withhold-payload', slots = '5', every = 3, recipients = 'random:15%' },
+             { kind = 'delay', amount = '100ms' },
+         ]",
+    );
+    assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven && row.fault == "delay");
 }

@@ -164,7 +164,10 @@ impl Bidder {
         let (proof, needs_noop) = if rule.has_evidence(config) {
             // The evidence may reach the proposer too late for a bid to answer it, so an open outcome gets both bids.
             let is_conclusive = timely.as_ref().is_some_and(|timely| rule.is_conclusive(config, timely));
-            (proof.filter(|_| timely.is_some() || late.is_none()), !is_conclusive || late.is_some())
+            // `timely` evidence can follow `late` evidence if the proof was on time.
+            let is_on_time =
+                head.proof.as_ref().is_some_and(|&(_, time)| time <= config.get_observation_deadline(parent.slot));
+            (proof.filter(|_| is_on_time || timely.is_some() || late.is_none()), !is_conclusive || late.is_some())
         } else {
             let is_timely = head.was_complete_at(config.get_observation_deadline(parent.slot));
             // If `late` validators accept a proof, then every validator does, so any proof is the safe choice.

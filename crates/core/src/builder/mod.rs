@@ -5,6 +5,7 @@ mod executor;
 mod mempool;
 mod prefetch;
 mod publisher;
+mod shard_supply;
 mod snapshots;
 
 use crate::Protocol;
@@ -24,6 +25,7 @@ pub struct Builder {
     publisher: publisher::Publisher,
     /// The value of the latest [`Event::ExecutionLag`].
     is_lagging: bool,
+    shard_supply: shard_supply::ShardSupply,
 }
 
 impl Builder {
@@ -35,6 +37,7 @@ impl Builder {
             bidder: bidder::Bidder::default(),
             publisher: publisher::Publisher::default(),
             is_lagging: false,
+            shard_supply: shard_supply::ShardSupply::default(),
         }
     }
 
@@ -63,7 +66,8 @@ impl Builder {
                 return;
             }
             Message::ShardPushRequest { payload, validators } => {
-                return self.publisher.push_shards(context, follower, from, &payload, &validators);
+                self.shard_supply.add_request(context, follower, from, payload, &validators);
+                return self.shard_supply.advance(context, follower);
             }
             Message::SnapshotRequest { root, page_index } => {
                 return self.executor.serve_snapshot_page(context, from, &root, page_index);
@@ -92,6 +96,7 @@ impl Builder {
         }
         // Each part looks for the payloads that it needs, and requests them again at a later input if they are absent.
         follower.payloads.results.clear();
+        self.shard_supply.advance(context, follower);
         self.executor.advance(context, follower);
         let is_lagging = self.executor.find_state(&follower.chain.tree.get_head().block.pre_state).is_none();
         if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
@@ -124,6 +129,7 @@ impl Node for Builder {
                 follower.handle_deadline(context);
                 self.publisher.handle_deadline(context);
                 self.executor.handle_deadline(context);
+                self.shard_supply.handle_deadline();
                 self.mempool.handle_deadline(context, self.executor.get_saved_state());
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),

@@ -1,12 +1,11 @@
-//! What the builder of a proposed block sends: the payload, the shards (P2) and the proof (B2). A builder that has
-//! only bid may be asked for shards of the parent (A5).
+//! What the builder of a proposed block sends: the payload, the shards (P2) and the proof (B2).
 
 use super::executor::Executor;
 use crate::aggregation::Broadcast;
 use crate::follower::Follower;
 use slotsim_types::{
-    Announcement, Bitmap, BlockRef, BroadcastId, Context, EncodedPayload, Event, Hashed, Message, NodeId, Output,
-    PayloadId, Proof, ProofClaim, SigningDomain, Slot, Timer,
+    Announcement, BlockRef, BroadcastId, Context, EncodedPayload, Event, Hashed, Message, NodeId, Output, Proof,
+    ProofClaim, SigningDomain, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -18,8 +17,6 @@ pub struct Publisher {
     /// One for each proven block of the latest slot.
     proof_broadcasts: Vec<(Slot, Broadcast)>,
     proof_count: u64,
-    /// The latest slot for whose proposer shards were pushed. One request a slot bounds what a faulty proposer causes.
-    push_slot: Slot,
 }
 
 impl Publisher {
@@ -54,27 +51,6 @@ impl Publisher {
             if let Some(entry) = follower.chain.tree.find_entry(&block) {
                 executor.execute_block(context, follower, &entry.block);
             }
-        }
-    }
-
-    /// A5: sends `validators` their shards of `payload`, if `proposer` is a candidate of the current or the next slot.
-    pub fn push_shards(
-        &mut self,
-        context: &mut Context,
-        follower: &mut Follower,
-        proposer: NodeId,
-        payload: &PayloadId,
-        validators: &Bitmap,
-    ) {
-        let config = context.config;
-        let mut slots = [context.get_slot(), context.get_slot() + 1].into_iter();
-        let Some(slot) = slots.find(|&slot| config.is_proposer_candidate(slot, proposer)) else { return };
-        if !validators.is_within(config.validator_count) || std::mem::replace(&mut self.push_slot, slot) == slot {
-            return;
-        }
-        for validator in validators.iter() {
-            let Some(shard) = follower.payloads.derive_shard(context, payload, validator) else { return };
-            context.send(validator, Message::Shard(shard));
         }
     }
 

@@ -5,12 +5,14 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
 use slotsim_types::{
-    Aggregate, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
-    StatementKind, StoredState, View, Write, derive_index,
+    Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
+    ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
 };
 use std::sync::Arc;
 
 const MAX_WAITING_SAMPLERS: usize = 256;
+/// The builders that a validator asks for its missing shard. The proposer's request to all covers faulty ones.
+const SHARD_SOURCE_COUNT: usize = 2;
 
 struct HeldShard {
     shard: Fragment,
@@ -114,6 +116,25 @@ impl Custody {
             && follower.chain.tree.find_payload_entry(&payload).is_some()
         {
             self.store_shard(context, HeldShard { shard, received_at: context.now });
+        }
+    }
+
+    /// A5: at the deadline of `slot`, asks other builders than the block's for a shard that this validator neither holds
+    /// nor can derive. A builder that can bid `proven` then sends the shard with its bid, three hops before the block.
+    pub fn request_missing_shards(&self, context: &mut Context, follower: &Follower, slot: Slot) {
+        for entry in follower.chain.tree.get_slot_entries(slot) {
+            let payload = entry.block.get_payload_id();
+            if entry.payload_received_at.is_some() || self.has_shard(&payload) {
+                continue;
+            }
+            let mut builders: Vec<_> = context.config.iter_builders().filter(|&it| it != entry.block.builder).collect();
+            let counters = [context.node.0.into(), slot.0];
+            let first_index = derive_index(context.config.seed, "shard source", &counters, builders.len().max(1));
+            builders.rotate_left(first_index);
+            let validators = Arc::new(Bitmap::from_iter([context.node]));
+            for builder in builders.into_iter().take(SHARD_SOURCE_COUNT) {
+                context.send(builder, Message::ShardPushRequest { payload, validators: validators.clone() });
+            }
         }
     }
 

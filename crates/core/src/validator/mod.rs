@@ -81,6 +81,7 @@ impl Validator {
             }
             Message::RelayAcknowledgement(id) => return self.proposer.handle_acknowledgement(follower, from, id),
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),
+            Message::ProofQuery(block) => self.proposer.handle_proof_query(context, follower, from, block),
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
             Message::Heartbeat(slot) => return self.proposer.takeover.handle_heartbeat(context, from, slot),
             Message::Repair(message) => return self.custody.repair.handle_message(context, follower, from, message),
@@ -148,6 +149,8 @@ impl Validator {
         if context.now >= context.config.get_observation_deadline(slot) {
             self.voter.observe_slot(context, &mut self.follower, &mut self.custody, slot);
             proofs::schedule_query(context, &self.follower.chain);
+            proofs::query_next_proposer(context, &self.follower.protocol.groups, &self.follower.chain, slot);
+            self.custody.request_missing_shards(context, &self.follower, slot);
             self.proposer.prepare_slot(context, &mut self.follower, slot + 1);
         }
         self.follower.handle_deadline(context);

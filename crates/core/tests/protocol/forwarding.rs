@@ -1,4 +1,4 @@
-//! The spreading of the proof of slot 3 (F1 to F4), and what a large one requires (V6, A5).
+//! The spreading of the proof of slot 3 (F1 to F5), and what a large one requires (V6, A5).
 
 use crate::support::*;
 use slotsim_core::testing::Cluster;
@@ -130,4 +130,33 @@ fn proposer_sends_a_large_proof_that_the_quorum_needs() {
     cluster.run_until_slot(7);
     assert_eq!(count_timely_views(&cluster), 7);
     assert_eq!(assert_agreement(&cluster, &[NodeId(12)], 5), "PPPPP");
+}
+
+/// F5 and A2: only the group of the next proposer, whose uplink has the given rate, gets the proof from the builder.
+/// Returns how many others have the proof at the start of slot 4, and the outcomes.
+fn run_with_one_timely_group(uplink_bits_per_second: u64) -> (usize, String) {
+    let mut config = Config { proof_wire_bytes: LARGE_PROOF_BYTES, ..Config::new_uniform(12, 3) };
+    let (proposer, groups) = (config.get_scheduled_proposer(Slot(4)), config.list_validator_groups());
+    config.placements[proposer.as_usize()].uplink_bits_per_second = uplink_bits_per_second;
+    let mut cluster = create_configured_cluster(config);
+    drop_messages(&mut cluster, move |_, from, to, message| {
+        let group = groups.iter().find(|group| group.contains(&to) && !group.contains(&proposer));
+        let is_withheld = group.is_some_and(|group| from != proposer && !group.contains(&from));
+        matches!(message, Message::ProofOffer(_)) || (is_withheld && is_proof_of(message, 3))
+    });
+    cluster.run_until(cluster.protocol.config.get_slot_start(Slot(4)) - MILLISECOND);
+    let holder_count = count_events(&cluster, |event| matches!(event, Event::LateProofReceived { .. }));
+    cluster.run_until_slot(7);
+    assert_eq!(count_timely_views(&cluster), 4);
+    (holder_count, assert_agreement(&cluster, &[NodeId(12)], 5))
+}
+
+#[test]
+fn next_proposer_supplies_the_groups_that_lack_a_large_proof() {
+    assert_eq!(run_with_one_timely_group(500_000_000), (8, "PPPPP".into()));
+}
+
+#[test]
+fn proposer_that_cannot_supply_a_large_proof_in_time_prefers_noop() {
+    assert_eq!(run_with_one_timely_group(1_000_000), (0, "PPNPP".into()));
 }

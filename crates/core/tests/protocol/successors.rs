@@ -188,14 +188,66 @@ fn builders_rebuild_a_payload_of_which_only_shards_were_sent() {
 
 /// A5: seven validators are served, three are not and two are down, so only `proven` has evidence and it needs one
 /// of the three.
-#[test]
-fn builders_push_the_shards_that_the_quorum_needs() {
+fn run_with_unserved_validators(
+    availability: Availability,
+    get_extra_delay: impl Fn(&[NodeId], NodeId, NodeId, &Message) -> Option<Nanos> + 'static,
+) -> String {
     let others = list_non_proposers(&create_cluster(VALIDATOR_COUNT, 3), 1..=6);
     let (down, unserved) = (others[..2].to_vec(), others[2..5].to_vec());
-    let mut cluster = create_delayed_cluster(SAMPLING, move |_, from, to, message| {
-        (from != SLOT_3_BUILDER || !unserved.contains(&to) || !is_payload_data_of(message, 3)).then_some(0)
+    let mut cluster = create_delayed_cluster(availability, move |_, from, to, message| {
+        let is_withheld = from == SLOT_3_BUILDER && unserved.contains(&to) && is_payload_data_of(message, 3);
+        get_extra_delay(&unserved, from, to, message).filter(|_| !is_withheld)
     });
     cluster.run_until(SLOT_3_DEADLINE - MILLISECOND);
     down.iter().for_each(|&node| cluster.crash_node(node));
+    run_slots(cluster)
+}
+
+#[test]
+fn builders_push_the_shards_that_the_quorum_needs() {
+    let outcomes = run_with_unserved_validators(SAMPLING, |unserved, from, _, message| {
+        (!unserved.contains(&from) || !matches!(message, Message::ShardPushRequest { .. })).then_some(0)
+    });
+    assert_eq!(outcomes, "PPPPP");
+}
+
+/// A shard takes so long that the request arrives before the payload is rebuilt, and that the proposer's is too late.
+#[test]
+fn validators_request_their_missing_shards_at_the_deadline() {
+    let outcomes = run_with_unserved_validators(SAMPLING, |unserved, _, to, message| {
+        let is_slow = matches!(message, Message::Shard(_)) && (to.0 >= VALIDATOR_COUNT || unserved.contains(&to));
+        Some(if is_slow && is_payload_data_of(message, 3) { 105 * MILLISECOND } else { 0 })
+    });
+    assert_eq!(outcomes, "PPPPP");
+}
+
+#[test]
+fn proposer_sends_the_shards_that_no_other_builder_has() {
+    let outcomes = run_with_unserved_validators(Availability::Full, |unserved, _, to, message| {
+        let is_cut_off = matches!(message, Message::Gossip(_)) && (to.0 >= VALIDATOR_COUNT || unserved.contains(&to));
+        let delay = if matches!(message, Message::PayloadChunk(_)) { 300 * MILLISECOND } else { 0 };
+        (!is_cut_off || !is_payload_data_of(message, 3)).then_some(delay)
+    });
+    assert_eq!(outcomes, "PPPPP");
+}
+
+/// A2: the highest bidder offers only `noop`, and both outcomes have evidence.
+#[test]
+fn proven_with_data_outranks_a_higher_noop_bid() {
+    let cluster = create_delayed_cluster(Availability::Full, |now, from, to, message| {
+        let is_proven =
+            matches!(message, Message::Bid(bid) if bid.header.slot == Slot(4) && bid.header.parent_proof.is_some());
+        (!is_proven || from != SLOT_4_BUILDER).then(|| split_views(6, now, to, message))
+    });
+    assert_eq!(run_slots(cluster), "PPPPP");
+}
+
+/// A2 and A4: the `proven` bids arrive 30 ms into the slot, and show that builders can supply the shards.
+#[test]
+fn proposer_with_early_samples_waits_for_a_proven_bid() {
+    let cluster = create_delayed_cluster(SAMPLING, |now, _, to, message| match message {
+        Message::Bid(bid) if bid.header.slot == Slot(4) && bid.header.parent_proof.is_some() => Some(50 * MILLISECOND),
+        _ => Some(split_views(6, now, to, message)),
+    });
     assert_eq!(run_slots(cluster), "PPPPP");
 }

@@ -4,7 +4,7 @@ use super::{random::Random, settings::Settings};
 use std::ops::RangeInclusive;
 
 pub const VALIDATOR_KINDS: [&str; 4] = ["equivocate", "false-observation", "false-sync", "invalid-signature"];
-const BUILDER_KINDS: [&str; 9] = [
+pub const BUILDER_KINDS: [&str; 9] = [
     "slow-builder",
     "prover-killer",
     "vanish",
@@ -15,6 +15,8 @@ const BUILDER_KINDS: [&str; 9] = [
     "replay-proof",
     "omit-proof",
 ];
+/// The faults that a builder commits with its own block: all but `omit-proof`.
+pub const BLOCK_FAULT_KINDS: &[&str] = BUILDER_KINDS.split_last().unwrap().1;
 
 #[derive(Default)]
 pub struct Epoch {
@@ -72,28 +74,28 @@ pub fn draw_builder_attack(
 ) -> String {
     let mut writer = EpochWriter { random, settings, slots, epoch: Epoch::default() };
     writer.repeat_fault(100, 3, |writer| {
-        let (kind, keys) = writer.draw_builder_fault(0);
+        let (kind, keys) = writer.draw_builder_fault(&BUILDER_KINDS, 0);
         writer.epoch.tables += &format_fault(kind, writer.slots.clone(), &(keys + &format_nodes("builders", builders)));
     });
     writer.epoch.tables
 }
 
-/// Returns a delay of `hop_delay` thousandths of a slot on every hop, and up to three builder faults in most of
-/// `slots`. Every builder may misbehave with its own block, and all but one with its bid.
+/// Returns up to three builder faults of `kinds` in `percent` of `slots`, aimed for `hop_delay` thousandths of a slot on
+/// every hop. Every builder may misbehave with its own block, and all but one with its bid.
 pub fn draw_successor_attacks(
     random: &mut Random,
     settings: &Settings,
     slots: RangeInclusive<u64>,
     hop_delay: u64,
+    percent: u64,
+    kinds: &[&'static str],
 ) -> String {
     let omitting_builders = random.choose_subset(&settings.builders, settings.builders.len() - 1);
     let mut writer = EpochWriter { random, settings, slots: slots.clone(), epoch: Epoch::default() };
-    let amount = format!("amount = {}\n", settings.format_time(hop_delay as i64));
-    writer.epoch.tables += &format_fault("delay", slots.clone(), &amount);
     for slot in slots {
-        writer.repeat_fault(80, 3, |writer| {
+        writer.repeat_fault(percent, 3, |writer| {
             let lead = hop_delay * writer.random.draw_integer(0..=5);
-            let (kind, mut keys) = writer.draw_builder_fault(lead);
+            let (kind, mut keys) = writer.draw_builder_fault(kinds, lead);
             if kind == "omit-proof" {
                 if omitting_builders.is_empty() {
                     return;
@@ -160,8 +162,8 @@ impl EpochWriter<'_> {
     }
 
     /// Returns the kind and the keys of a builder fault, which aims `lead` thousandths of a slot before the deadline.
-    fn draw_builder_fault(&mut self, lead: u64) -> (&'static str, String) {
-        let (kind, deadline) = (self.random.choose_item(&BUILDER_KINDS), self.settings.observation_percent * 10 - lead);
+    fn draw_builder_fault(&mut self, kinds: &[&'static str], lead: u64) -> (&'static str, String) {
+        let (kind, deadline) = (self.random.choose_item(kinds), self.settings.observation_percent * 10 - lead);
         let mut keys = match kind {
             "slow-builder" => format!("factor = {}\n", self.random.draw_integer(2..=12)),
             "prover-killer" => format!("cost = {}\nspread = \"3%\"\n", self.draw_time(deadline - 60..=deadline)),
@@ -180,7 +182,7 @@ impl EpochWriter<'_> {
     }
 
     fn add_builder_fault(&mut self) {
-        let (kind, mut keys) = self.draw_builder_fault(0);
+        let (kind, mut keys) = self.draw_builder_fault(&BUILDER_KINDS, 0);
         if self.random.draw_boolean(30) {
             keys += &format_nodes("builders", &self.random.choose_nonempty_subset(&self.settings.builders));
         }

@@ -1,5 +1,6 @@
 //! Draws a case: the settings, then one to three epochs of faults, each followed by an interval that requires progress.
 
+mod bounded;
 mod faults;
 mod random;
 mod replacement;
@@ -7,6 +8,7 @@ mod settings;
 mod state_loss;
 
 use crate::requirement::Requirement;
+pub(crate) use faults::BLOCK_FAULT_KINDS;
 use faults::{Epoch, format_fault, format_nodes};
 use random::Random;
 use settings::Settings;
@@ -20,10 +22,13 @@ const PROVEN_SLOTS: u64 = 7;
 /// Returns the scenario file of `seed`.
 pub fn generate_case(seed: u64) -> String {
     let mut random = Random::new(seed);
-    let settings = Settings::draw(&mut random);
+    let is_bounded = random.fork("bounded attacks").draw_boolean(20);
+    let settings = Settings::draw(&mut random, is_bounded);
     let mut schedule =
         Schedule { random, settings: &settings, last_slot: 0, comments: String::new(), tables: String::new() };
-    if schedule.random.fork("successors").draw_boolean(20) {
+    if is_bounded {
+        schedule.add_bounded_attacks();
+    } else if schedule.random.fork("successors").draw_boolean(20) {
         schedule.add_successor_attacks();
     } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("disk replacement").draw_boolean(5) {
         schedule.add_disk_replacement();
@@ -66,8 +71,15 @@ impl Schedule<'_> {
     ) {
         let (first_slot, last_slot) = slots.into_inner();
         let (excluded, grace_slots) = (excluded.to_vec(), grace_slots as usize);
-        self.comments +=
-            &Requirement { first_slot, last_slot, excluded, grace_slots, has_faulty_builders }.format_comment();
+        self.comments += &Requirement {
+            first_slot,
+            last_slot,
+            excluded,
+            grace_slots,
+            has_faulty_builders,
+            ..Requirement::default()
+        }
+        .format_comment();
     }
 
     fn add_fault_free_interval(&mut self, grace_slots: u64) {
@@ -90,21 +102,29 @@ impl Schedule<'_> {
         self.add_fault_free_interval(0);
     }
 
-    /// Only builders misbehave, every hop is delayed within the bound, and no slot may be lost.
-    fn add_successor_attacks(&mut self) {
-        let max_delay = self.settings.get_max_hop_delay();
+    /// Delays every hop by up to `max_delay` thousandths of a slot, and returns the delay.
+    fn add_hop_delay(&mut self, slots: RangeInclusive<u64>, max_delay: u64) -> u64 {
         let any_delay = self.random.draw_integer(0..=max_delay);
         let hop_delay = self.random.choose_item(&[max_delay, any_delay]);
+        let amount = format!("amount = {}\n", self.settings.format_time(hop_delay as i64));
+        self.tables += &format_fault("delay", slots, &amount);
+        hop_delay
+    }
+
+    /// Only builders misbehave, every hop is delayed within the bound, and no slot may be lost.
+    fn add_successor_attacks(&mut self) {
         let slot_count = self.random.draw_integer(20..=60);
         let slots = self.append_slots(slot_count);
-        self.tables += &faults::draw_successor_attacks(&mut self.random, self.settings, slots, hop_delay);
+        let hop_delay = self.add_hop_delay(slots.clone(), self.settings.get_max_hop_delay());
+        let kinds = &faults::BUILDER_KINDS;
+        self.tables += &faults::draw_successor_attacks(&mut self.random, self.settings, slots, hop_delay, 80, kinds);
         // The last attack's successor is the first slot without faults.
         self.require_progress(1..=self.last_slot + 1, &[], 0, true);
         self.add_fault_free_interval(GRACE_SLOTS);
     }
 
     fn add_epochs(&mut self) {
-        // The checker distrusts a Byzantine validator for the whole run, so only the disk losses move between epochs.
+        // The Byzantine validators are the same in every epoch, and only the disk losses move.
         let (validators, max_faulty_count) = (&self.settings.validators, self.settings.get_max_faulty_count());
         let byzantine_count =
             self.random.choose_item(&[0, 0, max_faulty_count / 2, max_faulty_count, max_faulty_count]);

@@ -3,6 +3,7 @@
 use super::random::Random;
 
 const STANDARD_SLOT_MS: u64 = 1200;
+const RELAY_TIMEOUT_PERCENT: u64 = 5;
 
 pub struct Settings {
     pub validators: Vec<u32>,
@@ -16,25 +17,39 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn draw(random: &mut Random) -> Settings {
+    /// `is_demanding` adds late deadlines, many builders, and payloads and proofs that load the links.
+    pub fn draw(random: &mut Random, is_demanding: bool) -> Settings {
         let validator_count = match random.draw_integer(1..=200) {
             1..=110 => random.draw_integer(3..=10),
             111..=180 => random.draw_integer(11..=22),
             181..=199 => random.draw_integer(23..=42),
             _ => random.draw_integer(100..=140),
         };
-        let builder_count = random.draw_integer(1..=6);
+        let mut demanding_random = random.fork("demanding settings");
+        let override_percent = if is_demanding { demanding_random.choose_item(&[40, 100]) } else { 0 };
+        // The first values together load the validators' uplinks most, which independent draws would rarely reach.
+        let is_heaviest = override_percent == 100 && demanding_random.draw_boolean(35);
+        let mut override_value = |value: u64, values: &[u64]| match demanding_random.draw_boolean(override_percent) {
+            true if is_heaviest => values[0],
+            true => demanding_random.choose_item(values),
+            false => value,
+        };
+        let validator_count = validator_count.max(override_value(0, &[10, 16, 40]));
+        let builder_count = override_value(random.draw_integer(1..=6), &[40, 12]);
         let win_shares = random.choose_item(&["[]", "[]", "[1.0]"]);
         let slot_ms = random.choose_item(&[60, 300, 600, 1200, 1200, 4000, 12_000]);
         let (prevote_percent, observation_percent) = (random.draw_integer(25..=40), random.draw_integer(65..=80));
+        let prevote_percent = override_value(prevote_percent, &[25, 30, 40]);
+        let observation_percent = override_value(observation_percent, &[75, 85, 90]);
         let bid_percent = random.draw_integer(6..=10);
         let aggregator_percent = random.draw_integer(1..=2);
         let skew_us = random.choose_item(&[0, 2, 10]) * slot_ms;
-        let availability = random.choose_item(&["full", "full", "sampling"]);
+        let availability =
+            random.choose_item(if is_demanding { &["full", "sampling"] } else { &["full", "full", "sampling"] });
         let sample_count = random.draw_integer(1..=(validator_count - 1).min(6));
         let relay_count = random.choose_item(&[1, 1, 2, 3]);
-        let max_kb = random.choose_item(&[1, 20, 70, 200]);
-        let size = match random.draw_integer(1..=3) {
+        let max_kb = override_value(random.choose_item(&[1, 20, 70, 200]), &[2000, 600]);
+        let size = match override_value(random.draw_integer(1..=3), &[1]) {
             1 => format!("\"{max_kb}kB\""),
             2 => format!("{{ uniform = [\"0B\", \"{max_kb}kB\"] }}"),
             _ => {
@@ -42,9 +57,14 @@ impl Settings {
             }
         };
         let max_cost_ms = slot_ms * random.draw_integer(5..=35) / 100;
-        let proof_size = random.choose_item(&["256B", "256B", "256B", "20kB"]);
-        let profile = random.choose_item(&["global", "global", "lan"]);
-        let time_scale = (10 * STANDARD_SLOT_MS * random.choose_item(&[1, 1, 3])) as f64 / slot_ms as f64;
+        let proof_size = override_value(
+            random.choose_item(&[256, 256, 256, 20_000]),
+            &[8192, 8193, 60_000, 300_000, 300_000, 300_000],
+        );
+        let transport = random.fork("transport").choose_item(&["tcp", "tcp", "tcp-warm", "ideal"]);
+        let profile = random.choose_item(if is_heaviest { &["global"] } else { &["global", "global", "lan"] });
+        let time_scale =
+            (10 * STANDARD_SLOT_MS * override_value(random.choose_item(&[1, 1, 3]), &[1])) as f64 / slot_ms as f64;
         let gossip = random.choose_item(&["segmented", "segmented", "segmented", "whole", "announced"]);
         let (chunk_kib, stripe_count) = (random.choose_item(&[32, 64]), random.draw_integer(1..=4));
         let work_time_factor = (slot_ms * random.choose_item(&[0, 1, 1, 1])) as f64 / STANDARD_SLOT_MS as f64;
@@ -84,10 +104,11 @@ size = {size}
 
 [prover]
 cost = {{ uniform = ["1ms", "{max_cost_ms}ms"] }}
-proof_wire_size = "{proof_size}"
+proof_wire_size = "{proof_size}B"
 
 [network]
 profile = "{profile}"
+transport = "{transport}"
 time_scale = {time_scale:?}
 gossip = "{gossip}"
 mesh = {{ chunk_size = "{chunk_kib}KiB", stripe_count = {stripe_count} }}
@@ -116,6 +137,11 @@ work_time_factor = {work_time_factor:?}
     /// of the delay bound, or of the prevote deadline if that is shorter, because a block must reach its voters too.
     pub fn get_max_hop_delay(&self) -> u64 {
         (100 - self.observation_percent).min(self.prevote_percent) * 10 / 3
+    }
+
+    /// Returns the same where relays fail, which can cost a block two relay timeouts of the prevote round.
+    pub fn get_max_hop_delay_with_retries(&self) -> u64 {
+        self.get_max_hop_delay().min((self.prevote_percent - 2 * RELAY_TIMEOUT_PERCENT) * 10 / 3)
     }
 
     /// Formats `permille` of a slot as a TOML duration.

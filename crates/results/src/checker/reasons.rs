@@ -28,7 +28,7 @@ pub(super) fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
 }
 
 /// Names what most validators lacked at the deadline. A missing payload outranks a missing proof.
-pub(super) fn explain_noop(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
+fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
     let has_happened = |kind| block.get_milestone_time(kind).is_some();
     if !block.timely.is_empty() || are_views_missing(config, block) {
@@ -64,6 +64,23 @@ fn list_deciders(block: &BlockActivity) -> Bitmap {
 }
 
 impl Checker {
+    pub(super) fn explain_noop(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
+        let reason = explain_missing_data(&self.config, activity, block);
+        // A payload that too few validators had is the more specific cause.
+        let is_open = reason == Reason::SplitView || block.timely.len() >= self.quorum;
+        if is_open && self.had_successor_both_kinds_of_evidence(slot) { Reason::DataUncertain } else { reason }
+    }
+
+    /// Returns whether the first certified block after `slot` was proposed with `timely` and `late` evidence at hand.
+    fn had_successor_both_kinds_of_evidence(&self, slot: Slot) -> bool {
+        let successor = self.activities.range(slot + 1..).find_map(|(_, activity)| {
+            Some((activity, activity.blocks.iter().find(|block| block.is_certified())?.proposal?))
+        });
+        successor.is_some_and(|(activity, (_, proposed_at))| {
+            [View::Timely, View::Late].into_iter().all(|view| has_view_by(&activity.evidence_times, view, proposed_at))
+        })
+    }
+
     pub(super) fn explain_empty_slot(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
         let prevote_count = block.prevoters.len();
         if activity.iter_signed_blocks().next().is_none() {
@@ -153,8 +170,7 @@ impl Checker {
 /// Says why the proposer chose an outcome that too many validators refused.
 fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> LossCause {
     let proposed_at = block.proposal.map_or(Nanos::MAX, |(_, time)| time);
-    let is_in_time =
-        |times: &[(View, Nanos)], view| times.iter().any(|&(known, time)| known == view && time <= proposed_at);
+    let is_in_time = |times, view| has_view_by(times, view, proposed_at);
     let views = [View::Timely, View::Late].into_iter();
     let mut supported_views = views.filter(|&view| is_in_time(&activity.evidence_times, view)).peekable();
     if activity.evidence_times.is_empty() {
@@ -166,4 +182,8 @@ fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> L
     } else {
         LossCause::BidLate
     }
+}
+
+fn has_view_by(times: &[(View, Nanos)], view: View, deadline: Nanos) -> bool {
+    times.iter().any(|&(known, time)| known == view && time <= deadline)
 }

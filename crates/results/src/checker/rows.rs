@@ -3,7 +3,7 @@
 use super::{
     Checker,
     activity::{BlockActivity, SlotActivity},
-    reasons::{explain_noop, explain_split},
+    reasons::explain_split,
 };
 use crate::{
     Reason, RowOutcome, SlotRow,
@@ -56,7 +56,7 @@ impl Checker {
                 let is_dropped = self.check_noop_slot(slot, activity, block);
                 (
                     RowOutcome::Noop,
-                    if is_dropped { Reason::TimelyProofDropped } else { explain_noop(&self.config, activity, block) },
+                    if is_dropped { Reason::TimelyProofDropped } else { self.explain_noop(slot, activity, block) },
                 )
             }
             Some((Outcome::Empty, _)) => (RowOutcome::Empty, self.explain_empty_slot(slot, activity, block)),

@@ -1,7 +1,6 @@
 //! A2: the proposer's choice among the bids.
 
-use super::observations::ObservationCollection;
-use super::support::{Prospect, Support};
+use super::support::{AuctionInputs, Prospect, Support};
 use crate::chain::{Entry, validation};
 use crate::follower::Follower;
 use crate::payloads::Requester;
@@ -72,17 +71,13 @@ impl Auction {
 
     /// Returns the best bid that is valid and acceptable now, and whether it has valid evidence of its own. Invalid
     /// bids are dropped as they come up.
-    pub fn select_bid(
-        &mut self,
-        context: &mut Context,
-        follower: &Follower,
-        observations: &ObservationCollection,
-    ) -> Option<(Arc<Bid>, bool)> {
+    pub fn select_bid(&mut self, context: &mut Context, inputs: AuctionInputs) -> Option<(Arc<Bid>, bool)> {
+        let follower = inputs.follower;
         loop {
             let ranked_offers = self.offers.iter().enumerate().filter_map(|(index, offer)| {
                 let header = &offer.bid.header;
                 let parent = follower.chain.tree.find_entry(&header.get_parent())?;
-                let support = offer.find_support(context, follower, observations, parent)?;
+                let support = offer.find_support(context, inputs, self, parent)?;
                 let is_proven = header.parent_proof.is_some();
                 let rank = (parent.reference.slot, support, header.bid_value, is_proven, header.builder);
                 Some((rank, index, parent))
@@ -104,12 +99,12 @@ impl Offer {
     fn find_support(
         &self,
         context: &Context,
-        follower: &Follower,
-        observations: &ObservationCollection,
+        inputs: AuctionInputs,
+        auction: &Auction,
         parent: &Entry,
     ) -> Option<Support> {
         let (config, header) = (context.config, &self.bid.header);
-        let prospect = Prospect::new(follower, observations, parent, header, self.has_valid_evidence);
+        let prospect = Prospect::new(inputs, auction, parent, header, self.has_valid_evidence);
         let support = prospect.get_support(config);
         let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
             && context.now >= config.get_slot_start(header.slot) + prospect.get_waiting_time(context, support)

@@ -3,14 +3,15 @@
 use super::{
     auction::Auction,
     observations::{ObservationCollection, Publication},
+    proof_supply::ProofSupply,
     supply,
-    support::{Prospect, list_timeouts},
+    support::{AuctionInputs, Prospect, list_timeouts},
 };
 use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
 use slotsim_types::{
     Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, SigningDomain, Slot,
-    Statement, StatementKind, Timer, View,
+    Statement, StatementKind, Timer,
 };
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ const BROADCAST_IDS_PER_SLOT: u64 = 16;
 pub struct Duty {
     pub slot: Slot,
     pub auction: Auction,
+    pub proof_supply: ProofSupply,
     observations: ObservationCollection,
     /// The prevote or vote that is being collected for the proposed block.
     collection: Option<(Statement, Collector)>,
@@ -38,6 +40,7 @@ impl Duty {
         Duty {
             slot,
             auction: Auction::default(),
+            proof_supply: ProofSupply::default(),
             observations: ObservationCollection::new(slot - 1),
             collection: None,
             broadcasts: Vec::new(),
@@ -94,7 +97,8 @@ impl Duty {
         {
             return false;
         }
-        let Some((bid, has_valid_evidence)) = self.auction.select_bid(context, follower, &self.observations) else {
+        let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
+        let Some((bid, has_valid_evidence)) = self.auction.select_bid(context, inputs) else {
             if !std::mem::replace(&mut self.are_timeouts_set, true) {
                 for timeout in list_timeouts(config) {
                     context.set_timer(config.get_slot_start(self.slot) + timeout, Timer::SlotStart(self.slot));
@@ -114,10 +118,11 @@ impl Duty {
         // The winner comes first, because its proof is on the critical path.
         context.send(block.builder, Message::Announcement(Announcement::Block(block.clone())));
         let parent = follower.chain.tree.find_entry(&block.get_parent()).expect("the bid was validated");
-        let prospect = Prospect::new(follower, &self.observations, parent, &bid.header, has_valid_evidence);
+        let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
+        let prospect = Prospect::new(inputs, &self.auction, parent, &bid.header, has_valid_evidence);
         let mut needed_proof = None;
         if block.parent_proof.is_some() {
-            supply::request_shard_push(context, &prospect, self.auction.iter_bidders(parent.reference, View::Timely));
+            supply::supply_shards(context, &prospect);
             needed_proof = supply::find_needed_proof(context, &prospect, self.slot);
         }
         let announcement = match prospect.find_attachment() {

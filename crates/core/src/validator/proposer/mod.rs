@@ -4,14 +4,16 @@
 mod auction;
 mod duty;
 mod observations;
+mod proof_supply;
 mod supply;
 mod support;
 mod takeover;
 
 use crate::aggregation::Round;
 use crate::follower::Follower;
+use crate::proofs;
 use duty::Duty;
-use slotsim_types::{Aggregate, Bid, BroadcastId, Context, NodeId, Slot, Timer};
+use slotsim_types::{Aggregate, Bid, BlockRef, BroadcastId, Context, NodeId, Slot, Timer};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -72,6 +74,25 @@ impl Proposer {
         }
     }
 
+    /// Handles a query under F5 if a proof relay sent it to the next proposer, and otherwise under F3.
+    pub fn handle_proof_query(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+        from: NodeId,
+        block: BlockRef,
+    ) {
+        let Follower { protocol, chain, .. } = follower;
+        if chain.tree.find_entry(&block).is_some()
+            && proofs::is_large_proof_relay(context.config, &protocol.groups, chain, from, block.slot)
+            && let Some(duty) = self.find_or_create_duty(context, block.slot + 1)
+        {
+            duty.proof_supply.add_query(from, block);
+        } else {
+            proofs::handle_query(context, chain, from, &block);
+        }
+    }
+
     pub fn add_aggregate(
         &mut self,
         context: &mut Context,
@@ -108,6 +129,7 @@ impl Proposer {
             // A candidate that has yielded would repeat the proposer's publications.
             if !self.takeover.has_yielded(context, follower, duty.slot) {
                 duty.publish_observations(context, follower);
+                duty.proof_supply.answer_queries(context, follower, duty.slot);
             }
             if duty.slot >= first_slot
                 && duty.slot > self.proposed_slot

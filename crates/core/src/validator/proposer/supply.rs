@@ -1,23 +1,27 @@
 //! A5: what a proposer sends beside a `proven` block, so that `late` validators can prevote it without a request. A
 //! request and its response would add two hops to the block's two.
 
-use super::support::{Prospect, has_payload_spread};
-use slotsim_types::{Announcement, Bitmap, Context, Message, NodeId, Slot, View};
+use super::support::Prospect;
+use slotsim_types::{Announcement, Bitmap, Context, Message, Slot, View};
 use std::sync::Arc;
 
-/// Asks `builders`, which have bid `proven` and so hold the parent's payload, to send the `late` validators their
-/// shards, if the quorum needs those validators. All are asked, because all but one may withhold.
-pub fn request_shard_push(context: &mut Context, prospect: &Prospect, builders: impl Iterator<Item = NodeId>) {
+/// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
+/// all but one may withhold, and that one may still be rebuilding the payload.
+pub fn supply_shards(context: &mut Context, prospect: &Prospect) {
     let validators = Arc::new(prospect.get_viewers(View::Late));
-    if validators.is_empty()
-        || prospect.is_conclusive(context.config)
-        || has_payload_spread(context.config, prospect.parent)
-    {
+    if validators.is_empty() || prospect.is_conclusive(context.config) || prospect.has_payload_spread(context.config) {
         return;
     }
     let payload = prospect.parent.block.get_payload_id();
-    for builder in builders {
+    for builder in context.config.iter_builders() {
         context.send(builder, Message::ShardPushRequest { payload, validators: validators.clone() });
+    }
+    // The shards are up to twice the payload, so the proposer's own uplink is the last resort.
+    if prospect.get_other_bidders(View::Timely).is_empty()
+        && let Some(payload) = prospect.follower.payloads.get_payload(&payload)
+        && let Some(encoded) = context.encode_payload(&payload)
+    {
+        validators.iter().for_each(|validator| context.send(validator, Message::Shard(encoded.get_shard(validator))));
     }
 }
 

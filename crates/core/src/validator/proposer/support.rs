@@ -1,6 +1,6 @@
 //! A2 and A4: how sure a proposer is that a quorum will prevote the outcome that a bid gives its parent.
 
-use super::observations::ObservationCollection;
+use super::{auction::Auction, observations::ObservationCollection, proof_supply::ProofSupply};
 use crate::chain::Entry;
 use crate::follower::Follower;
 use slotsim_types::{
@@ -16,14 +16,27 @@ pub enum Support {
     OwnView,
     /// `timely` evidence, but the quorum needs `late` validators that may lack their shard or a large proof (A5).
     EvidenceWithoutData,
-    Evidence,
+    LateEvidence,
+    /// `timely` evidence, and a quorum can have the data by the prevote deadline.
+    EvidenceWithData,
+}
+
+/// What a proposer knows besides the bids.
+#[derive(Clone, Copy)]
+pub struct AuctionInputs<'a> {
+    pub follower: &'a Follower,
+    pub observations: &'a ObservationCollection,
+    pub proof_supply: &'a ProofSupply,
 }
 
 /// One outcome of one parent, with what a proposer knows about it.
 pub struct Prospect<'a> {
     pub follower: &'a Follower,
     observations: &'a ObservationCollection,
+    proof_supply: &'a ProofSupply,
+    auction: &'a Auction,
     pub parent: &'a Entry,
+    slot: Slot,
     view: View,
     /// The verified evidence in the bid, if any.
     bid_evidence: Option<&'a Aggregate>,
@@ -31,14 +44,24 @@ pub struct Prospect<'a> {
 
 impl<'a> Prospect<'a> {
     pub fn new(
-        follower: &'a Follower,
-        observations: &'a ObservationCollection,
+        inputs: AuctionInputs<'a>,
+        auction: &'a Auction,
         parent: &'a Entry,
         header: &'a Header,
         has_valid_evidence: bool,
     ) -> Prospect<'a> {
         let bid_evidence = header.evidence.as_deref().filter(|_| has_valid_evidence);
-        Prospect { follower, observations, parent, view: header.get_claimed_view(), bid_evidence }
+        let AuctionInputs { follower, observations, proof_supply } = inputs;
+        Prospect {
+            follower,
+            observations,
+            proof_supply,
+            auction,
+            slot: header.slot,
+            parent,
+            view: header.get_claimed_view(),
+            bid_evidence,
+        }
     }
 
     pub fn get_support(&self, config: &Config) -> Support {
@@ -47,14 +70,67 @@ impl<'a> Prospect<'a> {
         match self.view {
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => Support::OwnView,
             // B3: genesis has one outcome.
-            View::Late if has_evidence || parent.slot == Slot::GENESIS => Support::Evidence,
+            View::Late if has_evidence || parent.slot == Slot::GENESIS => Support::LateEvidence,
             View::Timely if has_evidence => {
-                let has_data = (config.has_small_proofs() && has_payload_spread(config, self.parent))
-                    || (self.is_conclusive(config) && !self.has_late_evidence());
-                if has_data { Support::Evidence } else { Support::EvidenceWithoutData }
+                let has_data = (self.is_conclusive(config) && !self.has_late_evidence())
+                    || (self.can_quorum_have_shards(config) && self.can_quorum_have_proof(config));
+                if has_data { Support::EvidenceWithData } else { Support::EvidenceWithoutData }
             }
             view if view == self.parent.view => Support::OwnView,
             _ => Support::None,
+        }
+    }
+
+    /// Returns whether an honest builder or this proposer holds the payload, and so sends the missing shards (A5).
+    /// Some bids may come from accomplices of the parent's builder, so they count only beside the proposer's own arrival.
+    fn can_quorum_have_shards(&self, config: &Config) -> bool {
+        match self.get_other_bidders(View::Timely).len() {
+            0 => config.availability == Availability::Full && self.is_payload_early(config),
+            holder_count => {
+                holder_count + 1 == config.builder_count as usize
+                    || self.is_payload_early(config)
+                    || (self.parent.payload_received_at.is_some() && self.has_every_bidder_payload())
+            }
+        }
+    }
+
+    /// Returns whether gossip has had a delay bound before the deadline to bring every validator the payload, from which
+    /// each derives its shard, and has brought it to every bidder.
+    pub fn has_payload_spread(&self, config: &Config) -> bool {
+        config.availability == Availability::Full && self.is_payload_early(config) && self.has_every_bidder_payload()
+    }
+
+    fn has_every_bidder_payload(&self) -> bool {
+        self.get_other_bidders(View::Late).subtract(&self.get_other_bidders(View::Timely)).is_empty()
+    }
+
+    fn is_payload_early(&self, config: &Config) -> bool {
+        let latest_arrival = config.get_observation_deadline(self.parent.reference.slot) - config.get_delay_bound();
+        self.parent.payload_received_at.is_some_and(|time| time <= latest_arrival)
+    }
+
+    /// Returns the builders, other than the parent's, that have bid the outcome for which `view` stands.
+    pub fn get_other_bidders(&self, view: View) -> Bitmap {
+        let bidders = self.auction.iter_bidders(self.parent.reference, view);
+        bidders.filter(|&builder| builder != self.parent.block.builder).collect()
+    }
+
+    /// Returns whether one `proven` bid of another builder would outrank `late` evidence.
+    fn lacks_only_proven_bid(&self, config: &Config) -> bool {
+        config.builder_count > 1
+            && self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
+            && self.is_payload_early(config)
+            && self.can_quorum_have_proof(config)
+    }
+
+    /// V6: returns whether Q observers have the proof, or can receive it by the prevote deadline.
+    fn can_quorum_have_proof(&self, config: &Config) -> bool {
+        config.has_small_proofs() || {
+            let (mut holders, mut observers) = (self.get_viewers(View::Timely), self.get_viewers(View::Late));
+            observers.union_with(&holders);
+            let (supply, parent) = (self.proof_supply, self.parent.reference);
+            holders.union_with(&supply.list_reachable_observers(config, self.follower, self.slot, parent, &observers));
+            holders.len() >= config.get_quorum()
         }
     }
 
@@ -100,7 +176,8 @@ impl<'a> Prospect<'a> {
             // V1: the validators may have locked the head.
             _ if parent.slot < head.slot && !observations.has_quorum(context, parent.slot) => bid_timeout,
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
-            Support::Evidence => 0,
+            Support::LateEvidence if self.lacks_only_proven_bid(config) => evidence_timeout,
+            Support::LateEvidence | Support::EvidenceWithData => 0,
             Support::EvidenceWithoutData if !self.has_late_evidence() => 0,
             _ if observations.has_evidence(parent) => bid_timeout,
             _ => evidence_timeout,
@@ -112,11 +189,4 @@ impl<'a> Prospect<'a> {
 /// block still has three quarters of the prevote round for its two hops. Builders stop bidding at the second.
 pub fn list_timeouts(config: &Config) -> [Nanos; 2] {
     [config.timing.prevote_deadline / 4, config.timing.prevote_deadline / 2]
-}
-
-/// Returns whether gossip has had a delay bound before the deadline to bring every validator the payload of `entry`,
-/// from which each derives its shard.
-pub fn has_payload_spread(config: &Config, entry: &Entry) -> bool {
-    let latest_arrival = config.get_observation_deadline(entry.reference.slot) - config.get_delay_bound();
-    config.availability == Availability::Full && entry.payload_received_at.is_some_and(|time| time <= latest_arrival)
 }
