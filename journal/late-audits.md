@@ -50,7 +50,7 @@ read. The audit also waits for validators that are down and whose shard was not 
 The first version failed on the wall clock when a host was erased with its logs while the coordinator was down: 119 violations of
 availability where 0.3.0 had 20, and 128 of agreement in both. Nothing told the resumed checker that 130 slots of that host's
 events were gone, so its validators seemed never to have voted or written a shard. A log without a start before the checker's
-position now makes its node unobserved.
+position now makes its node unobserved, and the same case has no violation.
 
 A failed retrieval had the same dependence. Its client now reads the holders when it fails.
 
@@ -60,3 +60,4 @@ A failed retrieval had the same dependence. Its client now reads the holders whe
   a violation if the payload had not expired.
 - Whether a lost disk has been repaired is still read from the disk as it is now. A lagging checker can therefore end that validator's
   fault early in `fault_model_excesses`, which explains verdicts and changes none.
+- Rows lack the events of a log that is erased before any coordinator has read it. Their slots precede the failure and are not marked.

@@ -11,14 +11,15 @@ A `resume` after a kill in slot s restarts the nodes in s + 1, and they sign fro
 
 | Question | Options | Choice |
 |---|---|---|
-| The first slot | The first unsaved one at the start of the failure's slot, or at its time | At its time. The collector keeps the first report of each record for that. Of 20 kills, 9 came after the save of s - 1 and marked one slot fewer. |
+| The first slot | The first unsaved one at the start of the failure's slot, or at its time | At its time. The collector keeps the first report of each record for that. Of the 20 kills of a run below, 6 came after the save of s - 1 and did not mark it. |
 | The last slot | The one before the first signature, or the one with it | The one with it. Its block follows a gap, so its timings are not those of an undisturbed run. This leaves no slack below six slots: an empty slot just before a kill adds one. |
 | A builder | Its first bid, or its first saved and executed slot after the restart | The latter. No event reports a losing bid. |
 | Histograms | Hold all samples until their rows are final, or subtract those of a slot when it is marked | Subtract, which costs an undisturbed run nothing. |
 | Totals | Leave marked slots out of rates only, or also out of reasons, traffic and profits | Of all, so that a power cut costs no builder a bid. `outcomes` still adds up to the slot count. |
 
-Two runs of 450 slots with 16 validators were each killed and resumed ten times, with retentions of 40 and 200, on the clock of
-0.3.0. Each resume marked 5 or 6 slots. All 788 unmarked slots had the outcome of the virtual engine's undisturbed run.
+Two runs of 450 slots with 16 validators were each killed and resumed ten times, with retentions of 40 and 200, on the `fast`
+clock. Each resume marked 5 or 6 slots. In a third run, four killed validators marked 4 or 5 slots each, and four builders 3 or 4. All 1,205
+unmarked slots had the outcome and the builder of the virtual engine's undisturbed run.
 
 "Only a fault keeps the node from signing" cannot be observed, so it is approximated. Ending the marks whenever any
 `crash` is active would hide a killed node behind another node's crash, so the evidence names the crashed nodes. A
