@@ -229,6 +229,12 @@ impl PreparedRun {
     }
 }
 
+/// Returns the clock of the run in `directory`; `None` unless a live run has written its plan there.
+pub fn read_clock_mode(directory: &RunDirectory) -> Result<Option<ClockMode>> {
+    let plan: Option<Plan> = layout::read_json(&Layout::new(directory.get_path())?.get_plan_path())?;
+    Ok(plan.map(|plan| plan.clock))
+}
+
 /// Returns the backend that verifies the evidence of the run in `directory`.
 pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> {
     create_backend(&Genesis::read_file(&Layout::new(directory.get_path())?.get_genesis_path())?)

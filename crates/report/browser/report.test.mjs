@@ -341,6 +341,7 @@ const LIVE_OPTIONS = "--set prover.cost=100ms --set timing.slot=600ms --slots 10
 test("the page of a live run updates until the verdict, also with the timers of a hidden tab", async () => {
   await inspectProcess(`run quickstart ${LIVE_OPTIONS} --output live`, async (child, exit) => {
     await inspectPage(await readLiveUrl(child), async (page) => {
+      await page.getByText("Times are protocol time").waitFor();
       const waitForRowCount = (count) =>
         page.waitForFunction((count) => parseInt(document.querySelector(".verdict p").innerText) >= count, count);
       await waitForRowCount(2);

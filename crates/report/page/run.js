@@ -119,11 +119,19 @@ function createFigureCards(run) {
   return createCardGrid(cards);
 }
 
-function createRunHeader({ manifest, parameters, summary, recorded_slot_ms }) {
+/** Says which times of the page are protocol time. Under `--clock wall`, none is. */
+function createTimeBaseNote({ manifest, clock }) {
+  const hasProtocolTimes = clock ? clock !== "wall" : manifest.engine === "virtual";
+  const text =
+    "Times are protocol time, which is a result of the model and not the simulator's speed, unless they are marked as wall time or host delay.";
+  return hasProtocolTimes ? [createMutedText(text)] : [];
+}
+
+function createRunHeader({ manifest, parameters, clock, recorded_slot_ms }) {
   return createPageHeader(
     manifest.scenario,
     [
-      `${manifest.engine} engine${summary?.clock ? `, ${summary.clock} clock` : ""}`,
+      `${manifest.engine} engine${clock ? `, ${clock} clock` : ""}`,
       formatCount(parameters.validator_count, "validator"),
       formatCount(parameters.builder_count, "builder"),
       `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(recorded_slot_ms)}`,
@@ -172,12 +180,14 @@ function createRunPage(main) {
   let shownRun = null;
   function showRun(recordedRun) {
     const run = { ...addPendingSlots(scaleRunTimes(recordedRun)), findings: collectFindings(recordedRun) };
+    run.clock ??= run.summary?.clock;
     replaceContent(
       overview,
       createRunHeader(run),
       createRunVerdict(run, showSlot),
       createCardGrid(Object.keys(PROMISES).map((name) => createPromiseCard(run, name, showSlot))),
       createFigureCards(run),
+      ...createTimeBaseNote(run),
     );
     timeline.setRun(run);
     replaceContent(

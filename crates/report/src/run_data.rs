@@ -3,6 +3,7 @@
 use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
+use slotsim_live::ClockMode;
 use slotsim_results::{
     EVIDENCE_FILE, Findings, FrameFollower, Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE,
     SaveTimes, SlotRow, SlotStatistics, Summary,
@@ -21,6 +22,8 @@ const HASH_PREFIX_LENGTH: usize = 8;
 #[serde(tag = "kind", rename = "run")]
 pub struct RunData {
     manifest: Manifest,
+    /// The mode of the live engine's clock, until the run has a summary.
+    clock: Option<ClockMode>,
     scenario_text: String,
     parameters: Parameters,
     #[serde(flatten)]
@@ -119,6 +122,10 @@ impl RunData {
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
             manifest: directory.read_manifest()?,
+            clock: match verdict {
+                Verdict::Ended { .. } => None,
+                _ => slotsim_live::read_clock_mode(directory)?,
+            },
             scenario_text,
             parameters: Parameters {
                 seed: config.seed.to_string(),
