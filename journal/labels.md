@@ -67,6 +67,7 @@ After those fixes, 96 of the first 6,000 seeds still failed.
 | `no-block` beside proposed blocks | The proposers' clocks were behind. That is now `clocks-behind`. |
 | `proposers-down` beside `proposer_down = false` | Under `skip-absent` the saved chain decides who proposed. A stall's cause is now revised once the chain covers it. |
 | `split-view` with every proof on time | The block had arrived while some clocks were ahead. That is now `views-missing`. |
+| `split-view` with everything on time (seed 9748) | After a clock step back, the payload had left the cache before the deadline. That is now `payload-evicted`. |
 | `bids-refused` beside a proposed block | The condition was wrong: the documented cause includes a bid without evidence. |
 
 The conditions are necessary ones. The rows cannot tell `shard-missing` from `below-lock`, for example, so the property only ties each

@@ -21,6 +21,8 @@ const REASONS = {
   "timely-proof-dropped": "The next block dropped the proof although a quorum of non-faulty validators had it on time.",
   "data-uncertain":
     "The next proposer had evidence for both outcomes, and could not tell that a quorum would have the proof and its shards by the prevote deadline.",
+  "payload-evicted":
+    "The payload and the proof arrived on time, but too many validators had evicted the payload by the deadline.",
   "payload-missing": "The payload reached no validator.",
   "payload-late": "Fewer than a quorum of validators were timely, mainly because the payload was late.",
   "proof-missing": "The builder sent no proof.",

@@ -62,6 +62,8 @@ pub enum Reason {
     PrevotesLate,
     /// No-op: the next proposer had evidence for both outcomes, and could not tell that a quorum would have the data (A2).
     DataUncertain,
+    /// Proven or no-op. Everything arrived on time, but the payload left the cache before validators derived their shards.
+    PayloadEvicted,
 }
 
 impl std::fmt::Display for Reason {

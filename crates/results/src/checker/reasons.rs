@@ -16,10 +16,17 @@ fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
     late_count == 0 || (view_count < config.get_quorum() && missing_count > late_count)
 }
 
+/// A view is then `late` only because its validator could no longer derive its shard.
+fn was_data_on_time(block: &BlockActivity) -> bool {
+    block.payload_on_time_count.min(block.proof_on_time_count) >= block.viewers.len()
+}
+
 /// Names what the validators that were not timely lacked, given that some were.
 pub(super) fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
     if are_views_missing(config, block) {
         Reason::ViewsMissing
+    } else if was_data_on_time(block) {
+        Reason::PayloadEvicted
     } else if block.payload_on_time_count < block.proof_on_time_count {
         Reason::PayloadLate
     } else {
@@ -31,7 +38,7 @@ pub(super) fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
 fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
     let has_happened = |kind| block.get_milestone_time(kind).is_some();
-    if !block.timely.is_empty() || are_views_missing(config, block) {
+    if !block.timely.is_empty() || are_views_missing(config, block) || was_data_on_time(block) {
         explain_split(config, block)
     } else if block.payload_on_time_count <= block.proof_on_time_count {
         // Validators that sample do not report a payload that is complete only after the deadline.
@@ -162,8 +169,8 @@ impl Checker {
             };
             Some((reason, validators.len()))
         });
-        let counts = counts.into_iter().chain(refusal_counts);
-        counts.max_by_key(|&(_, count)| count).map_or(Reason::NoQuorum, |(reason, _)| reason)
+        let counts = counts.into_iter().chain(refusal_counts).filter(|&(_, count)| count > 0);
+        counts.max_by_key(|&(_, count)| count).map_or(Reason::BlockLate, |(reason, _)| reason)
     }
 }
 
