@@ -1,12 +1,18 @@
 //! A node's append-only event log, which the supervisor tails and the checker reads.
 //!
-//! The file is [`FILE_HEADER`] followed by frames. A frame is a 32-bit length, the CRC-32 of that length and the body,
-//! and the body: the LZ4 block of one or more Borsh-encoded [`LogEntry`] values. The last [`DICTIONARY_BYTES`] of
-//! earlier entries are the block's dictionary, so a digest that several events of a slot repeat is stored once.
+//! The file is [`FILE_HEADER`] followed by frames. A frame is a varint length, the CRC-32 of that length and the body,
+//! and the body: entries in the encoding of [`codec`]. Each writer starts with an empty frame, which resets the codec.
+//!
+//! Up to the first empty one, frames have format version 1: the length has 32 bits, and the body is the LZ4 block of
+//! Borsh-encoded entries, with the last 1,024 bytes of earlier entries as its dictionary.
 //!
 //! Each frame is one `write` call and is not synced. It survives the death of the process, but not that of the host.
 
+mod codec;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use codec::EntryCodec;
+use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
 use slotsim_results::Measurement;
 use slotsim_types::{Event, Nanos};
 use std::fs::{File, OpenOptions};
@@ -15,8 +21,6 @@ use std::path::{Path, PathBuf};
 
 /// The magic number, then the format version. Every entry of version 1 is valid in this one.
 const FILE_HEADER: &[u8; 8] = b"slotlog\x02";
-const FRAME_HEADER_BYTES: usize = 8;
-const DICTIONARY_BYTES: usize = 1024;
 
 /// A writer ends a frame once it has this many bytes of entries.
 const FRAME_TARGET_BYTES: usize = 32 * 1024;
@@ -53,12 +57,43 @@ pub struct EventLogReader {
     path: PathBuf,
     /// The end of the last frame that was returned.
     offset: u64,
-    dictionary: Vec<u8>,
+    decoder: FrameDecoder,
+}
+
+#[derive(Clone, Debug)]
+enum FrameDecoder {
+    Version1 { dictionary: Vec<u8> },
+    Version2(EntryCodec),
+}
+
+impl FrameDecoder {
+    fn decode_body(&mut self, mut body: &[u8]) -> Option<Vec<LogEntry>> {
+        let mut entries = Vec::new();
+        match self {
+            _ if body.is_empty() => *self = FrameDecoder::Version2(EntryCodec::default()),
+            FrameDecoder::Version1 { dictionary } => {
+                // LZ4 expands its input at most 255 times.
+                let size_limit = (body.len() * 255).min(MAX_FRAME_BYTES);
+                let encoded = lz4_flex::block::decompress_with_dict(body, size_limit, dictionary).ok()?;
+                let mut remainder = encoded.as_slice();
+                while !remainder.is_empty() {
+                    entries.push(LogEntry::deserialize(&mut remainder).ok()?);
+                }
+                codec::extend_history(dictionary, &encoded);
+            }
+            FrameDecoder::Version2(codec) => {
+                while !body.is_empty() {
+                    entries.push(codec.decode_entry(&mut body)?);
+                }
+            }
+        }
+        Some(entries)
+    }
 }
 
 impl EventLogReader {
     pub fn new(path: impl Into<PathBuf>) -> EventLogReader {
-        EventLogReader { path: path.into(), offset: 0, dictionary: Vec::new() }
+        EventLogReader { path: path.into(), offset: 0, decoder: FrameDecoder::Version1 { dictionary: Vec::new() } }
     }
 
     /// Returns the next entries, stopping after the frame that brings their number to `entry_limit`.
@@ -99,7 +134,14 @@ impl EventLogReader {
         }
         let mut body = Vec::new();
         while entries.len() < entry_limit {
-            let length = u32::from_le_bytes(read_array(&mut file)?) as usize;
+            let (length, length_bytes) = match self.decoder {
+                FrameDecoder::Version1 { .. } => {
+                    (u32::from_le_bytes(read_array(&mut file)?) as usize, size_of::<u32>())
+                }
+                FrameDecoder::Version2(_) => {
+                    file.read_varint().map(|length: usize| (length, length.required_space()))?
+                }
+            };
             let checksum = u32::from_le_bytes(read_array(&mut file)?);
             if length > MAX_FRAME_BYTES {
                 return Err(io::ErrorKind::InvalidData.into());
@@ -109,22 +151,10 @@ impl EventLogReader {
             if compute_checksum(&body) != checksum {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            entries.extend(self.decode_body(&body).ok_or(io::ErrorKind::InvalidData)?);
-            self.offset += (FRAME_HEADER_BYTES + length) as u64;
+            entries.extend(self.decoder.decode_body(&body).ok_or(io::ErrorKind::InvalidData)?);
+            self.offset += (length_bytes + size_of_val(&checksum) + length) as u64;
         }
         Ok(())
-    }
-
-    fn decode_body(&mut self, body: &[u8]) -> Option<Vec<LogEntry>> {
-        // LZ4 expands its input at most 255 times.
-        let size_limit = (body.len() * 255).min(MAX_FRAME_BYTES);
-        let encoded = lz4_flex::block::decompress_with_dict(body, size_limit, &self.dictionary).ok()?;
-        let (mut remainder, mut entries) = (encoded.as_slice(), Vec::new());
-        while !remainder.is_empty() {
-            entries.push(LogEntry::deserialize(&mut remainder).ok()?);
-        }
-        extend_dictionary(&mut self.dictionary, &encoded);
-        Some(entries)
     }
 }
 
@@ -133,7 +163,7 @@ impl EventLogReader {
 pub struct EventLogWriter {
     path: PathBuf,
     file: File,
-    dictionary: Vec<u8>,
+    codec: EntryCodec,
     /// The encoded entries of the unfinished frame.
     entries: Vec<u8>,
     frames: Vec<u8>,
@@ -150,6 +180,8 @@ impl EventLogWriter {
                 Err(error) => return Err(error),
             }
         }
+        let zero_length: &[u8] = if matches!(reader.decoder, FrameDecoder::Version1 { .. }) { &[0; 4] } else { &[0] };
+        let empty_frame = [zero_length, &compute_checksum(&[]).to_le_bytes()].concat();
         let file = OpenOptions::new()
             .create(true)
             .write(true)
@@ -158,15 +190,21 @@ impl EventLogWriter {
             .and_then(|mut file| {
                 file.set_len(reader.offset)?;
                 file.write_all(FILE_HEADER)?;
-                file.seek(SeekFrom::End(0)).map(|_| file)
+                file.seek(SeekFrom::End(0))?;
+                file.write_all(&empty_frame).map(|()| file)
             })
             .map_err(|source| EventLogError::Io { path: path.into(), source })?;
-        let dictionary = reader.dictionary;
-        Ok(EventLogWriter { path: path.into(), file, dictionary, entries: Vec::new(), frames: Vec::new() })
+        Ok(EventLogWriter {
+            path: path.into(),
+            file,
+            codec: EntryCodec::default(),
+            entries: Vec::new(),
+            frames: Vec::new(),
+        })
     }
 
     pub fn append_entry(&mut self, entry: &LogEntry) {
-        entry.serialize(&mut self.entries).expect("writing to a Vec cannot fail");
+        self.codec.encode_entry(entry, &mut self.entries);
         if self.entries.len() >= FRAME_TARGET_BYTES {
             self.finish_frame();
         }
@@ -184,12 +222,9 @@ impl EventLogWriter {
         if self.entries.is_empty() {
             return;
         }
-        let body = lz4_flex::block::compress_with_dict(&self.entries, &self.dictionary);
-        self.frames.extend((body.len() as u32).to_le_bytes());
-        self.frames.extend(compute_checksum(&body).to_le_bytes());
-        self.frames.extend(body);
-        extend_dictionary(&mut self.dictionary, &self.entries);
-        self.entries.clear();
+        self.frames.write_varint(self.entries.len()).expect("writing to a Vec cannot fail");
+        self.frames.extend(compute_checksum(&self.entries).to_le_bytes());
+        self.frames.append(&mut self.entries);
     }
 }
 
@@ -203,9 +238,4 @@ fn compute_checksum(body: &[u8]) -> u32 {
     hasher.update(&(body.len() as u32).to_le_bytes());
     hasher.update(body);
     hasher.finalize()
-}
-
-fn extend_dictionary(dictionary: &mut Vec<u8>, encoded: &[u8]) {
-    dictionary.extend_from_slice(&encoded[encoded.len().saturating_sub(DICTIONARY_BYTES)..]);
-    dictionary.drain(..dictionary.len().saturating_sub(DICTIONARY_BYTES));
 }

@@ -1,7 +1,7 @@
 //! The event log against torn tails, corruption and restarts.
 
 use slotsim_node::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
-use slotsim_types::{BlockRef, Digest, Event, Slot, Statement, derive_index};
+use slotsim_types::{Aggregate, BlockRef, Digest, Event, NodeId, Slot, Statement, StatementKind, View, derive_index};
 use std::{fs, path::Path};
 
 fn create_entry(index: u64) -> LogEntry {
@@ -92,4 +92,62 @@ fn refuses_another_format_version() {
     let path = directory.path().join("events");
     fs::write(&path, b"slotlog\x03").unwrap();
     assert!(matches!(EventLogWriter::open(&path), Err(EventLogError::UnknownFormat { .. })));
+}
+
+#[test]
+fn entries_of_any_kind_length_and_time_survive() {
+    let create_random_entry = |index: u64| {
+        let draw = |stream, bound| derive_index(1, stream, &[index], bound);
+        let block =
+            BlockRef { slot: Slot(index / 9), id: Digest::compute("block", &(index / 9 + draw("id", 3) as u64)) };
+        let signers = (0..draw("signers", 10_000) as u32).step_by(1 + draw("step", 70)).map(NodeId).collect();
+        let event = match draw("kind", 5) {
+            0 => Event::Attested(Statement::new_vote(block)),
+            1 => Event::Attested(Statement { kind: StatementKind::Observation(View::Late), slot: Slot(index), block }),
+            2 => Event::CertificateFormed(Aggregate { signers, ..Aggregate::new_genesis_certificate(block) }.into()),
+            3 => Event::LateProofReceived { block, received_at: draw("arrival", 1 << 40) as i64 },
+            _ => Event::DeletionOverdue,
+        };
+        LogEntry { time: [i64::MIN, -1, index as i64, i64::MAX][draw("time", 4)], item: LogItem::Event(event) }
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    let entries: Vec<_> = (0..3000).map(create_random_entry).collect();
+    entries.chunks(1000).for_each(|entries| append_frames(&path, entries));
+    assert_eq!(read_all(&path), entries);
+}
+
+#[test]
+fn digest_that_entries_of_several_kinds_repeat_is_stored_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    let create_entries = |slot: u64| {
+        let block = BlockRef { slot: Slot(slot), id: Digest::compute("block", &slot) };
+        [Event::Attested(Statement::new_vote(block)), Event::PayloadPublished(block), Event::ProofOverdue(block)]
+            .map(|event| LogEntry { time: slot as i64, item: LogItem::Event(event) })
+    };
+    append_frames(&path, &(0..100).flat_map(create_entries).collect::<Vec<_>>());
+    let length = fs::metadata(&path).unwrap().len();
+    assert!(length < 100 * (32 + 3 * 16), "{length} bytes");
+}
+
+#[test]
+fn log_of_version_1_is_read_and_continued() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    let entries: Vec<_> = (0..60).map(create_entry).collect();
+    let (mut bytes, mut history) = (b"slotlog\x01".to_vec(), Vec::new());
+    for entry in &entries[..40] {
+        let encoded = borsh::to_vec(entry).unwrap();
+        let body = lz4_flex::block::compress_with_dict(&encoded, &history[history.len().saturating_sub(1024)..]);
+        let length = (body.len() as u32).to_le_bytes();
+        bytes.extend([&length[..], &crc32fast::hash(&[&length[..], &body].concat()).to_le_bytes(), &body].concat());
+        history.extend(encoded);
+    }
+    fs::write(&path, bytes).unwrap();
+    let mut reader = EventLogReader::new(&path);
+    assert_eq!(reader.read_entries(usize::MAX).unwrap(), entries[..40]);
+    append_frames(&path, &entries[40..]);
+    assert_eq!(reader.read_entries(usize::MAX).unwrap(), entries[40..]);
+    assert_eq!(read_all(&path), entries);
 }

@@ -45,7 +45,7 @@ fn delete_file(path: &Path) -> Result<()> {
 fn roll_back(layout: &Arc<Layout>, slot_count: u64) -> Result<()> {
     let mut recovery = Recovery::run(layout)?;
     let old_tip_slot = recovery.state.get_tip_slot();
-    let tip = recovery.archive.find_tip(old_tip_slot - slot_count)?;
+    let tip = recovery.archive.chain.find_tip(old_tip_slot - slot_count)?;
     let lock = tip.as_ref().map(|tip| tip.blocks[0].get_ref()).unwrap_or_default();
     let safety = SafetyState { prevoted_slot: lock.slot, lock };
     recovery.state.working_set = WorkingSet { tip, safety, ..WorkingSet::default() };

@@ -11,7 +11,7 @@ use std::{
 pub enum StoreError {
     #[error("cannot {operation} {}: {cause}", path.display())]
     Io { operation: &'static str, path: PathBuf, cause: Arc<io::Error> },
-    #[error("{} has store format version {found}, expected version {expected}", path.display())]
+    #[error("{} has store format version {found}, expected version {expected} or earlier", path.display())]
     UnsupportedVersion { path: PathBuf, found: u32, expected: u32 },
     #[error(
         "{} belongs to node {found_node} of chain {found_chain}, expected node {expected_node} of chain {expected_chain}",

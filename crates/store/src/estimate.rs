@@ -4,16 +4,16 @@ use crate::{
     layout::{CHECKSUM_BYTES, PAGE_BYTES, get_log_capacity},
     table::{INDEX_ENTRY_BYTES, TableKind},
 };
-use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, Proof, SNAPSHOT_BYTES, Slot, Statement};
+use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, SNAPSHOT_BYTES, Slot};
 
 /// Returns the bytes that the store of `node` occupies after `slot_count` slots, if every slot is proven and
 /// payloads have a mean length of `mean_payload_bytes`.
 pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_payload_bytes: u32) -> u64 {
-    const BLOCK_FIXED_BYTES: u64 = 229;
+    /// A compact block with its evidence and two certificates, without their signers (journal/disk-use.md).
+    const BLOCK_FIXED_BYTES: u64 = 495;
     let entry_overhead = INDEX_ENTRY_BYTES + CHECKSUM_BYTES as u64;
-    let aggregate_bytes = Statement::WIRE_SIZE as u64 + 52 + 8 * u64::from(config.validator_count).div_ceil(64);
-    // The parent's certificate, the evidence, and the block's own two certificates.
-    let chain_entry_bytes = entry_overhead + BLOCK_FIXED_BYTES + Proof::WIRE_SIZE as u64 + 4 * aggregate_bytes;
+    // The runs of signers of the three aggregates take about a byte for each group.
+    let chain_entry_bytes = entry_overhead + BLOCK_FIXED_BYTES + config.get_group_count() as u64;
     let role_bytes = if config.is_validator(node) {
         let payload = PayloadId { slot: Slot::GENESIS, commitment: Digest::default(), length: mean_payload_bytes };
         let shard_bytes = Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64;

@@ -1,5 +1,6 @@
-//! The files of a store, their sizes, and the checksums that bind them to one format version, chain and node.
+//! The files of a store, their sizes, and the checksums that bind them to one chain and node.
 
+use crate::compact_block::BlockCodec;
 use crate::error::{IoContext, Result, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Config, Digest, NodeId, Slot};
@@ -15,7 +16,10 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds compact chain entries. Every file of version 1 is valid in it.
+const FORMAT_VERSION: u32 = 2;
+/// The lowest version whose files are valid. It enters every checksum.
+const MIN_FORMAT_VERSION: u32 = 1;
 pub(crate) const PAGE_BYTES: u64 = 4096;
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
@@ -68,8 +72,9 @@ struct Identity {
 pub(crate) struct Layout {
     pub directory: PathBuf,
     pub config: Arc<Config>,
+    pub block_codec: Arc<BlockCodec>,
     pub node: NodeId,
-    /// Enters every checksum, so that files of another version, chain or node never verify.
+    /// Enters every checksum, so that files of another chain or node never verify.
     pub seed: u64,
     /// The slot of the highest certified snapshot in the store.
     snapshot_slot: AtomicU64,
@@ -88,9 +93,10 @@ impl Layout {
         node: NodeId,
         audited_slot_path: Option<PathBuf>,
     ) -> Arc<Layout> {
-        let seed = Digest::compute("slotsim/store", &(FORMAT_VERSION, config.chain_id, node)).get_prefix();
+        let seed = Digest::compute("slotsim/store", &(MIN_FORMAT_VERSION, config.chain_id, node)).get_prefix();
         Arc::new(Layout {
             directory: directory.into(),
+            block_codec: BlockCodec::get_shared(&config),
             config,
             node,
             seed,
@@ -154,7 +160,7 @@ impl Layout {
         file.read_to_end(&mut bytes).add_context("read", &path)?;
         let expected = Identity { version: FORMAT_VERSION, chain_id: self.config.chain_id, node: self.node };
         match decode_checked::<Identity>(0, &bytes) {
-            Some(found) if found.version != expected.version => {
+            Some(found) if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&found.version) => {
                 return Err(StoreError::UnsupportedVersion { path, found: found.version, expected: expected.version });
             }
             Some(found) if (found.chain_id, found.node) != (expected.chain_id, expected.node) => {
@@ -166,9 +172,9 @@ impl Layout {
                     expected_chain: Box::new(expected.chain_id),
                 });
             }
-            Some(_) => {}
+            Some(found) if found.version == FORMAT_VERSION => {}
             // The file only improves error messages, so it needs no sync.
-            None => file
+            _ => file
                 .set_len(0)
                 .and_then(|()| file.write_all_at(&encode_checked(0, &expected), 0))
                 .add_context("write", &path)?,

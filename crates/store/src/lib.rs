@@ -9,7 +9,9 @@
 //! - [`apply_disk_fault`] and [`estimate_disk_bytes`] serve the supervisor.
 
 mod archive;
+mod chain_table;
 mod coded_snapshots;
+mod compact_block;
 mod disk_fault;
 mod error;
 mod estimate;

@@ -1,7 +1,8 @@
 //! Reads the archive from any thread or process.
 
 use crate::{
-    archive::{Archive, CommittedBlock},
+    archive::Archive,
+    compact_block::CommittedBlock,
     error::Result,
     layout::Layout,
     log::{Generation, read_log_file},
@@ -153,7 +154,7 @@ impl Reader {
         let (mut archive, monitor, mut cursor) = (Archive::new(&self.layout), self.monitor.clone(), Some(after_slot));
         std::iter::from_fn(move || {
             let slot = cursor.take()?;
-            let next = archive.get_next_block(slot).transpose();
+            let next = archive.chain.get_next_block(slot).transpose();
             match (&next, &monitor) {
                 (Some(Ok(committed)), _) => cursor = Some(committed.block.slot).filter(|next_slot| *next_slot > slot),
                 (None, Some(monitor)) => monitor.add_suspect(slot + 1),

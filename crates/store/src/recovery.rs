@@ -78,7 +78,7 @@ impl Recovery {
     /// Moves the tip to the highest block below `slot` that has its certificates. The archive keeps everything.
     pub fn move_tip_below(&mut self, slot: Slot) -> Result<()> {
         let old_tip_slot = self.state.get_tip_slot();
-        self.state.working_set.tip = self.archive.find_tip(slot - 1)?;
+        self.state.working_set.tip = self.archive.chain.find_tip(slot - 1)?;
         let tip_slot = self.state.get_tip_slot();
         self.state.missing_shards.retain(|payload| payload.slot < tip_slot);
         // A node repairs the shard of each block that it commits unless the working set has it.
@@ -102,7 +102,7 @@ impl Recovery {
         let hint = hint_bytes.and_then(|bytes| decode_checked::<Slot>(layout.seed, &bytes));
         let recent_slots = ((tip_slot - VERIFIED_CHAIN_SLOTS).0 + 1..=tip_slot.0).map(Slot);
         for slot in hint.filter(|slot| *slot <= tip_slot - VERIFIED_CHAIN_SLOTS).into_iter().chain(recent_slots) {
-            if !self.archive.has_chain_entry(slot)? {
+            if self.archive.chain.get_entry(slot)?.is_none() {
                 return Ok(Some(slot));
             }
         }

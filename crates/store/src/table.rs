@@ -98,11 +98,21 @@ impl Table {
         value: &T,
         is_sufficient: impl FnOnce(T) -> bool,
     ) -> Result<()> {
-        // A previous process may have left the existing value unsynced.
-        self.unsynced_paths.insert(self.get_path(slot));
         if self.get(slot)?.is_some_and(is_sufficient) {
+            self.schedule_sync(slot);
             return Ok(());
         }
+        self.replace(slot, value)
+    }
+
+    /// Includes the file of `slot` in the next sync. A previous process may have left an existing value unsynced.
+    pub fn schedule_sync(&mut self, slot: Slot) {
+        self.unsynced_paths.insert(self.get_path(slot));
+    }
+
+    /// Sets the value of `slot`. The bytes of an earlier value stay in the file.
+    pub fn replace(&mut self, slot: Slot, value: &impl BorshSerialize) -> Result<()> {
+        self.schedule_sync(slot);
         let bytes = encode_checked(self.get_seed(slot), value);
         let (index_offset, data_start) =
             (self.get_index_offset(slot), HEADER_BYTES + self.slots_per_file * INDEX_ENTRY_BYTES);
@@ -162,10 +172,13 @@ impl Table {
 fn read_value(file: &File, index_offset: u64) -> io::Result<Vec<u8>> {
     /// Bounds the allocation that a corrupt index entry causes. It exceeds the largest shard.
     const MAX_VALUE_BYTES: u32 = 1 << 28;
+    const MAX_SHORT_VALUE_BYTES: u32 = 1 << 16;
     let mut index_entry = [0; INDEX_ENTRY_BYTES as usize];
     file.read_exact_at(&mut index_entry, index_offset)?;
     let (offset, length): (u64, u32) = borsh::from_slice(&index_entry)?;
-    if length == 0 || length > MAX_VALUE_BYTES || offset.saturating_add(length.into()) > file.metadata()?.len() {
+    // Reading a short value beyond the end fails at less cost than asking for the file's length.
+    let max_end = if length <= MAX_SHORT_VALUE_BYTES { i64::MAX as u64 } else { file.metadata()?.len() };
+    if length == 0 || length > MAX_VALUE_BYTES || offset.saturating_add(length.into()) > max_end {
         return Ok(Vec::new());
     }
     let mut bytes = vec![0; length as usize];

@@ -298,6 +298,50 @@ fn scrub_finds_old_damage_and_reopening_keeps_intact_shards() {
 }
 
 #[test]
+fn sync_over_a_corrupt_block_keeps_the_certificates_and_entries_of_later_ones() {
+    let disk = Disk::new(None);
+    let chain = disk.write_proven_history(200, 0);
+    let get_length = || fs::metadata(disk.get_path("chain-0000000000")).unwrap().len();
+    let intact_length = get_length();
+    disk.corrupt_first_occurrence("chain-0000000000", &chain[19].commitment.0);
+    let mut store = disk.open_store().0;
+    write_durably(&mut store, [create_commit(&disk.config, &chain[19..])]);
+    let read_blocks: Vec<_> = store.get_reader().iter_voted_blocks(Slot(0)).map(Result::unwrap).collect();
+    let add_certificate = |block: Arc<Block>| {
+        let certificate = create_aggregate(&disk.config, Statement::new_vote(block.get_ref()));
+        (block.clone(), Some(certificate).filter(|_| block.slot != Slot(20)))
+    };
+    assert_eq!(read_blocks, chain.into_iter().map(add_certificate).collect::<Vec<_>>());
+    assert!(get_length() < intact_length + 1200, "{intact_length} bytes became {}", get_length());
+}
+
+#[test]
+fn blocks_without_a_compact_form_are_read_back_unchanged() {
+    let disk = Disk::new(None);
+    let changes: [fn(&mut Header); 4] = [
+        |header| Arc::make_mut(&mut header.parent_certificate).signers = (0..700).map(NodeId).collect(),
+        |header| header.pre_state = Digest([1; 32]),
+        |header| Arc::make_mut(header.evidence.as_mut().unwrap()).statement.block.id = Digest([2; 32]),
+        |header| _ = Arc::make_mut(header.evidence.as_mut().unwrap()).signers.insert(NodeId(5000)),
+    ];
+    let mut chain = create_proven_chain(&disk.config, 2, 0);
+    let create_next = |parent: &Block| create_child(&disk.config, parent, create_payload_id(parent.slot + 1, 0), true);
+    for change_header in changes {
+        let mut block = Block::clone(&create_next(chain.last().unwrap()));
+        let mut header = Header::clone(&block);
+        change_header(&mut header);
+        block.bid.header = Hashed::new(header);
+        chain.extend([Arc::new(block.clone()), create_next(&block)]);
+    }
+    let mut store = disk.open_store().0;
+    for blocks in chain.chunks(1) {
+        write_durably(&mut store, [create_commit(&disk.config, blocks)]);
+        let segment = store.get_reader().read_chain(blocks[0].slot - 1, 1).unwrap().unwrap();
+        assert_eq!(Write::Commit(segment), create_commit(&disk.config, blocks));
+    }
+}
+
+#[test]
 fn reports_the_shards_that_survived_a_fallback_of_the_tip() {
     let disk = Disk::new(None);
     let chain = disk.write_proven_history(1400, 2_000_000);

@@ -14,6 +14,14 @@ pub struct Bitmap {
 }
 
 impl Bitmap {
+    /// Reverses [`Bitmap::as_words`]. It drops the zero words at the end, which insertions never produce.
+    pub fn from_words(mut words: Vec<u64>) -> Bitmap {
+        while words.pop_if(|word| *word == 0).is_some() {}
+        let mut bitmap = Bitmap { words, member_count: 0 };
+        bitmap.count_members();
+        bitmap
+    }
+
     fn count_members(&mut self) {
         self.member_count = self.words.iter().map(|word| word.count_ones() as usize).sum();
     }

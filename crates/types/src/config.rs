@@ -136,6 +136,8 @@ pub struct Placement {
 
 impl Config {
     /// Divides the validators into about sqrt(N) groups that follow regions. Attestations are aggregated by group.
+    ///
+    /// The store encodes signers in this order, so another order needs another store format.
     pub fn list_validator_groups(&self) -> Vec<Vec<NodeId>> {
         let mut validators: Vec<_> = self.iter_validators().collect();
         validators.sort_by_cached_key(|node| {
