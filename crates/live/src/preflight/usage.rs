@@ -16,7 +16,7 @@ const GOSSIP_CPU_SECONDS_PER_BYTE: f64 = 1.7e-9;
 const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
 /// `whole` gossip delivers about this many copies of a payload to each node.
 const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
-const EVENT_LOG_BYTES_PER_SLOT: f64 = 350.0;
+const EVENT_LOG_BYTES_PER_SLOT: f64 = 270.0;
 /// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
 const THREADS_PER_NODE: f64 = 3.05;
 const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
