@@ -11,6 +11,15 @@ pub mod portable;
 mod tests;
 
 use blst::{blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
+use std::sync::LazyLock;
+
+/// Returns whether the environment variable `SLOTSIM_DISABLE_AVX512` is 1. A benchmark sets it to measure the code
+/// that a CPU without IFMA and GFNI runs.
+pub fn is_avx512_disabled() -> bool {
+    static IS_DISABLED: LazyLock<bool> =
+        LazyLock::new(|| std::env::var_os("SLOTSIM_DISABLE_AVX512").is_some_and(|value| value == "1"));
+    *IS_DISABLED
+}
 
 /// Calls the function of this name in `ifma` if the CPU supports it, and otherwise that in `portable`.
 macro_rules! dispatch {

@@ -22,9 +22,9 @@ pub use pairing::compute_pairing_product;
 /// The absolute value of the curve's parameter z, which is negative.
 const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
 
-/// Returns whether the CPU has the target features that the functions of this module enable.
+/// Returns whether the CPU has the target features that the functions of this module enable, and may use them.
 pub fn is_supported() -> bool {
-    is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq")
+    is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq") && !crate::is_avx512_disabled()
 }
 
 /// Iterates over the bits of [`CURVE_PARAMETER`] below its leading bit, in descending order.

@@ -10,7 +10,11 @@ use super::{
 use crate::tests::call_blst;
 use blst::{blst_fp, blst_fp2, blst_fp12};
 use fastrand::Rng;
-use std::array::from_fn;
+use std::{
+    array::from_fn,
+    io::{Write, stderr},
+    thread,
+};
 
 const LIMB_RANGE: [i64; 2] = [1 - (1 << 12), (1 << LIMB_BITS) + (1 << 12) - 1];
 
@@ -18,10 +22,13 @@ const LIMB_RANGE: [i64; 2] = [1 - (1 << 12), (1 << LIMB_BITS) + (1 << 12) - 1];
 const TOP_LIMB_RANGE: [i64; 2] = [-MODULUS[7] / 2 + 1, 3 * MODULUS[7] / 2 - 1];
 
 fn run_seeded_cases(case_count: u64, check: unsafe fn(&mut Rng)) {
-    if super::is_supported() {
-        // SAFETY: `check` requires only the target features, and the CPU has them.
-        (0..case_count).for_each(|seed| unsafe { check(&mut Rng::with_seed(seed)) });
+    if !super::is_supported() {
+        // Unlike `eprintln!`, a direct write is not captured by the test harness.
+        let name = thread::current().name().unwrap_or_default().to_owned();
+        return writeln!(stderr(), "SKIPPED {name}: AVX-512 IFMA is unavailable").unwrap();
     }
+    // SAFETY: `check` requires only the target features, and the CPU has them.
+    (0..case_count).for_each(|seed| unsafe { check(&mut Rng::with_seed(seed)) });
 }
 
 /// Draws an element of weight `weight` whose limbs are all minimal, all maximal, or a mix with random ones.

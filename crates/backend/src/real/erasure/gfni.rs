@@ -33,9 +33,10 @@ pub struct GfniEngine {
 }
 
 impl GfniEngine {
-    /// Returns `None` if the CPU lacks AVX-512 or GFNI.
+    /// Returns `None` if the CPU lacks AVX-512 or GFNI, or if they are disabled.
     pub fn new() -> Option<GfniEngine> {
-        (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("gfni")).then(|| GfniEngine {
+        let is_supported = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("gfni");
+        (is_supported && !slotsim_pairing::is_avx512_disabled()).then(|| GfniEngine {
             exp: &tables::get_exp_log().exp,
             skew: tables::get_skew(),
             byte_matrices: &BYTE_MATRICES,
