@@ -65,6 +65,9 @@ pub struct Topology {
     /// A segment is lost if 64 random bits are below this.
     pub(crate) packet_loss_threshold: u64,
     pub(crate) min_retransmission_timeout: Nanos,
+    region_names: Vec<String>,
+    class_names: Vec<String>,
+    assignments: Vec<NodeAssignment>,
 }
 
 /// Its times are in ticks.
@@ -132,7 +135,18 @@ impl Topology {
             transport: options.transport,
             packet_loss_threshold: (options.packet_loss * u64::MAX as f64) as u64,
             min_retransmission_timeout: count_ticks(MIN_RETRANSMISSION_TIMEOUT) * tick,
+            region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
+            class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
+            assignments: assignments.into(),
         }
+    }
+
+    pub fn get_region_name(&self, node: NodeId) -> &str {
+        &self.region_names[self.assignments[node.as_usize()].region]
+    }
+
+    pub fn get_class_name(&self, node: NodeId) -> &str {
+        &self.class_names[self.assignments[node.as_usize()].class]
     }
 
     pub fn get_node_count(&self) -> usize {

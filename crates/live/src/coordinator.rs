@@ -99,6 +99,9 @@ impl Coordinator<'_> {
             let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
             report.failures.extend(hosts.stop_cause.clone());
+            let host_indices = shared_plan.get_copy().list_node_hosts(&self.genesis.config);
+            let get_address = |index: usize| plan.hosts.get(index).map_or("localhost".into(), ToString::to_string);
+            report.node_hosts = host_indices.into_iter().map(get_address).collect();
             let wall_seconds = if fleet.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
             self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
         });

@@ -68,6 +68,9 @@ pub trait EventSource {
 pub fn record_entry(collector: &mut Collector, node: NodeId, LogEntry { time, item }: LogEntry) {
     match item {
         LogItem::Event(event) => collector.record_event(node, time, &event),
+        LogItem::Measurement(Measurement::Traffic { byte_count, message_count }) => {
+            collector.record_traffic(node, time, byte_count, message_count)
+        }
         LogItem::Measurement(measurement) => collector.record_measurement(time, measurement),
     }
 }

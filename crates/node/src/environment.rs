@@ -5,7 +5,7 @@ use slotsim_backend::{FSYNC_DURATION, scale_duration};
 use slotsim_core::{Protocol, voting::list_rule_names};
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_scenario::{
-    FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule,
+    FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule, TraceFilter,
     remove_workload_tables,
 };
 use slotsim_types::{Backend, Config, Nanos, Node, NodeId};
@@ -19,6 +19,7 @@ pub struct Environment {
     protocol: Arc<Protocol>,
     topology: Arc<Topology>,
     clock_skew: Nanos,
+    trace_filter: Option<TraceFilter>,
     shared_schedule: SharedFaultSchedule,
     schedule: Arc<FaultSchedule>,
     applied_command_count: usize,
@@ -39,6 +40,7 @@ impl Environment {
             protocol: Protocol::new(config, backend, Arc::new(scenario.create_workload(&shared_schedule)))?,
             topology: scenario.get_topology().clone(),
             clock_skew: scenario.get_clock_skew(node),
+            trace_filter: scenario.get_trace_filter().cloned(),
             shared_schedule,
             network_conditions: IntervalCache::default(),
             local_faults: IntervalCache::default(),
@@ -48,7 +50,8 @@ impl Environment {
     }
 
     pub fn create_node(&self) -> Box<dyn Node> {
-        slotsim_faults::create_node(&self.protocol, &self.shared_schedule, self.node)
+        let node = slotsim_faults::create_node(&self.protocol, &self.shared_schedule, self.node);
+        slotsim_results::add_message_tracing(node, self.node, self.trace_filter.as_ref())
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {

@@ -120,6 +120,7 @@ impl Collector {
             &Event::BidReceived { slot, parent, view } => {
                 frame.milestones.push(create_milestone(parent, MilestoneKind::BidReceived { slot, view }))
             }
+            Event::MessageSent { .. } | Event::MessageReceived { .. } => {}
             Event::DeletionOverdue => frame.add_count(frame.slot, CounterKind::OverdueDeletions, 1),
             &Event::ProofOverdue(block) => frame.milestones.push(create_milestone(block, MilestoneKind::ProofOverdue)),
         }
@@ -129,6 +130,13 @@ impl Collector {
     #[inline]
     pub fn prefetch_node(&self, node: NodeId) {
         slotsim_types::prefetch_line(&self.latest_slots[node.as_usize()]);
+    }
+
+    /// Records [`Measurement::Traffic`], and attributes it to `node`.
+    pub fn record_traffic(&mut self, node: NodeId, time: Nanos, byte_count: u64, message_count: u64) {
+        let frame_index = self.find_frame(self.config.get_slot_at(time));
+        self.frames[frame_index].node_traffic.push((node, byte_count, message_count));
+        self.record_measurement(time, Measurement::Traffic { byte_count, message_count });
     }
 
     /// Records a measurement made at the true time `time`.

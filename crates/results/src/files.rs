@@ -1,13 +1,14 @@
 //! The files that a recorder writes as the run goes.
 
 use crate::{
-    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE,
-    SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
+    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, NODES_CSV_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE,
+    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
     auditor::Checkpoint,
     convert_csv_to_parquet,
     error::WithPath,
     evidence::Entry,
     evidence_file::EvidenceWriter,
+    node_table::NodeTable,
     recheck::seal::{create_final_seal, create_seal},
     trace::TraceWriter,
 };
@@ -19,21 +20,28 @@ pub(crate) struct RunFiles {
     csv: csv::Writer<File>,
     pub evidence: EvidenceWriter,
     pub trace: Option<TraceWriter>,
+    pub nodes: NodeTable,
 }
 
 impl RunFiles {
     /// Marks the run as incomplete, removes the results of an earlier attempt and starts `slots.csv`.
-    pub fn open(directory: &RunDirectory, mut evidence: EvidenceWriter, is_traced: bool) -> Result<RunFiles> {
+    pub fn open(
+        directory: &RunDirectory,
+        mut evidence: EvidenceWriter,
+        nodes: NodeTable,
+        is_traced: bool,
+    ) -> Result<RunFiles> {
         directory.set_state(RunState::Incomplete)?;
         evidence.append(&Entry::Seal(create_seal(directory, [MANIFEST_FILE])?))?;
         evidence.sync()?;
         directory.remove_file(SUMMARY_FILE)?;
         directory.remove_file(SLOTS_PARQUET_FILE)?;
+        directory.remove_file(NODES_CSV_FILE)?;
         let csv_path = directory.get_path().join(SLOTS_CSV_FILE);
         let mut csv = csv::WriterBuilder::new().has_headers(false).from_path(&csv_path).with_path(&csv_path)?;
         csv.write_record(SlotRow::COLUMNS.iter().map(|&(name, _)| name)).with_path(&csv_path)?;
         let trace = is_traced.then(|| TraceWriter::open(&directory.get_path().join(TRACE_FILE))).transpose()?;
-        Ok(RunFiles { directory: directory.clone(), csv_path, csv, evidence, trace })
+        Ok(RunFiles { directory: directory.clone(), csv_path, csv, evidence, trace, nodes })
     }
 
     /// Removes the files that a resumed run would continue.
@@ -44,7 +52,10 @@ impl RunFiles {
     pub fn write_rows(&mut self, rows: impl IntoIterator<Item = SlotRow>) -> Result<()> {
         // The evidence goes first, so that a killed run leaves no row without it.
         self.evidence.flush()?;
-        rows.into_iter().try_for_each(|row| self.csv.serialize(row)).with_path(&self.csv_path)?;
+        for row in rows {
+            self.nodes.add_slot_row(&row);
+            self.csv.serialize(row).with_path(&self.csv_path)?;
+        }
         self.csv.flush().with_path(&self.csv_path)
     }
 
@@ -59,12 +70,13 @@ impl RunFiles {
     }
 
     /// Writes the remaining files. The manifest comes last, so that `complete` implies that all are durable.
-    pub fn finish(mut self, summary: &Summary, has_ended: bool) -> Result<()> {
+    pub fn finish(mut self, summary: &Summary, node_hosts: &[String], has_ended: bool) -> Result<()> {
         self.evidence.sync()?;
         self.csv.get_ref().sync_all().with_path(&self.csv_path)?;
         let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
         convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
         File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;
+        self.nodes.write_file(&self.directory, summary, node_hosts)?;
         self.directory.write_json(SUMMARY_FILE, summary)?;
         self.evidence.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some())?))?;
         self.evidence.sync()?;

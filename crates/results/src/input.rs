@@ -161,6 +161,9 @@ pub struct EngineReport {
     /// The mode of the live engine's clock.
     #[serde(default)]
     pub clock: Option<String>,
+    /// The host of each node at the end of a live run, for `nodes.csv`.
+    #[serde(skip)]
+    pub node_hosts: Vec<String>,
     /// Engine-specific figures, which become `engine_figures` in `summary.json`.
     pub figures: BTreeMap<String, serde_json::Value>,
 }

@@ -28,7 +28,9 @@ pub(crate) struct OpenFrame {
     action_indices_by_slot: HashMap<Slot, Vec<u32>>,
     steps: Vec<Step>,
     samples: Vec<((Slot, SampleKind), Vec<u16>)>,
-    arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
+    pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
+    /// A node, with the bytes and the messages that it sent.
+    pub node_traffic: Vec<(NodeId, u64, u64)>,
     pub commitments: BTreeMap<BlockRef, Digest>,
     counters: Vec<((Slot, CounterKind), u64)>,
     pub milestones: Vec<Milestone>,
@@ -98,6 +100,7 @@ impl OpenFrame {
         other.samples.into_iter().for_each(|(key, bins)| get_or_insert(&mut self.samples, key).extend(bins));
         other.counters.into_iter().for_each(|((slot, kind), count)| self.add_count(slot, kind, count));
         other.arrivals.into_iter().for_each(|(key, arrivals)| get_or_insert(&mut self.arrivals, key).extend(arrivals));
+        self.node_traffic.extend(other.node_traffic);
         self.commitments.extend(other.commitments);
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);

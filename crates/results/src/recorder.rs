@@ -11,6 +11,7 @@ use crate::{
     evidence::{Entry, FrameFailures, RetrievalAudit, ShardWrites, SlotConditions},
     evidence_file::{EvidenceReader, EvidenceWriter, Header},
     files::RunFiles,
+    node_table::NodeTable,
     recheck::seal::create_seal,
     schedule::ScheduleReader,
 };
@@ -79,7 +80,7 @@ impl Recorder {
         let header = Header { config: (*options.config).clone(), slot_count: options.slot_count };
         let mut evidence = EvidenceWriter::create(&directory.get_path().join(EVIDENCE_FILE), &header)?;
         evidence.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
-        let files = Some(RunFiles::open(directory, evidence, options.trace.is_some())?);
+        let files = Some(RunFiles::open(directory, evidence, NodeTable::new(&options), options.trace.is_some())?);
         Ok(Recorder { files, ..Recorder::new_in_memory(options) })
     }
 
@@ -92,15 +93,22 @@ impl Recorder {
             return Err(Error::ConfigMismatch(path));
         }
         let mut recorder = Recorder::new_in_memory(options);
-        let mut length = reader.offset;
+        let (mut length, mut nodes) = (reader.offset, NodeTable::new(&recorder.options));
         while let Some(entry) =
             reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
         {
             recorder.checker.apply_entry(&entry);
+            if let Entry::Frame(frame) = &entry {
+                nodes.add_frame(frame);
+            }
             length = reader.offset;
         }
-        let mut files =
-            RunFiles::open(directory, EvidenceWriter::open_at(&path, length)?, recorder.options.trace.is_some())?;
+        let mut files = RunFiles::open(
+            directory,
+            EvidenceWriter::open_at(&path, length)?,
+            nodes,
+            recorder.options.trace.is_some(),
+        )?;
         files.write_rows(recorder.checker.rows.drain(..))?;
         if let Some(checkpoint) = files.read_checkpoint()? {
             recorder.auditor.restore_checkpoint(checkpoint);
@@ -200,18 +208,20 @@ impl Recorder {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
         }
         self.add_entry(Entry::End(serde_json::to_string(&report).with_path(EVIDENCE_FILE.as_ref())?))?;
+        let node_hosts = report.node_hosts.clone();
         let summary = self.checker.finish(report);
         if let Some(mut files) = self.files {
             files.write_rows(self.checker.rows.drain(..))?;
-            files.finish(&summary, has_ended)?;
+            files.finish(&summary, &node_hosts, has_ended)?;
         }
         Ok((summary, self.checker.rows))
     }
 
     fn check_next_frame(&mut self, audit: &mut dyn Audit) -> Result<()> {
         let mut open_frame = self.pending.take_first_frame();
-        if let Some(trace) = self.files.as_mut().and_then(|files| files.trace.as_mut()) {
-            trace.write_events(std::mem::take(&mut open_frame.traced))?;
+        if let Some(files) = &mut self.files {
+            files.nodes.add_measurements(&open_frame);
+            files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(&mut open_frame.traced)))?;
         }
         let timely_views = std::mem::take(&mut open_frame.timely_views);
         let mut failed_retrievals = std::mem::take(&mut open_frame.failed_retrievals);
@@ -304,6 +314,9 @@ impl Recorder {
 
     fn add_entry(&mut self, entry: Entry) -> Result<()> {
         self.checker.apply_entry(&entry);
+        if let (Entry::Frame(frame), Some(files)) = (&entry, &mut self.files) {
+            files.nodes.add_frame(frame);
+        }
         self.files.as_mut().map_or(Ok(()), |files| files.evidence.append(&entry))
     }
 }

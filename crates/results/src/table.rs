@@ -1,4 +1,4 @@
-//! Conversion of a CSV table to Parquet.
+//! Text in CSV tables, and their conversion to Parquet.
 
 use crate::{ColumnType, Result, error::WithPath};
 use csv::StringRecord;
@@ -11,11 +11,20 @@ use parquet::{
     },
     schema::types::Type,
 };
-use std::{fs::File, path::Path, sync::Arc};
+use std::{borrow::Cow, fs::File, path::Path, sync::Arc};
 
 const ROW_GROUP_LENGTH: usize = 16_384;
 
 type BoxedError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate.
+pub fn escape_formula(cell: &str) -> Cow<'_, str> {
+    if cell.starts_with(['=', '+', '-', '@', '\t', '\r']) && !cell.parse().is_ok_and(f64::is_finite) {
+        format!("'{cell}").into()
+    } else {
+        cell.into()
+    }
+}
 
 /// Writes the table at `csv_path`, which has a header and these `columns`, as Parquet. An empty cell becomes null.
 pub fn convert_csv_to_parquet(csv_path: &Path, parquet_path: &Path, columns: &[(&str, ColumnType)]) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use crate::{Result, error::WithPath, histogram::to_milliseconds};
 use serde_json::{Value, json};
-use slotsim_types::{BlockRef, Event, Nanos, NodeId, Statement, StatementKind};
+use slotsim_types::{BlockRef, Event, MessageSummary, Nanos, NodeId, Statement, StatementKind};
 use std::{
     fs::File,
     io::{BufWriter, Write},
@@ -62,6 +62,14 @@ fn describe_statement(statement: &Statement) -> Value {
     json!({"kind": kind, "view": view, "slot": statement.slot, "block": describe_block(statement.block)})
 }
 
+/// Leaves out the fields that the message does not have.
+fn describe_message(message: &MessageSummary, peer_field: &str, peer: NodeId) -> Value {
+    let mut fields = json!(message);
+    fields[peer_field] = peer.0.into();
+    fields.as_object_mut().expect("a struct becomes an object").retain(|_, value| !value.is_null());
+    fields
+}
+
 fn describe_event(event: &Event) -> (&'static str, Value) {
     match event {
         Event::Started { saved_slot, is_restart } => {
@@ -76,6 +84,7 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
                 "has_parent_proof": block.parent_proof.is_some(),
                 "has_evidence": block.evidence.is_some(),
                 "builder_node": block.builder,
+                "bid_value": block.bid_value,
             }),
         ),
         Event::PayloadPublished(block) => ("payload_published", json!({"block": describe_block(*block)})),
@@ -115,6 +124,8 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
             ("evidence_formed", json!({"slot": slot, "block": describe_block(*block), "view": view}))
         }
         Event::ExecutionLag { is_lagging } => ("execution_lag", json!({"is_lagging": is_lagging})),
+        Event::MessageSent { to, message } => ("message_sent", describe_message(message, "to", *to)),
+        Event::MessageReceived { from, message } => ("message_received", describe_message(message, "from", *from)),
         Event::DeletionOverdue => ("deletion_overdue", json!({})),
         Event::ProofOverdue(block) => ("proof_overdue", json!({"block": describe_block(*block)})),
         Event::BidReceived { slot, parent, view } => {

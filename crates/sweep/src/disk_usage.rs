@@ -10,10 +10,11 @@ use std::path::Path;
 // Upper estimates of the files of a run, measured as described in journal/report.md.
 const BYTES_PER_RUN: u64 = 100_000;
 const BYTES_PER_SLOT: u64 = 3_000;
+const BYTES_PER_NODE: u64 = 300;
 const BYTES_PER_NODE_AND_SLOT: u64 = 2;
-const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 2_500;
+const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 30_000;
 /// The run's directory, its files and its lock.
-const FILES_PER_RUN: u64 = 11;
+const FILES_PER_RUN: u64 = 12;
 
 /// Returns the bytes of a run directory, without the node data of a live run.
 pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
@@ -25,7 +26,8 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
     });
     // The scenario is in `scenario.toml` and in the report.
     let scenario_bytes = 2 * scenario.to_toml().len() as u64;
-    BYTES_PER_RUN + scenario_bytes + slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT) + trace_bytes
+    let slot_bytes = slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT);
+    BYTES_PER_RUN + scenario_bytes + node_count * BYTES_PER_NODE + slot_bytes + trace_bytes
 }
 
 /// Fails unless the file system of `path`, which need not exist, has room for `run_count` runs of `byte_count` bytes

@@ -2,7 +2,7 @@
 
 use crate::{Axis, AxisType, Estimate, METRICS, PointResult, SweepDirectory, SweepResults, Unit};
 use anyhow::{Context, Result};
-use slotsim_results::{ColumnType, Promises, convert_csv_to_parquet, replace_file};
+use slotsim_results::{ColumnType, Promises, convert_csv_to_parquet, escape_formula, replace_file};
 use std::{borrow::Cow, fs, path::Path};
 
 /// A name and a type.
@@ -132,19 +132,6 @@ fn infer_column_type(axis: &Axis, axis_type: AxisType) -> ColumnType {
         Some(_) if axis.labels.iter().all(|label| label.parse::<i64>().is_ok()) => ColumnType::Integer,
         Some(_) => ColumnType::Float,
         None => ColumnType::Text,
-    }
-}
-
-fn is_number(text: &str) -> bool {
-    text.parse().is_ok_and(f64::is_finite)
-}
-
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate.
-fn escape_formula(cell: &str) -> Cow<'_, str> {
-    if cell.starts_with(['=', '+', '-', '@', '\t', '\r']) && !is_number(cell) {
-        format!("'{cell}").into()
-    } else {
-        cell.into()
     }
 }
 

@@ -1,6 +1,8 @@
 //! What nodes report about their own actions. The checker and the result tables are built from these events.
 
-use crate::{Aggregate, Block, BlockRef, Nanos, PayloadId, Proof, Record, Slot, Statement, View};
+use crate::{
+    Aggregate, Block, BlockRef, MessageSummary, Nanos, NodeId, PayloadId, Proof, Record, Slot, Statement, View,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -71,6 +73,16 @@ pub enum Event {
     },
     /// In this slot, a validator keeps expired shards because it knows no recent certified snapshot (C4).
     DeletionOverdue,
+    /// Only a traced node reports this event and the next.
+    MessageSent {
+        to: NodeId,
+        message: Box<MessageSummary>,
+    },
+    /// The node began to handle the message.
+    MessageReceived {
+        from: NodeId,
+        message: Box<MessageSummary>,
+    },
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

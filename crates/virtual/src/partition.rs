@@ -52,8 +52,8 @@ pub struct Partition<'a> {
     /// For each stage of prefetching, the value that `event_count` has at the last event that the stage has loaded.
     prefetch_ends: [u64; prefetch::STAGE_COUNT],
     event_count: u64,
-    sent_byte_count: u64,
-    sent_message_count: u64,
+    /// The bytes and the messages that each machine has sent during the slot.
+    sent_counts: Vec<(u64, u64)>,
 }
 
 impl<'a> Partition<'a> {
@@ -84,8 +84,7 @@ impl<'a> Partition<'a> {
             observer,
             prefetch_ends: Default::default(),
             event_count: 0,
-            sent_byte_count: 0,
-            sent_message_count: 0,
+            sent_counts: vec![(0, 0); placement.partitions[index].len()],
         };
         partition.schedule_starts_and_faults();
         partition
@@ -117,11 +116,11 @@ impl<'a> Partition<'a> {
 
     /// Records the traffic of `slot`, all of whose events have been handled, and copies the nodes' state to `image`.
     pub fn finish_slot(&mut self, slot: Slot, image: &mut PartitionImage) {
-        let traffic = Measurement::Traffic {
-            byte_count: std::mem::take(&mut self.sent_byte_count),
-            message_count: std::mem::take(&mut self.sent_message_count),
-        };
-        self.collector.record_measurement(self.setup.config.get_slot_start(slot), traffic);
+        let slot_start = self.setup.config.get_slot_start(slot);
+        for (machine, counts) in self.machines.iter().zip(&mut self.sent_counts) {
+            let (byte_count, message_count) = std::mem::take(counts);
+            self.collector.record_traffic(machine.id, slot_start, byte_count, message_count);
+        }
         self.load_fault_actions(self.setup.config.get_slot_start(slot + 1));
         self.expire_client_requests(slot);
         self.schedule_client_requests(slot + 1);

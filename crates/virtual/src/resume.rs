@@ -2,8 +2,8 @@
 
 use crate::{ENGINE_NAME, Error, Result, RunOptions, read_scenario, run};
 use slotsim_results::{
-    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE,
-    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE, get_build_id,
+    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, NODES_CSV_FILE, RunDirectory, RunState, SCENARIO_FILE,
+    SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE, get_build_id,
 };
 use std::{
     fs, io,
@@ -15,8 +15,16 @@ const REPLAY_DIRECTORY: &str = "replay.tmp";
 const EARLIER_RESULTS_PREFIX: &str = "earlier-results";
 
 /// The order in which the replay's files replace the run's: no row precedes its evidence, and the manifest comes last.
-const RESULT_FILES: [&str; 7] =
-    [EVIDENCE_FILE, CHECKPOINT_FILE, TRACE_FILE, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, MANIFEST_FILE];
+const RESULT_FILES: [&str; 8] = [
+    EVIDENCE_FILE,
+    CHECKPOINT_FILE,
+    TRACE_FILE,
+    SLOTS_CSV_FILE,
+    SLOTS_PARQUET_FILE,
+    NODES_CSV_FILE,
+    SUMMARY_FILE,
+    MANIFEST_FILE,
+];
 
 /// The result of [`resume`].
 #[derive(Debug)]

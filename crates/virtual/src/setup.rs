@@ -70,6 +70,7 @@ impl Setup {
         } else {
             slotsim_core::create_node(&self.protocol, id)
         };
+        let node = slotsim_results::add_message_tracing(node, id, self.scenario.get_trace_filter());
         match &self.node_wrapper {
             Some(wrap_node) => wrap_node(id, node),
             None => node,

@@ -5,7 +5,8 @@
 
 use super::{FileCheck, difference::find_difference};
 use crate::{
-    MANIFEST_FILE, Result, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, TRACE_FILE, error::WithPath,
+    MANIFEST_FILE, NODES_CSV_FILE, Result, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, TRACE_FILE,
+    error::WithPath,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::Value;
@@ -45,7 +46,7 @@ impl SealedFile {
                 document.remove("state");
                 SealedFile::Document(Value::from(document).to_string())
             }
-            SLOTS_CSV_FILE => {
+            SLOTS_CSV_FILE | NODES_CSV_FILE => {
                 let mut records = csv::ReaderBuilder::new().has_headers(false).from_reader(&bytes[..]).into_records();
                 let digest = records.try_fold(Digest::default(), |digest, record| {
                     record.map(|cells| Digest::compute("slotsim/seal", &(digest, cells.iter().collect::<Vec<_>>())))
@@ -63,7 +64,7 @@ pub fn create_seal<'a>(directory: &RunDirectory, names: impl IntoIterator<Item =
 
 /// Seals the files that a run has written by its end. `slots.parquet` is compared with `slots.csv` instead.
 pub fn create_final_seal(directory: &RunDirectory, is_traced: bool) -> Result<Seal> {
-    let names = [SLOTS_CSV_FILE, SUMMARY_FILE].into_iter().chain(is_traced.then_some(TRACE_FILE));
+    let names = [SLOTS_CSV_FILE, NODES_CSV_FILE, SUMMARY_FILE].into_iter().chain(is_traced.then_some(TRACE_FILE));
     let mut seal = create_seal(directory, names)?;
     let entries = fs::read_dir(directory.get_path().join(HOST_DATA_DIRECTORY)).into_iter().flatten().flatten();
     for entry in entries.filter(|entry| entry.path().is_dir()) {

@@ -12,6 +12,7 @@ mod node_actions;
 mod schedule;
 mod settings;
 mod slot_cache;
+mod targets;
 mod timing;
 
 pub use behavior::{BuilderFaults, SplitView, ValidatorFaults, Withholding};

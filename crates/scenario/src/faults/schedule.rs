@@ -228,7 +228,7 @@ impl FaultSchedule {
         occurrences.filter(move |(fault, _)| fault.target == target)
     }
 
-    fn resolve_slot(&self, slot: Slot) -> Arc<ResolvedSlot> {
+    pub(super) fn resolve_slot(&self, slot: Slot) -> Arc<ResolvedSlot> {
         self.cache.resolve_slot(slot, &self.faults, &self.context)
     }
 

@@ -98,8 +98,9 @@ impl Partition<'_> {
             (send_time, EventKind::Delivery)
         } else {
             let (wire_size, priority) = (message.get_wire_size(&setup.config), message.get_priority(&setup.config));
-            self.sent_byte_count += wire_size as u64;
-            self.sent_message_count += 1;
+            let (byte_count, message_count) = &mut self.sent_counts[node_index as usize];
+            *byte_count += wire_size as u64;
+            *message_count += 1;
             let conditions =
                 self.network_conditions.get_value(&setup.faults, send_time, FaultSchedule::get_network_conditions);
             match machine.uplink.send_message(&setup.topology, conditions, send_time, to, wire_size, priority) {

@@ -1,0 +1,171 @@
+//! `nodes.csv`: one row a node. `docs/inspecting.md` describes the columns.
+
+use crate::{
+    RecorderOptions, Result, RowOutcome, RunDirectory, SlotRow, Summary,
+    error::WithPath,
+    evidence::{Action, Frame, SampleKind},
+    histogram::{BinScale, to_milliseconds},
+    open_frame::OpenFrame,
+    table::escape_formula,
+};
+use serde::Serialize;
+use slotsim_scenario::FaultKind;
+use slotsim_types::{Nanos, NodeId, Slot, StatementKind, View};
+use std::collections::BTreeSet;
+
+pub const NODES_CSV_FILE: &str = "nodes.csv";
+
+const ARRIVAL_KINDS: [SampleKind; 3] = [SampleKind::BlockArrival, SampleKind::PayloadArrival, SampleKind::ProofArrival];
+
+#[derive(Clone, Default, Serialize)]
+struct NodeRow {
+    node: u32,
+    role: &'static str,
+    index: u32,
+    region: String,
+    class: String,
+    host: String,
+    faults: String,
+    proven_count: u64,
+    noop_count: u64,
+    empty_count: u64,
+    prevote_count: u64,
+    withheld_prevote_count: u64,
+    vote_count: u64,
+    timely_view_count: u64,
+    late_view_count: u64,
+    block_mean_ms: Option<f64>,
+    payload_mean_ms: Option<f64>,
+    proof_mean_ms: Option<f64>,
+    restart_count: u64,
+    disk_loss_count: u64,
+    full_queue_slot_count: u64,
+    saved_slot: u64,
+    bids_paid: Option<u64>,
+    profit: Option<i64>,
+    sent_bytes: u64,
+    sent_messages: u64,
+    first_measured_slot: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct TimeSum {
+    total: Nanos,
+    count: i64,
+}
+
+/// Sums what each node did. Counts come from the evidence and the rows, which a resumed run supplies again. Arrival
+/// times and traffic by node are too large for the evidence, so they start at `first_measured_slot`.
+pub(crate) struct NodeTable {
+    options: RecorderOptions,
+    rows: Vec<NodeRow>,
+    fault_kinds: Vec<BTreeSet<FaultKind>>,
+    arrival_times: Vec<[TimeSum; ARRIVAL_KINDS.len()]>,
+    first_measured_slot: Option<Slot>,
+}
+
+impl NodeTable {
+    pub fn new(options: &RecorderOptions) -> NodeTable {
+        let node_count = options.config.get_node_count();
+        NodeTable {
+            options: options.clone(),
+            rows: vec![NodeRow::default(); node_count],
+            fault_kinds: vec![BTreeSet::new(); node_count],
+            arrival_times: vec![Default::default(); node_count],
+            first_measured_slot: None,
+        }
+    }
+
+    pub fn add_measurements(&mut self, frame: &OpenFrame) {
+        self.first_measured_slot.get_or_insert(frame.slot);
+        for &(node, byte_count, message_count) in &frame.node_traffic {
+            self.rows[node.as_usize()].sent_bytes += byte_count;
+            self.rows[node.as_usize()].sent_messages += message_count;
+        }
+        let scale = BinScale::new(self.options.config.timing.slot_duration);
+        // Later arrivals belong to a catch-up.
+        for (key, arrivals) in frame.arrivals.iter().filter(|(key, _)| frame.slot <= key.slot + 1) {
+            let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
+            for arrival in arrivals {
+                let sum = &mut self.arrival_times[arrival.validator.as_usize()][kind_index];
+                *sum = TimeSum { total: sum.total + scale.get_time(arrival.bin), count: sum.count + 1 };
+            }
+        }
+    }
+
+    pub fn add_frame(&mut self, frame: &Frame) {
+        for history in &frame.histories {
+            for node in history.nodes.iter() {
+                let row = &mut self.rows[node.as_usize()];
+                history.action_indices.iter().for_each(|&index| row.add_action(&frame.actions[index as usize]));
+            }
+        }
+    }
+
+    pub fn add_slot_row(&mut self, slot_row: &SlotRow) {
+        let builder_index = slot_row.builder.or(slot_row.victim_builder);
+        let builder = builder_index.map(|index| self.options.config.get_builder_id(index));
+        for node in builder.into_iter().chain([NodeId(slot_row.proposer)]) {
+            let row = &mut self.rows[node.as_usize()];
+            match slot_row.outcome {
+                RowOutcome::Proven => row.proven_count += 1,
+                RowOutcome::Noop => row.noop_count += 1,
+                RowOutcome::Empty => row.empty_count += 1,
+                RowOutcome::Unsaved => {}
+            }
+        }
+        for (kind, nodes) in self.options.faults.load().list_fault_targets(Slot(slot_row.slot), builder) {
+            nodes.iter().for_each(|node| _ = self.fault_kinds[node.as_usize()].insert(kind));
+        }
+    }
+
+    /// `node_hosts` is [`crate::EngineReport::node_hosts`].
+    pub fn write_file(&self, directory: &RunDirectory, summary: &Summary, node_hosts: &[String]) -> Result<()> {
+        let path = directory.get_path().join(NODES_CSV_FILE);
+        let (config, topology) = (&self.options.config, self.options.scenario.get_topology());
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        for node in config.iter_validators().chain(config.iter_builders()) {
+            let builder_index = node.0.checked_sub(config.validator_count);
+            let account = summary.slots.builders.iter().find(|result| Some(result.builder) == builder_index);
+            let fault_names: Vec<&str> = self.fault_kinds[node.as_usize()].iter().map(|&kind| kind.into()).collect();
+            let [block_mean_ms, payload_mean_ms, proof_mean_ms] =
+                self.arrival_times[node.as_usize()].map(|sum| sum.total.checked_div(sum.count).map(to_milliseconds));
+            let row = NodeRow {
+                node: node.0,
+                role: if builder_index.is_some() { "builder" } else { "validator" },
+                index: builder_index.unwrap_or(node.0),
+                region: escape_formula(topology.get_region_name(node)).into(),
+                class: escape_formula(topology.get_class_name(node)).into(),
+                host: escape_formula(node_hosts.get(node.as_usize()).map_or("", String::as_str)).into(),
+                faults: fault_names.join("+"),
+                block_mean_ms,
+                payload_mean_ms,
+                proof_mean_ms,
+                bids_paid: account.map(|result| result.bids_paid),
+                profit: account.map(|result| result.profit),
+                first_measured_slot: self.first_measured_slot.unwrap_or(self.options.scenario.get_final_slot() + 1).0,
+                ..self.rows[node.as_usize()].clone()
+            };
+            writer.serialize(row).with_path(&path)?;
+        }
+        writer.flush().with_path(&path)?;
+        directory.replace_file(NODES_CSV_FILE, writer.get_ref())
+    }
+}
+
+impl NodeRow {
+    fn add_action(&mut self, action: &Action) {
+        match action {
+            Action::Attested(statement) if statement.kind == StatementKind::Prevote => self.prevote_count += 1,
+            Action::Attested(statement) if statement.kind == StatementKind::Vote => self.vote_count += 1,
+            Action::PrevoteWithheld { .. } => self.withheld_prevote_count += 1,
+            Action::ViewFrozen(report) if report.view == View::Timely => self.timely_view_count += 1,
+            Action::ViewFrozen(_) => self.late_view_count += 1,
+            Action::Started { is_restart: true, .. } => self.restart_count += 1,
+            Action::DiskLost => self.disk_loss_count += 1,
+            Action::QueueFull => self.full_queue_slot_count += 1,
+            Action::Saved(record) => self.saved_slot = record.slot.0,
+            _ => {}
+        }
+    }
+}

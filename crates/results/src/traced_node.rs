@@ -1,0 +1,58 @@
+//! Reports the messages of a traced node as events. Other nodes are not wrapped, so tracing costs them nothing.
+
+use crate::TraceFilter;
+use slotsim_scenario::IndexRanges;
+use slotsim_types::{
+    Context, Event, Input, MessageSummary, Node, NodeId, Output, Payload, PayloadId, Snapshot, Status,
+};
+
+/// Wraps `node` if `filter` selects `id`. Apply it after the fault wrappers, so that it sees what is really sent.
+pub fn add_message_tracing(node: Box<dyn Node>, id: NodeId, filter: Option<&TraceFilter>) -> Box<dyn Node> {
+    match filter.filter(|filter| filter.nodes.contains(id)) {
+        Some(filter) => Box::new(TracedNode { node, slots: filter.slots.clone() }),
+        None => node,
+    }
+}
+
+struct TracedNode {
+    node: Box<dyn Node>,
+    /// On the node's clock.
+    slots: IndexRanges,
+}
+
+impl Node for TracedNode {
+    fn handle_input(&mut self, context: &mut Context, input: Input) {
+        // The collector selects by true time, from which the node's clock may differ.
+        let slot = context.get_slot();
+        if ![slot - 1, slot, slot + 1].iter().any(|slot| self.slots.contains(slot.0)) {
+            return self.node.handle_input(context, input);
+        }
+        if let Input::Message { from, message, .. } = &input {
+            let message = MessageSummary::new(context.config, message).into();
+            context.report(Event::MessageReceived { from: *from, message });
+        }
+        let start_index = context.outputs.len();
+        self.node.handle_input(context, input);
+        for output in context.outputs.split_off(start_index) {
+            if let Output::Send { to, message } = &output {
+                context.report(Event::MessageSent {
+                    to: *to,
+                    message: MessageSummary::new(context.config, message).into(),
+                });
+            }
+            context.outputs.push(output);
+        }
+    }
+
+    fn get_status(&self) -> Status {
+        self.node.get_status()
+    }
+
+    fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
+        self.node.find_payload(id)
+    }
+
+    fn get_saved_state(&self) -> Option<Snapshot> {
+        self.node.get_saved_state()
+    }
+}
