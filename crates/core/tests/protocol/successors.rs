@@ -216,7 +216,11 @@ fn builders_push_the_shards_that_the_quorum_needs() {
 fn validators_request_their_missing_shards_at_the_deadline() {
     let outcomes = run_with_unserved_validators(SAMPLING, |unserved, _, to, message| {
         let is_slow = matches!(message, Message::Shard(_)) && (to.0 >= VALIDATOR_COUNT || unserved.contains(&to));
-        Some(if is_slow && is_payload_data_of(message, 3) { 105 * MILLISECOND } else { 0 })
+        match message {
+            _ if !is_payload_data_of(message, 3) => Some(0),
+            Message::Gossip(_) => None,
+            _ => Some(if is_slow { 105 * MILLISECOND } else { 0 }),
+        }
     });
     assert_eq!(outcomes, "PPPPP");
 }
