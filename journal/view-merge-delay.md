@@ -39,6 +39,8 @@ Both kinds of evidence exist there. `noop` needs no data; `proven` needs a third
 | `late` validators sign what they lack | Exact, for another signature in every no-op slot |
 | `proven` if the proof is small and the proposer had the payload a delay bound early | Chosen: no message, and a split proof is decided as before |
 
+That choice let a lying third veto large proofs, and [has been widened](honest-blocks.md).
+
 If validators are down, `timely` evidence can be the only one while the quorum needs `late` validators. Then the bidders push shards
 (A5). All 40 do, because all but one may withhold; that is at most 80 MB, in a slot that needs both an attack and an outage.
 

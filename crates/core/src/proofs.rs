@@ -10,8 +10,9 @@ use slotsim_types::{
 };
 use std::sync::Arc;
 
-/// The validators that a builder asks for a missing proof. If a quorum is timely, all of them are late once in 6,561.
-const BUILDER_QUERY_COUNT: u32 = 8;
+/// The validators that a builder or the next proposer asks for a missing proof. If a quorum is timely, all of them are
+/// late once in 6,561.
+const URGENT_QUERY_COUNT: u32 = 8;
 const VALIDATOR_QUERY_COUNT: u32 = 2;
 
 /// A node's part in spreading the proof of one block.
@@ -187,20 +188,31 @@ pub fn query_proof(context: &mut Context, entry: &Entry) {
         return;
     }
     let validator_count = config.validator_count;
-    let (first_index, query_count) = if config.is_validator(node) {
+    let (first_index, query_count) = if !is_urgent_requester(config, node, block.slot) {
         (node.0 + 1, VALIDATOR_QUERY_COUNT.min(validator_count - 1))
     } else {
         let index = derive_index(config.seed, "proof source", &[node.0.into(), block.slot.0], validator_count as usize);
-        (index as u32, BUILDER_QUERY_COUNT.min(validator_count))
+        (index as u32, URGENT_QUERY_COUNT.min(validator_count))
     };
     for index in first_index..first_index + query_count {
         context.send(NodeId(index % validator_count), Message::ProofQuery(block));
     }
 }
 
-/// F5: at the deadline of `slot`, a proof relay asks the next proposer for a large proof that it lacks.
-pub fn query_next_proposer(context: &mut Context, groups: &Groups, chain: &Chain, slot: Slot) {
+/// Returns whether `node` has no time for an offer and a request, because its bid or its block must follow the proof of
+/// `slot`. A small proof reaches the proposer inside the bids.
+fn is_urgent_requester(config: &Config, node: NodeId, slot: Slot) -> bool {
+    config.is_builder(node) || (!config.has_small_proofs() && config.is_proposer_candidate(slot + 1, node))
+}
+
+/// F5: at the deadline of `slot`, a proof relay asks the next proposer for a large proof that it lacks, and that proposer
+/// asks other validators.
+pub fn query_large_proof(context: &mut Context, groups: &Groups, chain: &Chain, slot: Slot) {
     for entry in chain.tree.get_slot_entries(slot) {
+        let (config, node) = (context.config, context.node);
+        if !config.has_small_proofs() && config.iter_proposers(slot + 1, &entry.block).any(|it| it == node) {
+            query_proof(context, entry);
+        }
         if entry.proof.is_none() && is_large_proof_relay(context.config, groups, chain, context.node, slot) {
             for proposer in context.config.iter_proposers(slot + 1, &entry.block) {
                 context.send(proposer, Message::ProofQuery(entry.reference));
@@ -226,8 +238,7 @@ pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, bloc
 fn answer_queries(context: &mut Context, entry: &mut Entry) {
     let Some((proof, _)) = &entry.proof else { return };
     for peer in entry.forwarding.waiting_peers.drain(..) {
-        // A builder has no time for an offer and a request, because its bid must follow.
-        if context.config.is_builder(peer) {
+        if is_urgent_requester(context.config, peer, entry.reference.slot) {
             context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
         } else {
             offer_proof(context, peer, proof);

@@ -70,7 +70,7 @@ fn higher_bid_with_late_evidence_drops_no_early_proof() {
 fn large_proof_that_w_validators_had_on_time_is_proven_unless_it_is_too_slow_to_send() {
     let list_split_reasons = |proof_size, min_cost, max_cost| {
         let rows = run_scenario(&format!(
-            "slots = 60\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '100kB'
+            "slots = 200\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '100kB'
              prover = {{ proof_wire_size = '{proof_size}', cost = {{ uniform = ['{min_cost}', '{max_cost}'] }} }}"
         ));
         let split_rows = rows.iter().filter(|row| (34..67).contains(&row.timely_count));
@@ -114,5 +114,20 @@ fn repair_of_a_withheld_payload_leaves_the_next_block_proven() {
              { kind = 'delay', amount = '100ms' },
          ]",
     );
-    assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven && row.fault == "delay");
+    assert_no_row(&rows, |row| (row.outcome, row.timely_count) != (RowOutcome::Proven, 10) && row.fault == "delay");
+}
+
+/// F5: only `proven` has evidence, and the proposer of slot 33 is among the validators without the proof.
+#[test]
+fn split_of_a_large_proof_costs_no_slot_while_validators_are_down() {
+    let rows = run_scenario(
+        "seed = 209\nslots = 40\nvalidators.count = 40\nbuilders.count = 3\npayload.size = '300kB'
+         prover.proof_wire_size = '300kB'
+         faults = [
+             { kind = 'delay', amount = '100ms' },
+             { kind = 'crash', validators = 'random:10%' },
+             { kind = 'split-view', recipients = 'random:70%', margin = '130ms', slots = '5', every = 3 },
+         ]",
+    );
+    assert_no_row(&rows, |row| row.outcome == RowOutcome::Empty && !row.proposer_down);
 }

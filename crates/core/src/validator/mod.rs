@@ -149,7 +149,7 @@ impl Validator {
         if context.now >= context.config.get_observation_deadline(slot) {
             self.voter.observe_slot(context, &mut self.follower, &mut self.custody, slot);
             proofs::schedule_query(context, &self.follower.chain);
-            proofs::query_next_proposer(context, &self.follower.protocol.groups, &self.follower.chain, slot);
+            proofs::query_large_proof(context, &self.follower.protocol.groups, &self.follower.chain, slot);
             self.custody.request_missing_shards(context, &self.follower, slot);
             self.proposer.prepare_slot(context, &mut self.follower, slot + 1);
         }

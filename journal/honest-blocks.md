@@ -1,0 +1,110 @@
+# Honest blocks inside the delay bound
+
+## The problem
+
+Version 0.3.0 made honest blocks no-ops, and lost honest slots, inside the fault model. Its fuzzer required only that a slot has a
+block, and only with every validator up and honest.
+
+| Scenario | 0.3.0 | Now |
+|---|---|---|
+| An equivocating proposer signs both bids of one builder | 8 no-ops in 400 | 0 |
+| A lying third, one slow validator and 300 kB proofs | 30 no-ops in 40 | 1, where the slow validator is the next proposer |
+| `real-time-prover`, 2,000 slots | 354 no-ops | 291, all with fewer than W timely validators |
+| `sampling`, a fifth down, and a builder that serves 70% | 30 successors lost | 0 |
+| The same with 16 validators and 100 ms a hop | 12 lost | 0 |
+| A payload given to one of 10 validators, with 40 builders | 9 of 49 successors are no-ops | 0 |
+
+Shorter versions are in `crates/virtual/tests/honest_blocks.rs`. The documentation had attributed 117 no-ops of `real-time-prover` to
+slow start. Only 62 remain (291 against 229 on ideal links), and A2 had caused the others.
+
+## Two blocks of one builder
+
+| Option | Verdict |
+|---|---|
+| Keep the first proof, and switch when the other block is certified | Not built. The proposer chooses when the certificate appears. |
+| Prove one after the other | Not built. It fails once a proof takes more than a third of the slot. |
+| Prove both in parallel (A7) | Chosen. It assumes that a builder that signs two bids has the hardware for both. |
+
+Two related faults appeared on reading. Bids with equal pre-states share a payload, which the first block consumed, and a validator
+kept only one early shard of each builder.
+
+## When both outcomes have evidence
+
+For a large proof the proposer must know that a quorum can have it in time.
+
+| Option | Verdict |
+|---|---|
+| The proposer's own arrival, plus the worst case of forwarding | Not built. Seven hops and three transfers take over 1,100 ms at 100 ms a hop, so early proofs would still be vetoed. |
+| The proposer's own arrival, one delay bound early | Not built. It does nothing for proofs near the deadline, and a builder can serve the proposer alone. |
+| Relays that lack the proof ask the next proposer (F5) | Chosen. The proposer learns which groups lack it and supplies them in two hops. An early proof costs no message. |
+
+Under `sampling` the same veto worked with any proof size, because the proposer never counted on shards. It now does when
+other builders show, by bidding `proven`, that they hold the payload.
+
+The fuzzer then found three further ways to the same no-op. Failures fell from 44 in 5,000 seeds to 5 in 10,000, and then to none in 4,000.
+
+1. Builders that saw `late` evidence first never bid `proven`. They now do if the proof reached them on time (A1).
+2. With equal rank, a higher `noop` bid won. `proven` now ranks above it (A2).
+3. A `noop` bid overtook its builder's `proven` bid. The proposer now waits for that bid (A4).
+
+Part of that fall came from the generator, whose first version required more than a proposer can know. With a slow validator it now
+draws a second builder that bids honestly, and lets observations pass that validator in time.
+
+## Shards with validators down
+
+A5 asked only the builders that had already bid `proven`, which can be the withholder alone. It now asks all, and a request stands until the
+builder holds the payload. A validator without its shard also asks two builders at the deadline, which saves up to three hops.
+
+## The next payload
+
+Forty builders pulled a withheld payload from ten validators. Their requests timed out before one round trip of 200 ms, so up to
+400 MB of duplicates queued in front of the next payload. After its slot, a payload now gets a quarter of an uplink. Duplicates fell
+to about 115 MB, and the withheld payload took up to 300 ms longer to reach everybody.
+
+## What each change gains
+
+Each row switches one change off. The grid is 400 random combinations of 7 to 100 validators, deadlines, sizes, gossip modes, outages and
+one builder attack. Version 0.3.0 loses a slot or an honest block in 15 of them.
+
+| Without | Scenarios above | Failures in seeds 0 to 999 | Other effect |
+|---|---|---|---|
+| The estimate for large proofs (A2) | 30 no-ops in 40 | 12 | |
+| The rank of `proven` (A2) | No change | 1 | |
+| The wait for a `proven` bid (A4) | No change | 0 | 5 failures in 10,000 seeds before it was added |
+| Bids despite `late` evidence (A1) | No change | 0 | Not isolated |
+| The relays' queries (F5) | No change | 0 | None in the grid. Without them the estimate would be a guess. |
+| A validator's own request (A5) | No change | 0 | 3 more grid runs lose slots |
+| The limit on late repair | No change | 0 | 41 of 101 honest blocks are late for some validators, instead of none |
+
+The grid also lost one slot whose proposer had to choose `proven` and lacked the large proof. That proposer now asks for it as a builder does.
+
+One grid run still has 3 honest no-ops: `announced` gossip with 2 MB, 13 running validators, 40 builders and 100 ms a hop. Its payloads
+take 750 to 950 ms without any attack, so they are not early. The mesh modes follow gossipsub, and got no limit on late repair.
+
+## The fuzzer
+
+An attack can delay an honest payload, so the attacked run cannot say whether that payload was early. A control run without the attacks
+decides, and runs only when an honest block is a no-op.
+
+On 0.3.0, 72 of 3,000 seeds failed: 6 by a cancelled proof, 62 by a veto, 3 by a lost successor and 1 by a delayed payload. Independent
+draws never reached the last kind in 4,000 seeds, so some seeds now take the heaviest settings together. Examples of each kind are
+`crates/fuzz/regressions/bounded-*.toml`.
+
+## The model
+
+Safety does not depend on these rules, because the model's proposer already chooses any outcome. Progress does. In a copy of the model,
+only builders supply shards, and `proven` outranks `late` evidence if the proposer is timely or an honest builder can rebuild the payload.
+
+| Scenario | Result | States |
+|---|---|---|
+| N = 4 with a Byzantine validator | No violation | 4,982,807 |
+| N = 3; N = 5 with a Byzantine validator | No violation | 4,717,532; 3,714,841 |
+| Disk faults; rolling wipes | No violation | 15,437,929; 4,208,499 |
+| `proven` always outranks `late` evidence | Halt | 41 |
+
+The copy needed the [same correction](view-merge-delay.md#the-model) as before: a failed block still spreads its parent's certificate.
+
+## A wrong guess
+
+We first required another builder's `proven` bid under `full` too. Three safety tests then got a no-op, because their second builder lacks
+the proof and not the payload. The proposer holds the payload there, so it now sends the shards itself when no builder can.
