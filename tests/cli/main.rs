@@ -20,3 +20,4 @@ mod retention;
 mod run;
 mod sweep;
 mod terminal;
+mod unplanned;

@@ -31,13 +31,27 @@ fn contains_slot(ranges: &[RangeInclusive<u64>], slot: u64) -> bool {
     ranges.iter().any(|range| range.contains(&slot))
 }
 
-pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &[SlotRow]) -> Evaluation {
+/// Describes what the run's own checker found violated, or could not check.
+pub fn list_broken_promises(summary: &Summary) -> Vec<String> {
     let mut broken_promises = summary.failures.clone();
     for (name, result) in summary.promises.iter().filter(|(_, result)| result.status != PromiseStatus::Holds) {
         let finding = result.first_violation.as_ref().or(result.first_missing_data.as_ref());
         broken_promises.push(format!("{name} is {:?}: {finding:?}", result.status));
     }
     broken_promises.extend((!summary.complete).then(|| "the run is incomplete".into()));
+    broken_promises
+}
+
+/// The same for the history checker.
+pub fn list_history_failures(report: &slotsim_history::Report) -> Vec<String> {
+    let verdicts = report.verdicts.iter();
+    verdicts
+        .filter_map(|(property, verdict)| Some(format!("clients: {property:?} {}", verdict.describe_failure()?)))
+        .collect()
+}
+
+pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &[SlotRow]) -> Evaluation {
+    let mut broken_promises = list_broken_promises(summary);
     // No case overloads a link, so drops are the protocol's own doing and must excuse no failed retrieval.
     let excused_count = summary.promises.availability.examined.get("excused_retrievals");
     if let Some(count) = excused_count.filter(|_| summary.queue_drop_count > Some(0)) {

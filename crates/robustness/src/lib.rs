@@ -4,11 +4,13 @@ mod cases;
 mod evaluation;
 mod live;
 mod successors;
+mod unplanned;
 
 pub use cases::{CASES, Case};
 pub use evaluation::{Evaluation, evaluate_run};
 pub use live::{LiveOptions, run_live};
 pub use successors::{FAMILIES, Family, GridResult, GridRun, Split};
+pub use unplanned::*;
 
 use anyhow::Result;
 use slotsim_scenario::Overrides;

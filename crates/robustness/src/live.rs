@@ -1,6 +1,6 @@
 //! Runs one case on a live cluster under client load.
 
-use crate::{Case, Evaluation, evaluate_run};
+use crate::{Case, Evaluation, evaluate_run, evaluation::list_history_failures};
 use anyhow::{Context, Result, ensure};
 use slotsim_history::{CheckOptions, RecordOptions, check_history, read_history, record_history};
 use slotsim_results::{RunDirectory, RunState};
@@ -73,11 +73,7 @@ pub fn run_live(case: &Case, overrides: &Overrides, options: &LiveOptions) -> Re
         evaluate_run(case, &scenario, &run.read_summary().with_context(describe_log)?, &run.read_rows()?);
     let check_options = CheckOptions { impaired_slots: case.impaired_slots.into() };
     let report = check_history(&read_history(&record_options.history_path)?, &check_options)?;
-    for (property, verdict) in &report.verdicts {
-        evaluation
-            .broken_promises
-            .extend(verdict.describe_failure().map(|text| format!("clients: {property:?} {text}")));
-    }
+    evaluation.broken_promises.extend(list_history_failures(&report));
     fs::write(directory.join("history.txt"), report.to_string())?;
     evaluation.history = Some(report);
     Ok(evaluation)

@@ -1,0 +1,79 @@
+//! Stops processes, and stalls their disk syncs.
+
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use nix::errno::Errno;
+use nix::libc::{SYS_fdatasync, SYS_fsync};
+use nix::sys::ptrace;
+use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
+use procfs::process::{Process, all_processes};
+
+const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the children of `parent` that have not ended.
+pub fn list_children(parent: Pid) -> Result<Vec<Pid>> {
+    let stats = all_processes()?.filter_map(|process| process.ok()?.stat().ok());
+    let children = stats.filter(|stat| stat.ppid == parent.as_raw() && stat.state != 'Z');
+    Ok(children.map(|stat| Pid::from_raw(stat.pid)).collect())
+}
+
+pub fn is_running(pid: Pid) -> bool {
+    Process::new(pid.as_raw()).is_ok_and(|process| process.is_alive())
+}
+
+fn ignore_ended_process(result: nix::Result<()>) -> nix::Result<()> {
+    if result == Err(Errno::ESRCH) { Ok(()) } else { result }
+}
+
+pub fn send_signal(pids: &[Pid], signal: Signal) -> Result<()> {
+    Ok(pids.iter().try_for_each(|&pid| ignore_ended_process(kill(pid, signal)))?)
+}
+
+/// Sends SIGSTOP, and SIGCONT after `duration`.
+pub fn stop_processes(pids: &[Pid], duration: Duration) -> Result<()> {
+    send_signal(pids, Signal::SIGSTOP)?;
+    sleep(duration);
+    send_signal(pids, Signal::SIGCONT)
+}
+
+/// Blocks each thread of `pids` at its next `fsync` or `fdatasync`, until `duration` after the first such call.
+///
+/// The processes see a disk that hangs, and the real disk is unaffected. Tracing descendants needs no privileges.
+pub fn stall_syncs(pids: &[Pid], duration: Duration) -> Result<()> {
+    // The kernel detaches and resumes all tracees when their tracer thread ends.
+    thread::scope(|scope| scope.spawn(|| trace_syncs(pids, duration)).join().expect("the tracer does not panic"))
+}
+
+fn trace_syncs(pids: &[Pid], duration: Duration) -> Result<()> {
+    let tasks = pids.iter().filter_map(|pid| Process::new(pid.as_raw()).ok()?.tasks().ok()).flatten().flatten();
+    for thread_id in tasks.map(|task| Pid::from_raw(task.tid)) {
+        let result = ptrace::seize(thread_id, ptrace::Options::PTRACE_O_TRACESYSGOOD);
+        ignore_ended_process(result.and_then(|()| ptrace::interrupt(thread_id)))
+            .with_context(|| format!("cannot trace thread {thread_id}"))?;
+    }
+    let (started_at, mut first_sync_at) = (Instant::now(), None::<Instant>);
+    while first_sync_at.is_none_or(|time| time.elapsed() < duration) {
+        ensure!(first_sync_at.is_some() || started_at.elapsed() < FIRST_SYNC_TIMEOUT, "no process synced a file");
+        let flags = WaitPidFlag::WNOHANG | WaitPidFlag::__WALL | WaitPidFlag::__WNOTHREAD;
+        match waitpid(None, Some(flags))? {
+            WaitStatus::PtraceSyscall(thread_id) if is_syncing(thread_id) => {
+                first_sync_at.get_or_insert_with(Instant::now);
+            }
+            WaitStatus::PtraceSyscall(thread_id) | WaitStatus::PtraceEvent(thread_id, ..) => {
+                ignore_ended_process(ptrace::syscall(thread_id, None))?;
+            }
+            WaitStatus::Stopped(thread_id, signal) => ignore_ended_process(ptrace::syscall(thread_id, signal))?,
+            _ => sleep(Duration::from_micros(100)),
+        }
+    }
+    Ok(())
+}
+
+fn is_syncing(thread_id: Pid) -> bool {
+    let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap_or_default();
+    matches!(text.split(' ').next().and_then(|number| number.parse().ok()), Some(number) if [SYS_fsync, SYS_fdatasync].contains(&number))
+}
