@@ -59,6 +59,12 @@ impl Membership {
         hosts
     }
 
+    /// Returns the lost host from which `node` moved at `time`, if it did.
+    pub fn find_previous_host(&self, node: NodeId, time: Nanos) -> Option<usize> {
+        let host = self.moves.iter().rfind(|node_move| node_move.node == node)?.from_host;
+        (self.lost_hosts.get(&host) == Some(&Some(time))).then_some(host)
+    }
+
     /// Returns the address of each node's API, from those in the genesis file. A node that moves gets the next port of
     /// its new machine.
     pub fn list_api_addresses(&self, genesis_addresses: &[NodeAddress]) -> Vec<SocketAddr> {

@@ -56,6 +56,8 @@ pub struct Outage {
     pub time: Nanos,
     /// What ended it if no fault did, and the wall time that this has cost.
     pub failure: Option<(FailureKind, Nanos)>,
+    /// The lost host on which the process ran, if the node has just moved.
+    pub previous_host: Option<usize>,
 }
 
 /// A node process that has not been reaped.
@@ -132,7 +134,7 @@ impl JobContext {
         let arguments = self.layout.get_node_arguments(&self.config, node);
         let is_data_lost = disk_faults.iter().any(|&fault| fault != DiskFault::DropUnsynced);
         let mut log = EventLogWriter::open(&arguments.event_log)?;
-        let host = Some(self.host_index as u32);
+        let host = Some(outage.and_then(|outage| outage.previous_host).unwrap_or(self.host_index) as u32);
         let describe_failure =
             |(kind, wall_time_lost)| Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost };
         let measurements = [

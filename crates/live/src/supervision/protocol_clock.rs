@@ -46,6 +46,9 @@ pub struct ProtocolSupervisor {
     has_proposed: bool,
     /// Why the nodes of the hosts that do not answer cannot move.
     failover_refusal: Option<String>,
+    timed_out_host_count: usize,
+    /// When a host that had timed out last returned.
+    returned_at: Option<Duration>,
 }
 
 impl Supervisor for ProtocolSupervisor {
@@ -96,6 +99,8 @@ impl ProtocolSupervisor {
             stall: None,
             has_proposed: false,
             failover_refusal: None,
+            timed_out_host_count: 0,
+            returned_at: None,
         }
     }
 
@@ -110,13 +115,18 @@ impl ProtocolSupervisor {
     }
 
     /// Returns the members that have not answered the coordinator, or another member, for the failover timeout.
-    fn list_lost_hosts(&self, plan: &Plan, now: Duration) -> Vec<usize> {
+    ///
+    /// Hosts that fail together return one by one, so each return gives the others that timeout again.
+    fn list_lost_hosts(&mut self, plan: &Plan, now: Duration) -> Vec<usize> {
         let iter_links = |index: usize| {
             self.healths[index].iter_silent_peers(now, plan.failover_timeout).map(move |peer| [index, peer])
         };
         let mut hosts = select_cut_hosts(plan.iter_remaining_hosts().flat_map(iter_links).collect());
         hosts.extend(plan.iter_remaining_hosts().filter(|&index| self.healths[index].silence >= plan.failover_timeout));
-        hosts
+        if hosts.len() < std::mem::replace(&mut self.timed_out_host_count, hosts.len()) {
+            self.returned_at = Some(now);
+        }
+        if self.returned_at.is_some_and(|time| now - time < plan.failover_timeout) { Vec::new() } else { hosts }
     }
 
     fn check_failover(&self, states: &[HostState], plan: &Plan, lost_hosts: &[usize]) -> Result<()> {

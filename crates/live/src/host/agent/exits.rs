@@ -36,7 +36,7 @@ impl Agent {
                 time = node.hold_clock(&clock.switch);
             }
         }
-        node.outage = (!is_stopping || node.is_kill_due).then_some(Outage { time, failure: None });
+        node.outage = (!is_stopping || node.is_kill_due).then_some(Outage { time, failure: None, previous_host: None });
 
         let has_disk_full_fault = node.faults.is_disk_full || self.timeline.is_disk_full_near(id, time);
         let cause = ExitCause::classify(status, is_killed && !has_timed_out, is_stopping, has_disk_full_fault);

@@ -124,6 +124,10 @@ impl Agent {
         // On the protocol clock a late host learns the time with its first epoch, and adds its nodes then.
         if !agent.is_late || agent.context.clock.is_none() {
             agent.add_initial_nodes();
+        } else {
+            // The coordinator counts them when it decides whether that epoch may also move nodes.
+            let nodes = agent.plan.list_host_nodes(&agent.context.config, agent.context.host_index);
+            agent.state.unrepaired_nodes.extend(nodes.into_iter().filter(|&id| agent.context.is_store_missing(id)));
         }
         Ok(agent)
     }
@@ -145,7 +149,10 @@ impl Agent {
             restart.map(|(time, _)| time).or(self.plan.interrupted_at) > Some(0) && self.context.is_store_missing(id);
         node.pending_disk_faults.extend(is_lost.then_some(DiskFault::Empty));
         let kind = if is_lost { FailureKind::HostLost } else { FailureKind::HostRestart };
-        node.outage = restart.map(|(time, wall_time_lost)| Outage { time, failure: Some((kind, wall_time_lost)) });
+        node.outage = restart.map(|(time, wall_time_lost)| {
+            let previous_host = self.plan.membership.find_previous_host(id, time);
+            Outage { time, failure: Some((kind, wall_time_lost)), previous_host }
+        });
         self.nodes.insert(id, node);
     }
 
