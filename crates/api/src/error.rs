@@ -10,7 +10,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use slotsim_store::StoreError;
 use utoipa::ToSchema;
 
 /// The cause of an error. It determines the status code.
@@ -81,12 +80,6 @@ impl IntoResponse for ApiError {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
         response
-    }
-}
-
-impl From<StoreError> for ApiError {
-    fn from(error: StoreError) -> ApiError {
-        ApiError::new(ErrorCode::DiskError, error.to_string())
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use slotsim_backend::PublicKeys;
-use slotsim_store::Reader;
+use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Backend, Config, Input, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status};
 use std::{
     convert::Infallible,
@@ -24,6 +24,8 @@ pub struct ApiOptions {
     pub node: NodeId,
     pub backend: Arc<dyn Backend>,
     pub reader: Reader,
+    /// Called when `reader` fails, before the request is answered with `disk_error`.
+    pub on_read_failure: fn(&StoreError),
     /// Where the payloads of slow downloads are kept, in files without a name.
     pub spill_directory: PathBuf,
     /// Called for the first `/v1/genesis` request, so that a node need not keep the encoded keys in memory.
@@ -68,6 +70,11 @@ impl Shared {
 
     pub fn get_progress(&self) -> Progress {
         *self.progress.borrow()
+    }
+
+    pub fn check_read<T>(&self, result: Result<T, StoreError>) -> ApiResult<T> {
+        let result = result.inspect_err(self.options.on_read_failure);
+        result.map_err(|error| ApiError::new(ErrorCode::DiskError, error.to_string()))
     }
 
     pub fn submit_input(&self, input: Input) -> ApiResult<()> {

@@ -221,7 +221,7 @@ pub(crate) async fn get_certificate(
     let mut body = SlotCertificateBody { record, blocks: Vec::new(), vote_certificate: None };
     let mut chain = shared.options.reader.iter_voted_blocks(slot - 1);
     while body.vote_certificate.is_none() && body.blocks.len() < MAX_CHAIN_BLOCKS {
-        let (block, certificate) = chain.next().ok_or_else(|| create_corruption_error(slot))??;
+        let (block, certificate) = shared.check_read(chain.next().ok_or_else(|| create_corruption_error(slot))?)?;
         body.blocks.push(BlockBody::new(config, &block));
         body.vote_certificate =
             certificate.filter(|_| block.slot > slot).map(|certificate| VoteCertificateBody::new(config, &certificate));

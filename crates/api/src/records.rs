@@ -98,7 +98,7 @@ impl Shared {
     /// Returns between one and `limit` consecutive saved records.
     pub fn read_records(&self, from: Slot, limit: u32) -> ApiResult<Vec<RecordBody>> {
         let saved_count = self.check_saved(from)?.saved_slot.0 - from.0 + 1;
-        let records = self.options.reader.read_records(from, saved_count.min(limit.into()) as u32)?;
+        let records = self.check_read(self.options.reader.read_records(from, saved_count.min(limit.into()) as u32))?;
         if records.is_empty() {
             return Err(create_corruption_error(from));
         }
@@ -108,7 +108,7 @@ impl Shared {
     pub fn read_saved_slot(&self, slot: Slot) -> ApiResult<SavedSlot> {
         self.check_saved(slot)?;
         let mut blocks = self.options.reader.iter_blocks(slot - 1);
-        let mut read_block = || -> ApiResult<_> { Ok(blocks.next().ok_or_else(|| create_corruption_error(slot))??) };
+        let mut read_block = || self.check_read(blocks.next().ok_or_else(|| create_corruption_error(slot))?);
         let first = read_block()?;
         let successor = if first.slot == slot { read_block()? } else { first.clone() };
         let record = Record::derive(&self.options.config, slot, &first, &successor);

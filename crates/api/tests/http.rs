@@ -70,6 +70,7 @@ impl TestNode {
             node,
             backend: backend.clone(),
             reader: store.get_reader(),
+            on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(move || public_keys.clone()),
             get_time: Box::new(|| 7_500_000_000),

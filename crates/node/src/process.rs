@@ -125,6 +125,7 @@ impl Process {
             node: id,
             backend: backend.clone(),
             reader,
+            on_read_failure: exit_after_read_failure,
             spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
             get_time: Box::new(move || api_clock.get_time()),
@@ -170,4 +171,11 @@ impl Process {
     pub fn get_bulk_slack(&self) -> Nanos {
         self.config.timing.slot_duration / BULK_SLACK_DIVISOR
     }
+}
+
+/// Ends the node as a failed read of its own does, so that the result shows an unplanned failure.
+fn exit_after_read_failure(error: &slotsim_store::StoreError) {
+    let error = NodeError::Disk(error.clone().into());
+    eprintln!("error: {error}");
+    std::process::exit(error.get_exit_status().into())
 }
