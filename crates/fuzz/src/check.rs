@@ -41,16 +41,22 @@ pub enum Failure {
 
 /// Runs the scenario in `text` on the calling thread, and returns the first check that fails.
 pub fn check_case(text: &str) -> Result<Summary, Failure> {
-    let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
     let (scenario, outcome) = run_scenario(text)?;
-    check_promises(&outcome.summary, &outcome.rows)?;
-    for requirement in &requirements {
-        check_progress(requirement, &outcome.rows, outcome.summary.validator_count)?;
-        check_honest_blocks(text, requirement, &outcome.rows)?;
-    }
+    check_results(text, &outcome.summary, &outcome.rows)?;
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
     check_completeness(&outcome.summary)?;
-    find_contradiction(&outcome.summary, &outcome.rows).map(Failure::Contradiction).map_or(Ok(outcome.summary), Err)
+    Ok(outcome.summary)
+}
+
+/// Checks the promises, the progress and the consistency of the results of the scenario in `text`, on either engine.
+pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
+    let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
+    check_promises(summary, rows)?;
+    for requirement in &requirements {
+        check_progress(requirement, rows, summary.validator_count)?;
+        check_honest_blocks(text, requirement, rows)?;
+    }
+    find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)
 }
 
 pub fn run_scenario(text: &str) -> Result<(Scenario, RunOutcome), Failure> {
@@ -126,7 +132,8 @@ fn check_statuses(statuses: &[Option<Status>], final_slot: u64) -> Result<(), Fa
     }
 }
 
-fn check_completeness(summary: &Summary) -> Result<(), Failure> {
+/// Fails if the run was not checked in full, exceeded the fault model or has invalid timing.
+pub fn check_completeness(summary: &Summary) -> Result<(), Failure> {
     if let Some(excess) = summary.fault_model_excesses.iter().find(|excess| excess.cause != ExcessCause::SlowClocks) {
         return Err(Failure::FaultModelExceeded(excess.first_slot));
     }

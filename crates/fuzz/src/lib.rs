@@ -9,6 +9,6 @@ mod generator;
 mod honest_blocks;
 mod requirement;
 
-pub use check::{Failure, check_case};
+pub use check::{Failure, check_case, check_completeness, check_results};
 pub use consistency::find_contradiction;
 pub use generator::generate_case;
