@@ -110,7 +110,7 @@ impl InterruptedRun<'_, '_> {
         self.genesis.addresses = ports.get_addresses().to_vec();
         self.write_genesis()?;
         let pids: Vec<_> = iter_nodes(&config).map(|node| (node, None)).collect();
-        write_endpoints(&self.layout, &self.genesis, &pids, |_| &self.layout)?;
+        write_endpoints(&self.layout, &self.genesis, &self.plan.membership, &pids, |_| &self.layout)?;
 
         // Even if nothing shows that the nodes started, a power loss may have erased the evidence, so this is a restart.
         self.plan.begin_attempt();
@@ -176,7 +176,7 @@ impl InterruptedRun<'_, '_> {
         });
         bundle.write_file(&self.layout)?;
         self.write_genesis()?;
-        reset_endpoints(&self.layout, &self.genesis)?;
+        reset_endpoints(&self.layout, &self.genesis, &self.plan.membership)?;
         Launcher::record(launcher.as_ref(), &self.layout)?;
         (self.options.on_notification)(Notification::StartingHosts {
             launcher: launcher.as_ref().map(|launcher| launcher.command.clone()),

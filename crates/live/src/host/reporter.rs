@@ -14,6 +14,7 @@ use slotsim_node::Genesis;
 use slotsim_types::NodeId;
 
 use crate::layout::{Durability, Layout, get_role_and_index, read_json, write_json};
+use crate::membership::Membership;
 use crate::plan::{HostPhase, HostState};
 use crate::remote::HostReport;
 use crate::resources::{self, ResourceSample, SampledProcess};
@@ -59,7 +60,7 @@ impl Reporter {
             let Report { mut state, pids } = reports.try_iter().last().unwrap_or(report);
             let raw_pids: Vec<_> = pids.iter().map(|&(node, pid)| (node, pid.map(Pid::as_raw))).collect();
             if self.published_report.is_none() && state.phase != HostPhase::Starting && pids != published_pids {
-                write_endpoints(&self.layout, &self.genesis, &raw_pids, |_| &self.layout)?;
+                write_endpoints(&self.layout, &self.genesis, &Membership::default(), &raw_pids, |_| &self.layout)?;
                 published_pids.clone_from(&pids);
             }
             if state.phase == HostPhase::Running && sampled_at.is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL) {
@@ -99,13 +100,13 @@ impl Reporter {
     }
 }
 
-/// Gives the entries of `endpoints.json` the addresses in `genesis`, and marks every node as down.
-pub fn reset_endpoints(layout: &Layout, genesis: &Genesis) -> Result<()> {
+/// Gives the entries of `endpoints.json` the nodes' current addresses, and marks every node as down.
+pub fn reset_endpoints(layout: &Layout, genesis: &Genesis, membership: &Membership) -> Result<()> {
     let path = layout.get_endpoints_path();
     // The file is absent until the nodes first listen, and a power loss can leave it empty.
     let Ok(Some(mut endpoints)) = read_json::<Vec<Endpoint>>(&path) else { return Ok(()) };
-    for (endpoint, address) in endpoints.iter_mut().zip(&genesis.addresses) {
-        (endpoint.url, endpoint.pid) = (format_url(address.api), None);
+    for (endpoint, address) in endpoints.iter_mut().zip(membership.list_api_addresses(&genesis.addresses)) {
+        (endpoint.url, endpoint.pid) = (format_url(address), None);
     }
     write_json(&path, &endpoints, Durability::Unsynced)
 }
@@ -118,12 +119,14 @@ fn format_url(address: SocketAddr) -> String {
 pub fn write_endpoints<'a>(
     layout: &Layout,
     genesis: &Genesis,
+    membership: &Membership,
     pids: &[(NodeId, Option<i32>)],
     get_node_layout: impl Fn(NodeId) -> &'a Layout,
 ) -> Result<()> {
+    let addresses = membership.list_api_addresses(&genesis.addresses);
     let create_endpoint = |&(node, pid): &(NodeId, Option<i32>)| {
         let (role, index) = get_role_and_index(&genesis.config, node);
-        let url = format_url(genesis.addresses.get(node.as_usize())?.api);
+        let url = format_url(*addresses.get(node.as_usize())?);
         let data_directory = get_node_layout(node).get_node_arguments(&genesis.config, node).data_directory;
         Some(Endpoint { role: role.into(), index, url, pid, data_directory })
     };

@@ -160,7 +160,7 @@ impl ClusterHosts {
         let has_started = self.fleet.get_plan().iter_remaining_hosts().all(is_started);
         if pids != self.published_pids && (has_started || !self.published_pids.is_empty()) {
             let get_layout = |node: NodeId| &self.hosts[self.fleet.get_node_host(node)].report.layout;
-            write_endpoints(&self.layout, &self.genesis, &pids, get_layout)?;
+            write_endpoints(&self.layout, &self.genesis, &self.fleet.get_plan().membership, &pids, get_layout)?;
             self.published_pids = pids;
         }
         Ok(())
