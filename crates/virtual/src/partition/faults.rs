@@ -52,6 +52,9 @@ impl Partition<'_> {
             }
             NodeAction::Restart(disk_mode) => {
                 (machine.is_crashed, machine.crash_time) = (false, find_crash_time(machine));
+                // A node that restarts during a pause handles its start when the pause ends.
+                let mut simultaneous = machine.cold.pending_actions.iter().take_while(|action| action.time == self.now);
+                machine.is_paused = simultaneous.any(|action| action.action == NodeAction::Pause);
                 // The mode of overlapping crashes is known only now.
                 machine.disk.handle_stop(disk_mode == DiskMode::Keep, &self.chain);
                 self.damage_disk(node_index, disk_mode);
