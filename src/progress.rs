@@ -12,7 +12,7 @@ use slotsim_types::Slot;
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_LOG_INTERVAL: Duration = Duration::from_secs(300);
 
-fn create_bar() -> ProgressBar {
+pub fn create_bar() -> ProgressBar {
     let style = ProgressStyle::with_template("{bar:20} {wide_msg}").expect("the template is valid");
     ProgressBar::no_length().with_style(style)
 }

@@ -1,6 +1,8 @@
 //! One module per subcommand. Each exports `Arguments` and `execute(Arguments) -> anyhow::Result<ExitCode>`.
 
 mod check;
+mod diff;
+mod explain;
 mod fault;
 mod fuzz;
 mod host;
@@ -9,6 +11,7 @@ mod report;
 mod resume;
 mod run;
 mod scenarios;
+mod search;
 mod sweep;
 
 use std::process::ExitCode;
@@ -27,6 +30,12 @@ pub enum Command {
     Report(report::Arguments),
     /// Run a grid of scenario values with paired seeds, and write tables and plots
     Sweep(sweep::Arguments),
+    /// Find the limit of one setting, or the values with the highest or lowest metric
+    Search(search::Arguments),
+    /// Say why a slot has its outcome, down to who sent what to whom and when
+    Explain(explain::Arguments),
+    /// List the settings, metrics and slots in which two runs differ
+    Diff(diff::Arguments),
     /// Inject a fault into a running live cluster, or end one
     Fault(fault::Arguments),
     /// Check random fault schedules on the virtual engine
@@ -51,6 +60,9 @@ impl Command {
             Self::Check(arguments) => check::execute(arguments),
             Self::Report(arguments) => report::execute(arguments),
             Self::Sweep(arguments) => sweep::execute(arguments),
+            Self::Search(arguments) => search::execute(arguments),
+            Self::Explain(arguments) => explain::execute(arguments),
+            Self::Diff(arguments) => diff::execute(arguments),
             Self::Fault(arguments) => fault::execute(arguments),
             Self::Fuzz(arguments) => fuzz::execute(arguments),
             Self::Host(arguments) => host::execute(arguments),

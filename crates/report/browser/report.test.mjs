@@ -67,11 +67,11 @@ test("every reason and every loss cause has an explanation", () => {
     ["LossCause", "LOSS_CAUSES", 14],
   ]) {
     const source = new RegExp(`pub enum ${type} \\{(.*?)\\n\\}`, "s").exec(readSource("../../results/src/row.rs"))[1];
-    const entries = new RegExp(`const ${table} = \\{(.*?)\\n\\}`, "s").exec(readSource("../page/explanation.js"))[1];
+    const entries = JSON.parse(readSource("../page/reasons.json"))[table];
     const variants = source.match(/(?<=^ {4})\w+(?=,)/gm);
     assert.ok(variants.length >= minCount);
     for (const name of variants.map((variant) => variant.replace(/\B[A-Z]/g, "-$&").toLowerCase())) {
-      assert.match(entries, new RegExp(`^  "?${name}"?:`, "m"), `${table} of page/explanation.js lacks ${name}`);
+      assert.ok(entries[name], `${table} of page/reasons.json lacks ${name}`);
     }
   }
 });

@@ -1,4 +1,4 @@
-// Explains the outcome of one slot in words, from its row of slots.csv.
+// Explains the outcome of one slot in words, from its row of slots.csv and the sentences of reasons.json.
 
 const OUTCOMES = {
   proven: { label: "proven", color: COLORS.blue, symbol: d3.symbolCircle },
@@ -7,61 +7,6 @@ const OUTCOMES = {
   unsaved: { label: "unsaved", color: COLORS.gray, symbol: d3.symbolDiamond },
   // Of a live run: the slot is saved, and its row follows.
   pending: { label: "awaiting its result", color: COLORS.skyBlue, symbol: d3.symbolCross },
-};
-
-/** One sentence for each value of the `reason` column. */
-const REASONS = {
-  timely: "A quorum of validators had the payload and a valid proof by the observation deadline.",
-  "split-view":
-    "Fewer than a quorum of validators were timely, mainly for lack of the proof, so the next block decided the outcome.",
-  "views-missing":
-    "Fewer than a quorum of views counted, because validators were down, paused, faulty or without the block, so the next block decided the outcome.",
-  "late-proof-accepted":
-    "The next block carried the proof although no honest validator had it on time. This violates validity.",
-  "timely-proof-dropped": "The next block dropped the proof although a quorum of non-faulty validators had it on time.",
-  "data-uncertain":
-    "The next proposer had evidence for both outcomes, and could not tell that a quorum would have the proof and its shards by the prevote deadline.",
-  "payload-evicted":
-    "The payload and the proof arrived on time, but too many validators had evicted the payload by the deadline.",
-  "payload-missing": "The payload reached no validator.",
-  "payload-late": "Fewer than a quorum of validators were timely, mainly because the payload was late.",
-  "proof-missing": "The builder sent no proof.",
-  "proof-late": "The proof was on its way, or still being computed, at the observation deadline.",
-  "proof-invalid": "The only proof that arrived did not verify.",
-  "proposer-down": "The proposer was down or still recovering, and proposed no block.",
-  "no-block": "The proposer was up but proposed no block, for example because it had no acceptable bid.",
-  "outcome-rejected": "Too many validators refused the outcome that the block claimed for its parent (rule V2).",
-  "shard-missing": "Too many validators lacked their shard of the parent's payload (rule V3).",
-  "parent-proof-missing": "Too many validators lacked the parent's proof at its full size (rule V6).",
-  "below-lock": "Too many validators were locked on a later block than this block's parent (rule V1).",
-  "block-late": "Too many validators received the block after the prevote deadline (rule V1).",
-  "validators-recovering": "Too many validators were still recovering from a restart (rule R1).",
-  "validators-behind":
-    "Too many validators had the block by the prevote deadline and could not act on it by then, for example for lack of its parent.",
-  "prevotes-late": "A quorum of validators prevoted, but the proposer formed no certificate.",
-  "no-quorum": "A block was proposed, but too few validators answered it, as happens in a partition.",
-  orphaned: "The block was certified, but the chain continued without it.",
-  unsaved: "The run ended before any honest node had saved this slot.",
-};
-
-/** The first step that failed, for each value of the `loss_cause` column. */
-const LOSS_CAUSES = {
-  "proposer-down": "the proposer was down or recovering",
-  "proposer-paused": "the proposer was paused",
-  "no-bid": "no bid reached the proposer by the prevote deadline",
-  "bids-refused": "the proposer had bids, and could take none of them, or none that had evidence",
-  "competing-blocks": "several blocks were signed for the slot",
-  "validators-down": "too many validators were down, paused or recovering",
-  "block-late": "the block reached too few validators by the prevote deadline",
-  "validators-behind": "validators had the block by the prevote deadline, and could not act on it by then",
-  "below-lock": "validators were locked above the block's parent, or had prevoted in a later slot",
-  "no-evidence": "validators refused the parent's outcome, for which the proposer never had evidence",
-  "evidence-late": "validators refused the parent's outcome, and the proposer had evidence only after it had proposed",
-  "bid-late": "the proposer had evidence in time, and no bid for that outcome",
-  "parent-shard-late": "validators lacked their shard of the parent",
-  "parent-proof-late": "validators lacked the parent's proof",
-  "prevotes-late": "a quorum prevoted, and the proposer did not get the prevotes in time",
-  "certificate-late": "the block was certified, and the next proposer did not build on it",
 };
 
 const getRow = (columns, slot) =>
@@ -126,7 +71,8 @@ function describeConditions(row) {
 }
 
 /** Returns the elements that explain `slot`. */
-function explainSlot({ columns, parameters, findings: runFindings, row_count }, slot) {
+function explainSlot(run, slot) {
+  const { columns, parameters, findings: runFindings, row_count } = run;
   const findings = describeSlotFindings(runFindings, slot);
   const createParagraphs = (paragraphs) =>
     paragraphs.map((sentences) => createElement("p", {}, sentences.filter(Boolean).join(" ")));
@@ -155,6 +101,7 @@ function explainSlot({ columns, parameters, findings: runFindings, row_count }, 
       [hasBlock && describeVotes(row, parameters)],
       [describeEffect(row), ...describeSaves(row, parameters), ...describeConditions(row)],
     ]),
+    ...createMessageElements(run, slot),
     createElement(
       "details",
       {},

@@ -3,10 +3,12 @@
 //! This crate packs the results into a page; the scripts in `page/` draw them in the browser. [`LiveServer`] serves the
 //! same page during a run. `docs/report.md` describes what it shows.
 
+mod explanations;
 mod page;
 mod run_data;
 mod server;
 
+pub use explanations::{add_explanation, describe_reason};
 pub use server::LiveServer;
 
 use anyhow::{Result, ensure};

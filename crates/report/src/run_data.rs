@@ -33,6 +33,8 @@ pub struct RunData {
     /// The rows of `slots.csv` by column, which compresses better and parses faster than by row.
     columns: BTreeMap<&'static str, Vec<Value>>,
     omitted_row_count: usize,
+    /// The timelines that `slotsim explain` has stored, by slot.
+    explanations: BTreeMap<u64, Value>,
     /// The `fault` column of the slots that have ended and have no row.
     pending_faults: Vec<String>,
     /// The last slot that has ended; `None` without evidence.
@@ -141,6 +143,7 @@ impl RunData {
             verdict,
             statistics: SlotStatistics::from_rows(&config, &rows),
             columns,
+            explanations: crate::explanations::read_explanations(directory)?,
             pending_faults: pending_faults.skip(rows.len() + 1).cloned().collect(),
             ended_slot: fault_labels.len().checked_sub(1),
             omitted_row_count: rows.len().saturating_sub(MAX_ROW_COUNT),

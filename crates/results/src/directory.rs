@@ -74,16 +74,7 @@ impl RunDirectory {
     /// Creates `output`, which must be absent or empty, or else `runs/<scenario>-<number>`. Writes the scenario and a
     /// manifest in the state `incomplete`.
     pub fn create(output: Option<&Path>, scenario_name: &str, engine: &str, scenario_text: &str) -> Result<Self> {
-        let path = match output {
-            Some(path) => {
-                fs::create_dir_all(path).with_path(path)?;
-                if fs::read_dir(path).with_path(path)?.next().is_some() {
-                    return Err(Error::OutputNotEmpty(path.to_owned()));
-                }
-                path.to_owned()
-            }
-            None => create_numbered_directory(Path::new(DEFAULT_PARENT_DIRECTORY), scenario_name)?,
-        };
+        let path = create_output_directory(output, scenario_name)?;
         // Exclusive creation fails for the second of two runs that were given the same directory at once.
         let scenario_path = path.join(SCENARIO_FILE);
         let mut file = fs::File::create_new(&scenario_path).with_path(&scenario_path)?;
@@ -204,6 +195,16 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
     let mut file = fs::File::create(&temporary_path).with_path(&temporary_path)?;
     file.write_all(bytes).and_then(|()| file.sync_all()).with_path(&temporary_path)?;
     fs::rename(&temporary_path, path).with_path(path)
+}
+
+/// Creates `output`, which must be absent or empty, or else `runs/<name>-<number>`.
+pub fn create_output_directory(output: Option<&Path>, name: &str) -> Result<PathBuf> {
+    let Some(path) = output else { return create_numbered_directory(Path::new(DEFAULT_PARENT_DIRECTORY), name) };
+    fs::create_dir_all(path).with_path(path)?;
+    if fs::read_dir(path).with_path(path)?.next().is_some() {
+        return Err(Error::OutputNotEmpty(path.to_owned()));
+    }
+    Ok(path.to_owned())
 }
 
 fn create_numbered_directory(parent: &Path, scenario_name: &str) -> Result<PathBuf> {

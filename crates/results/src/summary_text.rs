@@ -158,7 +158,7 @@ pub(crate) fn describe_slots(slots: &SlotSet) -> String {
 
 impl SlotSet {
     /// Returns the first ranges, such as `3, 7-9, ...`.
-    pub(crate) fn format_ranges(&self) -> String {
+    pub fn format_ranges(&self) -> String {
         let format_range =
             |&(first, last): &(u64, u64)| if first == last { first.to_string() } else { format!("{first}-{last}") };
         let ranges: Vec<_> = self.ranges.iter().take(MAX_PRINTED_RANGE_COUNT).map(format_range).collect();

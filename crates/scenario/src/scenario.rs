@@ -131,6 +131,11 @@ impl Scenario {
     pub fn get_trace_filter(&self) -> Option<&TraceFilter> {
         self.trace_filter.as_ref()
     }
+
+    /// Returns this scenario with another trace. Unlike a `[trace]` table, `filter` may select slot 0 and extra slots.
+    pub fn with_trace_filter(&self, filter: TraceFilter) -> Scenario {
+        Scenario { trace_filter: Some(filter), ..self.clone() }
+    }
 }
 
 impl TraceFilter {

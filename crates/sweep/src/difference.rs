@@ -1,7 +1,7 @@
 //! Paired differences between two points, with their 95% confidence intervals. `journal/paired-differences.md`
 //! compares the methods.
 
-use crate::{Estimate, RateSample};
+use crate::{Estimate, RateSample, estimate::UPPER_QUANTILE};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
 
@@ -68,10 +68,12 @@ impl Difference {
     /// The intervals of the added and of the removed events are combined by the method of variance estimates recovery.
     pub fn from_rates(pairs: &[RatePair]) -> Option<Difference> {
         let differences: Vec<f64> = pairs.iter().map(RatePair::get_percentage_points).collect();
-        let seed_estimate = Estimate::from_run_percents(&differences, -100.0..=100.0)?;
+        let seed_estimate = Estimate::from_run_percents(&differences, -100.0..=100.0, UPPER_QUANTILE)?;
         let (added, removed): (Vec<_>, Vec<_>) = pairs.iter().map(|pair| (pair.added, pair.removed)).unzip();
-        let [added_low, added, added_high] = RateSample::estimate_percent(&added, UNOBSERVED_BURST_FACTOR);
-        let [removed_low, removed, removed_high] = RateSample::estimate_percent(&removed, UNOBSERVED_BURST_FACTOR);
+        let [added_low, added, added_high] =
+            RateSample::estimate_percent(&added, UNOBSERVED_BURST_FACTOR, UPPER_QUANTILE);
+        let [removed_low, removed, removed_high] =
+            RateSample::estimate_percent(&removed, UNOBSERVED_BURST_FACTOR, UPPER_QUANTILE);
         // No slot is both added and removed, so the rates correlate like two cells of a multinomial distribution.
         // `min` also replaces the NaN of the rates 0 and 100.
         let correlation = -(added * removed / ((100.0 - added) * (100.0 - removed))).sqrt().min(1.0);

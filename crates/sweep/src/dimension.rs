@@ -8,16 +8,27 @@ use std::{collections::BTreeSet, str::FromStr};
 /// A value is whatever `--set` accepts, or a variant `NAME(KEY=VALUE,...)`, which sets those keys instead of `KEY`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Dimension {
-    pub(crate) key: String,
-    pub(crate) values: Vec<Value>,
+    pub key: String,
+    pub values: Vec<Value>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Value {
+pub struct Value {
     /// The text that tables and plots show.
     pub label: String,
     /// In the form of `--set`.
     pub assignments: Vec<String>,
+}
+
+impl Dimension {
+    /// Returns the scenario keys that any of the values sets.
+    pub fn list_assigned_keys(&self) -> BTreeSet<&str> {
+        self.values.iter().flat_map(|value| &value.assignments).map(|assignment| parse_key(assignment)).collect()
+    }
+}
+
+pub(crate) fn parse_key(assignment: &str) -> &str {
+    assignment.split('=').next().unwrap_or_default().trim()
 }
 
 impl FromStr for Dimension {

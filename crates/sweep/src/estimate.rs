@@ -8,7 +8,7 @@ use statrs::{
 use std::{fmt, ops::RangeInclusive};
 
 /// The quantile of the upper limit of a two-sided 95% interval.
-const UPPER_QUANTILE: f64 = 0.975;
+pub(crate) const UPPER_QUANTILE: f64 = 0.975;
 /// The consecutive parts into which a run is divided to measure how its events cluster.
 const BATCH_COUNT: usize = 10;
 /// A limit allows for one more burst than was observed, of at least this many slots. Without it, runs that happen to
@@ -63,19 +63,19 @@ impl RateSample {
 
     /// Returns the lower limit, the mean and the upper limit of the percentage, from the slots within the runs alone.
     /// `samples` must not be empty. The unobserved burst is `burst_factor` times as long as the observed ones.
-    pub(crate) fn estimate_percent(samples: &[RateSample], burst_factor: f64) -> [f64; 3] {
+    pub(crate) fn estimate_percent(samples: &[RateSample], burst_factor: f64, quantile: f64) -> [f64; 3] {
         let rate = samples.iter().map(RateSample::get_percent).mean() / 100.0;
         let squared_run_count = (samples.len() as f64).powi(2);
         // The mean weights every run equally, so runs of unequal length count with their harmonic mean.
         let slot_count = squared_run_count / samples.iter().map(|sample| 1.0 / sample.slot_count as f64).sum::<f64>();
         let variance = samples.iter().map(RateSample::get_rate_variance).sum::<f64>() / squared_run_count;
-        let quantile_ratio =
-            get_student_quantile(samples.len() * (BATCH_COUNT - 1)) / Normal::standard().inverse_cdf(UPPER_QUANTILE);
+        let quantile_ratio = get_student_quantile(samples.len() * (BATCH_COUNT - 1), quantile)
+            / Normal::standard().inverse_cdf(quantile);
         // `max` also replaces the NaN of a rate of 0 or 1.
         let dispersion = (variance * quantile_ratio.powi(2) * slot_count / (rate * (1.0 - rate))).max(1.0);
         let burst_length = (burst_factor * dispersion).max(MIN_UNOBSERVED_BURST_LENGTH);
-        let low = 1.0 - compute_upper_limit(1.0 - rate, slot_count, dispersion, burst_length);
-        [low, rate, compute_upper_limit(rate, slot_count, dispersion, burst_length)].map(|value| 100.0 * value)
+        let compute_limit = |rate| compute_upper_limit(rate, slot_count, dispersion, burst_length, quantile);
+        [1.0 - compute_limit(1.0 - rate), rate, compute_limit(rate)].map(|value| 100.0 * value)
     }
 
     fn get_rate_variance(&self) -> f64 {
@@ -87,16 +87,23 @@ impl RateSample {
 impl Estimate {
     /// Returns Student's interval, cut to `range`. One value, or equal values, give no interval.
     pub fn from_values(values: &[f64], range: RangeInclusive<f64>) -> Option<Estimate> {
-        Estimate::from_values_with_factor(values, range, 1.0)
+        Estimate::from_values_with_factor(values, range, 1.0, UPPER_QUANTILE)
     }
 
-    fn from_values_with_factor(values: &[f64], range: RangeInclusive<f64>, margin_factor: f64) -> Option<Estimate> {
+    /// Here and below, `quantile` is that of the upper limit.
+    pub(crate) fn from_values_with_factor(
+        values: &[f64],
+        range: RangeInclusive<f64>,
+        margin_factor: f64,
+        quantile: f64,
+    ) -> Option<Estimate> {
         let (run_count, first_value) = (values.len(), *values.first()?);
         if values.iter().all(|&value| value == first_value) {
             return Some(Estimate { run_count, mean: first_value, interval: None });
         }
         let mean = values.mean();
-        let margin = margin_factor * get_student_quantile(run_count - 1) * values.std_dev() / (run_count as f64).sqrt();
+        let margin = margin_factor * get_student_quantile(run_count - 1, quantile) * values.std_dev()
+            / (run_count as f64).sqrt();
         let interval = ((mean - margin).max(*range.start()), (mean + margin).min(*range.end()));
         Some(Estimate { run_count, mean, interval: Some(interval) })
     }
@@ -104,16 +111,20 @@ impl Estimate {
     /// Returns a percentage. Its interval contains both the one from the slots within the runs, and Student's over
     /// the runs, which alone reflects what a seed fixes for a whole run, such as the topology.
     pub fn from_rates(samples: &[RateSample]) -> Option<Estimate> {
+        Estimate::from_rates_at(samples, UPPER_QUANTILE)
+    }
+
+    pub(crate) fn from_rates_at(samples: &[RateSample], quantile: f64) -> Option<Estimate> {
         let percents: Vec<f64> = samples.iter().map(RateSample::get_percent).collect();
-        let estimate = Estimate::from_run_percents(&percents, 0.0..=100.0)?;
-        let [low, _, high] = RateSample::estimate_percent(samples, 1.0);
+        let estimate = Estimate::from_run_percents(&percents, 0.0..=100.0, quantile)?;
+        let [low, _, high] = RateSample::estimate_percent(samples, 1.0, quantile);
         Some(estimate.widen_interval(low, high))
     }
 
     /// Returns Student's interval with a margin for runs that are not normal.
-    pub(crate) fn from_run_percents(percents: &[f64], range: RangeInclusive<f64>) -> Option<Estimate> {
+    pub(crate) fn from_run_percents(percents: &[f64], range: RangeInclusive<f64>, quantile: f64) -> Option<Estimate> {
         // Student's quantile assumes normal runs. Uniform ones need 1.5 times as much with 2 runs, and 1.33 with 3.
-        Estimate::from_values_with_factor(percents, range, 1.0 + 1.0 / percents.len() as f64)
+        Estimate::from_values_with_factor(percents, range, 1.0 + 1.0 / percents.len() as f64, quantile)
     }
 
     /// Returns this estimate with an interval that also contains `low` and `high`.
@@ -123,19 +134,19 @@ impl Estimate {
     }
 }
 
-fn get_student_quantile(degrees_of_freedom: usize) -> f64 {
+fn get_student_quantile(degrees_of_freedom: usize, quantile: f64) -> f64 {
     let distribution = StudentsT::new(0.0, 1.0, degrees_of_freedom as f64).expect("there are at least two samples");
-    distribution.inverse_cdf(UPPER_QUANTILE)
+    distribution.inverse_cdf(quantile)
 }
 
 /// Clopper and Pearson's upper limit, counted in bursts instead of slots. Theirs adds one event to those observed;
 /// this one adds a burst, and takes the beta distribution with the resulting mean and variance.
-fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64, burst_length: f64) -> f64 {
+fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64, burst_length: f64, quantile: f64) -> f64 {
     let event_count = rate * slot_count;
     let unit = (event_count * dispersion + burst_length.powi(2)) / (event_count + burst_length);
     // The second parameter is 0, and the limit 1, if every slot is an event.
     Beta::new((event_count + burst_length) / unit, (slot_count - event_count) / unit)
-        .map_or(1.0, |distribution| distribution.inverse_cdf(UPPER_QUANTILE))
+        .map_or(1.0, |distribution| distribution.inverse_cdf(quantile))
 }
 
 /// Prints `mean [low, high]`, with at least two significant digits of the distance to the nearer limit.

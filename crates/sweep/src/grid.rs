@@ -1,6 +1,6 @@
 //! The points and runs of a sweep.
 
-use crate::{Dimension, tables::is_reserved_column};
+use crate::{Dimension, dimension::parse_key, tables::is_reserved_column};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::{Overrides, Scenario, Settings};
@@ -191,10 +191,6 @@ impl Grid {
     }
 }
 
-fn parse_key(assignment: &str) -> &str {
-    assignment.split('=').next().unwrap_or_default().trim()
-}
-
 /// Leaves out the assignments that a varied key overrides in every run.
 fn list_fixed_settings(overrides: &Overrides, dimensions: &[Dimension]) -> Vec<String> {
     let is_fixed = |assignment: &&String| dimensions.iter().all(|dimension| dimension.key != parse_key(assignment));
@@ -204,19 +200,16 @@ fn list_fixed_settings(overrides: &Overrides, dimensions: &[Dimension]) -> Vec<S
 
 /// Rejects keys that would unpair the seeds, repeat a column name, or be overridden by another option.
 fn check_keys(options: &GridOptions) -> Result<()> {
-    for (index, Dimension { key, values }) in options.dimensions.iter().enumerate() {
-        let list_keys = |values: &[crate::dimension::Value]| -> Vec<String> {
-            values.iter().flat_map(|value| &value.assignments).map(|text| parse_key(text).to_owned()).collect()
-        };
+    for (index, dimension @ Dimension { key, .. }) in options.dimensions.iter().enumerate() {
         let earlier_dimensions = &options.dimensions[..index];
-        for assigned_key in list_keys(values) {
+        for assigned_key in dimension.list_assigned_keys() {
             ensure!(assigned_key != "seed", "--vary {key}: use --seeds N and --seed FIRST to vary the seed");
             ensure!(
                 assigned_key != "slots" || options.overrides.slots.is_none(),
                 "--vary {key} sets `slots`, which --slots would override"
             );
             if let Some(other) =
-                earlier_dimensions.iter().find(|other| list_keys(&other.values).contains(&assigned_key))
+                earlier_dimensions.iter().find(|other| other.list_assigned_keys().contains(assigned_key))
             {
                 anyhow::bail!("--vary {} and --vary {key} both set `{assigned_key}`", other.key);
             }

@@ -1,6 +1,7 @@
 //! The figures that a sweep takes from each run. They leave out the slots that unplanned failures have marked.
 
-use crate::{Difference, Estimate, RatePair, RateSample};
+use crate::{Difference, Estimate, RatePair, RateSample, estimate::UPPER_QUANTILE};
+use anyhow::{Context, Result};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
 use slotsim_results::{Percentiles, Reason, RowOutcome, SlotRow, SlotSet, Summary, compute_percentiles};
@@ -28,7 +29,7 @@ enum Source {
 
 /// One run's contribution to a metric.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Sample {
+pub enum Sample {
     Rate(RateSample),
     Figure(f64),
 }
@@ -75,6 +76,28 @@ impl Measurement {
 }
 
 impl Metric {
+    pub fn find_by_name(name: &str) -> Result<&'static Metric> {
+        METRICS.iter().find(|metric| metric.name == name).with_context(|| {
+            let names: Vec<_> = METRICS.iter().map(|metric| metric.name).collect();
+            format!("unknown metric `{name}`; expected one of {}", names.join(", "))
+        })
+    }
+
+    /// Returns whether this is a percentage of slots.
+    pub fn is_rate(&self) -> bool {
+        !matches!(self.source, Source::Figure(..))
+    }
+
+    pub fn sample_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
+        Some(self.measure_unmarked_slots(summary, rows)?.sample)
+    }
+
+    /// Returns the value in `run` minus that in `baseline`, with an interval if this is a rate.
+    pub fn subtract_runs(&self, run: (&Summary, &[SlotRow]), baseline: (&Summary, &[SlotRow])) -> Option<Difference> {
+        let [run, baseline] = [run, baseline].map(|(summary, rows)| self.measure_run(summary, rows));
+        estimate_difference(&[run?.subtract_baseline(&baseline?)])
+    }
+
     pub fn get_difference_unit(&self) -> &'static str {
         if self.unit.starts_with('%') { "percentage points" } else { self.unit }
     }
@@ -95,12 +118,20 @@ impl Metric {
         }
     }
 
-    pub(crate) fn estimate_mean(&self, samples: impl Iterator<Item = Sample>) -> Option<Estimate> {
+    /// Returns the mean with its 95% interval.
+    pub fn estimate_mean(&self, samples: &[Sample]) -> Option<Estimate> {
+        self.estimate_mean_at(samples, UPPER_QUANTILE)
+    }
+
+    /// Each limit of the interval holds with the probability `quantile`.
+    pub fn estimate_mean_at(&self, samples: &[Sample], quantile: f64) -> Option<Estimate> {
+        let samples = samples.iter().copied();
         if let Source::Figure(_, range) = &self.source {
-            return Estimate::from_values(&samples.map(Sample::get_value).collect::<Vec<_>>(), range.clone());
+            let values: Vec<_> = samples.map(Sample::get_value).collect();
+            return Estimate::from_values_with_factor(&values, range.clone(), 1.0, quantile);
         }
         let rates = samples.filter_map(|sample| if let Sample::Rate(rate) = sample { Some(rate) } else { None });
-        Estimate::from_rates(&rates.collect::<Vec<_>>())
+        Estimate::from_rates_at(&rates.collect::<Vec<_>>(), quantile)
     }
 }
 
@@ -178,6 +209,12 @@ pub const METRICS: &[Metric] = &[
         title: "Proven, without a fault",
         unit: "% of such slots",
         source: Source::Rows(|row| row.fault.is_empty().then_some(row.outcome == RowOutcome::Proven)),
+    },
+    Metric {
+        name: "fault_free_noop_percent",
+        title: "No-ops, without a fault",
+        unit: "% of such slots",
+        source: Source::Rows(|row| row.fault.is_empty().then_some(row.outcome == RowOutcome::Noop)),
     },
     Metric {
         name: "faulty_proven_percent",

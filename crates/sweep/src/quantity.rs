@@ -35,9 +35,15 @@ pub struct AxisType {
     pub has_protocol_times: bool,
 }
 
+impl std::fmt::Display for Unit {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 impl Unit {
     /// Returns `label` in this unit. A time that follows the slot is converted for a slot of `slot_ms`.
-    pub(crate) fn parse_value(self, label: &str, slot_ms: f64) -> Option<f64> {
+    pub fn parse_value(self, label: &str, slot_ms: f64) -> Option<f64> {
         let label = label.trim();
         match self {
             // TOML allows underscores between digits.

@@ -132,7 +132,9 @@ impl SweepResults {
                     .collect(),
                 labels: labels.into_iter().map(String::from).collect(),
                 estimates: (METRICS.iter().enumerate())
-                    .map(|(index, metric)| metric.estimate_mean(runs.iter().filter_map(|run| run.samples[index])))
+                    .map(|(index, metric)| {
+                        metric.estimate_mean(&runs.iter().filter_map(|run| run.samples[index]).collect::<Vec<_>>())
+                    })
                     .collect(),
                 differences: comparisons.into_iter().map(|entry| entry.map(Comparison::estimate_differences)).collect(),
                 runs,

@@ -38,13 +38,15 @@ pub fn format_results(manifest: &Manifest, results: &SweepResults) -> String {
     text
 }
 
-fn format_difference(difference: Option<Difference>) -> String {
+/// Appends an asterisk for each interval that excludes zero.
+pub fn format_difference(difference: Option<Difference>) -> String {
     let Some(difference) = difference else { return "-".into() };
     let sign = if difference.estimate.mean > 0.0 { "+" } else { "" };
     format!("{sign}{}{}", difference.estimate, "*".repeat(difference.count_significant_intervals()))
 }
 
-fn align_columns(lines: &[Vec<String>]) -> String {
+/// Every line has as many cells as the first.
+pub fn align_columns(lines: &[Vec<String>]) -> String {
     let get_width = |index: usize| lines.iter().map(|cells| cells[index].chars().count()).max().unwrap_or(0);
     let widths: Vec<usize> = (0..lines[0].len()).map(get_width).collect();
     let format_line = |cells: &Vec<String>| {

@@ -97,7 +97,8 @@ pub fn check(directory: &RunDirectory) -> Result<Summary> {
     Ok(slotsim_results::check_run(directory, backend, CheckSources { stores, scenario_text: None })?)
 }
 
-fn read_scenario(directory: &RunDirectory) -> Result<Scenario> {
+/// Returns the scenario of the run in `directory`, of either engine.
+pub fn read_scenario(directory: &RunDirectory) -> Result<Scenario> {
     let file_name = directory.get_path().join(slotsim_results::SCENARIO_FILE);
     let (text, voting_rules) = (directory.read_scenario_text()?, slotsim_core::voting::list_rule_names());
     Ok(Scenario::parse(&file_name.to_string_lossy(), &text, &Overrides::default(), &voting_rules)?)

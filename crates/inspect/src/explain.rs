@@ -1,0 +1,133 @@
+//! `explain`: finds the row and the trace of one slot.
+
+use crate::{replay::replay_until, text, timeline::TimelineBuilder, trace::Trace};
+use anyhow::{Context, Result, ensure};
+use slotsim_results::{RunDirectory, SlotRow, TRACE_FILE};
+use slotsim_scenario::{Scenario, TraceFilter};
+use slotsim_types::{Config, MILLISECOND, NodeId};
+use slotsim_virtual::RunOptions;
+
+/// A row counts arrivals for this many slots after its slot is saved.
+const ROW_DELAY_SLOTS: u64 = 4;
+
+/// A slot that a run has a row for.
+pub struct SlotQuery {
+    directory: RunDirectory,
+    scenario: Scenario,
+    config: Config,
+    row: SlotRow,
+    /// The next saved block, if this slot has a saved block.
+    successor_slot: Option<u64>,
+    node: Option<NodeId>,
+}
+
+impl SlotQuery {
+    /// `node` is a node id, `validator-INDEX` or `builder-INDEX`.
+    pub fn new(directory: RunDirectory, slot: u64, node: Option<&str>) -> Result<SlotQuery> {
+        let (rows, config) = (directory.read_rows()?, directory.read_config()?);
+        let describe_absence =
+            || format!("--slot {slot} has no row; the run has rows for {} slots from slot 1 on", rows.len());
+        let row = rows.iter().find(|row| row.slot == slot).with_context(describe_absence)?.clone();
+        let successor = rows.iter().find(|later| later.slot > slot && later.block_id.is_some());
+        Ok(SlotQuery {
+            successor_slot: row.block_id.map(|_| successor.map_or(rows.len() as u64 + 1, |successor| successor.slot)),
+            node: node.map(|text| parse_node(&config, text)).transpose()?,
+            scenario: slotsim_virtual::read_scenario(&directory)?,
+            directory,
+            config,
+            row,
+        })
+    }
+
+    /// Returns what the run's tables and summary say about the slot.
+    pub fn describe_outcome(&self) -> String {
+        // An unfinished run has no summary.
+        text::format_row(&self.config, &self.row, self.successor_slot, self.directory.read_summary().ok().as_ref())
+    }
+
+    /// Returns the messages of the slot as text and as the data of the report. It replays a virtual run with `options`.
+    pub fn describe_messages(&self, options: RunOptions) -> Result<(String, serde_json::Value)> {
+        let is_virtual = self.directory.read_manifest()?.engine == slotsim_virtual::ENGINE_NAME;
+        let trace = if is_virtual { self.replay_slots(options)? } else { self.read_recorded_trace()? };
+        let builder = TimelineBuilder {
+            config: &self.config,
+            trace: &trace,
+            row: &self.row,
+            successor_slot: self.successor_slot,
+        };
+        let timeline = builder.build_timeline(self.node);
+        let is_whole = |filter: &TraceFilter| {
+            filter.nodes.len() == self.config.get_node_count()
+                && self.list_slots().iter().all(|&slot| filter.slots.contains(slot))
+        };
+        let note = match trace.is_truncated {
+            true => "The trace reached its size limit, so later messages are missing.",
+            false if is_virtual || self.scenario.get_trace_filter().is_some_and(is_whole) => "",
+            false => "Only the nodes and slots of the run's [trace] table are shown.",
+        };
+        let mut data = serde_json::to_value(&timeline)?;
+        data["note"] = note.into();
+        Ok((text::format_timeline(self.row.slot, &timeline, note), data))
+    }
+
+    /// Returns the slot and that of its successor, each with the slot before it, in which builders bid.
+    fn list_slots(&self) -> [u64; 4] {
+        let next_slot = self.successor_slot.unwrap_or(self.row.slot + 1);
+        [self.row.slot - 1, self.row.slot, next_slot - 1, next_slot]
+    }
+
+    fn read_trace(&self, directory: &std::path::Path) -> Result<Trace> {
+        let (slot_ms, slots) = (self.config.timing.slot_duration as f64 / MILLISECOND as f64, self.list_slots());
+        let is_selected = |time_ms: f64| slots.contains(&((time_ms / slot_ms) as u64));
+        Trace::read(&directory.join(TRACE_FILE), self.row.slot as f64 * slot_ms, is_selected)
+    }
+
+    fn read_recorded_trace(&self) -> Result<Trace> {
+        let is_traced = self.scenario.get_trace_filter().is_some_and(|filter| filter.slots.contains(self.row.slot));
+        let [first_slot, .., last_slot] = self.list_slots().map(|slot| slot.clamp(1, self.scenario.get_slot_count()));
+        ensure!(
+            is_traced,
+            "a live run cannot be replayed, and this one did not trace the slot; run its scenario with \
+             --set trace.slots={first_slot}-{last_slot}, or with --engine virtual"
+        );
+        self.read_trace(self.directory.get_path())
+    }
+
+    fn replay_slots(&self, options: RunOptions) -> Result<Trace> {
+        let filter = TraceFilter {
+            nodes: self.config.iter_validators().chain(self.config.iter_builders()).collect(),
+            slots: self.list_slots().map(|slot| slot.to_string()).join(",").parse().map_err(anyhow::Error::msg)?,
+        };
+        let last_slot = self.row.saved_in_slot.map_or(u64::MAX, |slot| slot + ROW_DELAY_SLOTS);
+        let replay_directory = tempfile::tempdir().context("cannot create a temporary directory for the replay")?;
+        let rows = replay_until(&self.scenario.with_trace_filter(filter), last_slot, replay_directory.path(), options)?;
+        // Later versions derive other columns differently, and some depend on saves after `last_slot`.
+        let get_history = |row: &SlotRow| {
+            let counts = [row.timely_count, row.prevote_count, row.vote_count];
+            (row.slot, row.outcome, row.block_id, counts, row.vote_certificate_ms, row.messages, row.bytes)
+        };
+        let version = self.directory.read_manifest()?.program_version;
+        ensure!(
+            rows.iter().any(|row| get_history(row) == get_history(&self.row)),
+            "this build replays slot {} differently from its row, which version {version} recorded; use the build that \
+             made the run, or run its scenario again",
+            self.row.slot
+        );
+        self.read_trace(replay_directory.path())
+    }
+}
+
+fn parse_node(config: &Config, text: &str) -> Result<NodeId> {
+    let (role, index) = text.trim().split_once(['-', ':', ' ']).unwrap_or(("node", text.trim()));
+    let (validator_count, node_count) = (config.validator_count, config.get_node_count() as u32);
+    let mut ids = match role {
+        "node" => 0..node_count,
+        "validator" => 0..validator_count,
+        "builder" => validator_count..node_count,
+        _ => 0..0,
+    };
+    index.parse().ok().and_then(|index| ids.nth(index)).map(NodeId).with_context(|| {
+        let [node, validator, builder] = [node_count, validator_count, config.builder_count].map(|count| count - 1);
+        format!("--node {text} is not a node; expected 0 to {node}, validator-0 to validator-{validator}, or builder-0 to builder-{builder}")
+    })
+}

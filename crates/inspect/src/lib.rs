@@ -1,0 +1,16 @@
+//! `explain` and `diff`, which `docs/inspecting.md` describes.
+//!
+//! ```text
+//! slots.csv ---------------------------------------------+-> text
+//! a replay, or the run's trace.jsonl -> Trace -> Timeline +-> explanations/slot-N.json -> report.html
+//! ```
+
+mod diff;
+mod explain;
+mod replay;
+mod text;
+mod timeline;
+mod trace;
+
+pub use diff::compare_runs;
+pub use explain::SlotQuery;

@@ -1,0 +1,103 @@
+//! The explanation of a slot as text for a terminal.
+
+use crate::timeline::{Step, Timeline};
+use serde_json::json;
+use slotsim_results::{SlotRow, Summary};
+use slotsim_sweep::align_columns;
+use slotsim_types::{Config, MILLISECOND};
+
+pub fn format_outcome(row: &SlotRow) -> String {
+    format!("{} ({})", json!(row.outcome).as_str().unwrap_or_default(), row.reason)
+}
+
+pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, summary: Option<&Summary>) -> String {
+    let mut lines = Vec::new();
+    let mut add_line = |name: &str, text: String| lines.push(vec![name.into(), text]);
+    add_line("faults", if row.fault.is_empty() { "none".into() } else { row.fault.replace('+', ", ") });
+    if row.is_marked() {
+        add_line("marked by", row.unplanned_failure.replace('+', ", "));
+    }
+    add_line("proposer", format!("validator {}{}", row.proposer, if row.proposer_down { ", down" } else { "" }));
+    let [prevote_deadline, observation_deadline] = [config.timing.prevote_deadline, config.timing.observation_deadline]
+        .map(|time| time as f64 / MILLISECOND as f64);
+    add_line("deadlines", format!("prevote at {prevote_deadline} ms, observation at {observation_deadline} ms"));
+    if let Some((id, builder)) = row.block_id.zip(row.builder).or(row.victim_block_id.zip(row.victim_builder)) {
+        let contents = row
+            .payload_bytes
+            .zip(row.proving_cost_ms)
+            .map(|(bytes, cost)| format!(", {bytes} bytes, proving cost {cost:.1} ms"));
+        add_line("block", format!("{:.8} of builder {builder}{}", id.to_string(), contents.unwrap_or_default()));
+        add_line(
+            "payload",
+            format_delivery(
+                row.payload_release_ms,
+                row.payload_received_count,
+                row.payload_p50_ms.zip(row.payload_p99_ms),
+            ),
+        );
+        add_line(
+            "proof",
+            format_delivery(row.proof_release_ms, row.proof_received_count, row.proof_p50_ms.zip(row.proof_p99_ms)),
+        );
+        let SlotRow { timely_count, prevote_count, vote_count, .. } = row;
+        let quorum = format!("a quorum is {} of {}", config.get_quorum(), config.validator_count);
+        add_line(
+            "validators",
+            format!("{prevote_count} prevoted, {vote_count} voted, {timely_count} were timely; {quorum}"),
+        );
+    }
+    if let Some(slot) = successor_slot {
+        add_line("successor", format!("the block of slot {slot} carries this outcome"));
+    }
+    add_line("saved", row.saved_in_slot.map_or("never".into(), |slot| format!("during slot {slot}")));
+    for (promise, result) in summary.iter().flat_map(|summary| summary.promises.iter()) {
+        for finding in result.violations.iter().filter(|finding| finding.slot == row.slot) {
+            add_line("VIOLATED", format!("{promise}: {}", finding.message));
+        }
+    }
+    format!(
+        "Slot {}: {}\n{}\n\n{}",
+        row.slot,
+        format_outcome(row),
+        slotsim_report::describe_reason(row),
+        align_columns(&lines)
+    )
+}
+
+fn format_delivery(release_ms: Option<f64>, validator_count: u64, percentiles: Option<(f64, f64)>) -> String {
+    let release = release_ms.map_or(String::new(), |time| format!("released at {time:.1} ms, "));
+    let arrival = percentiles.map_or(String::new(), |(p50, p99)| format!(": half by {p50:.1} ms, 99% by {p99:.1} ms"));
+    format!("{release}reached {validator_count} validators{arrival}")
+}
+
+pub fn format_timeline(slot: u64, timeline: &Timeline, note: &str) -> String {
+    let format_time = |time: Option<f64>| time.map_or(format!("{:>8}", "-"), |time| format!("{time:8.1}"));
+    let list_cells = |step: &Step, times: &[Option<f64>]| -> Vec<String> {
+        let slot = step.slot.map_or(String::new(), |slot| slot.to_string());
+        times
+            .iter()
+            .copied()
+            .map(format_time)
+            .chain([slot, step.subject.clone(), step.from.clone(), step.to.clone()])
+            .collect()
+    };
+    let create_header = |names: &[&str]| vec![names.iter().map(|&name| String::from(name)).collect::<Vec<_>>()];
+    let mut lines =
+        create_header(&["   start", "  median", "     end", "slot", "message or event", "from", "to", "count"]);
+    for step in &timeline.steps {
+        let loss =
+            if step.unreceived_count > 0 { format!(", {} not received", step.unreceived_count) } else { String::new() };
+        lines.push(
+            [list_cells(step, &[step.start_ms, step.median_ms, step.end_ms]), vec![format!("{}{loss}", step.count)]]
+                .concat(),
+        );
+    }
+    let heading = format!("Timeline, in ms of true time from the start of slot {slot}. {note}");
+    let mut text = format!("\n{}\n{}", heading.trim_end(), align_columns(&lines));
+    for listing in &timeline.listings {
+        let mut lines = create_header(&["    sent", "received", "slot", "message or event", "from", "to"]);
+        lines.extend(listing.steps.iter().map(|step| list_cells(step, &[step.start_ms, step.end_ms])));
+        text += &format!("\n{}\n{}", listing.title, align_columns(&lines));
+    }
+    text
+}

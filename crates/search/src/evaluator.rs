@@ -1,0 +1,138 @@
+//! Runs trials on the virtual engine, and records each in `trials.csv`.
+
+use crate::{Evaluator, Trials, space::Space, trial::Point};
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use slotsim_results::{PromiseStatus, escape_formula};
+use slotsim_sweep::{Metric, Sample};
+use slotsim_virtual::RunOptions;
+use std::{
+    fs::File,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+pub const TRIALS_FILE: &str = "trials.csv";
+
+pub struct ExecutionOptions<'a> {
+    /// Runs at a time. The result does not depend on it.
+    pub thread_count: usize,
+    pub interrupt: &'a AtomicBool,
+    pub on_progress: &'a (dyn Fn(Progress) + Sync),
+}
+
+pub enum Progress {
+    /// `slot_count` is the total of the batch's runs.
+    BatchStarted {
+        description: String,
+        slot_count: u64,
+    },
+    SlotFinished,
+}
+
+/// A run that violated a promise.
+pub struct Violation {
+    pub point: Point,
+    pub slot_count: u64,
+    pub seed: u64,
+    pub promises: String,
+}
+
+pub struct EngineEvaluator<'a> {
+    space: &'a Space,
+    metric: &'static Metric,
+    options: ExecutionOptions<'a>,
+    pool: rayon::ThreadPool,
+    table: csv::Writer<File>,
+    pub run_count: usize,
+    pub slot_count: u64,
+    pub violations: Vec<Violation>,
+}
+
+impl<'a> EngineEvaluator<'a> {
+    pub fn create(
+        space: &'a Space,
+        metric: &'static Metric,
+        output_directory: &Path,
+        options: ExecutionOptions<'a>,
+    ) -> Result<EngineEvaluator<'a>> {
+        let path = output_directory.join(TRIALS_FILE);
+        let mut table = csv::Writer::from_writer(File::create_new(&path).with_context(|| path.display().to_string())?);
+        space.dimensions.iter().try_for_each(|dimension| table.write_field(&*escape_formula(&dimension.key)))?;
+        table.write_record(["phase", "slots", "seed", metric.name, "violated_promises"])?;
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
+        Ok(EngineEvaluator { space, metric, options, pool, table, run_count: 0, slot_count: 0, violations: Vec::new() })
+    }
+
+    /// Returns the sample, and the names of the violated promises joined by `+`.
+    fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<(Option<Sample>, String)> {
+        let ExecutionOptions { interrupt, on_progress, .. } = self.options;
+        let check_interrupt = || {
+            ensure!(
+                !interrupt.load(Ordering::Relaxed),
+                "the search was interrupted; {TRIALS_FILE} has its finished batches"
+            );
+            Ok(())
+        };
+        check_interrupt()?;
+        let options = RunOptions {
+            thread_count: Some(1),
+            on_progress: Some(&mut |_| on_progress(Progress::SlotFinished)),
+            interrupt: Some(interrupt),
+            ..Default::default()
+        };
+        let outcome =
+            slotsim_virtual::run_in_memory(&self.space.create_scenario(point, slot_count, seed_offset)?, options)?;
+        check_interrupt()?;
+        let violated = outcome.summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
+        let names: Vec<&str> = violated.map(|(name, _)| name).collect();
+        Ok((self.metric.sample_run(&outcome.summary, &outcome.rows), names.join("+")))
+    }
+
+    fn describe_batch(&self, Trials { phase, points, slot_count, seed_offsets }: &Trials) -> String {
+        let subject = match points.len() {
+            ..=2 => points.iter().map(|point| self.space.describe_point(point)).collect::<Vec<_>>().join(" and "),
+            point_count => format!("{point_count} combinations"),
+        };
+        format!("{}: {subject}, {} x {slot_count} slots", phase.get_name(), seed_offsets.end - seed_offsets.start)
+    }
+}
+
+impl Evaluator for EngineEvaluator<'_> {
+    fn run_trials(&mut self, trials: Trials) -> Result<Vec<Vec<Sample>>> {
+        let description = self.describe_batch(&trials);
+        let Trials { phase, points, slot_count, seed_offsets } = trials;
+        let runs: Vec<(usize, u64)> =
+            (0..points.len()).flat_map(|index| seed_offsets.clone().map(move |offset| (index, offset))).collect();
+        let batch_slot_count = runs.len() as u64 * slot_count;
+        (self.options.on_progress)(Progress::BatchStarted { description, slot_count: batch_slot_count });
+        let run_trial = |&(index, offset): &(usize, u64)| self.run_trial(&points[index], slot_count, offset);
+        let results =
+            self.pool.install(|| runs.par_iter().with_max_len(1).map(run_trial).collect::<Result<Vec<_>>>())?;
+        self.run_count += runs.len();
+        self.slot_count += batch_slot_count;
+
+        let mut samples = vec![Vec::new(); points.len()];
+        for ((index, offset), (sample, promises)) in runs.into_iter().zip(results) {
+            let (point, seed) = (&points[index], self.space.first_seed + offset);
+            let value = sample.map_or(String::new(), |sample| sample.get_value().to_string());
+            self.space
+                .list_labels(point)
+                .iter()
+                .try_for_each(|label| self.table.write_field(&*escape_formula(label)))?;
+            self.table.write_record([
+                phase.get_name(),
+                &slot_count.to_string(),
+                &seed.to_string(),
+                &value,
+                &promises,
+            ])?;
+            samples[index].extend(sample);
+            if !promises.is_empty() {
+                self.violations.push(Violation { point: point.clone(), slot_count, seed, promises });
+            }
+        }
+        self.table.flush().context(TRIALS_FILE)?;
+        Ok(samples)
+    }
+}

@@ -1,0 +1,159 @@
+//! One `slotsim search`: its validation, its files and its exit status.
+
+use crate::{
+    Constraint, Direction, ExecutionOptions, ExtremePlan, LimitPlan, Variable,
+    evaluator::{EngineEvaluator, TRIALS_FILE},
+    find_extreme, find_limit,
+    limit::MAX_SEED_COUNT,
+    space::Space,
+    text,
+    trial::Point,
+};
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use slotsim_results::{SCENARIO_FILE, get_build_id, replace_file};
+use slotsim_scenario::Overrides;
+use slotsim_sweep::Metric;
+use std::path::Path;
+
+const RESULT_FILE: &str = "search.json";
+const FORMAT_VERSION: u32 = 1;
+const DEFAULT_EXTREME_SEED_COUNT: u64 = 16;
+
+#[derive(Clone, Copy)]
+pub enum Goal {
+    /// The lowest or highest value of the only variable that satisfies the constraint.
+    Limit(Constraint),
+    /// The values of the variables with the lowest or highest mean of `metric`.
+    Extreme { metric: &'static Metric, candidate_count: usize },
+}
+
+pub struct SearchOptions {
+    /// A TOML file or a built-in name.
+    pub scenario: String,
+    pub overrides: Overrides,
+    pub variables: Vec<Variable>,
+    pub goal: Goal,
+    pub direction: Direction,
+    pub seed_count: Option<u64>,
+}
+
+/// A search whose options are valid.
+pub struct Search {
+    space: Space,
+    goal: Goal,
+    direction: Direction,
+    seed_count: Option<u64>,
+}
+
+struct Answer {
+    /// `None` if no value is confirmed to satisfy the constraint.
+    point: Option<Point>,
+    text: String,
+    document: Value,
+}
+
+impl Search {
+    pub fn new(options: SearchOptions) -> Result<Search> {
+        let SearchOptions { scenario, overrides, variables, goal, direction, seed_count } = options;
+        if let Some(count) = seed_count {
+            ensure!((2..=MAX_SEED_COUNT).contains(&count), "--seeds is {count}; expected 2 to {MAX_SEED_COUNT}");
+        }
+        let mut space = Space::new(scenario, overrides, variables)?;
+        if let (Goal::Limit(_), Direction::Maximize) = (goal, direction) {
+            space.dimensions[0].values.reverse();
+        }
+        Ok(Search { space, goal, direction, seed_count })
+    }
+
+    /// Writes the files into `output_directory`, which is empty, and returns the result as text and the exit status.
+    pub fn execute(&self, output_directory: &Path, options: ExecutionOptions) -> Result<(String, u8)> {
+        let (Goal::Limit(Constraint { metric, .. }) | Goal::Extreme { metric, .. }) = self.goal;
+        let space = &self.space;
+        let mut evaluator = EngineEvaluator::create(space, metric, output_directory, options)?;
+        let Answer { point, mut text, document } = match self.goal {
+            Goal::Limit(constraint) => self.search_limit(&mut evaluator, constraint)?,
+            Goal::Extreme { candidate_count, .. } => self.search_extreme(&mut evaluator, metric, candidate_count)?,
+        };
+        let document = json!({
+            "format_version": FORMAT_VERSION,
+            "program_version": env!("CARGO_PKG_VERSION"),
+            "build_id": get_build_id()?,
+            "scenario": space.scenario_name,
+            "fixed_settings": space.assignments,
+            "keys": space.dimensions.iter().map(|dimension| &dimension.key).collect::<Vec<_>>(),
+            "direction": self.direction,
+            "metric": metric.name,
+            "first_seed": space.first_seed,
+            "slots_per_run": space.slot_count,
+            "run_count": evaluator.run_count,
+            "slot_count": evaluator.slot_count,
+            "violating_run_count": evaluator.violations.len(),
+            "result": document,
+        });
+        replace_file(&output_directory.join(RESULT_FILE), &serde_json::to_vec_pretty(&document)?)?;
+        text += &text::format_violations(space, &evaluator.violations);
+        text += &format!("\nruns      {}, with {} slots in all\n", evaluator.run_count, evaluator.slot_count);
+        text += &format!("results   {}, {TRIALS_FILE}\n", output_directory.join(RESULT_FILE).display());
+        if let Some(point) = &point {
+            let path = output_directory.join(SCENARIO_FILE);
+            replace_file(&path, space.create_scenario(point, space.slot_count, 0)?.to_toml().as_bytes())?;
+            text += &format!("scenario  {}\n", path.display());
+        }
+        let exit_status = match point {
+            _ if !evaluator.violations.is_empty() => 1,
+            Some(_) => 0,
+            None => 3,
+        };
+        Ok((text, exit_status))
+    }
+
+    fn search_limit(&self, evaluator: &mut EngineEvaluator, constraint: Constraint) -> Result<Answer> {
+        let (values, slot_count) = (&self.space.dimensions[0].values, self.space.slot_count);
+        let plan = LimitPlan { constraint, value_count: values.len(), slot_count, max_seed_count: self.seed_count };
+        let limit = find_limit(evaluator, plan)?;
+        let get_label = |index: usize| &values[index].label;
+        let confirmations = limit.confirmations.iter().map(
+            |(&index, result)| json!({"value": get_label(index), "verdict": result.verdict, "estimate": result.estimate}),
+        );
+        Ok(Answer {
+            point: limit.get_satisfied_index().map(|index| vec![index]),
+            text: text::format_limit(&self.space, plan, self.direction, &limit),
+            document: json!({
+                "constraint": constraint.to_string(),
+                "failed_value": limit.get_failed_index().map(get_label),
+                "satisfied_value": limit.get_satisfied_index().map(get_label),
+                "confirmations": confirmations.collect::<Vec<_>>(),
+            }),
+        })
+    }
+
+    fn search_extreme(
+        &self,
+        evaluator: &mut EngineEvaluator,
+        metric: &'static Metric,
+        candidate_count: usize,
+    ) -> Result<Answer> {
+        let space = &self.space;
+        let plan = ExtremePlan {
+            metric,
+            direction: self.direction,
+            value_counts: space.dimensions.iter().map(|dimension| dimension.values.len()).collect(),
+            is_valid: &|point| space.create_scenario(point, space.slot_count, 0).is_ok(),
+            slot_count: space.slot_count,
+            candidate_count,
+            seed_count: self.seed_count.unwrap_or(DEFAULT_EXTREME_SEED_COUNT),
+            seed: space.first_seed,
+        };
+        let extreme = find_extreme(evaluator, &plan)?;
+        Ok(Answer {
+            text: text::format_extreme(space, &plan, &extreme),
+            document: json!({
+                "values": space.list_labels(&extreme.point),
+                "estimate": extreme.estimate,
+                "candidate_count": extreme.candidate_count,
+            }),
+            point: Some(extreme.point),
+        })
+    }
+}

@@ -1,0 +1,138 @@
+//! The search algorithms on seeded series whose true rates are known.
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use slotsim_search::{Direction, Evaluator, ExtremePlan, LimitPlan, Trials, find_extreme, find_limit};
+use slotsim_sweep::{Metric, RateSample, Sample};
+use slotsim_types::derive_random;
+
+const SEARCH_COUNT: u64 = 200;
+
+#[derive(Clone, Copy, Debug)]
+struct Noise {
+    burst_length: usize,
+    /// A seed multiplies the rate by a uniform factor within this share of 1.
+    seed_spread: f64,
+    /// The factor by which runs below 1,000 slots misrepresent the rate.
+    short_run_bias: f64,
+}
+
+const INDEPENDENT: Noise = Noise { burst_length: 1, seed_spread: 0.0, short_run_bias: 1.0 };
+
+struct Series<F> {
+    compute_rate: F,
+    noise: Noise,
+    seed: u64,
+    slot_count: u64,
+}
+
+impl<F: Fn(&[usize]) -> f64> Evaluator for Series<F> {
+    fn run_trials(&mut self, trials: Trials) -> anyhow::Result<Vec<Vec<Sample>>> {
+        let (Noise { burst_length, seed_spread, short_run_bias }, length) = (self.noise, trials.slot_count as usize);
+        let draw_sample = |point: &[usize], offset: u64| {
+            let counters: Vec<u64> = point.iter().map(|&index| index as u64).chain([offset]).collect();
+            let mut random = SmallRng::seed_from_u64(derive_random(self.seed, "series", &counters));
+            let factor =
+                (1.0 + seed_spread * random.random_range(-1.0..1.0)) * if length < 1000 { short_run_bias } else { 1.0 };
+            let rate = ((self.compute_rate)(point) * factor).clamp(1e-12, 0.999);
+            let (mut events, mut start) = (vec![false; length], 0);
+            while start < length {
+                // The gap between bursts is geometric.
+                start += ((random.random::<f64>().ln() / (-rate).ln_1p()) as usize).min(length) * burst_length;
+                events[start.min(length)..(start + burst_length).min(length)].fill(true);
+                start += burst_length;
+            }
+            Sample::Rate(RateSample::from_events(&events).unwrap())
+        };
+        let samples: Vec<Vec<Sample>> = (trials.points.iter())
+            .map(|point| trials.seed_offsets.clone().map(|offset| draw_sample(point, offset)).collect())
+            .collect();
+        self.slot_count += trials.slot_count * samples.iter().map(Vec::len).sum::<usize>() as u64;
+        Ok(samples)
+    }
+}
+
+/// Searches 70 values whose rate is 0.1% at `crossing` and falls by `step_factor` with each step. Returns the failed and
+/// the satisfied index, and the simulated slots.
+fn search_limit(crossing: f64, step_factor: f64, noise: Noise, seed: u64) -> (Option<usize>, Option<usize>, u64) {
+    let compute_rate = |point: &[usize]| 0.001 * step_factor.powf(crossing - point[0] as f64);
+    let mut series = Series { compute_rate, noise, seed, slot_count: 0 };
+    let constraint = "noop_percent<0.1".parse().unwrap();
+    let plan = LimitPlan { constraint, value_count: 70, slot_count: 5000, max_seed_count: None };
+    let limit = find_limit(&mut series, plan).unwrap();
+    (limit.get_failed_index(), limit.get_satisfied_index(), series.slot_count)
+}
+
+#[test]
+fn interval_of_a_limit_is_narrow_and_covers_the_crossing() {
+    for (step_factor, noise, max_median_width) in [
+        (1.9, INDEPENDENT, 2),
+        (1.9, Noise { seed_spread: 0.9, ..INDEPENDENT }, 2),
+        (1.9, Noise { burst_length: 8, ..INDEPENDENT }, 4),
+        (1.9, Noise { short_run_bias: 30.0, ..INDEPENDENT }, 2),
+        (1.9, Noise { short_run_bias: 0.03, ..INDEPENDENT }, 2),
+        (1.1, INDEPENDENT, 10),
+    ] {
+        let (mut covered_count, mut widths, mut slot_counts) = (0, Vec::new(), Vec::new());
+        for seed in 0..SEARCH_COUNT {
+            let crossing = 20.0 + seed as f64 * 0.137;
+            let (failed, satisfied, slot_count) = search_limit(crossing, step_factor, noise, seed);
+            let (failed, satisfied) = (failed.unwrap(), satisfied.unwrap());
+            covered_count += u64::from((failed as f64..satisfied as f64).contains(&crossing));
+            widths.push(satisfied - failed);
+            slot_counts.push(slot_count);
+        }
+        widths.sort();
+        slot_counts.sort();
+        let [median, p90] = [50, 90].map(|percent| widths.len() * percent / 100);
+        println!(
+            "factor {step_factor}, {noise:?}: {covered_count} of {SEARCH_COUNT} covered; median and p90 width {}, {}; slots {}, {}",
+            widths[median], widths[p90], slot_counts[median], slot_counts[p90]
+        );
+        assert!(covered_count * 100 >= SEARCH_COUNT * 95 && widths[median] <= max_median_width);
+    }
+}
+
+#[test]
+fn limit_outside_the_range_has_one_confirmed_side() {
+    assert!(matches!(search_limit(-5.0, 1.9, INDEPENDENT, 1), (None, Some(0), _)));
+    assert!(matches!(search_limit(80.0, 1.9, INDEPENDENT, 1), (Some(69), None, _)));
+    // The rate rises with the value.
+    assert!(matches!(search_limit(10.0, 0.5, INDEPENDENT, 1), (None, Some(0), _)));
+}
+
+#[test]
+fn rate_that_equals_the_threshold_everywhere_rarely_gets_a_verdict() {
+    let has_verdict = |&seed: &u64| !matches!(search_limit(0.0, 1.0, INDEPENDENT, seed), (None, None, _));
+    let verdict_count = (0..SEARCH_COUNT).filter(has_verdict).count() as u64;
+    println!("{verdict_count} of {SEARCH_COUNT} searches have a verdict");
+    assert!(verdict_count * 100 <= SEARCH_COUNT * 5);
+}
+
+#[test]
+fn extreme_is_near_the_peak_and_its_interval_covers_its_true_rate() {
+    let compute_rate = |point: &[usize]| {
+        let squared_distance = (point[0] as f64 - 37.0).powi(2) + (point[1] as f64 - 12.0).powi(2);
+        0.01 + 0.2 * (-squared_distance / 100.0).exp() * [0.5, 1.0, 0.2][point[2]]
+    };
+    let (mut covered_count, mut near_count) = (0, 0);
+    for seed in 0..SEARCH_COUNT {
+        let plan = ExtremePlan {
+            metric: Metric::find_by_name("lost_percent").unwrap(),
+            direction: Direction::Maximize,
+            value_counts: vec![51, 51, 3],
+            is_valid: &|point| point[0] != 37,
+            slot_count: 200,
+            candidate_count: 192,
+            seed_count: 16,
+            seed,
+        };
+        let extreme =
+            find_extreme(&mut Series { compute_rate, noise: INDEPENDENT, seed, slot_count: 0 }, &plan).unwrap();
+        assert!(extreme.point[0] != 37 && extreme.candidate_count <= 192);
+        let ((low, high), percent) = (extreme.estimate.interval.unwrap(), 100.0 * compute_rate(&extreme.point));
+        covered_count += u64::from((low..high).contains(&percent));
+        near_count += u64::from(percent > 0.85 * 21.0);
+    }
+    println!("of {SEARCH_COUNT}: {covered_count} covered, {near_count} within 15% of the peak");
+    assert!(covered_count * 100 >= SEARCH_COUNT * 92 && near_count * 100 >= SEARCH_COUNT * 90);
+}
