@@ -14,7 +14,7 @@ mod window;
 pub use rounds::{RoundMessage, RoundResult, Rounds};
 pub use scheduler::{Grant, NodeTimes, Scheduler};
 pub use table::ClockTable;
-pub use window::{Minima, Window};
+pub use window::{Impact, Minima, Window};
 
 use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};

@@ -1,10 +1,10 @@
 //! Decides which of a host's nodes may run, and how far.
 
 use crate::minimum_tree::{Keys, MinimumTree};
-use crate::window::{Minima, Position, Window};
+use crate::window::{Impact, Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Nanos, NodeId};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// The permission for a node to run once. The node answers with its [`NodeTimes`].
@@ -18,12 +18,15 @@ pub struct Grant {
     pub input_time: Nanos,
     /// When the node last started or continued. Whatever fell due before happens then.
     pub resume_time: Nanos,
+    pub tolerance: Nanos,
 }
 
 /// What a node has not finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeTimes {
     pub next_time: Nanos,
+    /// The least [`Impact::get_hold_time`].
+    pub hold_time: Nanos,
     /// The earliest input that can lead to a message on which a frozen view depends.
     pub active_time: Nanos,
     /// Whether the input at `next_time` waits for the gate.
@@ -31,9 +34,14 @@ pub struct NodeTimes {
 }
 
 impl NodeTimes {
-    fn with_input(self, time: Nanos) -> NodeTimes {
+    pub const NONE: NodeTimes =
+        NodeTimes { next_time: Nanos::MAX, hold_time: Nanos::MAX, active_time: Nanos::MAX, is_gated: false };
+
+    /// Adds an input of high impact.
+    pub fn with_input(self, time: Nanos) -> NodeTimes {
         NodeTimes {
             next_time: self.next_time.min(time),
+            hold_time: self.hold_time.min(time),
             active_time: self.active_time.min(time),
             is_gated: self.is_gated && self.next_time <= time,
         }
@@ -64,8 +72,9 @@ struct Entry<M> {
     activity: Activity,
     times: NodeTimes,
     resume_time: Nanos,
-    /// Keyed by arrival and sequence number.
-    inbox: BTreeMap<(Nanos, u64), M>,
+    /// The messages with their hold times, keyed by arrival and sequence number.
+    inbox: BTreeMap<(Nanos, u64), (Nanos, M)>,
+    inbox_hold_times: BTreeSet<(Nanos, u64)>,
     /// Increases whenever the node shows that it is not stuck.
     answer_count: u64,
 }
@@ -92,9 +101,10 @@ impl<M> Scheduler<M> {
         let create_entry = |_| Entry {
             attachment: Attachment::Down,
             activity: Activity::Idle,
-            times: NodeTimes { next_time: Nanos::MAX, active_time: Nanos::MAX, is_gated: false },
+            times: NodeTimes::NONE,
             resume_time: 0,
             inbox: BTreeMap::new(),
+            inbox_hold_times: BTreeSet::new(),
             answer_count: 0,
         };
         Scheduler {
@@ -157,8 +167,8 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| {
             if entry.attachment != Attachment::Starting {
                 (entry.attachment, entry.resume_time) = (Attachment::Starting, time);
-                entry.times = NodeTimes { next_time: time, active_time: time, is_gated: false };
-                entry.inbox = entry.inbox.split_off(&(time, 0));
+                entry.times = NodeTimes::NONE.with_input(time);
+                entry.take_messages_before(time);
             }
             entry.resume_time
         })
@@ -185,15 +195,17 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| entry.attachment = Attachment::Paused);
     }
 
-    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, message: M) {
+    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, impact: Impact, message: M) {
+        let hold_time = impact.get_hold_time(arrival, self.window.get_tolerance());
         self.message_count += 1;
         let (key, watermark) = ((arrival, self.message_count), self.position.watermark);
         self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
-                entry.inbox.extract_if(..(watermark, 0), |_, _| true).for_each(drop);
+                entry.take_messages_before(watermark);
             }
             if entry.attachment != Attachment::Starting || arrival >= entry.resume_time {
-                entry.inbox.insert(key, message);
+                entry.inbox.insert(key, (hold_time, message));
+                entry.inbox_hold_times.insert((hold_time, key.1));
             }
         });
     }
@@ -234,12 +246,15 @@ impl<M> Scheduler<M> {
         let node = woken.or_else(|| self.find_due_node())?;
         let (Position { time, horizon, gate, .. }, lookahead) = (self.position, self.window.get_lookahead(node));
         let [horizon, gate] = [horizon, gate].map(|limit| (limit + lookahead).min(time));
-        let input_time = self.get_input_time();
+        let (input_time, tolerance) = (self.get_input_time(), self.window.get_tolerance());
         self.set_activity(node, Activity::Running);
         Some(self.update_entry(node, |entry| {
             entry.times = entry.get_times().with_input(input_time);
-            let messages = entry.inbox.extract_if(..(horizon + 1, 0), |_, _| true).map(|(_, message)| message);
-            (node, Grant { horizon, gate, input_time, resume_time: entry.resume_time }, messages.collect())
+            (
+                node,
+                Grant { horizon, gate, input_time, resume_time: entry.resume_time, tolerance },
+                entry.take_messages_before(horizon + 1),
+            )
         }))
     }
 
@@ -278,19 +293,29 @@ impl<M> Scheduler<M> {
 }
 
 impl<M> Entry<M> {
+    fn take_messages_before(&mut self, time: Nanos) -> Vec<M> {
+        let take_message = |((_, sequence), (hold_time, message))| {
+            self.inbox_hold_times.remove(&(hold_time, sequence));
+            message
+        };
+        self.inbox.extract_if(..(time, 0), |_, _| true).map(take_message).collect()
+    }
+
     /// Returns the node's own times, merged with those of its inbox.
     fn get_times(&self) -> NodeTimes {
         let times = self.inbox.first_key_value().map_or(self.times, |(key, _)| self.times.with_input(key.0));
-        let [next_time, active_time] = [times.next_time, times.active_time].map(|time| time.max(self.resume_time));
-        NodeTimes { next_time, active_time, ..times }
+        let hold_time = self.inbox_hold_times.first().map_or(Nanos::MAX, |key| key.0).min(self.times.hold_time);
+        let [next_time, hold_time, active_time] =
+            [times.next_time, hold_time, times.active_time].map(|time| time.max(self.resume_time));
+        NodeTimes { next_time, hold_time, active_time, ..times }
     }
 
     fn get_keys(&self, lookahead: Nanos) -> Keys {
         if matches!(self.attachment, Attachment::Down | Attachment::Paused) {
             return Keys::NONE;
         }
-        let NodeTimes { next_time, active_time, is_gated } = self.get_times();
-        let [send_time, active_send_time] = [next_time, active_time].map(|time| time.saturating_add(lookahead));
+        let NodeTimes { next_time, hold_time, active_time, is_gated } = self.get_times();
+        let [send_time, active_send_time] = [hold_time, active_time].map(|time| time.saturating_add(lookahead));
         let keys = Keys { minima: Minima { next_time, send_time, active_send_time }, ..Keys::NONE };
         match (self.attachment, self.activity, is_gated) {
             (Attachment::Attached, Activity::Idle, true) => {

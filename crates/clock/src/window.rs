@@ -3,15 +3,34 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Nanos, NodeId};
 
+/// Nodes may run this many further tolerances ahead of an input of low impact (`journal/switch.md`).
+const LOW_IMPACT_TOLERANCE_COUNT: Nanos = 3;
+
+/// How much the timing of other nodes depends on an input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Impact {
+    /// The input leads to a message for which the slot waits.
+    High,
+    /// It leads to no message unless a timeout has passed, or is a piece of bulk data, whose transfer takes much longer.
+    Low,
+}
+
+impl Impact {
+    /// Returns the time at which an input with the timestamp `time` holds the horizon.
+    pub fn get_hold_time(self, time: Nanos, tolerance: Nanos) -> Nanos {
+        time.saturating_add(if self == Impact::Low { LOW_IMPACT_TOLERANCE_COUNT * tolerance } else { 0 })
+    }
+}
+
 /// The earliest times among a set of unfinished inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Minima {
     /// The earliest timestamp.
     pub next_time: Nanos,
-    /// The least sum of a timestamp and the lookahead of its node. No message that follows from these inputs arrives
-    /// before this time plus the lookahead of its recipient.
+    /// The least sum of an input's hold time and the lookahead of its node.
     pub send_time: Nanos,
-    /// The same among the inputs that can lead to a message on which a frozen view depends.
+    /// The least sum of a timestamp and the lookahead, among the inputs that can lead to a message on which a frozen view
+    /// depends. No such message arrives before this time plus the lookahead of its recipient.
     pub active_send_time: Nanos,
 }
 
@@ -30,6 +49,8 @@ impl Minima {
 #[derive(Clone, Debug)]
 pub struct Window {
     tolerance: Nanos,
+    /// The horizon moves in multiples of this, so that one grant covers several inputs.
+    step: Nanos,
     lookaheads: Vec<Nanos>,
     max_lookahead: Nanos,
 }
@@ -38,16 +59,21 @@ impl Window {
     /// A node may handle an input although a message that is up to `tolerance` earlier can still be sent to it.
     /// `lookaheads` is indexed by node, and no message takes less than the sum of those of its sender and recipient.
     pub fn new(tolerance: Nanos, lookaheads: Vec<Nanos>) -> Window {
-        Window { tolerance, max_lookahead: lookaheads.iter().copied().max().unwrap_or(0), lookaheads }
+        Window {
+            tolerance,
+            step: (tolerance / 2).max(1),
+            max_lookahead: lookaheads.iter().copied().max().unwrap_or(0),
+            lookaheads,
+        }
     }
 
     pub fn get_tolerance(&self) -> Nanos {
         self.tolerance
     }
 
-    /// The horizon moves in multiples of this, so that one grant covers several inputs.
-    pub fn get_step(&self) -> Nanos {
-        (self.tolerance / 2).max(1)
+    /// Lets the horizon take any value. On several hosts it moves only once a round in any case.
+    pub fn without_steps(self) -> Window {
+        Window { step: 1, ..self }
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -59,15 +85,15 @@ impl Window {
     }
 
     /// Returns the minima of one message that `node` must handle at `time`.
-    pub fn get_input_minima(&self, node: NodeId, time: Nanos) -> Minima {
-        let send_time = time.saturating_add(self.get_lookahead(node));
-        Minima { next_time: time, send_time, active_send_time: send_time }
+    pub fn get_input_minima(&self, node: NodeId, time: Nanos, impact: Impact) -> Minima {
+        let active_send_time = time.saturating_add(self.get_lookahead(node));
+        Minima { next_time: time, send_time: impact.get_hold_time(active_send_time, self.tolerance), active_send_time }
     }
 
     /// Returns the position that `minima` allow, if no node may pass `limit`.
     pub(crate) fn compute_position(&self, minima: Minima, limit: Nanos) -> Position {
         let horizon = minima.send_time.saturating_add(self.tolerance);
-        let horizon = (horizon - horizon.rem_euclid(self.get_step())).min(limit);
+        let horizon = (horizon - horizon.rem_euclid(self.step)).min(limit);
         let time = horizon.saturating_add(self.max_lookahead).min(limit);
         let gate = (minima.active_send_time - 1).min(horizon);
         Position { time, horizon, gate, watermark: minima.next_time.min(time.saturating_add(1)) }

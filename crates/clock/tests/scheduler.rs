@@ -1,6 +1,6 @@
 //! The scheduler of one host, with messages that are their own arrival times.
 
-use slotsim_clock::{Grant, NodeTimes, Scheduler, Window};
+use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler, Window};
 use slotsim_types::{Nanos, NodeId};
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ const LIMIT: Nanos = 9999;
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
 
 fn create_times(time: Nanos) -> NodeTimes {
-    NodeTimes { next_time: time, active_time: time, is_gated: false }
+    NodeTimes::NONE.with_input(time)
 }
 
 fn take_grants(scheduler: &mut Scheduler<Nanos>, limit: Nanos) -> Vec<(NodeId, Grant, Vec<Nanos>)> {
@@ -43,10 +43,10 @@ fn clock_never_passes_a_node_that_has_not_answered() {
 
 #[test]
 fn deadline_waits_for_every_message_that_precedes_it() {
-    let deadline = NodeTimes { next_time: 110, active_time: Nanos::MAX, is_gated: true };
+    let deadline = NodeTimes { next_time: 110, hold_time: 110, active_time: Nanos::MAX, is_gated: true };
     let mut scheduler = start_nodes([create_times(100), deadline]);
     assert_eq!(take_grants(&mut scheduler, LIMIT).len(), 1);
-    [110, 300].into_iter().for_each(|arrival| scheduler.queue_message(NODES[1], arrival, arrival));
+    [110, 300].into_iter().for_each(|arrival| scheduler.queue_message(NODES[1], arrival, Impact::High, arrival));
     scheduler.finish_grant(NODES[0], create_times(500));
     let [(node, grant, messages)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
     assert_eq!((node, messages), (NODES[1], vec![110]));
@@ -59,7 +59,7 @@ fn paused_node_keeps_its_messages_and_a_crashed_one_only_those_still_in_flight()
     scheduler.pause_node(NODES[0]);
     scheduler.detach_node(NODES[1]);
     for (node, arrival) in NODES.into_iter().flat_map(|node| [(node, 300), (node, 505)]) {
-        scheduler.queue_message(node, arrival, arrival);
+        scheduler.queue_message(node, arrival, Impact::High, arrival);
     }
     assert_eq!((take_grants(&mut scheduler, 499), scheduler.get_watermark()), (vec![], 500));
     assert_eq!(scheduler.hold_node(NODES[1]), 500);
@@ -79,4 +79,15 @@ fn node_that_exits_restarts_after_every_time_that_any_host_can_have_reached() {
     let restart_time = scheduler.hold_node(NODES[1]);
     assert!(restart_time > remote_time && remote_time > 700);
     assert_eq!((take_grants(&mut scheduler, LIMIT), scheduler.get_watermark()), (vec![], restart_time));
+}
+
+#[test]
+fn input_of_low_impact_holds_the_horizon_less_and_the_gate_as_much() {
+    for (impact, is_gated, expected_count) in
+        [(Impact::High, false, 1), (Impact::Low, false, 2), (Impact::Low, true, 1)]
+    {
+        let mut scheduler = start_nodes([NodeTimes::NONE, NodeTimes { is_gated, ..create_times(100 + 3 * TOLERANCE) }]);
+        scheduler.queue_message(NODES[0], 100, impact, 100);
+        assert_eq!(take_grants(&mut scheduler, LIMIT).len(), expected_count);
+    }
 }

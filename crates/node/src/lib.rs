@@ -22,6 +22,7 @@ mod protocol_loop;
 mod prover;
 mod queue;
 mod sys;
+mod urgency;
 mod wall;
 
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};

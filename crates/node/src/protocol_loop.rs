@@ -6,14 +6,15 @@ use crate::driver::Driver;
 use crate::encoding::{create_proof_padding, get_fragment_data};
 use crate::event_loop::{EventLoop, LoopExit, MAX_BATCH_DURATION};
 use crate::network::{Envelope, Outgoing, Stamp};
+use crate::urgency::Urgency;
 use crate::{Command, NodeError, sys};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use slotsim_clock::{Grant, NodeTimes, get_monotonic_time};
-use slotsim_switch::{Body, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, ToNode};
-use slotsim_types::{Config, GossipMessage, Message, Nanos, NodeId, StoredState};
+use slotsim_switch::{Body, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
+use slotsim_types::{Availability, Config, GossipMessage, Message, Nanos, NodeId, StoredState};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::{mem, sync::Arc};
@@ -53,7 +54,7 @@ impl EventLoop for ProtocolLoop {
             driver.queue_client_inputs(grant.input_time);
             let result = self.handle_due_items(driver, grant).and_then(|()| driver.run_maintenance());
             // The messages that precede a failed write still leave, and that failure matters more than a later one.
-            let report_result = self.send_report(driver, matches!(result, Ok(Some(_))));
+            let report_result = self.send_report(driver, grant.tolerance, matches!(result, Ok(Some(_))));
             if let Some(exit) = result.and_then(|exit| report_result.map(|()| exit))? {
                 self.restart_time = driver.now;
                 return Ok(exit);
@@ -147,31 +148,41 @@ impl ProtocolLoop {
     }
 
     /// Ends the grant. A node that `is_restarting` asks for the next one at once.
-    fn send_report(&mut self, driver: &mut Driver, is_restarting: bool) -> Result<(), NodeError> {
+    fn send_report(&mut self, driver: &mut Driver, tolerance: Nanos, is_restarting: bool) -> Result<(), NodeError> {
         let messages = driver.release_effects()?;
         let (queue, jobs, status) = (&driver.queue, &driver.jobs, driver.published_status);
         let restart_time = if is_restarting { driver.now } else { Nanos::MAX };
         let job_time = jobs.get_next_time().min(restart_time);
         let times = NodeTimes {
             next_time: queue.get_next_time().min(job_time),
+            hold_time: queue.get_hold_time(tolerance).min(job_time),
             active_time: queue.get_active_time().min(jobs.get_active_time()).min(restart_time),
             is_gated: queue.peek().is_some_and(|(due, item)| due < job_time && item.is_gated()),
         };
         let report = NodeReport { times, is_caught_up: status.is_caught_up, is_ready: status.is_ready };
-        Ok(self.send_frame(FromNode::Report(report), &self.encode_packets(driver.process.id, messages))?)
+        Ok(self.send_frame(
+            FromNode::Report(report),
+            &self.encode_packets(&driver.process.config, driver.process.id, messages),
+        )?)
     }
 
     /// Equal messages share a body, so the socket takes each once.
-    fn encode_packets(&self, from: NodeId, messages: Vec<Outgoing>) -> Vec<Packet> {
+    fn encode_packets(&self, config: &Config, from: NodeId, messages: Vec<Outgoing>) -> Vec<Packet> {
         let mut bodies = HashMap::new();
         let encode_packet = |Outgoing { to, stamp: Stamp { arrival, host_delay }, mut message }| {
             let padding = message.get_proof().map(|_| self.proof_padding.clone());
-            let is_chunk = matches!(message, Message::Gossip(GossipMessage::Chunk(_)) | Message::PayloadChunk(_));
-            let is_shared = is_chunk || padding.is_some();
+            let impact = Urgency::classify_message(&message, config).get_impact();
+            let sharing = match message {
+                Message::Gossip(GossipMessage::Chunk(_)) if config.availability == Availability::Full => {
+                    Sharing::Broadcast
+                }
+                Message::Gossip(_) | Message::PayloadChunk(_) => Sharing::OnDemand,
+                _ => padding.as_ref().map_or(Sharing::None, |_| Sharing::OnDemand),
+            };
             let data = get_fragment_data(&mut message).map(|data| mem::take(data).0).or(padding).unwrap_or_default();
             let key = (borsh::to_vec(&message).expect("writing to a Vec cannot fail"), data.as_ptr_range());
-            let body = bodies.entry(key).or_insert_with_key(|key| Arc::new(Body::new(key.0.clone(), data, is_shared)));
-            Packet { route: Route { from, to, arrival, host_delay }, body: body.clone() }
+            let body = bodies.entry(key).or_insert_with_key(|key| Arc::new(Body::new(key.0.clone(), data, sharing)));
+            Packet { route: Route { from, to, arrival, host_delay, impact }, body: body.clone() }
         };
         messages.into_iter().map(encode_packet).collect()
     }

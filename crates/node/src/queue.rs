@@ -1,22 +1,13 @@
 //! The time-ordered queue of a node's messages, timers and completions.
 
+use crate::urgency::Urgency;
 use slotsim_types::Nanos;
 use std::collections::BTreeMap;
-
-/// When the event loop must wake for an item, and who waits for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    Prompt,
-    /// On the wall clock the item may wait for the queue's slack, so that one wake-up handles several.
-    Deferrable,
-    /// Prompt, but no other node's view depends on it, so no deadline waits for it.
-    Passive,
-}
 
 /// Returns items by due time, then in the order of insertion, whatever their urgency.
 pub struct TimeQueue<T> {
     /// Indexed by [`Urgency`], and keyed by due time and sequence number.
-    lanes: [BTreeMap<(Nanos, u64), T>; 3],
+    lanes: [BTreeMap<(Nanos, u64), T>; Urgency::ALL.len()],
     sequence: u64,
     slack: Nanos,
 }
@@ -44,22 +35,29 @@ impl<T> TimeQueue<T> {
         entries.min_by_key(|&(key, _)| key).map(|(key, item)| (key.0, item))
     }
 
-    fn get_first_time(&self, urgency: Urgency) -> Nanos {
-        self.lanes[urgency as usize].keys().next().map_or(Nanos::MAX, |key| key.0)
+    /// Returns the minimum of `get_time` over the earliest due time of each urgency.
+    fn find_min_time(&self, get_time: impl Fn(Urgency, Nanos) -> Nanos) -> Nanos {
+        let get_lane_time = |urgency| Some(get_time(urgency, self.lanes[urgency as usize].keys().next()?.0));
+        Urgency::ALL.into_iter().filter_map(get_lane_time).min().unwrap_or(Nanos::MAX)
     }
 
     pub fn get_next_time(&self) -> Nanos {
-        self.get_active_time().min(self.get_first_time(Urgency::Passive))
+        self.find_min_time(|_, due| due)
     }
 
     pub fn get_active_time(&self) -> Nanos {
-        self.get_first_time(Urgency::Prompt).min(self.get_first_time(Urgency::Deferrable))
+        self.find_min_time(|urgency, due| if urgency == Urgency::Passive { Nanos::MAX } else { due })
+    }
+
+    pub fn get_hold_time(&self, tolerance: Nanos) -> Nanos {
+        self.find_min_time(|urgency, due| urgency.get_impact().get_hold_time(due, tolerance))
     }
 
     /// Returns the latest time at which the event loop may wake.
     pub fn get_wake_time(&self) -> Nanos {
-        let prompt_time = self.get_first_time(Urgency::Prompt).min(self.get_first_time(Urgency::Passive));
-        prompt_time.min(self.get_first_time(Urgency::Deferrable).saturating_add(self.slack))
+        self.find_min_time(|urgency, due| {
+            due.saturating_add(if urgency == Urgency::Deferrable { self.slack } else { 0 })
+        })
     }
 }
 

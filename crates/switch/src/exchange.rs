@@ -1,13 +1,13 @@
 //! The thread that exchanges packets and the clock's rounds with the other hosts.
 
-use crate::data_cache::DataCache;
+use crate::data_cache::{DataCache, DataMessage};
 use crate::frame::{decode_frame, encode_frame};
 use crate::packet::Packet;
 use crate::switch::{State, Switch};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_clock::{Minima, RoundMessage, Rounds};
-use slotsim_types::{Blob, Digest, Nanos};
+use slotsim_types::Nanos;
 use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -20,7 +20,7 @@ const MAX_UNGROUPED_HOST_COUNT: usize = 16;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A host whose nodes have run for this long in one round reports as soon as that moves the horizon.
-const EARLY_REPORT_DELAY: Duration = Duration::from_millis(2);
+const EARLY_REPORT_DELAY: Duration = Duration::from_millis(10);
 
 /// While nothing is due, the `paced` clock takes this many rounds a slot.
 const IDLE_ROUNDS_PER_SLOT: Nanos = 120;
@@ -53,8 +53,7 @@ enum Item {
     /// The frame's packets count toward this round.
     Batch(u64),
     Round(RoundMessage),
-    DataRequest(Digest),
-    Data(Digest, Blob),
+    Data(DataMessage),
 }
 
 /// The number of the sender's epoch with the items, and the packets.
@@ -83,7 +82,7 @@ pub(crate) struct Exchange {
 
 impl Exchange {
     pub fn new(switch: Arc<Switch>, remote_hosts: Box<dyn RemoteHosts>) -> Exchange {
-        let (early_frames, cache, outgoing) = Default::default();
+        let ((early_frames, outgoing), cache) = (Default::default(), DataCache::new(switch.settings.slot_duration));
         Exchange { switch, remote_hosts, current: None, early_frames, cache, outgoing, batch_sent_at: Instant::now() }
     }
 
@@ -106,13 +105,12 @@ impl Exchange {
     fn begin_epoch(&mut self, epoch: Arc<Epoch>) {
         let (host_index, members) = (self.switch.settings.host_index, Vec::from_iter(epoch.members.keys().copied()));
         self.send_frames();
-        if let Some(previous) = &self.current {
-            self.cache.cancel_requests(|index| epoch.members.get(&index) != previous.epoch.members.get(&index));
-        }
-        members
-            .iter()
-            .filter(|&&index| index != host_index)
-            .for_each(|&index| self.queue_item(index, Item::EpochStart));
+        let peers: Vec<_> = members.iter().copied().filter(|&index| index != host_index).collect();
+        peers.iter().for_each(|&index| self.queue_item(index, Item::EpochStart));
+        let previous = self.current.take().map(|previous| previous.epoch);
+        self.cache.begin_epoch(peers, |index| {
+            previous.as_ref().is_some_and(|it| it.members.get(&index) != epoch.members.get(&index))
+        });
         let leader_count =
             if members.len() <= MAX_UNGROUPED_HOST_COUNT { members.len() } else { members.len().isqrt() };
         self.current = Some(CurrentEpoch {
@@ -130,16 +128,12 @@ impl Exchange {
             return self.early_frames.push((host_index, frame));
         };
         let ((epoch_number, items), packets) = frame;
-        packets.into_iter().for_each(|packet| self.cache.receive_packet(host_index, packet));
+        let is_current = epoch_number == current.epoch.number;
+        packets.into_iter().for_each(|packet| self.cache.receive_packet(host_index, packet, is_current));
         for item in items {
             match item {
-                Item::DataRequest(digest) => {
-                    // A repeated request can follow the answer to the first, after which the data may be gone.
-                    let answer = self.cache.get_data(&digest).map(|data| Item::Data(digest, Blob(data)));
-                    self.outgoing.entry(host_index).or_default().0.extend(answer);
-                }
-                Item::Data(digest, data) => self.cache.insert_data(digest, data.0),
-                _ if epoch_number < current.epoch.number => {}
+                Item::Data(message) => self.cache.handle_message(host_index, message, is_current),
+                _ if !is_current => {}
                 Item::EpochStart => current.started_member_count += 1,
                 Item::Batch(round) => current.rounds.record_received_batch(round),
                 Item::Round(message) => current.rounds.handle_message(message),
@@ -153,7 +147,7 @@ impl Exchange {
         let (window, waiting_minima) = (&switch.settings.window, self.get_waiting_minima());
         let mut state = switch.state.lock();
         for packet in self.cache.complete_packets.drain(..) {
-            state.scheduler.queue_message(packet.route.to, packet.route.arrival, packet);
+            packet.queue_in(&mut state.scheduler);
         }
         let Some(epoch) = state.epoch.clone().filter(|epoch| epoch.members.len() > 1) else { return false };
         let Some(current) = self.current.as_mut().filter(|current| current.epoch.number == epoch.number) else {
@@ -167,7 +161,7 @@ impl Exchange {
             switch.advance_clock(&mut state, result.minima.merge(waiting_minima), result.limit);
             state.figures.round_count += 1;
             if state.scheduler.get_watermark() / slot_duration > previous_watermark / slot_duration {
-                self.cache.remove_old_data(previous_watermark - slot_duration);
+                self.cache.remove_old_data(previous_watermark);
             }
         }
         let minima = state.scheduler.get_minima().merge(waiting_minima);
@@ -186,10 +180,12 @@ impl Exchange {
         for packet in packets {
             let (host_index, route) = (epoch.node_hosts[packet.route.to.as_usize()], packet.route);
             let minima = batch_minima.entry(host_index).or_insert(Minima::NONE);
-            *minima = minima.merge(window.get_input_minima(route.to, route.arrival));
+            *minima = minima.merge(window.get_input_minima(route.to, route.arrival, route.impact));
             self.outgoing.entry(host_index).or_default().1.push(packet);
         }
         for (host_index, minima) in batch_minima {
+            // Their recipients handle these packets first in the next round, so the horizon need not wait for that.
+            let minima = Minima { send_time: minima.send_time + window.get_tolerance(), ..minima };
             let round = current.rounds.record_sent_batch(host_index, minima);
             self.outgoing.entry(host_index).or_default().0.push(Item::Batch(round));
             self.batch_sent_at = Instant::now();
@@ -202,7 +198,7 @@ impl Exchange {
         let window = &self.switch.settings.window;
         let get_minima = |Packet { route, .. }: &Packet| Minima {
             active_send_time: route.arrival - window.get_lookahead(route.to),
-            ..window.get_input_minima(route.to, route.arrival)
+            ..window.get_input_minima(route.to, route.arrival, route.impact)
         };
         self.cache.iter_waiting_packets().map(get_minima).fold(Minima::NONE, Minima::merge)
     }
@@ -213,11 +209,13 @@ impl Exchange {
         for (host_index, message) in current.rounds.take_messages() {
             self.queue_item(host_index, Item::Round(message));
         }
-        for (host_index, digest) in mem::take(&mut self.cache.requests) {
-            self.queue_item(host_index, Item::DataRequest(digest));
+        for (&host_index, (_, packets)) in &mut self.outgoing {
+            self.cache.remove_shared_data(host_index, packets);
         }
-        for (host_index, (items, mut packets)) in mem::take(&mut self.outgoing) {
-            self.cache.remove_shared_data(host_index, &mut packets);
+        for (host_index, message) in mem::take(&mut self.cache.messages) {
+            self.queue_item(host_index, Item::Data(message));
+        }
+        for (host_index, (items, packets)) in mem::take(&mut self.outgoing) {
             self.remote_hosts.send_frame(host_index, encode_frame(&(epoch_number, items), &packets));
         }
     }
@@ -238,7 +236,7 @@ impl CurrentEpoch {
         } else if state.scheduler.is_idle() || minima.next_time > time {
             minima.next_time != self.minima.next_time || self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
         } else {
-            minima.send_time >= self.minima.send_time + settings.window.get_step()
+            minima.send_time >= self.minima.send_time + settings.window.get_tolerance() / 2
                 && self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
         };
         is_due.then_some(table_limit.min(pace).max(time))

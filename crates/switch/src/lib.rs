@@ -22,5 +22,5 @@ mod worker;
 
 pub use exchange::{Epoch, RemoteHosts};
 pub use frame::{FrameReader, FrameWriter};
-pub use packet::{Body, FromNode, NodeReport, Packet, Route, ToNode};
+pub use packet::{Body, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
 pub use switch::{Switch, SwitchFigures, SwitchSettings};

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_clock::{Grant, NodeTimes};
+use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler};
 use slotsim_types::{Digest, Nanos, NodeId};
 use std::sync::{Arc, OnceLock};
 
@@ -14,6 +14,18 @@ pub struct Route {
     pub arrival: Nanos,
     /// The delay that hosts added to this message and to those that caused it.
     pub host_delay: Nanos,
+    pub impact: Impact,
+}
+
+/// How the data of a message reaches other hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Sharing {
+    /// With each message.
+    None,
+    /// Many nodes send the same data, so it enters a host once, when one of its nodes needs it.
+    OnDemand,
+    /// Nearly every node will get the same data, so it goes to every host at once.
+    Broadcast,
 }
 
 /// An encoded message, which its copies to several recipients share.
@@ -23,8 +35,7 @@ pub struct Body {
     /// The bulk of the message, which is never copied in user space.
     #[borsh(skip)]
     pub data: Bytes,
-    /// Whether many nodes send the same data, so that it should enter each host once.
-    pub(crate) is_shared: bool,
+    pub(crate) sharing: Sharing,
     /// Between hosts: the hash of shared data, which is left out if the recipient is likely to have it.
     pub(crate) reference: Option<Digest>,
     #[borsh(skip)]
@@ -32,13 +43,19 @@ pub struct Body {
 }
 
 impl Body {
-    pub fn new(encoding: Vec<u8>, data: Bytes, is_shared: bool) -> Body {
-        Body { is_shared: is_shared && !data.is_empty(), encoding, data, reference: None, digest: OnceLock::new() }
+    pub fn new(encoding: Vec<u8>, data: Bytes, sharing: Sharing) -> Body {
+        Body {
+            sharing: if data.is_empty() { Sharing::None } else { sharing },
+            encoding,
+            data,
+            reference: None,
+            digest: OnceLock::new(),
+        }
     }
 
     /// Returns the hash of the data, if that is shared.
     pub(crate) fn get_digest(&self) -> Option<Digest> {
-        self.is_shared.then(|| *self.digest.get_or_init(|| Digest(blake3::hash(&self.data).into())))
+        (self.sharing != Sharing::None).then(|| *self.digest.get_or_init(|| Digest(blake3::hash(&self.data).into())))
     }
 }
 
@@ -47,6 +64,12 @@ impl Body {
 pub struct Packet {
     pub route: Route,
     pub body: Arc<Body>,
+}
+
+impl Packet {
+    pub(crate) fn queue_in(self, scheduler: &mut Scheduler<Packet>) {
+        scheduler.queue_message(self.route.to, self.route.arrival, self.route.impact, self);
+    }
 }
 
 /// The header of a frame to a node.

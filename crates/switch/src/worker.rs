@@ -54,7 +54,7 @@ impl Switch {
         for mut packet in packets {
             packet.route.from = node;
             match state.node_hosts[packet.route.to.as_usize()] == self.settings.host_index {
-                true => state.scheduler.queue_message(packet.route.to, packet.route.arrival, packet),
+                true => packet.queue_in(&mut state.scheduler),
                 false => state.outbox.push(packet),
             }
         }

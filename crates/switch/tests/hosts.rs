@@ -1,7 +1,7 @@
 //! Three switches in one process, whose nodes are threads that forward data.
 
 use bytes::Bytes;
-use slotsim_clock::{ClockTable, NodeTimes, Window};
+use slotsim_clock::{ClockTable, Impact, NodeTimes, Window};
 use slotsim_switch::*;
 use slotsim_types::{Nanos, NodeId};
 use std::os::unix::net::UnixStream;
@@ -34,7 +34,7 @@ impl RemoteHosts for Link {
 
 /// Node 0 sends its data to all, and each node forwards its first copy to all. Returns each sender with the byte that
 /// its data repeats, and the arrival.
-fn run_node(id: NodeId, socket: UnixStream) -> Vec<(u32, u8, Nanos)> {
+fn run_node(id: NodeId, socket: UnixStream, sharing: Sharing) -> Vec<(u32, u8, Nanos)> {
     let (mut reader, mut writer, mut received) = (FrameReader::default(), FrameWriter::default(), Vec::new());
     let mut has_sent = false;
     while let Ok((ToNode::Grant(grant), packets)) = reader.read_frame(&socket) {
@@ -44,13 +44,15 @@ fn run_node(id: NodeId, socket: UnixStream) -> Vec<(u32, u8, Nanos)> {
         }
         let mut packets = Vec::new();
         if (id.0 == 0 || !received.is_empty()) && !std::mem::replace(&mut has_sent, true) {
-            let body = Arc::new(Body::new(vec![0], vec![u8::from(id == ALTERING_NODE); DATA_BYTES].into(), true));
+            let body = Arc::new(Body::new(vec![0], vec![u8::from(id == ALTERING_NODE); DATA_BYTES].into(), sharing));
             let arrival = received.first().map_or(0, |&(.., time)| time) + LATENCY;
-            let create_packet =
-                |to| Packet { route: Route { from: id, to, arrival, host_delay: 0 }, body: body.clone() };
+            let create_packet = |to| Packet {
+                route: Route { from: id, to, arrival, host_delay: 0, impact: Impact::High },
+                body: body.clone(),
+            };
             packets.extend((0..NODE_COUNT).map(NodeId).filter(|&to| to != id).map(create_packet));
         }
-        let times = NodeTimes { next_time: Nanos::MAX, active_time: Nanos::MAX, is_gated: false };
+        let times = NodeTimes::NONE;
         writer.queue_frame(&FromNode::Report(NodeReport { times, is_caught_up: true, is_ready: true }), &packets);
         writer.write_frames(&socket).unwrap();
     }
@@ -60,6 +62,10 @@ fn run_node(id: NodeId, socket: UnixStream) -> Vec<(u32, u8, Nanos)> {
 
 #[test]
 fn every_copy_arrives_as_it_was_sent_and_equal_data_enters_a_host_once() {
+    [Sharing::OnDemand, Sharing::Broadcast].into_iter().for_each(assert_copies_arrive);
+}
+
+fn assert_copies_arrive(sharing: Sharing) {
     let (network, (barrier_sender, barriers)) = (Arc::<Network>::default(), mpsc::channel());
     let start_switch = |host_index| {
         let (table, sender) = (Arc::new(ClockTable::create().unwrap()), barrier_sender.clone());
@@ -85,7 +91,7 @@ fn every_copy_arrives_as_it_was_sent_and_equal_data_enters_a_host_once() {
         let switch = &switches[node_hosts[id.as_usize()]];
         let socket = switch.connect_node(id).unwrap();
         switch.update_scheduler(|scheduler| (scheduler.hold_node(id), scheduler.attach_node(id)));
-        (id, switch, thread::spawn(move || run_node(id, socket)))
+        (id, switch, thread::spawn(move || run_node(id, socket, sharing)))
     };
     let nodes: Vec<_> = (0..NODE_COUNT).map(NodeId).map(start_node).collect();
     for switch in switches {

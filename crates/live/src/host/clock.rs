@@ -58,8 +58,9 @@ impl ProtocolClock {
             return Ok(None);
         }
         let table = Arc::new(plan.clock_table_path.as_deref().map_or_else(ClockTable::create, ClockTable::open)?);
+        let window = create_window(config, scenario);
         let settings = SwitchSettings {
-            window: Arc::new(create_window(config, scenario)),
+            window: Arc::new(if plan.get_host_count() > 1 { window.without_steps() } else { window }),
             slot_duration: config.timing.slot_duration,
             is_paced: plan.clock == ClockMode::Paced,
             core_count: thread::available_parallelism()?.get(),

@@ -16,15 +16,14 @@ use crate::jobs::PendingJobs;
 use crate::network::{Delivery, Envelope, InFlight};
 use crate::process::Process;
 use crate::prover::Prover;
-use crate::queue::{TimeQueue, Urgency};
+use crate::queue::TimeQueue;
+use crate::urgency::Urgency;
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
 use slotsim_backend::{get_thread_cpu_time, scale_duration};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{
-    Context, Input, Message, Nanos, Node, Output, Payload, PayloadId, Priority, Slot, Status, StoredState, Timer,
-};
+use slotsim_types::{Context, Input, Nanos, Node, Output, Payload, PayloadId, Slot, Status, StoredState, Timer};
 use std::{mem, thread};
 
 /// An entry of the queue.
@@ -127,7 +126,8 @@ impl<'process> Driver<'process> {
 
     /// Queues a message for the modelled downlink. Returns false if [`crate::network::Network::hold_message`] dropped it.
     pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> bool {
-        let (arrival, urgency) = (envelope.stamp.arrival, self.get_urgency(&envelope.message));
+        let (arrival, urgency) =
+            (envelope.stamp.arrival, Urgency::classify_message(&envelope.message, &self.process.config));
         let in_flight = self.process.network.hold_message(envelope, receipt_time, held_size);
         in_flight.map(|in_flight| self.queue.push(arrival, urgency, Item::Arrival(in_flight))).is_some()
     }
@@ -155,11 +155,7 @@ impl<'process> Driver<'process> {
     }
 
     fn queue_timed_input(&mut self, due: Nanos, input: TimedInput) {
-        let urgency = match &input.input {
-            Input::Message { message, .. } => self.get_urgency(message),
-            Input::Timer(Timer::Deadline(_)) | Input::Flushed => Urgency::Passive,
-            _ => Urgency::Prompt,
-        };
+        let urgency = Urgency::classify_input(&input.input, &self.process.config);
         self.queue.push(due, urgency, Item::Input(input));
     }
 
@@ -175,12 +171,6 @@ impl<'process> Driver<'process> {
         {
             self.queue_input(time, Input::ClockStepped);
         }
-    }
-
-    fn get_urgency(&self, message: &Message) -> Urgency {
-        let is_prompt =
-            message.get_priority(&self.process.config) == Priority::Control || message.get_proof().is_some();
-        if is_prompt { Urgency::Prompt } else { Urgency::Deferrable }
     }
 
     /// Returns the true time between two handlers.

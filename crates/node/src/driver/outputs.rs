@@ -5,7 +5,7 @@ use crate::disk::{create_background_task, create_read_task};
 use crate::jobs::Job;
 use crate::network::Outgoing;
 use crate::process::Process;
-use crate::queue::Urgency;
+use crate::urgency::Urgency;
 use crate::{LogEntry, LogItem, NodeError};
 use anyhow::Context as _;
 use slotsim_backend::{READ_DURATION, get_background_duration, scale_duration};
