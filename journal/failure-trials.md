@@ -1,0 +1,24 @@
+# Trials of unplanned failures
+
+## Problem
+
+In 0.3.0 a stall could lose hundreds of slots with exit status 0, because no test compared a disturbed run with an undisturbed one.
+`slotsim-unplanned` does that from outside, with commands, signals, `endpoints.json` and the HTTP API.
+
+## Options
+
+| Decision | Chosen | Not chosen |
+|---|---|---|
+| A disk that hangs | `ptrace` holds each thread of one host at its next `fsync`. It needs no privileges and no hook in the product. Reads and unsynced writes do not block. | Freezing a file system needs root. A FIFO in place of a file blocks one known `open` only. |
+| The undisturbed run | Virtual by default, which also compares the engines | A live one doubles the duration, and remains an option. |
+| Marked slots of one failure | The next failure waits for recovery and 10 slots, so the rows alone attribute each mark. | The summary's own attribution is part of what is tested. |
+| Size in CI | 60 to 610 slots of 60 ms with up to 12 nodes, mostly on the paced clock, whose speed has an upper bound | 400 to 3,100 slots with 20 nodes: no test ended within 200 s at a load average of 170. |
+
+## What the first trials found
+
+| Trial | Finding | Fix |
+|---|---|---|
+| Three of four hosts down, then the fourth erased, then all started | The last host to answer was failed over at once. With the erased host, 8 of 16 validators lost their disks and did not become ready in 300 s. | A return restarts the others' failover timeout, and a restarted host reports its empty disk before its first epoch. |
+| A host stopped until its nodes move | `endpoints.json` kept the old URLs, and the summary named the hosts that took the nodes. | Both follow the membership. |
+| Builders without free descriptors | They failed every retrieval for up to 60 slots, a violation of availability. | A failed read of the API ends the node. |
+| A restart during a pause | A slot was proven on the virtual engine and empty live. | The virtual node handles its start when the pause ends. |
