@@ -16,10 +16,10 @@ pub struct Follower {
     pub payloads: Payloads,
     /// The slot of the highest snapshot that a validator knows to be certified (C3).
     pub certified_snapshot_slot: Slot,
-    /// R1: the slot r, until the node has a durable vote certificate above it.
+    /// R1: the slot r, until the node shows the records of a vote certificate above it.
     restart_slot: Option<Slot>,
-    /// The highest slot prevoted on disk at the restart, which is the lower bound of r.
-    stored_prevoted_slot: Slot,
+    /// The end of the lease (V7) on disk at the restart, which is the lower bound of r.
+    stored_lease_slot: Slot,
     /// The slot of the pending deadline timer.
     deadline_slot: Slot,
 }
@@ -32,7 +32,7 @@ impl Follower {
             payloads: Payloads::new(PayloadGossip::new(protocol.overlay.clone(), &protocol.config, node)),
             certified_snapshot_slot: Slot::GENESIS,
             restart_slot: None,
-            stored_prevoted_slot: Slot::GENESIS,
+            stored_lease_slot: Slot::GENESIS,
             deadline_slot: Slot::GENESIS,
         }
     }
@@ -40,7 +40,7 @@ impl Follower {
     pub fn start(&mut self, context: &mut Context, stored: Option<&StoredState>) {
         if let Some(stored) = stored {
             self.chain.restore(&stored.working_set);
-            self.stored_prevoted_slot = stored.working_set.safety.prevoted_slot;
+            self.stored_lease_slot = stored.working_set.safety.lease_slot;
             self.restart_slot = Some(self.compute_restart_slot(context));
         }
         context.report(Event::Started { saved_slot: self.get_status().saved_slot, is_restart: stored.is_some() });
@@ -49,7 +49,7 @@ impl Follower {
     }
 
     fn compute_restart_slot(&self, context: &Context) -> Slot {
-        self.stored_prevoted_slot.max(context.get_slot() + 1)
+        self.stored_lease_slot.max(context.get_slot() + 1)
     }
 
     /// Returns the lowest slot whose shard a validator must hold and repair (C4).
@@ -65,15 +65,15 @@ impl Follower {
         Status {
             is_caught_up: self.restart_slot.is_none(),
             is_ready: self.restart_slot.is_none(),
-            saved_slot: self.chain.get_durable_tip().slot - 1,
+            saved_slot: self.chain.get_visible_tip_slot() - 1,
             missing_shard_count: 0,
             buffered_item_count: self.chain.get_buffered_item_count() + self.payloads.get_buffered_item_count(),
         }
     }
 
-    /// R3: the node is caught up once a vote certificate above r is durable.
+    /// R3: the node is caught up once it shows the records of a vote certificate above r.
     pub fn update_readiness(&mut self) {
-        self.restart_slot.take_if(|restart_slot| self.chain.get_durable_tip().slot > *restart_slot);
+        self.restart_slot.take_if(|restart_slot| self.chain.get_visible_tip_slot() > *restart_slot);
     }
 
     /// Does the work of every observation deadline that does not depend on the role.

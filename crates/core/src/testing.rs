@@ -56,7 +56,9 @@ impl Disk {
     }
 
     fn read_shard(&self, payload: &PayloadId) -> Option<Fragment> {
-        self.shards.get(payload).cloned().flatten().or_else(|| self.snapshot_custody.find_shard(payload).cloned())
+        let archived_shard = self.shards.get(payload).and_then(Option::as_ref);
+        let working_shard = self.working_set.shards.iter().find(|shard| shard.payload == *payload);
+        archived_shard.or(working_shard).or_else(|| self.snapshot_custody.find_shard(payload)).cloned()
     }
 
     pub fn iter_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
@@ -270,7 +272,7 @@ impl Cluster {
             Output::Background(job) => {
                 let result = match job {
                     BackgroundJob::ReadShards { peer, payloads } => {
-                        let shards = payloads.iter().filter_map(|payload| host.disk.shards.get(payload)?.clone());
+                        let shards = payloads.iter().filter_map(|payload| host.disk.read_shard(payload));
                         BackgroundResult::ShardsRead { peer, shards: shards.collect() }
                     }
                     BackgroundJob::Rebuild(job) => job.run(&*self.backend),

@@ -4,7 +4,6 @@ use crate::{
     coded_snapshots::delete_coded_snapshots,
     error::{IoContext, Result, allow_missing},
     layout::{Layout, open_writable},
-    log::{LogPosition, read_log_file, scan_frames},
     recovery::Recovery,
     table::{TableKind, drop_unsynced_values},
 };
@@ -47,7 +46,7 @@ fn roll_back(layout: &Arc<Layout>, slot_count: u64) -> Result<()> {
     let old_tip_slot = recovery.state.get_tip_slot();
     let tip = recovery.archive.chain.find_tip(old_tip_slot - slot_count)?;
     let lock = tip.as_ref().map(|tip| tip.blocks[0].get_ref()).unwrap_or_default();
-    let safety = SafetyState { prevoted_slot: lock.slot, lock };
+    let safety = SafetyState { lease_slot: lock.slot, lock };
     recovery.state.working_set = WorkingSet { tip, safety, ..WorkingSet::default() };
     recovery.state.missing_shards.retain(|payload| payload.slot < lock.slot);
     recovery.archive.roll_back(old_tip_slot, lock.slot)?;
@@ -81,19 +80,8 @@ fn corrupt_file(path: &Path, [seed, node, file_index]: [u64; 3]) -> Result<()> {
     corrupt().add_context("corrupt", path)
 }
 
+/// The log needs no change, because its frames stay in the process's memory until the flush that syncs them.
 fn drop_unsynced(layout: &Layout) -> Result<()> {
-    let marker_path = layout.get_sync_marker_path();
-    let marker = allow_missing(fs::read(&marker_path)).add_context("read", &marker_path)?;
-    let synced: LogPosition = marker.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default();
-    for file_index in 0..2 {
-        let (path, bytes) = (layout.get_log_path(file_index), read_log_file(layout, file_index)?);
-        for frame in scan_frames(layout.seed, &bytes) {
-            if (LogPosition { generation: frame.generation, offset: frame.end as u64 }) > synced {
-                let zeros = vec![0; frame.end - frame.start];
-                open_writable(&path)?.write_all_at(&zeros, frame.start as u64).add_context("write", &path)?;
-            }
-        }
-    }
     for path in layout.list_files()? {
         if TableKind::ALL.iter().any(|kind| kind.parse_first_slot(&path).is_some()) {
             drop_unsynced_values(&path)?;

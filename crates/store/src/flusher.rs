@@ -25,17 +25,16 @@ struct Tail {
     failure: Option<StoreError>,
 }
 
-struct LogFiles {
-    logs: [File; 2],
-    /// Holds the [`LogPosition`] of the last completed sync, for the `drop-unsynced` fault. Recovery ignores it.
-    sync_marker: File,
+struct LogFile {
+    file: File,
+    length: u64,
 }
 
 struct Shared {
     layout: Arc<Layout>,
     tail: Mutex<Tail>,
     /// Held for the whole of a flush.
-    files: Mutex<LogFiles>,
+    files: Mutex<[LogFile; 2]>,
 }
 
 /// Makes the writes of a [`crate::Store`] durable, on any thread.
@@ -46,18 +45,14 @@ impl Flusher {
     /// Opens the log for appending after `generation`, whose checkpoint is in file `file_index`. It syncs both files,
     /// since the next generation overwrites one and relies on the other.
     pub(crate) fn open(layout: &Arc<Layout>, generation: u64, file_index: usize) -> Result<Flusher> {
-        let logs = [open_log_file(layout, 0)?, open_log_file(layout, 1)?];
-        for (file_index, log) in logs.iter().enumerate() {
-            log.sync_data().add_context("sync", &layout.get_log_path(file_index))?;
-        }
-        let files = LogFiles { logs, sync_marker: open_writable(&layout.get_sync_marker_path())? };
+        let files = [LogFile::open(layout, 0)?, LogFile::open(layout, 1)?];
         let tail = Tail { file_index, end: LogPosition { generation, offset: 0 }, ..Tail::default() };
         Ok(Flusher(Arc::new(Shared { layout: layout.clone(), tail: Mutex::new(tail), files: Mutex::new(files) })))
     }
 
     /// Blocks until every write appended before this call is durable. After an error every later call fails too.
     pub fn flush(&self) -> Result<()> {
-        let files = self.0.files.lock();
+        let mut files = self.0.files.lock();
         let (buffer, end, file_index) = {
             let mut tail = self.0.tail.lock();
             self.check_writable(&mut tail)?;
@@ -66,13 +61,12 @@ impl Flusher {
         if buffer.is_empty() {
             return Ok(());
         }
-        let log = &files.logs[file_index];
+        let log = &mut files[file_index];
         let (layout, offset) = (&self.0.layout, end.offset - buffer.len() as u64);
-        (if offset == 0 { shrink_log_file(layout, log) } else { Ok(()) })
-            .and_then(|()| grow_log_file(log, end.offset))
-            .and_then(|()| log.write_all_at(&buffer, offset))
-            .and_then(|()| log.sync_data())
-            .and_then(|()| files.sync_marker.write_all_at(&encode(&end), 0))
+        (if offset == 0 { log.shrink_to_capacity(layout) } else { Ok(()) })
+            .and_then(|()| log.ensure_length(end.offset))
+            .and_then(|()| log.file.write_all_at(&buffer, offset))
+            .and_then(|()| log.file.sync_data())
             .or_else(|error| Err(error).add_context("write and sync", &layout.get_log_path(file_index)))
             .inspect_err(|error| self.record_failure(error))?;
         self.0.tail.lock().synced_length = end.offset;
@@ -142,32 +136,40 @@ impl Flusher {
     }
 }
 
-/// Opens a log file and fills it with zeros up to its capacity. Overwriting written blocks changes no file system
-/// metadata, so `fdatasync` needs no journal commit (journal/storage.md).
-fn open_log_file(layout: &Layout, file_index: usize) -> Result<File> {
-    let path = layout.get_log_path(file_index);
-    let file = open_writable(&path)?;
-    let length = file.metadata().add_context("stat", &path)?.len();
-    write_zeros(&file, length..get_log_capacity(&layout.config, layout.node)).add_context("write", &path)?;
-    Ok(file)
+impl LogFile {
+    /// Opens a log file, fills it with zeros up to its capacity and syncs it. Overwriting written blocks changes no file
+    /// system metadata, so `fdatasync` needs no journal commit (journal/storage.md).
+    fn open(layout: &Layout, file_index: usize) -> Result<LogFile> {
+        let (path, capacity) = (layout.get_log_path(file_index), get_log_capacity(&layout.config, layout.node));
+        let file = open_writable(&path)?;
+        let length = file.metadata().add_context("stat", &path)?.len();
+        write_zeros(&file, length..capacity).add_context("write", &path)?;
+        file.sync_data().add_context("sync", &path)?;
+        Ok(LogFile { file, length: length.max(capacity) })
+    }
+
+    /// Doubles a log that must reach `end_offset`. While finality stalls the log outgrows its capacity, and a journal
+    /// commit in every flush could then prolong the stall (journal/promise-audit.md).
+    fn ensure_length(&mut self, end_offset: u64) -> io::Result<()> {
+        if end_offset > self.length {
+            self.length = 2 * end_offset;
+            write_zeros(&self.file, end_offset.next_multiple_of(PAGE_BYTES)..self.length)?;
+        }
+        Ok(())
+    }
+
+    /// Frees the space beyond the capacity that an obsolete generation used, as in a long sync.
+    fn shrink_to_capacity(&mut self, layout: &Layout) -> io::Result<()> {
+        let capacity = get_log_capacity(&layout.config, layout.node);
+        if self.length > capacity {
+            self.length = capacity;
+            self.file.set_len(capacity)?;
+        }
+        Ok(())
+    }
 }
 
 fn write_zeros(file: &File, offsets: Range<u64>) -> io::Result<()> {
     // A page at a time, so that the page cache holds single pages and a small write dirties no large folio.
     offsets.step_by(PAGE_BYTES as usize).try_for_each(|offset| file.write_all_at(&[0; PAGE_BYTES as usize], offset))
-}
-
-/// Doubles a log that must reach `end_offset`. While finality stalls the log outgrows its capacity, and a journal
-/// commit in every flush could then prolong the stall (journal/promise-audit.md).
-fn grow_log_file(log: &File, end_offset: u64) -> io::Result<()> {
-    if end_offset <= log.metadata()?.len() {
-        return Ok(());
-    }
-    write_zeros(log, end_offset.next_multiple_of(PAGE_BYTES)..2 * end_offset)
-}
-
-/// Frees the space beyond the capacity that an obsolete generation used, as in a long sync.
-fn shrink_log_file(layout: &Layout, log: &File) -> io::Result<()> {
-    let capacity = get_log_capacity(&layout.config, layout.node);
-    if log.metadata()?.len() > capacity { log.set_len(capacity) } else { Ok(()) }
 }

@@ -115,10 +115,6 @@ impl Layout {
         self.directory.join(format!("log-{file_index}"))
     }
 
-    pub fn get_sync_marker_path(&self) -> PathBuf {
-        self.directory.join("synced")
-    }
-
     pub fn get_damage_hint_path(&self) -> PathBuf {
         self.directory.join("damage")
     }

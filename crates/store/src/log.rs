@@ -126,7 +126,7 @@ mod tests {
     use slotsim_types::{SafetyState, Slot, derive_index};
 
     fn create_write(index: u64) -> Write {
-        Write::Safety(SafetyState { prevoted_slot: Slot(index), ..SafetyState::default() })
+        Write::Safety(SafetyState { lease_slot: Slot(index), ..SafetyState::default() })
     }
 
     /// Returns a generation with `write_count` writes, of which the first `synced_count` were each flushed, and the

@@ -395,7 +395,7 @@ fn stale_and_empty_disks_lose_later_data() {
     assert_eq!(reader.read_logged_shard(tip_payload).unwrap(), Some(create_shard(&disk.config, tip_payload)));
     disk.apply_fault(DiskFault::Stale { slot_count: 10 });
     let recovered = disk.open_store().1;
-    assert_eq!((get_tip_slot(&recovered), recovered.working_set.safety.prevoted_slot), (Slot(50), Slot(50)));
+    assert_eq!((get_tip_slot(&recovered), recovered.working_set.safety.lease_slot), (Slot(50), Slot(50)));
     assert_eq!(reader.iter_blocks(Slot(0)).count(), 50);
     let has_shard = |index: usize| reader.read_shard(chain[index].get_payload_id()).unwrap().is_some();
     assert_eq!([48, 49, 55].map(has_shard), [true, false, false]);

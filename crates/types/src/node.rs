@@ -37,7 +37,7 @@ pub struct Status {
     /// The node is caught up, and its disk has every unexpired shard of a payload that is not lost (P5). Another
     /// node's disk may then be replaced. Nothing else waits for it.
     pub is_ready: bool,
-    /// Every record up to this slot is durable and may be shown to clients.
+    /// Every record up to this slot may be shown to clients (V5).
     pub saved_slot: Slot,
     pub missing_shard_count: usize,
     /// Blocks, payloads and requests held in memory.

@@ -14,7 +14,8 @@ use std::sync::Arc;
 /// What keeps a validator from signing conflicting messages across a restart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SafetyState {
-    pub prevoted_slot: Slot,
+    /// V7: the validator has prevoted in no later slot.
+    pub lease_slot: Slot,
     /// Its slot is 0 until the first lock.
     pub lock: BlockRef,
 }

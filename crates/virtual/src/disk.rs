@@ -31,10 +31,11 @@ struct Journal {
     flush_timer: FlushTimer,
 }
 
-/// The durable contents of a disk at one instant, for the checker's audit.
+/// What a reader finds on a disk at one instant, for the checker's audit. All but `unsynced_commit` is durable.
 pub struct DiskImage {
     archive: Archive,
     tip_certificate: Option<Arc<Aggregate>>,
+    unsynced_commit: Option<ChainSegment>,
     working_shards: smallvec::SmallVec<[Fragment; 2]>,
 }
 
@@ -140,10 +141,11 @@ impl Disk {
         shards.iter().for_each(|shard| self.archive.restore_shard(shared, shard.clone()));
     }
 
-    /// Ends the outstanding flushes of a process that has stopped. Its unsynced writes all survive or are all lost.
+    /// Ends the outstanding flushes of a process that has stopped. Their writes all survive or are all lost. Later
+    /// writes were still in the process's memory.
     pub fn handle_stop(&mut self, keeps_unsynced_writes: bool, shared: &Mutex<SharedChain>) {
-        if keeps_unsynced_writes {
-            self.sync_writes(u64::MAX, shared);
+        if let Some(&write_count) = self.journal.flush_targets.back().filter(|_| keeps_unsynced_writes) {
+            self.sync_writes(write_count, shared);
         }
         self.journal.unsynced_writes.clear();
         self.journal.flush_targets.clear();
@@ -154,7 +156,7 @@ impl Disk {
     pub fn roll_back(&mut self, shared: &SharedChain, slot_count: u64) {
         self.truncate_chain(shared, self.get_tip_slot() - slot_count);
         let lock = self.working_set.get_tip().map(|tip| tip.get_ref()).unwrap_or_default();
-        self.working_set.safety = SafetyState { prevoted_slot: lock.slot, lock };
+        self.working_set.safety = SafetyState { lease_slot: lock.slot, lock };
     }
 
     /// Loses what fails its checksum (R4): a few custody shards, and each of the safety state, the working set's
@@ -203,12 +205,25 @@ impl Disk {
         self.working_set.tip.as_ref().map(|tip| &tip.prevote_certificate)
     }
 
+    fn find_unsynced_commit(&self) -> Option<&ChainSegment> {
+        self.journal.unsynced_writes.iter().find_map(|write| match write {
+            Write::Commit(segment) => Some(segment),
+            _ => None,
+        })
+    }
+
     pub fn read(&self, shared: &SharedChain, read: Read) -> ReadResult {
         match read {
-            Read::Chain { after_slot, limit } => ReadResult::Chain(
-                self.get_tip_certificate().and_then(|tip| self.archive.read_chain(shared, after_slot, limit, tip)),
+            Read::Chain { after_slot, limit } => {
+                let synced =
+                    self.get_tip_certificate().and_then(|tip| self.archive.read_chain(shared, after_slot, limit, tip));
+                ReadResult::Chain(append_commit(synced, self.find_unsynced_commit(), after_slot, limit))
+            }
+            Read::Shard(payload) => ReadResult::Shard(
+                self.archive
+                    .read_shard(shared, payload)
+                    .or_else(|| find_shard(&self.working_set.shards, &payload).cloned()),
             ),
-            Read::Shard(payload) => ReadResult::Shard(self.archive.read_shard(shared, payload)),
         }
     }
 
@@ -226,6 +241,7 @@ impl Disk {
         DiskImage {
             archive: self.archive.clone(),
             tip_certificate: self.get_tip_certificate().cloned(),
+            unsynced_commit: self.find_unsynced_commit().cloned(),
             working_shards: self.working_set.shards.iter().cloned().collect(),
         }
     }
@@ -233,7 +249,9 @@ impl Disk {
 
 impl DiskImage {
     pub fn read_chain(&self, shared: &SharedChain, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
-        self.archive.read_chain(shared, after_slot, limit, self.tip_certificate.as_ref()?)
+        let synced =
+            self.tip_certificate.as_ref().and_then(|tip| self.archive.read_chain(shared, after_slot, limit, tip));
+        append_commit(synced, self.unsynced_commit.as_ref(), after_slot, limit)
     }
 
     pub fn get_certified_snapshot(&self) -> Option<PayloadId> {
@@ -243,14 +261,33 @@ impl DiskImage {
     /// See [`Archive::has_shard`].
     #[inline]
     pub fn has_shard(&self, shared: &SharedChain, payload: &PayloadId, shared_height: Option<usize>) -> bool {
-        self.archive.has_shard(shared, payload, shared_height) || self.find_working_shard(payload).is_some()
+        self.archive.has_shard(shared, payload, shared_height) || find_shard(&self.working_shards, payload).is_some()
     }
 
     pub fn read_shard(&self, shared: &SharedChain, payload: PayloadId) -> Option<Fragment> {
-        self.archive.read_shard(shared, payload).or_else(|| self.find_working_shard(&payload).cloned())
+        self.archive.read_shard(shared, payload).or_else(|| find_shard(&self.working_shards, &payload).cloned())
     }
+}
 
-    fn find_working_shard(&self, payload: &PayloadId) -> Option<&Fragment> {
-        self.working_shards.iter().find(|shard| shard.payload == *payload)
+fn find_shard<'a>(shards: &'a [Fragment], payload: &PayloadId) -> Option<&'a Fragment> {
+    shards.iter().find(|shard| shard.payload == *payload)
+}
+
+/// Extends the `synced` result of a [`Read::Chain`] by `commit`, whose records clients may see already (V5), if all its
+/// blocks are above `after_slot` and within `limit`.
+fn append_commit(
+    synced: Option<ChainSegment>,
+    commit: Option<&ChainSegment>,
+    after_slot: Slot,
+    limit: u32,
+) -> Option<ChainSegment> {
+    let synced_blocks = synced.as_ref().map_or(&[][..], |segment| &segment.blocks);
+    match commit {
+        Some(commit)
+            if commit.blocks[0].slot > after_slot && synced_blocks.len() + commit.blocks.len() <= limit as usize =>
+        {
+            Some(ChainSegment { blocks: [synced_blocks, &commit.blocks].concat(), ..commit.clone() })
+        }
+        _ => synced,
     }
 }

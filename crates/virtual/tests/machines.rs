@@ -109,10 +109,10 @@ fn full_disk_stops_the_node_until_the_fault_ends() {
 }
 
 #[test]
-fn slow_disk_delays_the_prevote() {
+fn slow_disk_delays_the_vote() {
     let [normal, slow] = ["1ms", "61ms"].map(|amount| {
         let reports = observe_fault("slow-disk", "10", &format!("amount = \"{amount}\""));
-        find_attestation_time(&reports, |kind| kind == StatementKind::Prevote, 10)
+        find_attestation_time(&reports, |kind| kind == StatementKind::Vote, 10)
     });
     assert!(slow - normal >= 60 * MILLISECOND, "normal {normal} ns, slow {slow} ns");
 }

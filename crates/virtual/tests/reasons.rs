@@ -48,6 +48,8 @@ fn lost_slot_names_its_cause_and_its_victim() {
     let frozen_only = "[protocol]\nvoting_rule = \"frozen-only\"\n".to_owned() + &format_fault("split-view", "10", "");
     let proposer = get_row("", 11).proposer;
     let isolation = format!("groups = [{{ validators = \"{proposer}\" }}]");
+    // The prevotes of slot 11 wait for the flush of slot 10, which holds their lease (V7).
+    let slow_disks = format_fault("slow-disk", "10-11", "validators = \"all\"\namount = \"2s\"");
     for (toml, expected_cause, has_block) in [
         (frozen_only, LossCause::NoEvidence, true),
         (format_fault("omit-proof", "11", ""), LossCause::BidLate, true),
@@ -55,7 +57,7 @@ fn lost_slot_names_its_cause_and_its_victim() {
         (format_fault("pause", "11", &format!("validators = \"{proposer}\"")), LossCause::ProposerPaused, true),
         (format_fault("crash", "10-11", "builders = \"all\""), LossCause::NoBid, false),
         (format_fault("partition", "10-11", &format!("{isolation}\noffset = \"99%\"")), LossCause::BlockLate, true),
-        (format_fault("slow-disk", "11", "validators = \"all\"\namount = \"2s\""), LossCause::PrevotesLate, true),
+        (slow_disks, LossCause::PrevotesLate, true),
     ] {
         let row = get_row(&toml, 11);
         assert_eq!(row.loss_cause, Some(expected_cause), "{toml}");

@@ -10,7 +10,7 @@ pub use tree::{BlockTree, Entry};
 
 use slotsim_types::{
     Aggregate, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof,
-    Record, Slot, Statement, View, WorkingSet, Write,
+    Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -53,7 +53,11 @@ pub struct Chain {
     vote_certificate: Option<Arc<Aggregate>>,
     /// The highest committed block whose flush has completed.
     durable_tip: Arc<Block>,
-    /// The latest snapshot block (C1) that has become durable since the start.
+    /// The block up to which clients see records (V5): `durable_tip` or its child.
+    visible_tip: Arc<Block>,
+    /// The block of this validator's latest vote, which is durable with its prevote certificate (V4).
+    voted_block: Option<BlockRef>,
+    /// The latest snapshot block (C1) that has become visible since the start.
     snapshot_block: Option<Arc<Block>>,
     /// One list for each outstanding flush; the flag marks the last action of a list.
     flush_actions: VecDeque<(FlushAction, bool)>,
@@ -71,6 +75,8 @@ impl Chain {
             changes: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             vote_certificate: None,
             durable_tip: genesis.clone(),
+            visible_tip: genesis.clone(),
+            voted_block: None,
             snapshot_block: None,
             flush_actions: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             orphans: Vec::new(),
@@ -84,7 +90,7 @@ impl Chain {
         if let (Some(segment), Some(tip)) = (&stored.tip, stored.get_tip()) {
             self.tree = BlockTree::new(tip.clone(), segment.prevote_certificate.clone());
             self.vote_certificate = segment.vote_certificate.clone();
-            self.durable_tip = tip.clone();
+            (self.durable_tip, self.visible_tip) = (tip.clone(), tip.clone());
         }
         for block in &stored.blocks {
             if self.tree.find_entry(&block.get_parent()).is_some() && self.tree.find_entry(&block.get_ref()).is_none() {
@@ -112,6 +118,14 @@ impl Chain {
 
     pub fn get_durable_tip(&self) -> &Arc<Block> {
         &self.durable_tip
+    }
+
+    pub fn get_visible_tip_slot(&self) -> Slot {
+        self.visible_tip.slot
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        !self.flush_actions.is_empty()
     }
 
     pub fn get_snapshot_block(&self) -> Option<&Arc<Block>> {
@@ -148,10 +162,16 @@ impl Chain {
             let (action, is_last) = self.flush_actions.pop_front().expect("each Flushed answers one Flush");
             match action {
                 FlushAction::Save(blocks) => self.save_records(context, blocks),
-                FlushAction::Attest(statement) => statements.push(statement),
+                FlushAction::Attest(statement) => {
+                    if statement.kind == StatementKind::Vote {
+                        self.voted_block = Some(statement.block);
+                    }
+                    statements.push(statement)
+                }
                 FlushAction::ReportView(view) => context.report(Event::ViewFrozen(view)),
             }
             if is_last {
+                self.durable_tip = self.visible_tip.clone();
                 if self.flush_actions.is_empty() {
                     // This rewinds the ring buffer, so that the next actions reuse the same cache lines.
                     self.flush_actions.clear();
@@ -163,14 +183,14 @@ impl Chain {
 
     fn save_records(&mut self, context: &mut Context, blocks: SavedBlocks) {
         for child in blocks {
-            for slot in self.durable_tip.slot.0.max(1)..child.slot.0 {
-                let record = Record::derive(context.config, Slot(slot), &self.durable_tip, &child);
+            for slot in self.visible_tip.slot.0.max(1)..child.slot.0 {
+                let record = Record::derive(context.config, Slot(slot), &self.visible_tip, &child);
                 context.report(Event::Saved(Box::new(record)));
             }
             if context.config.is_snapshot_block(&child) {
                 self.snapshot_block = Some(child.clone());
             }
-            self.durable_tip = child;
+            self.visible_tip = child;
         }
     }
 
@@ -207,7 +227,13 @@ impl Chain {
         let segment =
             ChainSegment { blocks: blocks.to_vec(), prevote_certificate, vote_certificate: Some(vote_certificate) };
         context.write(Write::Commit(segment));
-        self.flush(context, [FlushAction::Save(blocks)]);
+        // V5: the flush of the vote has made everything durable but this certificate. The locks of its signers fix the
+        // same records, and a node that loses it is not caught up until it has a later one (R1).
+        if self.voted_block == Some(tip) && blocks.len() == 1 && !self.is_flushing() {
+            self.save_records(context, blocks);
+        } else {
+            self.flush(context, [FlushAction::Save(blocks)]);
+        }
     }
 
     /// Forgets buffered blocks and proofs that are not for `slot` or a neighbouring one.

@@ -8,6 +8,7 @@ use slotsim_types::{
     Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
     ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
 };
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 const MAX_WAITING_SAMPLERS: usize = 256;
@@ -24,6 +25,8 @@ pub struct Custody {
     pub repair: Repair,
     /// Written shards of blocks whose outcome is not yet saved.
     shards: Vec<HeldShard>,
+    /// The payloads of the shards that were written after the voter's latest flush started.
+    unflushed_payloads: SmallVec<[PayloadId; 2]>,
     /// Verified shards that precede their block: the latest two of each builder, because an equivocating
     /// proposer can sign both of its bids.
     early_shards: Vec<(NodeId, HeldShard)>,
@@ -59,6 +62,14 @@ impl Custody {
 
     pub fn has_shard(&self, payload: &PayloadId) -> bool {
         self.find_shard(payload).is_some()
+    }
+
+    pub fn is_shard_unflushed(&self, payload: &PayloadId) -> bool {
+        self.unflushed_payloads.contains(payload)
+    }
+
+    pub fn handle_flush_start(&mut self) {
+        self.unflushed_payloads.clear();
     }
 
     pub fn get_arrival_time(&self, payload: &PayloadId) -> Option<Nanos> {
@@ -103,6 +114,7 @@ impl Custody {
 
     fn store_shard(&mut self, context: &mut Context, held: HeldShard) {
         context.write(Write::Shard(held.shard.clone()));
+        self.unflushed_payloads.push(held.shard.payload);
         for (_, peer) in self.waiting_peers.extract_if(.., |(payload, _)| *payload == held.shard.payload) {
             context.send(peer, Message::Shard(held.shard.clone()));
         }
@@ -203,7 +215,8 @@ impl Custody {
             }
             ChainChange::Proven(payload) if !self.has_shard(&payload) => self.repair.add_missing_shard(payload),
             ChainChange::Proven(payload) | ChainChange::Discarded(payload) => {
-                self.shards.retain(|held| held.shard.payload != payload)
+                self.shards.retain(|held| held.shard.payload != payload);
+                self.unflushed_payloads.retain(|unflushed| *unflushed != payload);
             }
         }
     }

@@ -194,7 +194,10 @@ impl Validator {
             }
         }
         self.sampler.advance(context, &mut follower.chain.tree, &self.custody);
-        self.voter.advance(context, follower, &mut self.custody);
+        follower.update_readiness();
+        if let Some(prevote) = self.voter.advance(context, follower, &mut self.custody) {
+            self.relay.send_attestation(context, follower, prevote);
+        }
         if self.proposer.is_active() {
             self.proposer.advance(context, follower, self.voter.get_first_slot());
         }

@@ -1,6 +1,6 @@
-//! The rules that decide what a validator signs: prevotes (V1 to V3, V6), votes (V4) and views (O1, O2, O4).
+//! The rules that decide what a validator signs: prevotes (V1 to V3, V6, V7), votes (V4) and views (O1, O2, O4).
 //!
-//! Each decision is written and flushed here. The statement is signed only once that flush has completed.
+//! A statement is signed only once what it relies on is durable. Without faults that takes one flush, before the vote.
 
 use super::{custody::Custody, outcome::OutcomeCheck, recovery::Recovery};
 use crate::chain::{Entry, FlushAction};
@@ -14,6 +14,7 @@ use std::sync::Arc;
 #[derive(Default)]
 pub struct Voter {
     safety: SafetyState,
+    /// After a restart only its slot is set, to the end of the lease.
     prevoted_block: BlockRef,
     voted_slot: Slot,
     /// The views of blocks up to this slot can no longer become `timely`, even if the clock steps back.
@@ -29,6 +30,7 @@ pub struct Voter {
 impl Voter {
     pub fn restore(&mut self, stored: &WorkingSet) {
         self.safety = stored.safety;
+        self.prevoted_block.slot = stored.safety.lease_slot;
         let view_slots = stored.timely_views.iter().map(|proof| proof.claim.block.slot);
         self.frozen_slot = view_slots.fold(stored.safety.lock.slot, Slot::max);
         self.first_slot = Slot(u64::MAX);
@@ -53,7 +55,13 @@ impl Voter {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, follower: &mut Follower, custody: &mut Custody) {
+    /// Returns a prevote that needs no flush, and that the caller signs at once.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+        custody: &mut Custody,
+    ) -> Option<Statement> {
         if let Some(slot) = self.recovery.as_mut().and_then(|recovery| recovery.find_recovery_slot(context, follower)) {
             self.raise_lock(follower.chain.tree.get_head().reference);
             (self.recovery, self.first_slot) = (None, slot + 1);
@@ -61,12 +69,12 @@ impl Voter {
         }
         let slot = context.get_slot();
         // The refusals of a slot are reported at its observation deadline, and none may be added afterwards.
-        if slot > self.safety.prevoted_slot && context.now < context.config.get_observation_deadline(slot) {
-            self.try_prevote(context, follower, custody, slot);
-        }
+        let is_open = slot > self.prevoted_block.slot && context.now < context.config.get_observation_deadline(slot);
+        let prevote = if is_open { self.try_prevote(context, follower, custody, slot) } else { None };
         if slot > self.voted_slot {
-            self.try_vote(context, follower, slot);
+            self.try_vote(context, follower, custody, slot);
         }
+        prevote
     }
 
     /// O2: a lock never decreases.
@@ -76,27 +84,41 @@ impl Voter {
         }
     }
 
-    /// Makes the blocks, the certificates and the safety state durable, then carries out `actions`.
+    /// Makes the blocks, the certificates, the shards and the safety state durable, then carries out `actions`.
     fn flush_decision(
         &self,
         context: &mut Context,
         follower: &mut Follower,
+        custody: &mut Custody,
         actions: impl IntoIterator<Item = FlushAction>,
     ) {
+        custody.handle_flush_start();
         follower.chain.tree.write_entries(context);
         context.write(Write::Safety(self.safety));
         follower.chain.flush(context, actions);
     }
 
-    fn try_prevote(&mut self, context: &mut Context, follower: &mut Follower, custody: &mut Custody, slot: Slot) {
+    fn try_prevote(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+        custody: &mut Custody,
+        slot: Slot,
+    ) -> Option<Statement> {
         for index in 0..follower.chain.tree.get_slot_entries(slot).len() {
             let entry = &follower.chain.tree.get_slot_entries(slot)[index];
             let (block, parent) = (entry.reference, entry.block.get_parent());
             let Err(refusal) = self.check_prevote(context, follower, custody, entry) else {
-                (self.safety.prevoted_slot, self.prevoted_block) = (slot, block);
+                self.prevoted_block = block;
                 self.frozen_slot = self.frozen_slot.max(parent.slot);
                 self.refusals.clear();
-                return self.flush_decision(context, follower, [FlushAction::Attest(Statement::new_prevote(block))]);
+                let prevote = Statement::new_prevote(block);
+                if !self.needs_prevote_flush(follower, custody, entry) {
+                    return Some(prevote);
+                }
+                self.extend_lease(slot);
+                self.flush_decision(context, follower, custody, [FlushAction::Attest(prevote)]);
+                return None;
             };
             // Only missing data replaces a reason: the deadline or a commit merely ends the wait for what was missing.
             let is_data_missing = matches!(refusal, PrevoteRefusal::ShardMissing | PrevoteRefusal::ProofMissing);
@@ -109,6 +131,19 @@ impl Voter {
                 custody.request_parent_shard(context, follower, &block);
             }
         }
+        None
+    }
+
+    /// Returns whether the lease (V7) or the parent's shard (V3) may not be durable for a prevote of `entry`.
+    fn needs_prevote_flush(&self, follower: &Follower, custody: &Custody, entry: &Entry) -> bool {
+        let parent = follower.chain.tree.find_entry(&entry.block.get_parent()).expect("V1 found the parent");
+        follower.chain.is_flushing()
+            || entry.reference.slot > self.safety.lease_slot
+            || (entry.block.parent_proof.is_some() && custody.is_shard_unflushed(&parent.block.get_payload_id()))
+    }
+
+    fn extend_lease(&mut self, slot: Slot) {
+        self.safety.lease_slot = self.safety.lease_slot.max(slot);
     }
 
     fn check_prevote(
@@ -134,7 +169,7 @@ impl Voter {
         if !self.outcome_check.accepts_outcome(context, follower.protocol.voting_rule, entry, parent) {
             return Err(PrevoteRefusal::OutcomeRejected);
         }
-        // V3. The shard was written when it arrived, so the flush before the prevote makes it durable.
+        // V3. The shard was written when it arrived, and is flushed before the prevote.
         if block.parent_proof.is_some() && !custody.has_shard(&parent.block.get_payload_id()) {
             return Err(PrevoteRefusal::ShardMissing);
         }
@@ -146,20 +181,22 @@ impl Voter {
     }
 
     /// V4.
-    fn try_vote(&mut self, context: &mut Context, follower: &mut Follower, slot: Slot) {
+    fn try_vote(&mut self, context: &mut Context, follower: &mut Follower, custody: &mut Custody, slot: Slot) {
         let Some(entry) = follower.chain.tree.get_slot_entries(slot).iter().find(|entry| entry.certificate.is_some())
         else {
             return;
         };
         let block = entry.reference;
         if slot >= self.first_slot
-            && slot >= self.safety.prevoted_slot
+            && slot >= self.prevoted_block.slot
             && slot >= self.safety.lock.slot
             && context.now <= context.config.get_observation_deadline(slot)
         {
             self.voted_slot = slot;
             self.raise_lock(block);
-            self.flush_decision(context, follower, [FlushAction::Attest(Statement::new_vote(block))]);
+            // V7. R1 keeps a validator that restarts in this slot silent in the next anyway.
+            self.extend_lease(slot + 1);
+            self.flush_decision(context, follower, custody, [FlushAction::Attest(Statement::new_vote(block))]);
         }
     }
 
@@ -189,7 +226,7 @@ impl Voter {
             actions.extend(self.create_uncertified_view(context, follower, slot).map(FlushAction::Attest));
         }
         if !actions.is_empty() {
-            self.flush_decision(context, follower, actions);
+            self.flush_decision(context, follower, custody, actions);
         }
     }
 

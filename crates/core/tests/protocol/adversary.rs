@@ -266,8 +266,7 @@ fn discarded_sibling_with_the_same_payload_removes_no_shard() {
     let (proposer, backend) = (config.get_scheduled_proposer(Slot(3)), ModelledBackend::new(config.clone()));
     // Every validator has the first block by now, and the vote certificate has not formed.
     cluster.run_until(config.get_slot_start(Slot(3)) + 2 * LATENCY);
-    let block = cluster.hosts[proposer.as_usize()].disk.working_set.blocks.last().unwrap().clone();
-    assert_eq!(block.slot, Slot(3));
+    let block = find_proposed_block(&cluster, 3);
     let header = Hashed::new(Header { bid_value: block.bid_value + 1, ..Header::clone(&block) });
     let bid_signature = backend.sign(block.builder, SigningDomain::Bid, header.get_digest());
     let signature = backend.sign(proposer, SigningDomain::Block, header.get_digest());
@@ -294,7 +293,7 @@ fn orphan_with_an_unknown_builder_causes_no_message_to_it() {
         slot >= 4 && to == isolated_node
     });
     cluster.run_until(config.get_slot_start(Slot(5)) + 2 * LATENCY);
-    let block = cluster.hosts[proposer.as_usize()].disk.working_set.blocks.last().unwrap().clone();
+    let block = find_proposed_block(&cluster, 5);
     assert_eq!((block.slot, block.get_parent().slot), (Slot(5), Slot(4)));
     let header = Hashed::new(Header { builder: NodeId(u32::MAX), ..Header::clone(&block) });
     let signature = backend.sign(proposer, SigningDomain::Block, header.get_digest());

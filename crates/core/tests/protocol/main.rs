@@ -4,6 +4,7 @@ mod adversary;
 mod aggregation;
 mod clocks;
 mod custody;
+mod durability;
 mod forwarding;
 mod outcomes;
 mod proposers;

@@ -11,13 +11,13 @@ fn restarted_validator_is_silent_and_not_ready_until_a_later_certificate() {
     let node = NodeId(3);
     cluster.run_until(cluster.protocol.config.get_slot_start(Slot(5)) + 1);
     cluster.crash_node(node);
+    let earlier_count = list_statements(&cluster, node).len();
     cluster.restart_node(node);
     cluster.run_until_slot(7);
     assert!(!cluster.get_status(node).is_caught_up);
     cluster.run_until_slot(12);
     assert!(cluster.get_status(node).is_caught_up);
-    let later: Vec<_> =
-        list_statements(&cluster, node).into_iter().filter(|statement| statement.slot >= Slot(5)).collect();
+    let later = list_statements(&cluster, node).split_off(earlier_count);
     assert!(matches!((later[0].kind, later[0].slot), (StatementKind::Observation(_), Slot(7))));
     assert_eq!((later[1].kind, later[1].slot), (StatementKind::Prevote, Slot(8)));
 }

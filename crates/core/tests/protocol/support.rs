@@ -2,7 +2,7 @@
 
 use slotsim_backend::{ModelledBackend, RealBackend};
 use slotsim_core::testing::Cluster;
-use slotsim_types::{Config, Event, Message, Nanos, NodeId, Outcome, Proof, Slot, Statement};
+use slotsim_types::{Block, Config, Event, Message, Nanos, NodeId, Outcome, Proof, Slot, Statement};
 use std::sync::Arc;
 
 pub fn create_cluster(validator_count: u32, builder_count: u32) -> Cluster {
@@ -84,6 +84,14 @@ pub fn find_published_proof(cluster: &Cluster, slot: u64) -> Arc<Proof> {
         _ => None,
     });
     proof.expect("the proof is published")
+}
+
+pub fn find_proposed_block(cluster: &Cluster, slot: u64) -> Arc<Block> {
+    let block = cluster.hosts.iter().flat_map(|host| &host.events).find_map(|event| match event {
+        Event::Proposed(block) if block.slot == Slot(slot) => Some(block.clone()),
+        _ => None,
+    });
+    block.expect("the block is proposed")
 }
 
 pub fn list_non_proposers(cluster: &Cluster, slots: std::ops::RangeInclusive<u64>) -> Vec<NodeId> {

@@ -5,12 +5,17 @@ use crate::{
     Audit,
     evidence::{Action, Frame},
 };
-use slotsim_types::{NodeId, Slot};
+use slotsim_types::{NodeId, Outcome, Record, Slot, StatementKind};
+use std::ops::Range;
 
 #[derive(Clone, Default)]
 pub(super) struct NodeState {
     /// The node's next record must be for the following slot.
     pub saved_slot: Slot,
+    /// The slot of the validator's latest vote, until it reports a block's record.
+    voted_slot: Option<Slot>,
+    /// V5: the slots that the vote certificate of its latest vote decides, until it shows another flush.
+    unflushed_slots: Range<Slot>,
     pub is_down: bool,
     is_unobserved: bool,
     /// The last slot in which it was observed again.
@@ -45,6 +50,13 @@ pub(super) struct NodeState {
 }
 
 impl NodeState {
+    /// Follows which records a restart may lose. Only the first block record after a vote can precede its flush.
+    fn update_unflushed_slots(&mut self, record: &Record) {
+        if record.outcome != Outcome::Empty || record.slot == Slot(1) {
+            self.unflushed_slots = self.voted_slot.take().map(|slot| record.slot..slot).unwrap_or_default();
+        }
+    }
+
     /// Returns whether the node cannot propose in `slot` (R1).
     pub fn is_absent(&self, slot: Slot) -> bool {
         self.is_down || self.is_recovering || slot < self.first_signing_slot
@@ -118,6 +130,15 @@ impl Checker {
                 for &index in &history.action_indices {
                     let action = &frame.actions[index as usize];
                     let state = &mut self.nodes[node.as_usize()];
+                    match action {
+                        Action::Saved(record) => state.update_unflushed_slots(record),
+                        Action::Attested(statement) if statement.kind != StatementKind::Prevote => {
+                            state.voted_slot =
+                                (statement.kind == StatementKind::Vote).then_some(statement.slot).or(state.voted_slot);
+                            state.unflushed_slots = Range::default();
+                        }
+                        _ => {}
+                    }
                     let conflict = match action {
                         Action::Saved(record) if is_honest => {
                             record_count += 1;
@@ -194,11 +215,15 @@ impl Checker {
             Action::Started { saved_slot, is_restart } => {
                 // A higher slot is no gap: a crash can fall between a record's flush and its report.
                 let reported_slot = std::mem::replace(&mut state.saved_slot, saved_slot);
+                // V5. `check_caught_up_slot` requires the node to have them again before it answers clients.
+                let unflushed_slots = std::mem::take(&mut state.unflushed_slots);
+                let is_unflushed = unflushed_slots.start == saved_slot + 1 && unflushed_slots.contains(&reported_slot);
+                state.voted_slot = None;
                 if std::mem::take(&mut state.has_pending_disk_loss) {
                     state.disk_loss_slot = Some(self.current_slot);
                     // A chain that is not empty ends with the block that follows `saved_slot`.
                     state.first_absent_slot = Some(saved_slot + 1 + u64::from(saved_slot > Slot::GENESIS));
-                } else if saved_slot < reported_slot && is_honest {
+                } else if saved_slot < reported_slot && is_honest && !is_unflushed {
                     let name = describe_node(&self.config, node);
                     let message = format!(
                         "rollback: {name} had reported slot {reported_slot} and restarted at slot {saved_slot} with an intact disk"

@@ -96,3 +96,24 @@ fn second_signature_violates_agreement_whether_or_not_the_log_of_the_first_is_lo
         assert!(finding.slot == 9 && finding.message.starts_with("validator 3 "), "{finding:?}");
     }
 }
+
+/// V5. The validator votes in slot 9, saves slot 8, and stops.
+#[test]
+fn intact_disk_may_lack_only_the_records_that_followed_its_latest_flush_and_vote() {
+    for (saved_slot, has_voted, has_observed, expected_count) in
+        [(7, true, false, 0), (6, true, false, 1), (7, false, false, 1), (7, true, true, 1)]
+    {
+        let mut run = Run::new(&"p".repeat(20));
+        run.alter_events(|slot, node, event| match event {
+            Event::Attested(statement) if (slot, node) == (9, NODE.0) => match statement.kind {
+                StatementKind::Vote => has_voted,
+                StatementKind::Observation(_) => has_observed,
+                _ => true,
+            },
+            _ => true,
+        });
+        run.restart_node(NODE.0, 10, 12, saved_slot, false);
+        let order = run.check().0.promises.order;
+        assert_eq!(order.violation_count, expected_count, "{saved_slot}, {has_voted}, {has_observed}");
+    }
+}

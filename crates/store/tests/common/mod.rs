@@ -66,7 +66,7 @@ pub fn create_shard(config: &Config, payload: PayloadId) -> Fragment {
 
 /// Returns the writes of a validator in a fault-free slot, one list for each flush.
 pub fn create_slot_writes(config: &Config, block: &Arc<Block>) -> [Vec<Write>; 4] {
-    let safety = Write::Safety(SafetyState { prevoted_slot: block.slot, lock: block.get_ref() });
+    let safety = Write::Safety(SafetyState { lease_slot: block.slot, lock: block.get_ref() });
     [
         vec![Write::Block(block.clone()), safety.clone()],
         vec![Write::Certificate(create_aggregate(config, Statement::new_prevote(block.get_ref()))), safety],

@@ -124,7 +124,7 @@ impl Repair {
             }
             RepairMessage::Request(_) | RepairMessage::ShardRequest(_) => {}
             RepairMessage::InventoryRequest(query) => {
-                let known_slots = follower.get_custody_start(context.config)..follower.chain.get_durable_tip().slot;
+                let known_slots = follower.get_custody_start(context.config)..follower.chain.get_visible_tip_slot();
                 if let Some(segments) = backlog::list_segment_states(self.get_backlog(), known_slots, &query) {
                     send_message(context, from, RepairMessage::Inventory { query, segments });
                 }
