@@ -90,6 +90,13 @@ On 0.3.0, 72 of 3,000 seeds failed: 6 by a cancelled proof, 62 by a veto, 3 by a
 draws never reached the last kind in 4,000 seeds, so some seeds now take the heaviest settings together. Examples of each kind are
 `crates/fuzz/regressions/bounded-*.toml`.
 
+Later seeds found two more lost successors. In one, builders knew a post-state without holding its payload, so their `proven` bids promised
+shards that they lacked. Such a bid now needs the payload, unless only `timely` evidence exists. In the other, a liar completed `timely`
+evidence before the `late` evidence arrived. A proposer without any source of shards now waits (A4).
+
+Three of seeds 0 to 8,999 still lose a slot: 4456, 6697 and 7986. Each has 10 validators, 40 builders and mesh gossip. Version 0.3.0 loses the last
+two as well. The first is new, and passes without the validators' own shard requests, whose answers share a queue with observations under `whole`.
+
 ## The model
 
 Safety does not depend on these rules, because the model's proposer already chooses any outcome. Progress does. In a copy of the model,

@@ -1,9 +1,8 @@
 //! A1: a builder's choice of parent and outcomes, and its bids.
 
 use super::{executor::Executor, mempool::Mempool};
-use crate::chain::Entry;
 use crate::follower::{Follower, set_periodic_timer};
-use crate::voting::{Ballot, VotingRule};
+use crate::voting::Ballot;
 use slotsim_types::{
     Aggregate, Bid, BlockRef, Context, EncodedPayload, Hashed, Header, Message, PayloadId, Proof, SigningDomain, Slot,
     StatementKind, Timer, View, Work, derive_index,
@@ -118,7 +117,7 @@ impl Bidder {
         {
             return;
         }
-        let decisions = self.decide_outcomes(context, follower.protocol.voting_rule, head, executor);
+        let decisions = self.decide_outcomes(context, follower, executor);
         for decision in decisions.into_iter().flatten() {
             let outcome = (decision.parent, decision.proof.is_some());
             if !self.offered_outcomes.contains(&outcome)
@@ -151,13 +150,8 @@ impl Bidder {
     }
 
     /// Returns the `proven` and the `noop` bid, as far as the builder can make each and the proposer may need it.
-    fn decide_outcomes(
-        &self,
-        context: &Context,
-        rule: &'static dyn VotingRule,
-        head: &Entry,
-        executor: &Executor,
-    ) -> [Option<Decision>; 2] {
+    fn decide_outcomes(&self, context: &Context, follower: &Follower, executor: &Executor) -> [Option<Decision>; 2] {
+        let (rule, head) = (follower.protocol.voting_rule, follower.chain.tree.get_head());
         let (config, parent) = (context.config, head.reference);
         let [timely, late] = [View::Timely, View::Late].map(|view| self.find_evidence(&parent, view).cloned());
         let proof = head.get_proof().filter(|proof| executor.find_state(&proof.claim.post_state).is_some()).cloned();
@@ -167,7 +161,17 @@ impl Bidder {
             // `timely` evidence can follow `late` evidence if the proof was on time.
             let is_on_time =
                 head.proof.as_ref().is_some_and(|&(_, time)| time <= config.get_observation_deadline(parent.slot));
-            (proof.filter(|_| is_on_time || timely.is_some() || late.is_none()), !is_conclusive || late.is_some())
+            // A2 reads this bid as an offer of shards, and the post-state can be known without the payload.
+            let has_payload = || {
+                head.payload_received_at.is_some()
+                    || follower.payloads.get_payload(&head.block.get_payload_id()).is_some()
+            };
+            let may_prove = match (&timely, &late) {
+                (Some(_), None) => true,
+                (None, Some(_)) => is_on_time && has_payload(),
+                _ => has_payload(),
+            };
+            (proof.filter(|_| may_prove), !is_conclusive || late.is_some())
         } else {
             let is_timely = head.was_complete_at(config.get_observation_deadline(parent.slot));
             // If `late` validators accept a proof, then every validator does, so any proof is the safe choice.

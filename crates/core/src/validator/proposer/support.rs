@@ -178,7 +178,12 @@ impl<'a> Prospect<'a> {
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
             Support::LateEvidence if self.lacks_only_proven_bid(config) => evidence_timeout,
             Support::LateEvidence | Support::EvidenceWithData => 0,
-            Support::EvidenceWithoutData if !self.has_late_evidence() => 0,
+            Support::EvidenceWithoutData if !self.has_late_evidence() => {
+                // Without a source of shards, liars may have completed this evidence, and `late` evidence may follow.
+                let has_source =
+                    self.can_quorum_have_shards(config) || !self.get_other_bidders(View::Timely).is_empty();
+                if has_source || config.builder_count == 1 { 0 } else { evidence_timeout }
+            }
             _ if observations.has_evidence(parent) => bid_timeout,
             _ => evidence_timeout,
         }
