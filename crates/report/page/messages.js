@@ -77,7 +77,11 @@ function createMessageElements({ explanations, parameters }, slot) {
       defineStepTimeColumn("End", "end_ms"),
     ],
   });
-  const columns = [...STEP_COLUMNS, defineStepTimeColumn("Sent", "start_ms"), defineStepTimeColumn("Received", "end_ms")];
+  const columns = [
+    ...STEP_COLUMNS,
+    defineStepTimeColumn("Sent", "start_ms"),
+    defineStepTimeColumn("Received", "end_ms"),
+  ];
   const listings = timeline.listings.map(({ title, steps }, index) =>
     createTable({ id: `message-listing-${index}`, title, isWide: true, rows: steps, columns }),
   );

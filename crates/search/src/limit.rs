@@ -102,8 +102,8 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
         let length = plan.get_max_seed_count() * slot_count / (divisor * EXPLORATION_SEED_COUNT);
         length.max(MIN_EXPLORATION_SLOT_COUNT).min(slot_count)
     };
-    let mut slot_counts = EXPLORATION_DIVISORS.map(compute_length).to_vec();
-    slot_counts.dedup();
+    let [short_length, long_length] = EXPLORATION_DIVISORS.map(compute_length);
+    let slot_counts = if 2 * short_length <= long_length { vec![short_length, long_length] } else { vec![long_length] };
     let (mut indices, mut undecided_distances) = (0..plan.value_count, Vec::new());
     while !indices.is_empty() {
         // The first value comes first: if it satisfies the constraint, it is the answer whatever later ones do.
@@ -113,7 +113,10 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
             let seed_offsets = 0..EXPLORATION_SEED_COUNT;
             let trials = Trials { phase: Phase::Exploration, points: vec![vec![index]], slot_count, seed_offsets };
             estimate = constraint.metric.estimate_mean_at(&evaluator.run_trials(trials)?[0], EXPLORATION_QUANTILE);
-            if constraint.judge_estimate(estimate) != Verdict::Undecided {
+            // The interval of a rate without any event allows for a burst, which is too cautious here.
+            let is_constant =
+                constraint.metric.is_rate() && estimate.is_some_and(|rate| [0.0, 100.0].contains(&rate.mean));
+            if is_constant || constraint.judge_estimate(estimate) != Verdict::Undecided {
                 break;
             }
         }
@@ -174,7 +177,7 @@ fn choose_indices(limit: &Limit, value_count: usize, borderline_index: Option<us
         let span = last - first + 1;
         let choose_distance = |gap: usize, is_confirmed: bool| match is_confirmed {
             true => (gap > span / 2).then(|| span.min(gap.div_ceil(2))),
-            false => (gap > 0).then(|| span.min(gap)),
+            false => (gap > 0).then(|| span.div_ceil(2).min(gap)),
         };
         let below = choose_distance(first - open.start, failed_index.is_some()).map(|distance| first - distance);
         let above = choose_distance(open.end - last - 1, satisfied_index.is_some()).map(|distance| last + distance);

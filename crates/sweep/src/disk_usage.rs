@@ -12,7 +12,9 @@ const BYTES_PER_RUN: u64 = 100_000;
 const BYTES_PER_SLOT: u64 = 3_000;
 const BYTES_PER_NODE: u64 = 300;
 const BYTES_PER_NODE_AND_SLOT: u64 = 2;
-const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 30_000;
+const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 15_000;
+/// A builder sends a message to every validator.
+const TRACE_BYTES_PER_PEER_AND_SLOT: u64 = 300;
 /// The run's directory, its files and its lock.
 const FILES_PER_RUN: u64 = 12;
 
@@ -22,7 +24,9 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
     let node_count = u64::from(settings.validators.count) + u64::from(settings.builders.count);
     let trace_bytes = scenario.get_trace_filter().map_or(0, |filter| {
         let traced_slot_count = (0..=slot_count).filter(|&slot| filter.slots.contains(slot)).count();
-        (filter.nodes.len() as u64 * traced_slot_count as u64 * TRACE_BYTES_PER_NODE_AND_SLOT).min(MAX_TRACE_BYTES)
+        let max_node_bytes = TRACE_BYTES_PER_NODE_AND_SLOT + node_count * TRACE_BYTES_PER_PEER_AND_SLOT;
+        let slot_bytes = (filter.nodes.len() as u64 * max_node_bytes).min(node_count * TRACE_BYTES_PER_NODE_AND_SLOT);
+        (traced_slot_count as u64 * slot_bytes).min(MAX_TRACE_BYTES)
     });
     // The scenario is in `scenario.toml` and in the report.
     let scenario_bytes = 2 * scenario.to_toml().len() as u64;

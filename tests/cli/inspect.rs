@@ -1,0 +1,128 @@
+//! `explain`, `diff` and `nodes.csv`.
+
+use std::collections::HashMap;
+use std::fs;
+
+use crate::cluster::{Workspace, assert_output, get_text};
+
+const WITHHELD_PROOF: &str = "faults = [{ kind = 'withhold-proof', slots = '3', recipients = '1' }]";
+
+/// Asserts that the command succeeds and prints each of `expected_texts`, whatever the widths of its columns.
+#[track_caller]
+fn assert_texts(workspace: &Workspace, arguments: &str, expected_texts: &[&str]) {
+    let output = workspace.execute(arguments);
+    assert_output(&output, 0, "");
+    let text = get_text(&output).split_whitespace().collect::<Vec<_>>().join(" ");
+    for expected in expected_texts {
+        assert!(text.contains(expected), "expected `{expected}` in: {}", get_text(&output));
+    }
+}
+
+fn read_nodes(workspace: &Workspace) -> Vec<HashMap<String, String>> {
+    csv::Reader::from_path(workspace.get_path("out/nodes.csv")).unwrap().deserialize().map(Result::unwrap).collect()
+}
+
+#[test]
+fn explain_and_nodes_csv_describe_a_fault_on_both_engines() {
+    for (options, host) in [("--engine virtual", ""), ("--clock fast --set trace.slots=2-4", "localhost")] {
+        let faults =
+            "faults = [{ kind = 'withhold-proof', slots = '3' }, { kind = 'crash', slots = '6', validators = '5' }]";
+        let workspace = Workspace::new(14, faults);
+        let rows =
+            workspace.assert_promises_hold(&workspace.execute(&format!("run small.toml --output out {options}")));
+        let (builder, proposer, bid_value) = (rows[2].builder.unwrap(), rows[2].proposer, rows[2].bid_value.unwrap());
+        let expected_texts = [
+            "Slot 3: noop (proof-missing) The builder sent no proof.",
+            "3 view frozen (late, no proof) 7 validators 7",
+            "4 block (parent no-op)",
+            &format!("{bid_value} gwei, chosen builder {builder} validator {proposer}"),
+            "Messages and events of validator 2",
+            &format!("3 shard builder {builder} validator 2"),
+        ];
+        assert_texts(&workspace, "explain out --slot 3 --node validator-2", &expected_texts);
+        assert_output(&workspace.execute("check out"), 0, "");
+
+        let nodes = read_nodes(&workspace);
+        let list_cells = |name: &str| nodes.iter().map(|node| node[name].as_str()).collect::<Vec<_>>();
+        let mut expected_faults = [""; 9];
+        (expected_faults[5], expected_faults[7 + builder as usize]) = ("crash", "withhold-proof");
+        assert_eq!(list_cells("faults"), expected_faults);
+        assert_eq!(list_cells("role"), [&["validator"; 7][..], &["builder"; 2]].concat());
+        assert_eq!(list_cells("host"), [host; 9]);
+        assert_eq!(list_cells("restart_count").concat(), "000001000");
+        assert_eq!(list_cells("noop_count")[7 + builder as usize], "1");
+        let compute_sum = |name| list_cells(name).iter().map(|cell| cell.parse::<u64>().unwrap()).sum::<u64>();
+        let summary = workspace.open_run().read_summary().unwrap();
+        assert_eq!(compute_sum("proven_count"), 2 * summary.slots.outcomes.proven);
+        // The nodes' totals also cover slot 0 and the extra slots.
+        let row_bytes = summary.slots.traffic.bytes;
+        assert!((row_bytes..2 * row_bytes).contains(&compute_sum("sent_bytes")));
+    }
+}
+
+#[test]
+fn nodes_csv_keeps_a_name_as_text_and_is_sealed() {
+    let network = "network.regions = [{ name = '=1+1, \"x\"', share = '100%' }]\nnetwork.round_trip_times = [['2ms']]";
+    let workspace = Workspace::new(3, network);
+    workspace.assert_promises_hold(&workspace.execute("run small.toml --engine virtual --output out"));
+    assert_eq!(read_nodes(&workspace)[0]["region"], "'=1+1, \"x\"");
+    let path = workspace.get_path("out/nodes.csv");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("builder", "validator")).unwrap();
+    assert_output(&workspace.execute("check out"), 3, "nodes.csv");
+}
+
+#[test]
+fn explain_covers_the_first_and_the_last_slot_and_rejects_others() {
+    let workspace = Workspace::new(3, WITHHELD_PROOF);
+    workspace.assert_promises_hold(&workspace.execute("run small.toml --engine virtual --output out"));
+    assert_texts(&workspace, "explain out --slot 1 --node 8", &["gwei, chosen", "Messages and events of builder 1"]);
+    assert_texts(
+        &workspace,
+        "explain out --slot 3 --node 1",
+        &["Path of the proof to validator 1", "4 vote certificate"],
+    );
+    for (arguments, expected) in [
+        ("out --slot 4", "rows for 3 slots"),
+        ("out --slot 0", "--slot 0 has no row"),
+        ("out --slot 1 --node builder-2", "builder-0 to builder-1"),
+        (". --slot 1", "manifest.json"),
+    ] {
+        assert_output(&workspace.execute(&format!("explain {arguments}")), 2, expected);
+    }
+}
+
+#[test]
+fn explain_shows_no_messages_of_a_different_replay_or_an_untraced_live_run() {
+    let workspace = Workspace::new(3, "seed = 5");
+    workspace.assert_promises_hold(&workspace.execute("run small.toml --engine virtual --output out"));
+    let path = workspace.get_path("out/scenario.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("seed = 5", "seed = 6")).unwrap();
+    assert_output(&workspace.execute("run small.toml --clock fast --output live"), 0, "");
+    for (directory, expected) in [("out", "replays slot 2 differently"), ("live", "--set trace.slots=1-3")] {
+        let output = workspace.execute(&format!("explain {directory} --slot 2"));
+        assert_output(&output, 3, expected);
+        assert!(get_text(&output).contains("Slot 2: proven") && !get_text(&output).contains("Timeline"));
+    }
+}
+
+#[test]
+fn diff_lists_the_settings_metrics_and_slots_that_differ() {
+    let workspace = Workspace::new(10, "");
+    for options in ["a", "b", "c --set faults=[{kind='withhold-proof',slots='3-4,8'}]", "d --slots 5"] {
+        assert_output(&workspace.execute(&format!("run small.toml --engine virtual --output {options}")), 0, "");
+    }
+    assert_texts(
+        &workspace,
+        "diff a b",
+        &["settings are equal", "metrics are equal", "Every column is equal in the 10 slots"],
+    );
+    let expected_texts = [
+        "faults.0.kind - withhold-proof",
+        "noop_percent 0 30 +30.00 [",
+        "proven (timely) noop (proof-missing) 3 3-4, 8",
+    ];
+    assert_texts(&workspace, "diff a c", &expected_texts);
+    assert_texts(&workspace, "diff a d", &["slots 10 5", "outcomes are equal in the 5 slots"]);
+    fs::remove_file(workspace.get_path("b/summary.json")).unwrap();
+    assert_output(&workspace.execute("diff a b"), 2, "b has not ended");
+}

@@ -1,0 +1,60 @@
+//! `search` on the virtual engine.
+
+use std::fs;
+
+use crate::cluster::{Workspace, assert_output};
+
+fn read_result(workspace: &Workspace, directory: &str) -> serde_json::Value {
+    let bytes = fs::read(workspace.get_path(directory).join("search.json")).unwrap();
+    serde_json::from_slice::<serde_json::Value>(&bytes).unwrap()["result"].take()
+}
+
+#[test]
+fn finds_the_limit_that_a_constant_proving_time_implies_with_any_thread_count() {
+    let workspace = Workspace::new(20, "");
+    let command = "search small.toml --set prover.cost=310ms --subject-to noop_percent<10";
+    for thread_count in [1, 3] {
+        let options = format!("--minimize timing.observation_deadline=220ms..0.44s:20ms --threads {thread_count}");
+        assert_output(&workspace.execute(&format!("{command} {options} --output {thread_count}")), 0, "(300ms, 320ms]");
+    }
+    assert_eq!(read_result(&workspace, "1")["satisfied_value"], "320ms");
+    let [first, second] = ["1/trials.csv", "3/trials.csv"].map(|name| fs::read(workspace.get_path(name)).unwrap());
+    assert_eq!(first, second);
+    assert_output(&workspace.execute(&format!("{command} --maximize prover.cost=0..500ms:50ms")), 0, "[350ms, 400ms)");
+    let output = workspace.execute(&format!("{command} --minimize timing.observation_deadline=45%..55% --output none"));
+    assert_output(&output, 3, "even 55% fails");
+    assert!(!workspace.get_path("none/scenario.toml").exists());
+}
+
+#[test]
+fn writes_the_worst_attack_as_a_scenario_that_reproduces_it() {
+    let workspace = Workspace::new(12, "faults = [{ kind = 'withhold-proof', slots = '2', every = 4 }]");
+    let output = workspace.execute(
+        "search small.toml --maximize late_proof_accepted_percent --candidates 24 --output attack \
+         --vary faults.0.release_at=10%..150% protocol.voting_rule=view-merge,view-merge-unsigned",
+    );
+    assert_output(&output, 1, "The first violated validity");
+    let result = read_result(&workspace, "attack");
+    assert_eq!((&result["values"][1], &result["estimate"]["mean"]), (&"view-merge-unsigned".into(), &25.0.into()));
+    assert_output(&workspace.execute("run attack/scenario.toml --engine virtual --output out"), 1, "");
+    assert_eq!(workspace.open_run().read_summary().unwrap().slots.late_proofs_accepted, 3);
+}
+
+#[test]
+fn rejects_invalid_options_before_it_creates_a_directory() {
+    let workspace = Workspace::new(5, "");
+    for (options, expected) in [
+        ("--minimize prover.cost=1ms..2ms", "--subject-to"),
+        ("--minimize noop_percent --subject-to noop_percent<1", "expected KEY=LOW..HIGH"),
+        ("--minimize prover.costs=1ms..2ms --subject-to noop_percent<1", "costs"),
+        ("--minimize timing.observation_deadline=10%..90% --subject-to noop_percent<1", "deadlines are out of order"),
+        ("--maximize noops --vary prover.cost=1ms..2ms", "unknown metric `noops`"),
+        ("--maximize noop_percent --vary seed=1..9", "`seed` cannot be varied"),
+        ("--maximize noop_percent --vary prover.cost=1ms..2ms prover.cost=3ms,4ms", "varied twice"),
+        ("--maximize noop_percent --vary prover.cost=1ms..2ms --seeds 1", "--seeds is 1"),
+        ("--maximize noop_percent --vary prover.cost=1ms..2ms --output .", "not empty"),
+    ] {
+        assert_output(&workspace.execute(&format!("search small.toml {options}")), 2, expected);
+    }
+    assert!(!workspace.get_path("runs").exists());
+}
