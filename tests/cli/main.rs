@@ -7,6 +7,7 @@ mod check;
 mod clock;
 mod cluster;
 mod compatibility;
+mod data_files;
 mod engine_agreement;
 mod faults;
 mod host_clock;

@@ -122,13 +122,14 @@ impl Connection {
     pub fn draw_losses(
         &mut self,
         topology: &Topology,
+        loss_threshold: u64,
         flight_bytes: u32,
         is_tail: bool,
         random_bits: &mut u64,
     ) -> Recovery {
         let mut draw_loss = || {
             *random_bits = mix_bits(*random_bits);
-            *random_bits < topology.packet_loss_threshold
+            *random_bits < loss_threshold
         };
         let (segment_count, timeout) =
             (flight_bytes.div_ceil(SEGMENT_BYTES), self.get_retransmission_timeout(topology));

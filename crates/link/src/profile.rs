@@ -31,6 +31,8 @@ pub struct LinkClass {
     pub downlink_bits_per_second: u64,
     /// The one-way latency between the node and its region's backbone.
     pub access_latency: Nanos,
+    /// The probability that this link loses a TCP segment, in either direction. It is in `0.0..1.0`.
+    pub packet_loss: f64,
 }
 
 /// A node's indices into [`Profile::regions`] and [`Profile::classes`].
@@ -98,6 +100,7 @@ impl LinkClass {
             uplink_bits_per_second: uplink_megabits * MEGABIT,
             downlink_bits_per_second: downlink_megabits * MEGABIT,
             access_latency,
+            packet_loss: 0.0,
         }
     }
 }

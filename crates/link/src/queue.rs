@@ -74,9 +74,11 @@ fn get_level(topology: &Topology, priority: Priority) -> usize {
 /// Returns whether the arrival of a message depends on the state of a connection. A control message that fits in the
 /// initial window does not, unless it shares its connection with other priorities or can lose a packet.
 #[inline]
-fn needs_connection(topology: &Topology, wire_size: usize, priority: Priority) -> bool {
+fn needs_connection(topology: &Topology, from: NodeId, to: NodeId, wire_size: usize, priority: Priority) -> bool {
     !topology.transport.is_ideal()
-        && (!is_sparse(wire_size, priority) || !topology.has_priority_queues || topology.packet_loss_threshold > 0)
+        && (!is_sparse(wire_size, priority)
+            || !topology.has_priority_queues
+            || topology.get_loss_threshold(from, to) > 0)
 }
 
 #[inline]
@@ -118,7 +120,7 @@ impl Uplink {
             return Err(DropCause::Fault);
         }
         let latency = topology.draw_latency(self.node, to, random_bits);
-        let arrival = if needs_connection(topology, wire_size, priority) {
+        let arrival = if needs_connection(topology, self.node, to, wire_size, priority) {
             let (from, level, byte_count) = (self.node, get_level(topology, priority), wire_size as u32);
             // The `loss` fault draws from `random_bits`, and packet loss must be independent of it.
             let is_sparse = is_sparse(wire_size, priority);

@@ -87,9 +87,15 @@ impl TcpSender {
         loop {
             let flight_bytes = connection.start_flight(start, message.byte_count);
             message.byte_count -= flight_bytes;
-            let recovery = match topology.packet_loss_threshold {
+            let recovery = match topology.get_loss_threshold(from, to) {
                 0 => Recovery::default(),
-                _ => connection.draw_losses(topology, flight_bytes, message.byte_count == 0, &mut message.random_bits),
+                threshold => connection.draw_losses(
+                    topology,
+                    threshold,
+                    flight_bytes,
+                    message.byte_count == 0,
+                    &mut message.random_bits,
+                ),
             };
             let upload_time = topology.get_upload_time(from, (flight_bytes + recovery.retransmitted_bytes) as usize);
             let mut finish = calendar.reserve_time(start, upload_time);

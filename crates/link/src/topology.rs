@@ -62,8 +62,9 @@ pub struct Topology {
     pub(crate) max_queue_delay: Nanos,
     pub(crate) has_priority_queues: bool,
     pub(crate) transport: TransportModel,
-    /// A segment is lost if 64 random bits are below this.
-    pub(crate) packet_loss_threshold: u64,
+    /// The loss of every path, without that of its two links, as a fraction of 2^64.
+    packet_loss_threshold: u64,
+    has_lossy_link: bool,
     pub(crate) min_retransmission_timeout: Nanos,
     region_names: Vec<String>,
     class_names: Vec<String>,
@@ -77,6 +78,7 @@ struct NodeLink {
     downlink_time_per_byte: u64,
     access_latency: Nanos,
     region: usize,
+    packet_loss_threshold: u64,
 }
 
 impl Topology {
@@ -96,6 +98,7 @@ impl Topology {
                 / tick as u64
         };
         let convert_share = |share: f64| (share * f64::from(1 << SHARE_FRACTION_BITS)) as i64;
+        let convert_to_threshold = |probability: f64| (probability * u64::MAX as f64) as u64;
         let mut links: Vec<NodeLink> = Vec::new();
         let (link_indices, placements): (Vec<_>, Vec<_>) = assignments
             .iter()
@@ -106,6 +109,7 @@ impl Topology {
                     downlink_time_per_byte: get_time_per_byte(class.downlink_bits_per_second),
                     access_latency: count_ticks(class.access_latency),
                     region,
+                    packet_loss_threshold: convert_to_threshold(class.packet_loss),
                 };
                 let uplink_bits_per_second = scale_rate(class.uplink_bits_per_second);
                 let link_index = links.iter().position(|other| *other == link).unwrap_or_else(|| {
@@ -120,6 +124,7 @@ impl Topology {
             min_access_latencies: (0..region_count)
                 .map(|region| links.iter().filter(|link| link.region == region).map(|link| link.access_latency).min())
                 .collect(),
+            has_lossy_link: links.iter().any(|link| link.packet_loss_threshold > 0),
             links,
             link_indices,
             placements,
@@ -133,7 +138,7 @@ impl Topology {
             max_queue_delay: options.max_queue_delay,
             has_priority_queues: options.has_priority_queues,
             transport: options.transport,
-            packet_loss_threshold: (options.packet_loss * u64::MAX as f64) as u64,
+            packet_loss_threshold: convert_to_threshold(options.packet_loss),
             min_retransmission_timeout: count_ticks(MIN_RETRANSMISSION_TIMEOUT) * tick,
             region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
             class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
@@ -239,6 +244,19 @@ impl Topology {
     #[inline]
     pub fn get_download_time(&self, node: NodeId, byte_count: usize) -> Nanos {
         get_transmission_time(self.get_link(node).downlink_time_per_byte, byte_count) * self.tick
+    }
+
+    /// A segment between two nodes is lost if 64 random bits are below the result. The path and its two links lose
+    /// segments independently.
+    #[inline]
+    pub(crate) fn get_loss_threshold(&self, from: NodeId, to: NodeId) -> u64 {
+        if !self.has_lossy_link {
+            return self.packet_loss_threshold;
+        }
+        [from, to].into_iter().fold(self.packet_loss_threshold, |threshold, node| {
+            let link_threshold = u128::from(self.get_link(node).packet_loss_threshold);
+            threshold + ((u128::from(u64::MAX - threshold) * link_threshold) >> u64::BITS) as u64
+        })
     }
 
     #[inline]

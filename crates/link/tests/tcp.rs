@@ -160,6 +160,25 @@ fn message_that_would_wait_too_long_for_its_window_is_dropped() {
 }
 
 #[test]
+fn packet_loss_of_a_path_combines_its_two_classes_and_the_network() {
+    let mut profile = Profile::new_global();
+    profile.classes[0].packet_loss = 0.1;
+    for (classes, packet_loss, expected) in
+        [([1, 1], 0.0, 0), ([0, 1], 0.0, 1000), ([1, 0], 0.0, 1000), ([0, 0], 0.0, 1900), ([0, 0], 0.2, 3520)]
+    {
+        let assignments = classes.map(|class| NodeAssignment { region: 0, class });
+        let topology = Topology::new(&profile, &assignments, TopologyOptions { packet_loss, ..TCP_OPTIONS });
+        let mut sender = Sender { topology, conditions: NetworkConditions::default(), uplink: Uplink::new(NodeId(0)) };
+        let delays = (0..10_000).map(|index| sender.measure_delay(index * 1000 * SECOND, 1, 100, Priority::Control));
+        let retransmitted_count = delays.filter(|&delay| delay > 200 * MILLISECOND).count();
+        assert!(
+            retransmitted_count.abs_diff(expected) <= 3 * expected.isqrt(),
+            "{retransmitted_count} for {classes:?}"
+        );
+    }
+}
+
+#[test]
 fn throughput_under_packet_loss_follows_the_formula_of_mathis() {
     for packet_loss in [0.0001, 0.001, 0.01] {
         let mut sender = Sender::new(10_000, TopologyOptions { packet_loss, ..TCP_OPTIONS });

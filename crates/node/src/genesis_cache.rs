@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_backend::KeyTable;
-use slotsim_types::{Config, Placement};
+use slotsim_scenario::remove_workload_tables;
+use slotsim_types::{Config, NodeId, Placement};
 use std::{fs::File, path::Path, sync::Arc};
 
 /// The key table follows the header at the next multiple of this offset.
@@ -18,7 +19,10 @@ const KEY_TABLE_ALIGNMENT: usize = 64;
 /// The contents of a [`Genesis`], with its keys decoded.
 pub struct DecodedGenesis {
     pub config: Arc<Config>,
-    pub scenario: String,
+    /// The scenario without its workload tables.
+    validator_scenario: String,
+    /// UTF-8. It is the end of the cache file, whose pages a validator never touches.
+    builder_scenario: Bytes,
     pub keys: KeyTable,
     pub addresses: Vec<NodeAddress>,
 }
@@ -29,25 +33,46 @@ struct Header {
     config: String,
     /// The region and the uplink rate of each node.
     placements: Vec<(u16, u64)>,
-    scenario: String,
+    validator_scenario: String,
+    builder_scenario_length: usize,
     addresses: Vec<NodeAddress>,
 }
 
 impl DecodedGenesis {
     pub fn decode(genesis: Genesis) -> Result<DecodedGenesis> {
         let Genesis { config, scenario, public_keys, addresses } = genesis;
-        Ok(DecodedGenesis { keys: KeyTable::compute(&config, &public_keys)?, config, scenario, addresses })
+        Ok(DecodedGenesis {
+            keys: KeyTable::compute(&config, &public_keys)?,
+            config,
+            validator_scenario: remove_workload_tables(&scenario),
+            builder_scenario: scenario.into(),
+            addresses,
+        })
+    }
+
+    /// Returns the part of the scenario that `node` needs.
+    pub fn get_scenario_text(&self, node: NodeId) -> Result<&str> {
+        Ok(if self.config.is_validator(node) {
+            &self.validator_scenario
+        } else {
+            str::from_utf8(&self.builder_scenario)?
+        })
     }
 
     /// Creates or replaces the cache file at `path`.
     pub fn write_cache(&self, path: &Path) -> Result<()> {
         let mut config = Config::clone(&self.config);
         let placements = config.placements.drain(..).map(|node| (node.region, node.uplink_bits_per_second)).collect();
-        let (scenario, addresses) = (self.scenario.clone(), self.addresses.clone());
-        let mut bytes =
-            borsh::to_vec(&Header { config: serde_json::to_string(&config)?, placements, scenario, addresses })?;
+        let mut bytes = borsh::to_vec(&Header {
+            config: serde_json::to_string(&config)?,
+            placements,
+            validator_scenario: self.validator_scenario.clone(),
+            builder_scenario_length: self.builder_scenario.len(),
+            addresses: self.addresses.clone(),
+        })?;
         bytes.resize(bytes.len().next_multiple_of(KEY_TABLE_ALIGNMENT), 0);
         bytes.extend(self.keys.to_bytes());
+        bytes.extend_from_slice(&self.builder_scenario);
         replace_file(path, &bytes, 0o644)
     }
 
@@ -60,14 +85,22 @@ impl DecodedGenesis {
         map_file().with_context(|| format!("cannot read the genesis cache {}", path.display()))
     }
 
-    fn parse_cache(bytes: Bytes) -> Result<DecodedGenesis> {
+    fn parse_cache(mut bytes: Bytes) -> Result<DecodedGenesis> {
         let mut remainder = &bytes[..];
-        let Header { config, placements, scenario, addresses } = Header::deserialize(&mut remainder)?;
+        let Header { config, placements, validator_scenario, builder_scenario_length, addresses } =
+            Header::deserialize(&mut remainder)?;
         let offset = (bytes.len() - remainder.len()).next_multiple_of(KEY_TABLE_ALIGNMENT).min(bytes.len());
+        let builder_scenario = bytes.split_off(bytes.len().saturating_sub(builder_scenario_length).max(offset));
         let create_placement = |(region, uplink_bits_per_second)| Placement { region, uplink_bits_per_second };
         let placements = placements.into_iter().map(create_placement).collect();
         let config = Arc::new(Config { placements, ..serde_json::from_str(&config)? });
-        Ok(DecodedGenesis { keys: KeyTable::from_bytes(&config, bytes.slice(offset..))?, config, scenario, addresses })
+        Ok(DecodedGenesis {
+            keys: KeyTable::from_bytes(&config, bytes.slice(offset..))?,
+            config,
+            validator_scenario,
+            builder_scenario,
+            addresses,
+        })
     }
 }
 
@@ -86,7 +119,7 @@ mod tests {
         let addresses = (0..12).map(|port| NodeAddress { peer: get_address(port), api: get_address(100 + port) });
         let genesis = Genesis {
             config: config.into(),
-            scenario: "slots = 3".into(),
+            scenario: "slots = 3\n[workload.table]\n".into(),
             public_keys,
             addresses: addresses.collect(),
         };
@@ -98,7 +131,11 @@ mod tests {
         let cached = DecodedGenesis::map_cache(&path).unwrap();
         assert_eq!(cached.keys.to_bytes(), decoded.keys.to_bytes());
         assert_eq!(cached.keys.to_public_keys(), genesis.public_keys);
-        assert_eq!((&cached.config, &cached.scenario), (&genesis.config, &genesis.scenario));
+        assert_eq!(cached.config, genesis.config);
+        assert_eq!(
+            [0, 11].map(|node| cached.get_scenario_text(NodeId(node)).unwrap()),
+            ["slots = 3\n", &genesis.scenario]
+        );
         assert_eq!(cached.addresses, genesis.addresses);
         RealBackend::from_key_table(cached.config, cached.keys, [(NodeId(11), secret_keys[11].clone())]).unwrap();
 

@@ -28,6 +28,8 @@ pub enum RandomDistribution<T> {
     Uniform(Vec<T>),
     /// `sigma` is the standard deviation of the value's natural logarithm.
     Lognormal { median: T, sigma: f64 },
+    /// A heavy tail: a value exceeds `x` with probability `(minimum / x)` to the power of `shape`.
+    Pareto { minimum: T, shape: f64 },
     /// One component is drawn in proportion to its weight.
     Mixture(Vec<MixtureComponent<T>>),
 }
@@ -81,6 +83,9 @@ impl Distribution<SlotTime> {
             &RandomDistribution::Lognormal { median, sigma } => {
                 RandomDistribution::Lognormal { median: median.to_duration(slot_duration), sigma }
             }
+            &RandomDistribution::Pareto { minimum, shape } => {
+                RandomDistribution::Pareto { minimum: minimum.to_duration(slot_duration), shape }
+            }
             RandomDistribution::Mixture(components) => {
                 let convert_component = |component: &MixtureComponent<SlotTime>| MixtureComponent {
                     weight: component.weight,
@@ -104,6 +109,10 @@ pub(crate) enum Sampler {
         median: f64,
         sigma: f64,
     },
+    Pareto {
+        minimum: f64,
+        shape: f64,
+    },
     /// Each component with the sum of the weights up to and including its own.
     Mixture(Vec<(f64, Sampler)>),
 }
@@ -116,6 +125,7 @@ impl Sampler {
             Sampler::Fixed(value) => *value,
             Sampler::Uniform { lowest, highest } => lowest + uniform * (highest - lowest),
             Sampler::Lognormal { median, sigma } => median * convert_to_lognormal(random_bits, *sigma),
+            Sampler::Pareto { minimum, shape } => minimum * libm::pow(1.0 - uniform, -1.0 / shape),
             Sampler::Mixture(components) => {
                 let last_index = components.len() - 1;
                 let threshold = uniform * components[last_index].0;
@@ -130,15 +140,18 @@ impl Sampler {
         match self {
             Sampler::Fixed(median) | Sampler::Lognormal { median, .. } => *median,
             Sampler::Uniform { lowest, highest } => (lowest + highest) / 2.0,
-            Sampler::Mixture(_) => {
-                let mut draws: Vec<f64> = (0..MEDIAN_SAMPLE_COUNT)
-                    .map(|index| self.draw_value(derive_random(0, "median", &[index])))
-                    .collect();
-                draws.sort_by(f64::total_cmp);
-                draws[draws.len() / 2]
-            }
+            Sampler::Pareto { minimum, shape } => minimum * libm::exp2(1.0 / shape),
+            Sampler::Mixture(_) => find_median(
+                (0..MEDIAN_SAMPLE_COUNT).map(|index| self.draw_value(derive_random(0, "median", &[index]))).collect(),
+            ),
         }
     }
+}
+
+/// Returns the upper median of `values`, which must not be empty.
+pub(crate) fn find_median(mut values: Vec<f64>) -> f64 {
+    let index = values.len() / 2;
+    *values.select_nth_unstable_by(index, f64::total_cmp).1
 }
 
 impl<T: Quantity> Distribution<T> {
@@ -151,6 +164,9 @@ impl<T: Quantity> Distribution<T> {
             }
             &Distribution::Random(RandomDistribution::Lognormal { median, sigma }) => {
                 Sampler::Lognormal { median: median.as_f64(), sigma }
+            }
+            &Distribution::Random(RandomDistribution::Pareto { minimum, shape }) => {
+                Sampler::Pareto { minimum: minimum.as_f64(), shape }
             }
             Distribution::Random(RandomDistribution::Mixture(components)) => {
                 let mut weight_sum = 0.0;
@@ -181,6 +197,10 @@ impl<T: Quantity> Distribution<T> {
                 check_range(&format!("{key}.lognormal.median"), *median, range.clone())?;
                 check_range(&format!("{key}.lognormal.sigma"), *sigma, 0.0..=10.0)?;
             }
+            Distribution::Random(RandomDistribution::Pareto { minimum, shape }) => {
+                check_range(&format!("{key}.pareto.minimum"), *minimum, range.clone())?;
+                check_range(&format!("{key}.pareto.shape"), *shape, 0.1..=100.0)?;
+            }
             Distribution::Random(RandomDistribution::Mixture(components)) => {
                 for (index, component) in components.iter().enumerate() {
                     check_range(&format!("{key}.mixture.{index}.weight"), component.weight, 0.0..=1e9)?;
@@ -208,7 +228,9 @@ impl<'de, T: Deserialize<'de>> de::Visitor<'de> for DistributionVisitor<T> {
     type Value = Distribution<T>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a value with a unit, or a table with one of the keys `uniform`, `lognormal` and `mixture`")
+        formatter.write_str(
+            "a value with a unit, or a table with one of the keys `uniform`, `lognormal`, `pareto` and `mixture`",
+        )
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {

@@ -58,9 +58,10 @@ pub(crate) fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: R
 }
 
 /// Returns the index of `name` in `names`. `noun` says what the names are, for the error.
-pub(crate) fn find_name(key: &str, noun: &str, name: &str, names: &[&str]) -> SettingResult<usize> {
+pub(crate) fn find_name(key: &str, noun: &str, name: &str, names: &[impl AsRef<str>]) -> SettingResult<usize> {
+    let names: Vec<&str> = names.iter().map(AsRef::as_ref).collect();
     let index = names.iter().position(|candidate| *candidate == name);
-    index.ok_or_else(|| SettingError::new(key, describe_unknown_name(noun, name, names)))
+    index.ok_or_else(|| SettingError::new(key, describe_unknown_name(noun, name, &names)))
 }
 
 /// Words an error about `name`, with the most similar of `candidates` as a suggestion.

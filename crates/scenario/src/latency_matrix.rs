@@ -3,7 +3,6 @@
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::network::LATENCY_RANGE;
 use crate::units::{Duration, MatrixEntry};
-use slotsim_link::Region;
 use slotsim_types::Nanos;
 
 const KEY: &str = "round_trip_times";
@@ -13,7 +12,7 @@ const KEY: &str = "round_trip_times";
 /// all such entries are zero or `keeps_zeros` is set.
 pub(crate) fn resolve_matrix(
     rows: &[Vec<MatrixEntry>],
-    regions: &[Region],
+    regions: &[&str],
     keeps_zeros: bool,
 ) -> SettingResult<Vec<Vec<Nanos>>> {
     let mut matrix = expand_rows(rows, regions.len())?;
@@ -28,7 +27,7 @@ pub(crate) fn resolve_matrix(
     }
     let allows_zeros = keeps_zeros || (is_upper_missing && is_lower_missing);
     let resolve_entry = |row: usize, column: usize| {
-        let (from, to) = (&regions[row].name, &regions[column].name);
+        let (from, to) = (regions[row], regions[column]);
         let message = match matrix[row][column].or(matrix[column][row]) {
             Some(time) if time > 0 || row == column || allows_zeros => return Ok(time),
             Some(_) => format!(

@@ -17,6 +17,7 @@
 //! `docs/scenarios.md` describes the file format.
 
 mod builtin;
+mod data_files;
 mod distribution;
 mod error;
 mod faults;
@@ -31,11 +32,12 @@ pub mod units;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};
+pub use data_files::DataFile;
 pub use distribution::{Distribution, MixtureComponent, RandomDistribution};
 pub use error::ScenarioError;
 pub use faults::*;
 pub use load::Overrides;
 pub use scenario::{Scenario, TraceFilter};
-pub use selection::{IndexRanges, NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
+pub use selection::{IndexRanges, LabelKind, NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
 pub use settings::{Settings, generate_json_schema};
 pub use workload::{ScenarioWorkload, draw_block_value, remove_workload_tables};

@@ -1,5 +1,6 @@
 //! Reads scenario text, applies command-line overrides, and traces each error to its line or option.
 
+use crate::data_files::embed_data_files;
 use crate::error::{SettingError, SettingResult, describe_unknown_name};
 use crate::{BUILTIN_SCENARIOS, IndexRanges, Scenario, ScenarioError, Settings, find_builtin_scenario};
 use serde::de::DeserializeOwned;
@@ -9,7 +10,7 @@ use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
 /// The keys that name a distribution. A table holds one of them, so setting one removes the others.
-const DISTRIBUTION_KEYS: [&str; 3] = ["uniform", "lognormal", "mixture"];
+const DISTRIBUTION_KEYS: [&str; 4] = ["uniform", "lognormal", "pareto", "mixture"];
 
 /// Follows a syntax error, of which a quantity without quotes is the most common cause.
 const QUOTING_HINT: &str = r#"names and values with units need straight quotes, as in size = "2 MB""#;
@@ -63,7 +64,7 @@ impl Scenario {
         }
     }
 
-    /// Parses the TOML in `text`. Errors cite it as `file_name`.
+    /// Parses the TOML in `text`. Errors cite it as `file_name`, to whose directory its data files are relative.
     pub fn parse(
         file_name: &str,
         text: &str,
@@ -92,6 +93,16 @@ impl Scenario {
                 sources.options.push((key, option));
             }
             settings = deserialize_value(tree).map_err(|error| sources.locate_error(error))?;
+        }
+
+        let directory = Path::new(file_name).parent().unwrap_or(Path::new(""));
+        embed_data_files(&mut settings, directory).map_err(|error| sources.locate_error(error))?;
+        let is_replaced = |key: &str| key.starts_with("payload.size") || key.starts_with("prover.cost");
+        if let Some(table) = &settings.workload.table
+            && let Some((key, option)) = sources.options.iter().find(|(key, _)| is_replaced(key))
+        {
+            let message = format!("it has no effect, because the rows of {} replace it", table.source);
+            return Err(SettingError::new(key, message).locate_at(option, None));
         }
 
         // Validation precedes truncation, so that errors cite the indices that the entries have in the file.

@@ -2,6 +2,7 @@
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
 use crate::latency_matrix::resolve_matrix;
+use crate::selection::{NodeLabels, SelectionScope};
 use crate::settings::{ClassSettings, GossipName, NodeOverride, ProfileName, Settings};
 use crate::units::{Bandwidth, Duration, Proportion, Share};
 use crate::{NodeGroup, NodeSet};
@@ -10,28 +11,30 @@ use slotsim_types::{Config, Placement, SECOND, derive_random};
 use std::ops::RangeInclusive;
 
 /// The most regions, and the most classes.
-const MAX_ENTRY_COUNT: usize = 256;
+pub(crate) const MAX_ENTRY_COUNT: usize = 256;
 
 pub(crate) const LATENCY_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(60 * SECOND);
 const BANDWIDTH_RANGE: RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth(1_000_000_000_000);
 
+const PACKET_LOSS_RANGE: RangeInclusive<Share> = Share::ZERO..=Share::from_percent(20);
+
 /// Shares may miss 100% by this much, so that three of `33.3%` are accepted.
 const SHARE_SUM_TOLERANCE: Share = Share::from_percent(1);
 
-pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingResult<Topology> {
+pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingResult<(Topology, NodeLabels)> {
     let network = &settings.network;
-    let profile = resolve_profile(settings)?;
-    let mut assignments = profile.assign_nodes(config.seed, config.validator_count, config.builder_count);
+    let profile = resolve_profile(settings, config)?;
+    let mut labels = NodeLabels {
+        region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
+        class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
+        assignments: profile.assign_nodes(config.seed, config.validator_count, config.builder_count),
+    };
     for (index, node_override) in network.overrides.iter().enumerate() {
         let seed = derive_random(config.seed, "link-override", &[index as u64]);
-        // `fastest:` and `slowest:` rank the links that the earlier overrides have left.
-        let config = &Config { placements: list_placements(&assignments, &profile), ..config.clone() };
-        apply_override(&mut assignments, node_override, &profile, config, seed)
+        // A selection sees the links that the earlier overrides have left.
+        let config = &Config { placements: list_placements(&labels.assignments, &profile), ..config.clone() };
+        apply_override(&mut labels, node_override, config, seed)
             .map_err(|error| error.prefix_key(format!("overrides.{index}")))?;
-    }
-    if config.transport.is_ideal() && network.packet_loss != Share::ZERO {
-        let message = "the transport `ideal` has no packets; set `network.transport` to `tcp` or `tcp-warm`";
-        return Err(SettingError::new("packet_loss", message));
     }
     let slot_duration = config.timing.slot_duration;
     let max_queue_delay = network.max_queue_delay.to_duration(slot_duration);
@@ -45,17 +48,29 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
             .0,
         has_priority_queues: network.gossip != GossipName::Whole,
         transport: config.transport,
-        packet_loss: check_range("packet_loss", network.packet_loss, Share::ZERO..=Share::from_percent(20))?.as_f64(),
+        packet_loss: resolve_packet_loss(network.packet_loss, config)?,
     };
-    Ok(Topology::new(&profile, &assignments, options))
+    Ok((Topology::new(&profile, &labels.assignments, options), labels))
 }
 
-fn resolve_profile(settings: &Settings) -> SettingResult<Profile> {
-    let network = &settings.network;
-    let mut profile = match network.profile {
+fn resolve_packet_loss(packet_loss: Share, config: &Config) -> SettingResult<f64> {
+    if config.transport.is_ideal() && packet_loss != Share::ZERO {
+        let message = "the transport `ideal` has no packets; set `network.transport` to `tcp` or `tcp-warm`";
+        return Err(SettingError::new("packet_loss", message));
+    }
+    Ok(check_range("packet_loss", packet_loss, PACKET_LOSS_RANGE)?.as_f64())
+}
+
+pub(crate) fn create_base_profile(name: ProfileName) -> Profile {
+    match name {
         ProfileName::Global => Profile::new_global(),
         ProfileName::Lan => Profile::new_lan(),
-    };
+    }
+}
+
+fn resolve_profile(settings: &Settings, config: &Config) -> SettingResult<Profile> {
+    let network = &settings.network;
+    let mut profile = create_base_profile(network.profile);
     if let Some(regions) = &network.regions {
         let weights =
             resolve_weights("regions", regions.iter().map(|region| (region.name.as_str(), region.share)).collect())?;
@@ -63,9 +78,10 @@ fn resolve_profile(settings: &Settings) -> SettingResult<Profile> {
             regions.iter().zip(weights).map(|(region, weight)| Region { name: region.name.clone(), weight }).collect();
     }
     let region_count = profile.regions.len();
+    let region_names: Vec<&str> = profile.regions.iter().map(|region| region.name.as_str()).collect();
     match &network.round_trip_times {
         // Runs that recorded version 1 took every zero literally.
-        Some(rows) => profile.round_trip_times = resolve_matrix(rows, &profile.regions, settings.format_version == 1)?,
+        Some(rows) => profile.round_trip_times = resolve_matrix(rows, &region_names, settings.format_version == 1)?,
         None if network.regions.is_some() => {
             let message =
                 format!("`round_trip_times` is missing; expected {region_count} rows of {region_count} times");
@@ -80,7 +96,8 @@ fn resolve_profile(settings: &Settings) -> SettingResult<Profile> {
             .iter()
             .enumerate()
             .map(|(index, class)| {
-                resolve_class(class, weights[index]).map_err(|error| error.prefix_key(format!("classes.{index}")))
+                resolve_class(class, weights[index], config)
+                    .map_err(|error| error.prefix_key(format!("classes.{index}")))
             })
             .collect::<SettingResult<_>>()?;
     }
@@ -120,13 +137,14 @@ fn resolve_weights(key: &str, entries: Vec<(&str, Proportion)>) -> SettingResult
     Ok(values.map(|value| Share::from_f64(value / unit).0).collect())
 }
 
-fn resolve_class(class: &ClassSettings, weight: u64) -> SettingResult<LinkClass> {
+fn resolve_class(class: &ClassSettings, weight: u64, config: &Config) -> SettingResult<LinkClass> {
     Ok(LinkClass {
         name: class.name.clone(),
         weight,
         uplink_bits_per_second: check_range("uplink", class.uplink, BANDWIDTH_RANGE)?.0,
         downlink_bits_per_second: check_range("downlink", class.downlink, BANDWIDTH_RANGE)?.0,
         access_latency: check_range("access_latency", class.access_latency.unwrap_or(Duration(0)), LATENCY_RANGE)?.0,
+        packet_loss: resolve_packet_loss(class.packet_loss.unwrap_or(Share::ZERO), config)?,
     })
 }
 
@@ -139,21 +157,17 @@ fn list_placements(assignments: &[NodeAssignment], profile: &Profile) -> Vec<Pla
     assignments.iter().map(get_placement).collect()
 }
 
-fn apply_override(
-    assignments: &mut [NodeAssignment],
-    node_override: &NodeOverride,
-    profile: &Profile,
-    config: &Config,
-    seed: u64,
-) -> SettingResult {
-    let region_names: Vec<&str> = profile.regions.iter().map(|region| region.name.as_str()).collect();
-    let class_names: Vec<&str> = profile.classes.iter().map(|class| class.name.as_str()).collect();
-    let region =
-        node_override.region.as_ref().map(|name| find_name("region", "region", name, &region_names)).transpose()?;
-    let class = node_override.class.as_ref().map(|name| find_name("class", "class", name, &class_names)).transpose()?;
+fn apply_override(labels: &mut NodeLabels, node_override: &NodeOverride, config: &Config, seed: u64) -> SettingResult {
+    let region = node_override
+        .region
+        .as_ref()
+        .map(|name| find_name("region", "region", name, &labels.region_names))
+        .transpose()?;
+    let class =
+        node_override.class.as_ref().map(|name| find_name("class", "class", name, &labels.class_names)).transpose()?;
     let group = NodeGroup::new(&node_override.validators, &node_override.builders);
-    for node in group.select_nodes(config, seed, &NodeSet::default())?.iter() {
-        let assignment = &mut assignments[node.as_usize()];
+    for node in group.select_nodes(SelectionScope { config, labels, slot: None }, seed, &NodeSet::default())?.iter() {
+        let assignment = &mut labels.assignments[node.as_usize()];
         assignment.region = region.unwrap_or(assignment.region);
         assignment.class = class.unwrap_or(assignment.class);
     }

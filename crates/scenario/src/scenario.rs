@@ -1,6 +1,8 @@
 //! A validated scenario, and what the engines take from it.
 
+use crate::data_files::embed_data_files;
 use crate::error::{SettingError, SettingResult, check_range};
+use crate::selection::SelectionScope;
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
 use crate::units::Duration;
 use crate::workload::{SlotDistributions, get_size_distribution, get_win_shares, resolve_workload};
@@ -10,7 +12,7 @@ use crate::{
 };
 use slotsim_link::Topology;
 use slotsim_types::{Config, Digest, Nanos, NodeId, Slot, derive_index, derive_random};
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 const MAX_SLOT_COUNT: u64 = 10_000_000;
 
@@ -35,8 +37,10 @@ pub struct TraceFilter {
 
 impl Scenario {
     /// Validates settings that were built in code. `voting_rules` lists the valid values of `protocol.voting_rule`.
-    pub fn from_settings(settings: Settings, voting_rules: &[&str]) -> Result<Scenario, ScenarioError> {
-        Scenario::resolve_settings(settings, voting_rules).map_err(|error| error.locate_at("scenario", None))
+    pub fn from_settings(mut settings: Settings, voting_rules: &[&str]) -> Result<Scenario, ScenarioError> {
+        embed_data_files(&mut settings, Path::new(""))
+            .and_then(|()| Scenario::resolve_settings(settings, voting_rules))
+            .map_err(|error| error.locate_at("scenario", None))
     }
 
     pub(crate) fn resolve_settings(mut settings: Settings, voting_rules: &[&str]) -> SettingResult<Scenario> {
@@ -55,14 +59,16 @@ impl Scenario {
         let distributions = Arc::new(resolve_workload(&settings)?);
         settings.builders.win_shares = Some(get_win_shares(&settings));
         settings.payload.size = Some(get_size_distribution(&settings));
-        let topology = network::resolve_topology(&settings, &config).map_err(|error| error.prefix_key("network"))?;
+        let (topology, labels) =
+            network::resolve_topology(&settings, &config).map_err(|error| error.prefix_key("network"))?;
         config.placements = topology.get_placements().to_vec();
         config.gossip.round_trip_time = topology.estimate_round_trip_time();
         let config = Arc::new(config);
-        let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, &config, settings.slots));
+        let scope = SelectionScope { config: &config, labels: &labels, slot: None };
+        let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, scope, settings.slots));
         Ok(Scenario {
             trace_filter: trace_filter.transpose().map_err(|error| error.prefix_key("trace"))?,
-            faults: Arc::new(FaultSchedule::new(&settings, config.clone())?),
+            faults: Arc::new(FaultSchedule::new(&settings, config.clone(), labels, distributions.median_cost)?),
             settings: Arc::new(settings),
             config,
             topology: Arc::new(topology),
@@ -139,14 +145,15 @@ impl Scenario {
 }
 
 impl TraceFilter {
-    fn new(trace: &TraceSettings, config: &Config, slot_count: u64) -> SettingResult<TraceFilter> {
+    fn new(trace: &TraceSettings, scope: SelectionScope, slot_count: u64) -> SettingResult<TraceFilter> {
+        let config = scope.config;
         let slots = trace.slots.clone().unwrap_or_else(|| IndexRanges::from_range(1..=slot_count));
         slots.check_slots(slot_count)?;
         let group = NodeGroup::new(&trace.validators, &trace.builders);
         let nodes = if group == NodeGroup::default() {
             config.iter_validators().chain(config.iter_builders()).collect()
         } else {
-            group.select_nodes(config, derive_random(config.seed, "trace", &[]), &NodeSet::default())?
+            group.select_nodes(scope, derive_random(config.seed, "trace", &[]), &NodeSet::default())?
         };
         Ok(TraceFilter { nodes, slots })
     }

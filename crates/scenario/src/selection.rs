@@ -1,10 +1,11 @@
 //! Sets of slots and of nodes.
 
-use crate::error::{SettingError, SettingResult};
+use crate::error::{SettingError, SettingResult, find_name};
 use crate::units::{Share, impl_text_value};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Config, NodeId, derive_random};
+use slotsim_link::NodeAssignment;
+use slotsim_types::{Config, NodeId, Slot, derive_random};
 use std::{cmp::Reverse, fmt, ops::Range, ops::RangeInclusive, str::FromStr, sync::Arc};
 
 /// A non-empty set of slots or node indices, written `7,9,20-30`. The ranges are sorted and not adjacent.
@@ -20,6 +21,37 @@ pub enum NodeSelection {
     LowestShare(Share),
     /// `random:333` or `fastest:33%`: the first nodes in an order.
     Ranked(NodeOrder, SelectionSize),
+    /// `region:europe` or `class:home`
+    Labelled(LabelKind, String),
+    /// `proposer`: the scheduled proposer of each slot of a fault.
+    Proposer,
+    /// `next-proposer`: that of the following slot.
+    NextProposer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "lowercase")]
+pub enum LabelKind {
+    Region,
+    Class,
+}
+
+/// The region and the link class of every node.
+#[derive(Debug)]
+pub(crate) struct NodeLabels {
+    pub region_names: Vec<String>,
+    pub class_names: Vec<String>,
+    /// Indexed by [`NodeId`].
+    pub assignments: Vec<NodeAssignment>,
+}
+
+/// What a selection is resolved against.
+#[derive(Clone, Copy)]
+pub(crate) struct SelectionScope<'a> {
+    pub config: &'a Config,
+    pub labels: &'a NodeLabels,
+    /// `None` for a selection that holds for the whole run, and so has no proposer.
+    pub slot: Option<Slot>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
@@ -59,8 +91,8 @@ impl_text_value!(IndexRanges, ["string", "integer"], "inclusive ranges such as \
 impl_text_value!(
     NodeSelection,
     ["string", "integer"],
-    "indices such as \"0-332\", a share such as \"33%\", \"all\", or a count or share after \
-     \"random:\", \"fastest:\" or \"slowest:\""
+    "indices such as \"0-332\", a share such as \"33%\", \"all\", a count or share after \
+     \"random:\", \"fastest:\" or \"slowest:\", \"region:NAME\", \"class:NAME\", \"proposer\" or \"next-proposer\""
 );
 impl_text_value!(
     Recipients,
@@ -156,17 +188,23 @@ impl FromStr for NodeSelection {
 
     fn from_str(text: &str) -> Result<NodeSelection, String> {
         match text.split_once(':') {
+            Some((kind, name)) if let Ok(kind) = kind.trim().parse() => {
+                Ok(NodeSelection::Labelled(kind, name.trim().into()))
+            }
             Some((order, size)) => {
                 let size = size.trim();
                 let size = size.parse().map(SelectionSize::Count).or_else(|_| size.parse().map(SelectionSize::Share));
                 match (order.trim().parse(), size) {
                     (Ok(order), Ok(size)) => Ok(NodeSelection::Ranked(order, size)),
                     _ => Err(format!(
-                        "`{text}` is not a selection such as \"random:333\", \"fastest:1\" or \"slowest:33%\""
+                        "`{text}` is not a selection such as \"random:333\", \"fastest:1\", \"slowest:33%\", \
+                         \"region:europe\" or \"class:home\""
                     )),
                 }
             }
             None if text == "all" => Ok(NodeSelection::LowestShare(Share::ONE)),
+            None if text == "proposer" => Ok(NodeSelection::Proposer),
+            None if text == "next-proposer" => Ok(NodeSelection::NextProposer),
             None if text.ends_with('%') => text.parse().map(NodeSelection::LowestShare),
             None => text.parse().map(NodeSelection::Indices),
         }
@@ -181,6 +219,9 @@ impl fmt::Display for NodeSelection {
             NodeSelection::LowestShare(share) => share.fmt(formatter),
             NodeSelection::Ranked(order, SelectionSize::Count(count)) => write!(formatter, "{order}:{count}"),
             NodeSelection::Ranked(order, SelectionSize::Share(share)) => write!(formatter, "{order}:{share}"),
+            NodeSelection::Labelled(kind, name) => write!(formatter, "{kind}:{name}"),
+            NodeSelection::Proposer => formatter.write_str("proposer"),
+            NodeSelection::NextProposer => formatter.write_str("next-proposer"),
         }
     }
 }
@@ -207,10 +248,11 @@ impl fmt::Display for Recipients {
 }
 
 impl NodeSelection {
-    /// Selects among the node ids in `role_ids` that are not `excluded`. `role` names them in errors.
+    /// Selects among the node ids in `role_ids` that are not `excluded`. A proposer is selected even if it is.
+    /// `role` names the nodes in errors.
     fn select_nodes(
         &self,
-        config: &Config,
+        SelectionScope { config, labels, slot }: SelectionScope,
         role: &str,
         role_ids: Range<u32>,
         seed: u64,
@@ -234,6 +276,20 @@ impl NodeSelection {
                 let indices = indices.0.iter().cloned().flatten();
                 return Ok(indices.map(|index| NodeId(role_ids.start + index as u32)).collect());
             }
+            NodeSelection::Labelled(kind, name) => {
+                let nodes = labels.list_nodes(*kind, name, role_ids)?;
+                if nodes.is_empty() {
+                    return Err(format!("`{self}` has none of the {role_count} {role}s"));
+                }
+                return Ok(nodes.into_iter().filter(|node| !excluded.contains(*node)).collect());
+            }
+            NodeSelection::Proposer | NodeSelection::NextProposer => {
+                return match slot.and_then(|slot| self.find_proposer(config, slot)) {
+                    Some(proposer) if role_ids.contains(&proposer.0) => Ok(vec![proposer]),
+                    Some(_) => Err(format!("`{self}` is a validator, not a {role}")),
+                    None => Err(format!("`{self}` changes with the slot, and this selection holds for the whole run")),
+                };
+            }
             NodeSelection::Ranked(_, SelectionSize::Count(count)) => *count as usize,
             NodeSelection::LowestShare(share) | NodeSelection::Ranked(_, SelectionSize::Share(share)) => {
                 share.multiply(role_count as i64) as usize
@@ -252,7 +308,7 @@ impl NodeSelection {
             NodeSelection::Ranked(NodeOrder::Slowest, _) => {
                 move_lowest_first(&mut candidates, count, |node| Reverse(get_speed_rank(node)));
             }
-            NodeSelection::Indices(_) | NodeSelection::LowestShare(_) => {}
+            _ => {}
         }
         candidates.truncate(count);
         Ok(candidates)
@@ -260,6 +316,28 @@ impl NodeSelection {
 
     fn is_random(&self) -> bool {
         matches!(self, NodeSelection::Ranked(NodeOrder::Random, _))
+    }
+
+    /// Returns the validator that `proposer` or `next-proposer` selects in `slot`; `None` for any other selection.
+    pub(crate) fn find_proposer(&self, config: &Config, slot: Slot) -> Option<NodeId> {
+        self.is_proposer()
+            .then(|| config.get_scheduled_proposer(slot + u64::from(*self == NodeSelection::NextProposer)))
+    }
+
+    pub(crate) fn is_proposer(&self) -> bool {
+        matches!(self, NodeSelection::Proposer | NodeSelection::NextProposer)
+    }
+}
+
+impl NodeLabels {
+    /// Returns those of `node_ids` whose region or class is `name`.
+    fn list_nodes(&self, kind: LabelKind, name: &str, node_ids: Range<u32>) -> Result<Vec<NodeId>, String> {
+        let (names, get_index): (_, fn(NodeAssignment) -> usize) = match kind {
+            LabelKind::Region => (&self.region_names, |assignment| assignment.region),
+            LabelKind::Class => (&self.class_names, |assignment| assignment.class),
+        };
+        let index = find_name("", &kind.to_string(), name, names).map_err(|error| error.message)?;
+        Ok(node_ids.map(NodeId).filter(|node| get_index(self.assignments[node.as_usize()]) == index).collect())
     }
 }
 
@@ -273,8 +351,8 @@ fn move_lowest_first<Rank: Ord>(nodes: &mut Vec<NodeId>, count: usize, get_rank:
 }
 
 impl Recipients {
-    pub(crate) fn select_validators(&self, config: &Config, seed: u64) -> SettingResult<NodeSet> {
-        let nodes = self.0.select_nodes(config, "validator", 0..config.validator_count, seed, &NodeSet::default());
+    pub(crate) fn select_validators(&self, scope: SelectionScope, seed: u64) -> SettingResult<NodeSet> {
+        let nodes = self.0.select_nodes(scope, "validator", 0..scope.config.validator_count, seed, &NodeSet::default());
         nodes.map(NodeSet::from_iter).map_err(|message| SettingError::new("recipients", message))
     }
 }
@@ -286,6 +364,10 @@ impl NodeGroup {
 
     pub(crate) fn is_random(&self) -> bool {
         self.validators.iter().chain(&self.builders).any(NodeSelection::is_random)
+    }
+
+    pub(crate) fn has_proposer(&self) -> bool {
+        self.validators.as_ref().is_some_and(NodeSelection::is_proposer)
     }
 
     pub(crate) fn has_indices(&self) -> bool {
@@ -301,7 +383,8 @@ impl NodeGroup {
     }
 
     /// Resolves the group among the nodes that are not `excluded`. `seed` decides a random selection.
-    pub(crate) fn select_nodes(&self, config: &Config, seed: u64, excluded: &NodeSet) -> SettingResult<NodeSet> {
+    pub(crate) fn select_nodes(&self, scope: SelectionScope, seed: u64, excluded: &NodeSet) -> SettingResult<NodeSet> {
+        let config = scope.config;
         if *self == NodeGroup::default() {
             return Err(SettingError::new("", "no node is selected; set `validators` or `builders`"));
         }
@@ -311,7 +394,7 @@ impl NodeGroup {
             ("builder", &self.builders, config.validator_count..config.get_node_count() as u32),
         ] {
             if let Some(selection) = selection {
-                let selected = selection.select_nodes(config, role, role_ids, seed, excluded);
+                let selected = selection.select_nodes(scope, role, role_ids, seed, excluded);
                 nodes.extend(selected.map_err(|message| SettingError::new(format!("{role}s"), message))?);
             }
         }

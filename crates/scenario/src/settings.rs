@@ -1,13 +1,14 @@
 //! The keys of a scenario file and their defaults. The doc comments become the descriptions in the JSON Schema.
 
 use crate::units::{Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime};
-use crate::{Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
+use crate::{DataFile, Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND};
+use std::sync::Arc;
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 /// Declares a table in which every key is optional, with each default beside its field.
 macro_rules! define_table {
@@ -49,6 +50,7 @@ define_table! {
         protocol: ProtocolSettings = Default::default(),
         payload: PayloadSettings = Default::default(),
         prover: ProverSettings = Default::default(),
+        workload: WorkloadSettings = Default::default(),
         network: NetworkSettings = Default::default(),
         #[serde(rename = "virtual")]
         virtual_engine: VirtualSettings = Default::default(),
@@ -56,6 +58,9 @@ define_table! {
         trace: Option<TraceSettings> = None,
         #[serde(skip_serializing_if = "Vec::is_empty")]
         faults: Vec<FaultSettings> = Vec::new(),
+        /// The files that were read for these settings. It is not a key.
+        #[serde(skip)]
+        data_files: Vec<DataFile> = Vec::new(),
     }
 }
 
@@ -116,7 +121,7 @@ define_table! {
 
 define_table! {
     PayloadSettings {
-        /// The largest valid payload. Lognormal draws are capped at it.
+        /// The largest valid payload. Lognormal and Pareto draws are capped at it.
         max_size: Size = Size(2_000_000),
         /// Drawn once per slot. Default: uniform from 50kB to `max_size`.
         size: Option<Distribution<Size>> = None,
@@ -142,6 +147,18 @@ define_table! {
 }
 
 define_table! {
+    /// Measured blocks, which replace `payload.size` and `prover.cost`.
+    WorkloadSettings {
+        /// A CSV file, relative to the scenario file, with a row for each slot. Its columns are `proving_ms` in a 12s
+        /// slot, `payload_bytes`, and optionally `block_value` in gwei.
+        file: Option<String> = None,
+        order: RowOrder = RowOrder::Sequence,
+        /// A resolved scenario has this in place of `file`. Setting `file` replaces it.
+        table: Option<WorkloadTable> = None,
+    }
+}
+
+define_table! {
     NetworkSettings {
         /// Supplies `regions`, `round_trip_times` and `classes` where they are not given.
         profile: ProfileName = ProfileName::Global,
@@ -160,6 +177,9 @@ define_table! {
         max_queue_delay: SlotTime = SlotTime::from_percent(100),
         /// Real-world round-trip times between regions: a square matrix, or one triangle with its diagonal.
         round_trip_times: Option<Vec<Vec<MatrixEntry>>> = None,
+        /// A CSV file of real-world round-trip times in milliseconds, relative to the scenario file: a matrix with region
+        /// names, or the columns `source`, `destination` and `round_trip_ms`.
+        latency_file: Option<String> = None,
         regions: Option<Vec<RegionSettings>> = None,
         /// Kinds of connection. Validators get them by share; builders get the one with the fastest uplink.
         classes: Option<Vec<ClassSettings>> = None,
@@ -265,6 +285,25 @@ pub struct ClassSettings {
     pub downlink: Bandwidth,
     /// One-way latency that this end adds to every message. Default: none.
     pub access_latency: Option<Duration>,
+    /// The share of packets that this end loses in each direction, besides `network.packet_loss`. Default: none.
+    pub packet_loss: Option<Share>,
+}
+
+/// The rows of a workload file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields, expecting = "a table")]
+pub struct WorkloadTable {
+    /// The file from which the rows were read.
+    pub source: String,
+    pub csv: Arc<str>,
+}
+
+/// `sequence` gives slot 1 the first row, and repeats at the end; `random` draws a whole row for each slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum RowOrder {
+    Sequence,
+    Random,
 }
 
 /// `scheduled` follows the seeded schedule; `skip-absent` skips validators that did not sign a recent certificate.

@@ -1,12 +1,13 @@
 //! The builders' bids, payload sizes and proving costs. Every draw depends only on the seed and the slot.
 
-use crate::distribution::{Sampler, convert_to_lognormal, convert_to_uniform};
+use crate::data_files::{WorkloadRow, parse_workload_rows};
+use crate::distribution::{Sampler, convert_to_lognormal, convert_to_uniform, find_median};
 use crate::error::{SettingError, SettingResult, check_range};
-use crate::settings::Settings;
-use crate::units::{Duration, Share, Size, SlotTime};
+use crate::settings::{RowOrder, Settings};
+use crate::units::{Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
 use crate::{Distribution, IndexRanges, RandomDistribution, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
-use slotsim_types::{BidPlan, Nanos, NodeId, SECOND, Slot, Workload, derive_random};
+use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, SECOND, Slot, Workload, derive_index, derive_random};
 use std::{ops::RangeInclusive, sync::Arc};
 
 const DEFAULT_WIN_PERCENTS: [u64; 3] = [44, 42, 10];
@@ -33,6 +34,23 @@ pub fn draw_block_value(seed: u64, slot: Slot) -> u64 {
 pub(crate) struct SlotDistributions {
     sizes: SamplerMap,
     costs: SamplerMap,
+    /// The rows of `workload.file`. If there are any, they replace the default samplers.
+    rows: Vec<WorkloadRow>,
+    row_order: RowOrder,
+    /// Converts a row's `proving_ms` to nanoseconds of this scenario's slot.
+    cost_scale: f64,
+    /// Without overrides and faults.
+    pub median_cost: f64,
+}
+
+impl SlotDistributions {
+    fn find_row(&self, seed: u64, slot: Slot) -> Option<&WorkloadRow> {
+        let row_count = Some(self.rows.len()).filter(|&count| count > 0)?;
+        self.rows.get(match self.row_order {
+            RowOrder::Sequence => (slot - 1).0 as usize % row_count,
+            RowOrder::Random => derive_index(seed, "workload-row", &[slot.0], row_count),
+        })
+    }
 }
 
 /// A sampler for every slot. A lookup takes logarithmic time in the number of overrides.
@@ -54,8 +72,12 @@ impl SamplerMap {
         self.samplers.push(sampler);
     }
 
-    fn get(&self, slot: u64) -> &Sampler {
-        &self.samplers[self.override_indices.get(&slot).copied().unwrap_or(0)]
+    /// Draws from the override of `slot`. Without one, it returns `measured_value`, or else draws from the default.
+    fn draw_value(&self, slot: Slot, random_bits: u64, measured_value: Option<f64>) -> f64 {
+        match (self.override_indices.get(&slot.0), measured_value) {
+            (None, Some(value)) => value,
+            (index, _) => self.samplers[index.copied().unwrap_or(0)].draw_value(random_bits),
+        }
     }
 }
 
@@ -97,21 +119,25 @@ impl ScenarioWorkload {
         }
     }
 
-    /// Returns [`draw_block_value`] for the scenario's seed.
+    /// Returns the value in the row of `slot`, or else [`draw_block_value`] for the scenario's seed.
     pub fn get_block_value(&self, slot: Slot) -> u64 {
-        draw_block_value(self.seed, slot)
+        let measured_value = self.distributions.find_row(self.seed, slot).and_then(|row| row.block_value);
+        measured_value.map_or_else(|| draw_block_value(self.seed, slot), |value| value.round() as u64)
     }
 
     pub fn get_payload_bytes(&self, slot: Slot) -> u32 {
-        let size = self.distributions.sizes.get(slot.0);
-        let byte_count = size.draw_value(derive_random(self.seed, "payload-size", &[slot.0]));
+        let measured_size = self.distributions.find_row(self.seed, slot).map(|row| row.payload_bytes.into());
+        let random_bits = derive_random(self.seed, "payload-size", &[slot.0]);
+        let byte_count = self.distributions.sizes.draw_value(slot, random_bits, measured_size);
         (byte_count as u64).min(self.max_payload_size.0) as u32
     }
 
     /// Returns the declared cost of `slot` without any `prover-killer` fault.
     fn get_proving_cost(&self, slot: Slot) -> Nanos {
-        let cost = self.distributions.costs.get(slot.0);
-        (cost.draw_value(derive_random(self.seed, "proving-cost", &[slot.0])) as Nanos).min(COST_RANGE.end().0)
+        let row = self.distributions.find_row(self.seed, slot);
+        let measured_cost = row.map(|row| (row.proving_ms * self.distributions.cost_scale).round());
+        let random_bits = derive_random(self.seed, "proving-cost", &[slot.0]);
+        (self.distributions.costs.draw_value(slot, random_bits, measured_cost) as Nanos).min(COST_RANGE.end().0)
     }
 
     /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So a builder
@@ -143,14 +169,14 @@ impl Workload for ScenarioWorkload {
     }
 }
 
-/// Returns a text of [`crate::Scenario::to_toml`] without the tables under `payload` and `prover`: the distributions
-/// and their overrides. They can be megabytes long, and a validator's process, which draws nothing, need not parse them.
+/// Returns a text of [`crate::Scenario::to_toml`] without the tables under `payload`, `prover` and `workload`: the
+/// distributions, their overrides and the rows. They can be megabytes long, and a validator draws nothing from them.
 pub fn remove_workload_tables(resolved_text: &str) -> String {
     let mut is_kept = true;
     let keep_line = |line: &&str| {
         if line.starts_with('[') {
             let table_name = line.trim_start_matches('[');
-            is_kept = !table_name.starts_with("payload.") && !table_name.starts_with("prover.");
+            is_kept = !["payload.", "prover.", "workload."].iter().any(|prefix| table_name.starts_with(prefix));
         }
         is_kept
     };
@@ -218,5 +244,12 @@ pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistrib
         let cost = entry.slots.check_slots(settings.slots).and(resolve_cost("cost", &entry.cost));
         costs.insert(&entry.slots, cost.map_err(|error| error.prefix_key(format!("prover.overrides.{index}")))?);
     }
-    Ok(SlotDistributions { sizes, costs })
+    let rows = settings.workload.table.as_ref().map(|table| parse_workload_rows(&table.csv, settings.payload.max_size));
+    let rows = rows.transpose().map_err(|error| SettingError::new("workload.table.csv", error))?.unwrap_or_default();
+    let cost_scale = (MILLISECOND * settings.timing.slot.0) as f64 / REAL_WORLD_SLOT.0 as f64;
+    let median_cost = match rows.is_empty() {
+        true => costs.samplers[0].compute_median(),
+        false => cost_scale * find_median(rows.iter().map(|row| row.proving_ms).collect()),
+    };
+    Ok(SlotDistributions { sizes, costs, rows, row_order: settings.workload.order, cost_scale, median_cost })
 }

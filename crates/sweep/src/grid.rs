@@ -160,7 +160,9 @@ impl Grid {
             manifest.first_seed = scenario.get_settings().seed;
             manifest.scenario_digest =
                 Digest::compute("slotsim/sweep", &(manifest.scenario_digest, scenario.to_toml()));
-            point_settings.push(scenario.get_settings().clone());
+            let mut settings = scenario.get_settings().clone();
+            point_settings.last().inspect(|previous| settings.share_data_files(previous));
+            point_settings.push(settings);
         }
         manifest.check_size()?;
         Ok(Grid { manifest, point_settings, voting_rules: voting_rules.into() })

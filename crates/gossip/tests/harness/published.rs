@@ -168,6 +168,7 @@ fn create_profile<const COUNT: usize>(
         uplink_bits_per_second: uplink * 1_000_000,
         downlink_bits_per_second: downlink * 1_000_000,
         access_latency: 0,
+        packet_loss: 0.0,
     };
     Profile {
         regions: regions.map(|(weight, _)| Region { name: weight.to_string(), weight }).into(),

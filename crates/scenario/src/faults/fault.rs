@@ -4,6 +4,7 @@ use super::node_actions::NodeFault;
 use super::timing::FaultTiming;
 use super::{DiskMode, FaultKind, FaultSettings, SplitView, VanishPoint, Withholding};
 use crate::error::{SettingError, SettingResult, check_range};
+use crate::selection::{NodeLabels, SelectionScope};
 use crate::units::{Amount, Duration, Share, SlotTime};
 use crate::workload::COST_RANGE;
 use crate::{NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
@@ -27,6 +28,7 @@ const MAX_GROUP_COUNT: usize = u8::MAX as usize;
 #[derive(Clone, Debug)]
 pub(super) struct FaultContext {
     pub config: Arc<Config>,
+    pub labels: Arc<NodeLabels>,
     pub slot_count: u64,
     pub median_cost: f64,
 }
@@ -95,7 +97,7 @@ impl Fault {
     ) -> SettingResult<(Fault, Effect)> {
         settings.check_keys()?;
         let timing = FaultTiming::new(settings, &context.config, context.slot_count, seed, injected_at)?;
-        let resolver = Resolver { settings, config: &context.config, timing: &timing, draw_index: 0 };
+        let resolver = Resolver::new(settings, context, &timing, 0);
         let effect = resolver.resolve_effect(context.median_cost)?;
         let (target, is_redrawn) = match effect {
             Effect::Builder { .. } => (Target::Builder, false),
@@ -116,11 +118,17 @@ impl Fault {
 
     /// Returns the counter from which the fault's nodes in `slot` are drawn.
     pub fn get_draw_index(&self, slot: Slot) -> u64 {
-        if self.is_redrawn { self.timing.get_repetition(slot.0) } else { 0 }
+        if self.timing.is_per_slot {
+            slot.0
+        } else if self.is_redrawn {
+            self.timing.get_repetition(slot.0)
+        } else {
+            0
+        }
     }
 
     pub fn resolve_effect(&self, context: &FaultContext, draw_index: u64) -> SettingResult<Effect> {
-        let resolver = Resolver { settings: &self.settings, config: &context.config, timing: &self.timing, draw_index };
+        let resolver = Resolver::new(&self.settings, context, &self.timing, draw_index);
         resolver.resolve_effect(context.median_cost)
     }
 }
@@ -129,10 +137,25 @@ struct Resolver<'a> {
     settings: &'a FaultSettings,
     config: &'a Config,
     timing: &'a FaultTiming,
-    draw_index: u64,
+    scope: SelectionScope<'a>,
+    /// The index of the repetition by `every`.
+    repetition: u64,
 }
 
-impl Resolver<'_> {
+impl<'a> Resolver<'a> {
+    /// `draw_index` is a result of [`Fault::get_draw_index`].
+    fn new(settings: &'a FaultSettings, context: &'a FaultContext, timing: &'a FaultTiming, draw_index: u64) -> Self {
+        let (config, slot) = (&*context.config, Some(Slot(if timing.is_per_slot { draw_index } else { 0 })));
+        let repetition = if timing.is_per_slot { timing.get_repetition(draw_index) } else { draw_index };
+        Resolver {
+            settings,
+            config,
+            timing,
+            scope: SelectionScope { config, labels: &context.labels, slot },
+            repetition,
+        }
+    }
+
     fn resolve_effect(&self, median_cost: f64) -> SettingResult<Effect> {
         use FaultKind::*;
         let settings = self.settings;
@@ -226,7 +249,7 @@ impl Resolver<'_> {
     }
 
     /// Returns the group index of every node. Listed indices are assigned first, so that no draw can collide with
-    /// them. Then each group selects among the nodes that are left.
+    /// them. Then each group selects among the nodes that are left. Last, a proposer moves to its group.
     fn assign_groups(&self, groups: &[NodeGroup]) -> SettingResult<Arc<[u8]>> {
         if !(1..=MAX_GROUP_COUNT).contains(&groups.len()) {
             return Err(SettingError::new(
@@ -237,11 +260,11 @@ impl Resolver<'_> {
         let mut parts: Vec<(usize, NodeGroup)> = (groups.iter().enumerate())
             .flat_map(|(index, group)| group.split_by_role().into_iter().map(move |part| (index, part)))
             .collect();
-        parts.sort_by_key(|(_, part)| !part.has_indices());
+        parts.sort_by_key(|(_, part)| (part.has_proposer(), !part.has_indices()));
         let mut node_groups = vec![groups.len() as u8; self.config.get_node_count()];
         let mut assigned = NodeSet::default();
         for (index, part) in parts {
-            let members = part.select_nodes(self.config, self.derive_repetition_seed(), &assigned);
+            let members = part.select_nodes(self.scope, self.derive_repetition_seed(), &assigned);
             let members = members.map_err(|error| error.prefix_key(format!("groups.{index}")))?;
             members.iter().for_each(|node| node_groups[node.as_usize()] = index as u8);
             assigned = assigned.iter().chain(members.iter()).collect();
@@ -250,25 +273,21 @@ impl Resolver<'_> {
     }
 
     fn derive_repetition_seed(&self) -> u64 {
-        derive_random(self.timing.seed, "repetition", &[self.draw_index])
+        derive_random(self.timing.seed, "repetition", &[self.repetition])
     }
 
     fn select_nodes(&self, seed: u64) -> SettingResult<NodeSet> {
         let group = NodeGroup::new(&self.settings.validators, &self.settings.builders);
-        group.select_nodes(self.config, seed, &NodeSet::default())
+        group.select_nodes(self.scope, seed, &NodeSet::default())
     }
 
     fn select_recipients(&self, default_share: Share) -> SettingResult<NodeSet> {
         let default_recipients =
             Recipients(NodeSelection::Ranked(NodeOrder::Random, SelectionSize::Share(default_share)));
-        self.settings
-            .recipients
-            .as_ref()
-            .unwrap_or(&default_recipients)
-            .select_validators(self.config, self.timing.seed)
+        self.settings.recipients.as_ref().unwrap_or(&default_recipients).select_validators(self.scope, self.timing.seed)
     }
 
-    fn require_key<'a, T>(&self, key: &str, value: &'a Option<T>) -> SettingResult<&'a T> {
+    fn require_key<T>(&self, key: &str, value: &'a Option<T>) -> SettingResult<&'a T> {
         value.as_ref().ok_or_else(|| SettingError::new(key, format!("`{}` needs `{key}`", self.settings.kind)))
     }
 

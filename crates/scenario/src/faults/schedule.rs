@@ -6,6 +6,7 @@ use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
 use super::{BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, LocalFaults, ValidatorFaults};
 use crate::distribution::convert_to_uniform;
 use crate::error::{SettingError, SettingResult};
+use crate::selection::NodeLabels;
 use crate::{IndexRanges, ScenarioError, Settings};
 use slotsim_link::{NetworkConditions, NetworkRule};
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
@@ -26,12 +27,15 @@ pub struct FaultSchedule {
 }
 
 impl FaultSchedule {
-    pub(crate) fn new(settings: &Settings, config: Arc<Config>) -> SettingResult<FaultSchedule> {
+    pub(crate) fn new(
+        settings: &Settings,
+        config: Arc<Config>,
+        labels: NodeLabels,
+        median_cost: f64,
+    ) -> SettingResult<FaultSchedule> {
         check_fault_count(settings.faults.len())?;
-        let median_cost =
-            settings.prover.cost.to_durations(config.timing.slot_duration).create_sampler().compute_median();
         let mut schedule = FaultSchedule {
-            context: FaultContext { config, slot_count: settings.slots, median_cost },
+            context: FaultContext { config, labels: Arc::new(labels), slot_count: settings.slots, median_cost },
             faults: Vec::with_capacity(settings.faults.len()),
             byzantine_validators: Bitmap::default(),
             cache: SlotCache::default(),
@@ -50,7 +54,14 @@ impl FaultSchedule {
 
     fn add_fault(&mut self, settings: &FaultSettings, seed: u64, injected_at: Nanos) -> SettingResult {
         let (fault, effect) = Fault::new(settings, &self.context, seed, injected_at)?;
-        if let Effect::Validator { validators } = effect {
+        if let Some(selection) = &settings.validators
+            && selection.is_proposer()
+            && fault.target == Target::Validator
+        {
+            let proposers =
+                fault.timing.iter_slots().filter_map(|slot| selection.find_proposer(&self.context.config, slot));
+            self.byzantine_validators.union_with(&proposers.collect());
+        } else if let Effect::Validator { validators } = effect {
             self.byzantine_validators.union_with(&validators.iter().collect());
         }
         self.faults.push(fault);

@@ -137,6 +137,12 @@ impl FaultKind {
 }
 
 impl FaultSettings {
+    /// Returns whether the fault selects a proposer, which makes each of its slots an occurrence of its own.
+    pub(super) fn has_proposer(&self) -> bool {
+        let mut selections = self.validators.iter().chain(self.recipients.iter().map(|recipients| &recipients.0));
+        selections.any(NodeSelection::is_proposer) || self.groups.iter().flatten().any(NodeGroup::has_proposer)
+    }
+
     /// Rejects a key that has no effect on this kind of fault.
     pub(super) fn check_keys(&self) -> SettingResult {
         let accepted_keys = [&COMMON_KEYS, self.kind.get_parameter_keys()].concat();

@@ -19,6 +19,8 @@ pub(super) struct FaultTiming {
     slot_duration: Nanos,
     offset: Nanos,
     duration: Option<Nanos>,
+    /// Whether each slot is a window of its own, with its own nodes.
+    pub is_per_slot: bool,
     /// The times between the fault's injection and its end by a command.
     pub lifetime: Range<Nanos>,
 }
@@ -71,6 +73,7 @@ impl FaultTiming {
             slot_duration,
             offset: resolve_time("offset", settings.offset, 0..slot_duration)?.unwrap_or(0),
             duration: resolve_time("duration", settings.duration, 1..Nanos::MAX)?,
+            is_per_slot: settings.has_proposer(),
             lifetime: injected_at..Nanos::MAX,
         })
     }
@@ -87,7 +90,7 @@ impl FaultTiming {
         let range = self.find_range(slot.0).filter(|range| *range.start() <= slot.0 && self.is_drawn(slot.0))?;
         // Any earlier start gives the same result: `offset` has passed, and so has `duration`.
         let lookback_slot_count = 2 + self.duration.unwrap_or(0) as u64 / self.slot_duration as u64;
-        let mut first_slot = *range.start();
+        let mut first_slot = if self.is_per_slot { slot.0 } else { *range.start() };
         if self.probability < Share::ONE {
             let mut earlier_slots = (first_slot.max(slot.0.saturating_sub(lookback_slot_count))..slot.0).rev();
             first_slot = earlier_slots.find(|slot| !self.is_drawn(*slot)).map_or(first_slot, |slot| slot + 1);
@@ -96,6 +99,12 @@ impl FaultTiming {
         let end = self.duration.map_or(Nanos::MAX, |duration| start + duration).min(self.lifetime.end);
         Some(start.max(self.get_slot_start(slot.0))..end.min(self.get_slot_start(slot.0 + 1)))
             .filter(|times| !times.is_empty())
+    }
+
+    /// Iterates over the slots in which a builder or validator fault applies.
+    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
+        let ranges = std::iter::successors(self.find_range(1), |range| self.find_range(range.end() + 1));
+        ranges.flatten().map(Slot).filter(|&slot| self.get_slot_times(slot).is_some())
     }
 
     /// Returns whether the fault may apply in any of `slots`.

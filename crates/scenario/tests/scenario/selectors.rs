@@ -1,8 +1,8 @@
 //! Node selectors, in every setting that takes one.
 
 use crate::{create_config, parse_scenario, try_parse_scenario};
-use slotsim_scenario::NodeSelection;
-use slotsim_types::{NodeId, Slot};
+use slotsim_scenario::{NodeAction, NodeActionCursor, NodeSelection};
+use slotsim_types::{MILLISECOND, NodeId, Slot};
 
 /// Ten validators, of which 4 and 7 have the fast uplink.
 fn format_scenario(extra_override: &str, fault: &str) -> String {
@@ -71,5 +71,70 @@ fn invalid_selector_names_the_cause() {
         let text = format_scenario("", &format!("{{ kind = 'crash', validators = '{selector}' }}"));
         let error = try_parse_scenario(&text, &[]).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn regions_and_classes_select_their_nodes_after_the_earlier_overrides() {
+    assert_eq!(list_selected_validators("class:datacenter"), [4, 7]);
+    let moves = "{ validators = 'all', region = 'europe' }, { validators = 'class: datacenter', region = 'australia' }";
+    let fault = "{ kind = 'partition', groups = [{ validators = 'region:australia' }, { validators = '7-8' }] }";
+    let scenario = parse_scenario(&format!("{}\ntrace.validators = 'region:australia'", format_scenario(moves, fault)));
+    assert!(scenario.get_trace_filter().unwrap().nodes.iter().eq([4, 7].map(NodeId)));
+    let rules = scenario.get_fault_schedule().get_network_conditions(1200 * MILLISECOND).rules;
+    assert_eq!(rules[0].node_groups.as_ref().unwrap()[..10], [2, 2, 2, 2, 0, 2, 2, 1, 1, 2]);
+    assert_eq!(parse_scenario(&scenario.to_toml()).get_settings(), scenario.get_settings());
+}
+
+#[test]
+fn node_fault_applies_to_the_proposer_of_each_slot() {
+    let fault = "{ kind = 'pause', validators = 'proposer', slots = '3-9', offset = '10ms', duration = '100ms' }";
+    let scenario = parse_scenario(&format_scenario("", fault));
+    let config = create_config(&scenario);
+    let mut cursor = NodeActionCursor::new(scenario.get_fault_schedule().clone());
+    let actions =
+        cursor.take_actions(config.get_slot_start(Slot(20))).map(|timed| (timed.time, timed.node, timed.action));
+    let expected = (3..=9).map(Slot).flat_map(|slot| {
+        let (start, proposer) = (config.get_slot_start(slot), config.get_scheduled_proposer(slot));
+        [
+            (start + 10 * MILLISECOND, proposer, NodeAction::Pause),
+            (start + 110 * MILLISECOND, proposer, NodeAction::Resume),
+        ]
+    });
+    assert_eq!(actions.collect::<Vec<_>>(), expected.collect::<Vec<_>>());
+}
+
+#[test]
+fn proposers_are_selected_by_validator_faults_recipients_and_groups() {
+    let faults = "{ kind = 'equivocate', validators = 'proposer', slots = 2, every = 3, until = 8 }, \
+                  { kind = 'withhold-proof', recipients = 'next-proposer' }, \
+                  { kind = 'partition', groups = [{ validators = 'proposer' }, { validators = 'all' }] }";
+    let scenario = parse_scenario(&format_scenario("", faults));
+    let (config, schedule) = (create_config(&scenario), scenario.get_fault_schedule());
+    let faulty_slots = [2, 5, 8].map(Slot);
+    for slot in (1..30).map(Slot) {
+        let recipients = schedule.get_builder_faults(slot, NodeId(10)).withhold_proof.unwrap().recipients;
+        assert!(recipients.iter().eq([config.get_scheduled_proposer(slot + 1)]));
+        let groups = schedule.get_network_conditions(config.get_slot_start(slot)).rules[0].node_groups.clone().unwrap();
+        for validator in config.iter_validators() {
+            let is_proposer = |&slot: &Slot| validator == config.get_scheduled_proposer(slot);
+            assert_eq!(groups[validator.as_usize()], u8::from(!is_proposer(&slot)));
+            let is_faulty = is_proposer(&slot) && faulty_slots.contains(&slot);
+            assert_eq!(schedule.get_validator_faults(slot, validator).equivocate, is_faulty);
+            assert_eq!(schedule.is_byzantine_validator(validator), faulty_slots.iter().any(is_proposer));
+        }
+    }
+}
+
+#[test]
+fn selector_without_nodes_is_refused() {
+    for (text, expected) in [
+        ("trace.validators = 'region:eruope'", "did you mean `europe`"),
+        ("trace.builders = 'class:home'", "`class:home` has none of the 40 builders"),
+        ("trace.validators = 'proposer'", "changes with the slot"),
+        ("faults = [{ kind = 'crash', builders = 'proposer' }]", "is a validator, not a builder"),
+    ] {
+        let message = try_parse_scenario(text, &[]).map(|_| ()).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }

@@ -40,6 +40,19 @@ fn lognormal_cost_has_its_median_and_sigma() {
 }
 
 #[test]
+fn pareto_cost_has_its_tail_and_its_median() {
+    let text = "prover.cost.pareto = { minimum = '1s/12s', shape = 2 }";
+    let plans = draw_plans(&parse_scenario(text), 40_000);
+    for (milliseconds, expected_count) in [(100, 40_000), (200, 10_000), (1000, 400)] {
+        let count = plans.iter().filter(|plan| plan.proving_cost >= milliseconds * MILLISECOND).count();
+        assert!(count.abs_diff(expected_count) < 3 * expected_count.isqrt(), "{count} above {milliseconds} ms");
+    }
+    let killer =
+        parse_scenario(&format!("{text}\nfaults = [{{ kind = 'prover-killer', cost_factor = 1, spread = 0 }}]"));
+    assert_eq!(draw_plans(&killer, 1)[0].proving_cost, 141_421_356);
+}
+
+#[test]
 fn mixture_follows_its_weights_and_overrides_take_precedence() {
     let scenario = parse_scenario(
         "payload.size.mixture = [{ weight = 3, value = '1kB' }, { weight = 1, value = { uniform = ['1MB', '2MB'] } }]

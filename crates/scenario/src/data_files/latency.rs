@@ -1,0 +1,150 @@
+//! `network.latency_file`: round-trip times in milliseconds, as a matrix or as a list of pairs.
+
+use super::numbers::NumberFormat;
+use super::table::{Row, Table};
+use super::{DataError, DataResult};
+use crate::error::describe_unknown_name;
+use crate::latency_matrix::resolve_matrix;
+use crate::network::{LATENCY_RANGE, MAX_ENTRY_COUNT, create_base_profile};
+use crate::settings::{NetworkSettings, RegionSettings};
+use crate::units::{Duration, MatrixEntry, Proportion};
+use slotsim_link::Region;
+use slotsim_types::{MILLISECOND, Nanos};
+use std::collections::{BTreeMap, HashMap};
+
+const MAX_ROW_COUNT: usize = 1_000_000;
+const PAIR_COLUMNS: [&str; 3] = ["source", "destination", "round_trip_ms"];
+
+/// The spellings of a missing measurement, in lowercase.
+const MISSING_VALUES: [&str; 9] = ["", "-", "\u{2013}", "\u{2014}", "na", "n/a", "#n/a", "nan", "null"];
+
+/// The measurements of a file. Region names ignore case.
+#[derive(Default)]
+struct Measurements {
+    /// The id and the first spelling of each region, by its lowercase name.
+    regions: BTreeMap<String, (usize, String)>,
+    /// By the ids of the source and the destination.
+    times: HashMap<(usize, usize), Vec<Nanos>>,
+}
+
+/// Sets `network.round_trip_times` from the CSV in `text`, and `network.regions` unless it is set.
+pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> DataResult<()> {
+    let is_matrix_header = |row: &Row, next_row: Option<&Row>| {
+        let label = next_row.map(|next_row| next_row.get_cell(0)).filter(|label| !label.is_empty());
+        // A symmetric matrix without names also repeats a cell of its first row, but has a number in its corner.
+        row.get_cell(0).parse::<f64>().is_err()
+            && label.is_some_and(|label| row.find_columns(label).any(|column| column > 0))
+    };
+    // The corner of a matrix may say `source`.
+    let mut measurements = if let Some(table) = Table::find_with_columns(text, &PAIR_COLUMNS[1..]) {
+        read_pairs(&table)?
+    } else if let Some(table) = Table::find(text, is_matrix_header) {
+        read_matrix(&table)?
+    } else {
+        let message = "expected the columns `source`, `destination` and `round_trip_ms`, or a matrix with the region \
+                       names in its first row and its first column";
+        return Err(DataError::new(None, message));
+    };
+    let regions = network.regions.clone().unwrap_or_else(|| measurements.list_default_regions(network));
+    if regions.len() > MAX_ENTRY_COUNT {
+        let remedy = "list those to use in `network.regions`";
+        let message = format!("{} regions exceed the limit of {MAX_ENTRY_COUNT}; {remedy}", regions.len());
+        return Err(DataError::new(None, message));
+    }
+    let ids = regions.iter().map(|region| measurements.find_region(&region.name)).collect::<DataResult<Vec<_>>>()?;
+    let create_row = |&source: &usize| ids.iter().map(|&to| measurements.compute_entry(source, to)).collect();
+    let matrix: Vec<Vec<MatrixEntry>> = ids.iter().map(create_row).collect();
+    let names: Vec<&str> = regions.iter().map(|region| region.name.as_str()).collect();
+    resolve_matrix(&matrix, &names, false).map_err(|error| DataError::new(None, error.message))?;
+    (network.regions, network.round_trip_times) = (Some(regions), Some(matrix));
+    Ok(())
+}
+
+fn read_pairs(table: &Table) -> DataResult<Measurements> {
+    let [source_column, destination_column, time_column] = PAIR_COLUMNS.map(|name| table.require_column(name));
+    let (source_column, destination_column, time_column) = (source_column?, destination_column?, time_column?);
+    let rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    let format = NumberFormat::detect(table, &rows, &[time_column])?;
+    let mut measurements = Measurements::default();
+    for row in &rows {
+        let pair = (measurements.add_region(row, source_column)?, measurements.add_region(row, destination_column)?);
+        measurements.add_time(pair, read_time(table, format, row, time_column)?);
+    }
+    Ok(measurements)
+}
+
+fn read_matrix(table: &Table) -> DataResult<Measurements> {
+    let header = &table.header;
+    let columns: Vec<usize> =
+        (1..header.iter_cells().count()).filter(|&index| !header.get_cell(index).is_empty()).collect();
+    let rows = table.read_data_rows(MAX_ROW_COUNT / columns.len().max(1))?;
+    let format = NumberFormat::detect(table, &rows, &columns)?;
+    let mut measurements = Measurements::default();
+    for row in &rows {
+        for &column in &columns {
+            let pair = (measurements.add_region(row, 0)?, measurements.add_region(header, column)?);
+            measurements.add_time(pair, read_time(table, format, row, column)?);
+        }
+    }
+    Ok(measurements)
+}
+
+/// Returns `None` for a missing measurement.
+fn read_time(table: &Table, format: NumberFormat, row: &Row, column: usize) -> DataResult<Option<Nanos>> {
+    if MISSING_VALUES.iter().any(|spelling| spelling.eq_ignore_ascii_case(row.get_cell(column))) {
+        return Ok(None);
+    }
+    let max_milliseconds = (LATENCY_RANGE.end().0 / MILLISECOND) as f64;
+    let milliseconds = format.read_cell(row, column, table.header.get_cell(column), max_milliseconds)?;
+    Ok(Some((milliseconds * MILLISECOND as f64).round() as Nanos))
+}
+
+impl Measurements {
+    /// Returns the id of the region that `column` of `row` names.
+    fn add_region(&mut self, row: &Row, column: usize) -> DataResult<usize> {
+        let name = row.get_cell(column).split_whitespace().collect::<Vec<_>>().join(" ");
+        if name.is_empty() {
+            return Err(DataError::new(row.line, format!("column {} has no region name", column + 1)));
+        }
+        if name.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(DataError::new(row.line, format!("`{name}` is not UTF-8; save the file as \"CSV UTF-8\"")));
+        }
+        let next_id = self.regions.len();
+        Ok(self.regions.entry(name.to_lowercase()).or_insert((next_id, name)).0)
+    }
+
+    fn add_time(&mut self, pair: (usize, usize), time: Option<Nanos>) {
+        if let Some(time) = time {
+            self.times.entry(pair).or_default().push(time);
+        }
+    }
+
+    fn find_region(&self, name: &str) -> DataResult<usize> {
+        self.regions.get(&name.to_lowercase()).map(|&(id, _)| id).ok_or_else(|| {
+            let names: Vec<&str> = self.regions.keys().map(String::as_str).collect();
+            DataError::new(None, format!("`network.regions` has the {}", describe_unknown_name("region", name, &names)))
+        })
+    }
+
+    /// Returns the profile's regions if the file has exactly those, and otherwise the file's, with equal shares. They are
+    /// sorted by name, so that the order of the rows does not affect a run.
+    fn list_default_regions(&self, network: &NetworkSettings) -> Vec<RegionSettings> {
+        let mut regions = create_base_profile(network.profile).regions;
+        if regions.len() != self.regions.len() || regions.iter().any(|region| !self.regions.contains_key(&region.name))
+        {
+            regions = self.regions.values().map(|(_, name)| Region { name: name.clone(), weight: 1 }).collect();
+        }
+        let convert_region =
+            |Region { name, weight }| RegionSettings { name, share: Proportion::Number(weight as f64) };
+        regions.into_iter().map(convert_region).collect()
+    }
+
+    /// Returns the median of a pair's measurements. A region without one to itself is a single site, with a time of 0.
+    fn compute_entry(&mut self, source: usize, destination: usize) -> MatrixEntry {
+        let median = self.times.get_mut(&(source, destination)).map(|times| {
+            times.sort_unstable();
+            times[(times.len() - 1) / 2].midpoint(times[times.len() / 2])
+        });
+        MatrixEntry(median.or((source == destination).then_some(0)).map(Duration))
+    }
+}

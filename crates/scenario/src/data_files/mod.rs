@@ -1,0 +1,92 @@
+//! Reads the CSV files that a scenario names, and replaces each name by the file's data. A resolved scenario therefore
+//! needs no other file, on any host (journal/data-files.md).
+
+mod latency;
+mod numbers;
+mod table;
+mod workload;
+
+use crate::Settings;
+use crate::error::{SettingError, SettingResult};
+use crate::settings::WorkloadTable;
+use crate::units::Size;
+use std::{fmt::Display, fs::File, io::Read, path::Path, sync::Arc};
+
+pub(crate) use workload::{WorkloadRow, parse_workload_rows};
+
+const MAX_FILE_SIZE: Size = Size(64_000_000);
+
+/// The unchanged contents of a data file, for the copy in a run directory.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DataFile {
+    /// The file name of the copy.
+    pub name: &'static str,
+    pub bytes: Arc<[u8]>,
+}
+
+/// Why a data file was refused.
+#[derive(Debug, thiserror::Error)]
+#[error("{}{message}", line.map(|line| format!("line {line}: ")).unwrap_or_default())]
+pub(crate) struct DataError {
+    line: Option<usize>,
+    message: String,
+}
+
+type DataResult<T> = Result<T, DataError>;
+
+impl DataError {
+    fn new(line: impl Into<Option<usize>>, message: impl Display) -> DataError {
+        DataError { line: line.into(), message: message.to_string() }
+    }
+}
+
+impl Settings {
+    /// Shares the memory of the data that `other` has too, so that a list of settings holds it once.
+    pub fn share_data_files(&mut self, other: &Settings) {
+        if (&self.data_files, &self.workload.table) == (&other.data_files, &other.workload.table) {
+            (self.data_files, self.workload.table) = (other.data_files.clone(), other.workload.table.clone());
+        }
+    }
+}
+
+/// Replaces `workload.file` and `network.latency_file`, which are relative to `directory`, by their data.
+pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path) -> SettingResult {
+    if let Some(source) = settings.workload.file.take() {
+        let parse_text = |text: &str| parse_workload_rows(text, settings.payload.max_size);
+        let (bytes, rows) = read_data_file("workload.file", &directory.join(&source), parse_text)?;
+        settings.workload.table = Some(WorkloadTable { source, csv: workload::format_rows(&rows).into() });
+        settings.data_files.push(DataFile { name: "workload.csv", bytes });
+    }
+    if let Some(source) = settings.network.latency_file.take() {
+        const KEY: &str = "network.latency_file";
+        if settings.network.round_trip_times.is_some() {
+            return Err(SettingError::new(KEY, "set either `latency_file` or `round_trip_times`, not both"));
+        }
+        let parse_text = |text: &str| latency::apply_latencies(text, &mut settings.network);
+        let (bytes, ()) = read_data_file(KEY, &directory.join(source), parse_text)?;
+        settings.data_files.push(DataFile { name: "latency.csv", bytes });
+    }
+    Ok(())
+}
+
+/// Returns the bytes of the file at `path` and the result of `parse_text` for them. Errors cite the setting `key`.
+fn read_data_file<T>(
+    key: &str,
+    path: &Path,
+    parse_text: impl FnOnce(&str) -> DataResult<T>,
+) -> SettingResult<(Arc<[u8]>, T)> {
+    let create_error = |cause: &dyn Display| SettingError::new(key, format!("{}: {cause}", path.display()));
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_SIZE.0 + 1).read_to_end(&mut bytes))
+        .map_err(|error| create_error(&error))?;
+    if bytes.len() as u64 > MAX_FILE_SIZE.0 {
+        return Err(create_error(&format!("the file exceeds the limit of {MAX_FILE_SIZE}; remove unused columns")));
+    }
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    if text.contains('\0') {
+        return Err(create_error(&"the file is not CSV text; save it as \"CSV UTF-8\""));
+    }
+    let data = parse_text(&text).map_err(|error| create_error(&error))?;
+    Ok((bytes.into(), data))
+}

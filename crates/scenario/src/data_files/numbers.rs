@@ -1,0 +1,65 @@
+//! Reads numbers with a decimal point or a decimal comma, and with or without thousands separators.
+
+use super::table::{Row, Table};
+use super::{DataError, DataResult};
+
+/// Thousands separators that are never decimal separators.
+const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{2009}', '\u{202f}', '\'', '\u{2019}'];
+
+/// The notation of all numbers of one file.
+#[derive(Clone, Copy)]
+pub(super) struct NumberFormat {
+    decimal_separator: char,
+    group_separator: char,
+}
+
+const DECIMAL_POINT: NumberFormat = NumberFormat { decimal_separator: '.', group_separator: ',' };
+const DECIMAL_COMMA: NumberFormat = NumberFormat { decimal_separator: ',', group_separator: '.' };
+
+impl NumberFormat {
+    /// Returns the format of the first number in `columns` that is valid in only one. Without such a number, a cell
+    /// such as `1,234` is refused, and `1.234` is too unless commas delimit the file.
+    pub fn detect(table: &Table, rows: &[Row], columns: &[usize]) -> DataResult<NumberFormat> {
+        let mut ambiguous_cell = None;
+        for row in rows {
+            for cell in columns.iter().map(|&column| row.get_cell(column)).filter(|cell| cell.contains(['.', ','])) {
+                match (DECIMAL_POINT.parse_number(cell), DECIMAL_COMMA.parse_number(cell)) {
+                    (Some(_), None) => return Ok(DECIMAL_POINT),
+                    (None, Some(_)) => return Ok(DECIMAL_COMMA),
+                    (Some(first), Some(second)) if cell.contains(',') || table.delimiter != b',' => {
+                        ambiguous_cell.get_or_insert((row.line, cell, first, second));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let Some((line, cell, first, second)) = ambiguous_cell else { return Ok(DECIMAL_POINT) };
+        let remedy = "save the numbers without thousands separators, or with more or fewer than three decimals";
+        Err(DataError::new(line, format!("`{cell}` may be {first} or {second}; {remedy}")))
+    }
+
+    /// Returns the number in `column` of `row`, which must be from 0 to `max_value`. Errors call the column `name`.
+    pub fn read_cell(self, row: &Row, column: usize, name: &str, max_value: f64) -> DataResult<f64> {
+        let cell = row.get_cell(column);
+        let cause = match self.parse_number(cell) {
+            Some(number) if (0.0..=max_value).contains(&number) => return Ok(number),
+            Some(_) => format!("{cell} is out of range; expected 0 to {max_value}"),
+            None if cell.is_empty() => "the cell is empty".into(),
+            None => format!("`{cell}` is not a number such as 1234{}5", self.decimal_separator),
+        };
+        Err(DataError::new(row.line, format!("{name}: {cause}")))
+    }
+
+    fn parse_number(self, text: &str) -> Option<f64> {
+        let is_separator = |character| character == self.group_separator || GROUP_SEPARATORS.contains(&character);
+        let (integer, fraction) = text.split_at(text.find(self.decimal_separator).unwrap_or(text.len()));
+        if let Some((first_group, other_groups)) = integer.split_once(is_separator) {
+            let is_full_group = |group: &str| group.len() == 3 && group.bytes().all(|byte| byte.is_ascii_digit());
+            if !matches!(first_group.parse(), Ok(1..=999)) || !other_groups.split(is_separator).all(is_full_group) {
+                return None;
+            }
+        }
+        let plain_text = integer.replace(is_separator, "") + &fraction.replacen(self.decimal_separator, ".", 1);
+        plain_text.parse().ok().filter(|number: &f64| number.is_finite())
+    }
+}

@@ -1,0 +1,129 @@
+//! Finds the delimiter, the header and the data rows of a CSV file as a spreadsheet saves it.
+
+use super::{DataError, DataResult};
+use csv::{ReaderBuilder, StringRecord, Trim};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// The header is among this many first rows. Those before it are titles.
+const MAX_HEADER_ROW_COUNT: usize = 50;
+
+/// The first cells of the rows that a spreadsheet computes from the data rows, after [`normalize_name`].
+const AGGREGATE_LABELS: [&str; 8] = ["total", "totals", "subtotal", "grandtotal", "sum", "average", "mean", "median"];
+
+pub(super) struct Row {
+    /// The line of the file on which the row starts, from 1.
+    pub line: usize,
+    cells: StringRecord,
+}
+
+pub(super) struct Table {
+    text: String,
+    pub delimiter: u8,
+    pub header: Row,
+}
+
+impl Row {
+    /// Returns an empty cell for a `column` beyond the end of the row.
+    pub fn get_cell(&self, column: usize) -> &str {
+        // The reader keeps the quotes of a cell that starts with a space.
+        self.cells.get(column).unwrap_or_default().trim_matches(['"', '\u{feff}', '\u{200b}', '\u{1a}'])
+    }
+
+    pub fn iter_cells(&self) -> impl Iterator<Item = &str> {
+        (0..self.cells.len()).map(|column| self.get_cell(column))
+    }
+
+    /// Iterates over the indices of the cells that spell `name`.
+    pub fn find_columns(&self, name: &str) -> impl Iterator<Item = usize> {
+        let name = normalize_name(name);
+        (0..self.cells.len()).filter(move |&column| normalize_name(self.get_cell(column)) == name)
+    }
+}
+
+impl Table {
+    /// Returns the table whose header is the first row that `is_header` accepts, given that row and the next one.
+    pub fn find(text: &str, is_header: impl Fn(&Row, Option<&Row>) -> bool) -> Option<Table> {
+        let text = text.replace("\r\n", "\n").replace('\r', "\n");
+        let (delimiter, header) = DELIMITERS.into_iter().find_map(|delimiter| {
+            let mut rows: Vec<Row> = read_rows(&text, delimiter).take(MAX_HEADER_ROW_COUNT).collect();
+            let index = (0..rows.len()).find(|&index| is_header(&rows[index], rows.get(index + 1)))?;
+            Some((delimiter, rows.swap_remove(index)))
+        })?;
+        Some(Table { text, delimiter, header })
+    }
+
+    /// Returns the table whose header has all of `names` or else, so that the error can name the rest, one of them.
+    pub fn find_with_columns(text: &str, names: &[&str]) -> Option<Table> {
+        let count_columns = |row: &Row| names.iter().filter(|name| row.find_columns(name).next().is_some()).count();
+        [names.len(), 1].into_iter().find_map(|count| Table::find(text, |row, _| count_columns(row) >= count))
+    }
+
+    pub fn find_column(&self, name: &str) -> DataResult<Option<usize>> {
+        match self.header.find_columns(name).collect::<Vec<_>>()[..] {
+            [] => Ok(None),
+            [column] => Ok(Some(column)),
+            _ => Err(DataError::new(self.header.line, format!("the header has more than one column `{name}`"))),
+        }
+    }
+
+    pub fn require_column(&self, name: &str) -> DataResult<usize> {
+        self.find_column(name)?.ok_or_else(|| {
+            let names = self.header.iter_cells().collect::<Vec<_>>().join(", ");
+            DataError::new(self.header.line, format!("the column `{name}` is missing; the header has: {names}"))
+        })
+    }
+
+    /// Returns the rows after the header, without repeated headers and aggregates. There is at least one.
+    pub fn read_data_rows(&self, max_row_count: usize) -> DataResult<Vec<Row>> {
+        let is_data = |row: &Row| {
+            row.line > self.header.line
+                && !row.iter_cells().eq(self.header.iter_cells())
+                && !AGGREGATE_LABELS.contains(&normalize_name(row.get_cell(0)).as_str())
+        };
+        let rows: Vec<Row> = read_rows(&self.text, self.delimiter).filter(is_data).take(max_row_count + 1).collect();
+        let column_count = self.header.cells.len();
+        for row in &rows {
+            if row.iter_cells().skip(column_count).any(|cell| !cell.is_empty()) {
+                let message = format!(
+                    "the row has {} cells, and the header {column_count}; quote a cell that contains `{}`",
+                    row.cells.len(),
+                    self.delimiter.escape_ascii()
+                );
+                return Err(DataError::new(row.line, message));
+            }
+            // An unclosed quote makes the following rows part of one cell.
+            let is_row = |line: &str| line.split(char::from(self.delimiter)).count() >= column_count;
+            if row.iter_cells().any(|cell| cell.contains('\n') && cell.lines().skip(1).all(is_row)) {
+                return Err(DataError::new(row.line, "a quoted cell contains the following rows; close its quote"));
+            }
+        }
+        match rows.len() {
+            0 => Err(DataError::new(self.header.line, "no data row follows the header")),
+            count if count > max_row_count => {
+                Err(DataError::new(None, format!("the file exceeds the limit of {max_row_count} rows")))
+            }
+            _ => Ok(rows),
+        }
+    }
+}
+
+/// Iterates over the rows that are neither blank nor comments. Every line of `text` ends with a line feed alone.
+fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    let mut builder = ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    let rows = builder.from_reader(text.as_bytes()).into_records().map(|record| {
+        let cells = record.expect("a flexible reader accepts any UTF-8 text");
+        let position = cells.position().expect("a reader sets the position of each record");
+        // A record's position precedes the empty lines that the reader skipped.
+        let skipped_lines = text.as_bytes()[position.byte() as usize..].iter().take_while(|&&byte| byte == b'\n');
+        Row { line: position.line() as usize + skipped_lines.count(), cells }
+    });
+    // `#` also starts a header or a row whose first column is a row number.
+    rows.filter(|row| row.iter_cells().skip(row.get_cell(0).starts_with('#').into()).any(|cell| !cell.is_empty()))
+}
+
+/// Keeps only the letters and digits, in lowercase, so that `Proving (ms)` equals `proving_ms`.
+fn normalize_name(name: &str) -> String {
+    name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}

@@ -1,0 +1,70 @@
+//! `workload.file`: a row for each block.
+
+use super::numbers::NumberFormat;
+use super::table::{Row, Table};
+use super::{DataError, DataResult};
+use crate::units::Size;
+
+const MAX_ROW_COUNT: usize = 1_000_000;
+const MAX_PROVING_MS: f64 = 3_600_000.0;
+/// 10,000 ETH. Values in wei exceed it.
+const MAX_BLOCK_VALUE_GWEI: f64 = 1e13;
+/// A column with fractions whose values are all below this is taken to be in ETH, and refused.
+const MIN_PLAUSIBLE_GWEI: f64 = 1000.0;
+
+const PROVING_COLUMN: &str = "proving_ms";
+const PAYLOAD_COLUMN: &str = "payload_bytes";
+const VALUE_COLUMN: &str = "block_value";
+
+/// One measured block, in real-world units.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WorkloadRow {
+    pub proving_ms: f64,
+    pub payload_bytes: u32,
+    /// In gwei. Either every row of a file has one, or none.
+    pub block_value: Option<f64>,
+}
+
+/// Returns at least one row.
+pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataResult<Vec<WorkloadRow>> {
+    let table = Table::find_with_columns(text, &[PROVING_COLUMN, PAYLOAD_COLUMN]).ok_or_else(|| {
+        DataError::new(None, format!("no header row has the columns `{PROVING_COLUMN}` and `{PAYLOAD_COLUMN}`"))
+    })?;
+    let (proving_column, payload_column) =
+        (table.require_column(PROVING_COLUMN)?, table.require_column(PAYLOAD_COLUMN)?);
+    let value_column = table.find_column(VALUE_COLUMN)?.or(table.find_column("block_value_gwei")?);
+    let rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    let columns: Vec<usize> = [proving_column, payload_column].into_iter().chain(value_column).collect();
+    let format = NumberFormat::detect(&table, &rows, &columns)?;
+    let parse_row = |row: &Row| {
+        let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, u32::MAX.into())?;
+        if payload_bytes.fract() != 0.0 || payload_bytes > max_payload_size.0 as f64 {
+            let expected = format!("expected a whole number up to payload.max_size, which is {max_payload_size}");
+            return Err(DataError::new(row.line, format!("{PAYLOAD_COLUMN}: found {payload_bytes}; {expected}")));
+        }
+        let read_value = |column| format.read_cell(row, column, "block_value in gwei", MAX_BLOCK_VALUE_GWEI);
+        Ok(WorkloadRow {
+            proving_ms: format.read_cell(row, proving_column, PROVING_COLUMN, MAX_PROVING_MS)?,
+            payload_bytes: payload_bytes as u32,
+            block_value: value_column.map(read_value).transpose()?,
+        })
+    };
+    let rows = rows.iter().map(parse_row).collect::<DataResult<Vec<_>>>()?;
+    let iter_values = || rows.iter().filter_map(|row| row.block_value);
+    if iter_values().any(|value| value.fract() != 0.0) && iter_values().all(|value| value < MIN_PLAUSIBLE_GWEI) {
+        let message = format!("{VALUE_COLUMN} appears to be in ETH; expected gwei, of which 1 ETH has 1000000000");
+        return Err(DataError::new(None, message));
+    }
+    Ok(rows)
+}
+
+/// Returns the shortest CSV text from which [`parse_workload_rows`] restores `rows`.
+pub(super) fn format_rows(rows: &[WorkloadRow]) -> String {
+    let value_header = rows[0].block_value.map(|_| format!(",{VALUE_COLUMN}")).unwrap_or_default();
+    let mut text = format!("{PROVING_COLUMN},{PAYLOAD_COLUMN}{value_header}\n");
+    text.extend(rows.iter().map(|row| {
+        let value_cell = row.block_value.map(|value| format!(",{value}")).unwrap_or_default();
+        format!("{},{}{value_cell}\n", row.proving_ms, row.payload_bytes)
+    }));
+    text
+}

@@ -1,0 +1,185 @@
+//! Workload and latency files.
+
+use crate::*;
+use slotsim_scenario::remove_workload_tables;
+use slotsim_types::{MILLISECOND, NodeId, Slot, Workload};
+
+const WORKLOAD: &str = "workload.file = 'data.csv'\n";
+const LATENCY: &str = "network.latency_file = 'data.csv'\n";
+const BLOCKS: &str =
+    "proving_ms,payload_bytes,block_value\n6600.5,1200000,45000000\n810,64000,1250000\n7100,950,9000\n";
+/// The cost in a 1.2 s slot, the size and the value of each row of `BLOCKS`.
+const EXPECTED_BLOCKS: [(i64, u32, u64); 3] =
+    [(660_050_000, 1_200_000, 45_000_000), (81_000_000, 64_000, 1_250_000), (710_000_000, 950, 9000)];
+
+/// Loads the scenario `text` from a directory in which `data.csv` has `contents`, and which is then deleted.
+fn load_with_file(text: &str, contents: impl AsRef<[u8]>, assignments: &[&str]) -> Result<Scenario, ScenarioError> {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("data.csv"), contents).unwrap();
+    std::fs::write(directory.path().join("study.toml"), text).unwrap();
+    Scenario::load(directory.path().join("study.toml"), &create_overrides(assignments), &VOTING_RULES)
+}
+
+#[track_caller]
+fn assert_refused(text: &str, contents: impl AsRef<[u8]>, expected: &str) {
+    let message = load_with_file(text, contents, &[]).map(|_| ()).unwrap_err().to_string();
+    assert!(message.contains("study.toml:1: ") && message.contains(expected), "{message}");
+}
+
+fn list_blocks(scenario: &Scenario, slot_count: u64) -> Vec<(i64, u32, u64)> {
+    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+    let get_block = |slot| {
+        let plan = workload.get_bid_plan(slot, NodeId(1000));
+        (plan.proving_cost, plan.payload_bytes, workload.get_block_value(slot))
+    };
+    (1..=slot_count).map(Slot).map(get_block).collect()
+}
+
+/// Returns the region names, followed by the rows of the matrix.
+fn describe_network(scenario: &Scenario) -> Vec<String> {
+    let network = &scenario.get_settings().network;
+    let names = network.regions.iter().flatten().map(|region| format!("{}={}", region.name, region.share));
+    let rows = network.round_trip_times.iter().flatten();
+    names.chain(rows.map(|row| row.iter().map(ToString::to_string).collect::<Vec<_>>().join(","))).collect()
+}
+
+#[test]
+fn rows_repeat_in_sequence_and_follow_the_slot_length() {
+    assert_eq!(list_blocks(&load_with_file(WORKLOAD, BLOCKS, &[]).unwrap(), 6), EXPECTED_BLOCKS.repeat(2));
+    let real_time = load_with_file(WORKLOAD, BLOCKS, &["timing.slot=12s"]).unwrap();
+    assert_eq!(list_blocks(&real_time, 3), EXPECTED_BLOCKS.map(|(cost, size, value)| (10 * cost, size, value)));
+}
+
+#[test]
+fn random_order_draws_whole_rows_from_the_seed() {
+    let draw_blocks =
+        |seed| list_blocks(&load_with_file(WORKLOAD, BLOCKS, &["workload.order=random", seed]).unwrap(), 3000);
+    let blocks = draw_blocks("seed=1");
+    let counts = EXPECTED_BLOCKS.map(|expected| blocks.iter().filter(|&&block| block == expected).count());
+    assert!(counts.iter().sum::<usize>() == 3000 && counts.iter().all(|&count| count > 900), "{counts:?}");
+    assert_ne!(draw_blocks("seed=2"), blocks);
+}
+
+#[test]
+fn overrides_replace_rows_and_prover_killers_use_their_median() {
+    let text = "payload.overrides = [{ slots = 1, size = '5B' }]\n\
+                faults = [{ kind = 'prover-killer', slots = 2, cost_factor = 2, spread = 0 }]";
+    let blocks = list_blocks(&load_with_file(&format!("{WORKLOAD}{text}"), BLOCKS, &[]).unwrap(), 2);
+    assert_eq!(blocks, [(660_050_000, 5, 45_000_000), (1_320_100_000, 64_000, 1_250_000)]);
+    let error = load_with_file(WORKLOAD, BLOCKS, &["prover.cost=1ms"]).map(|_| ()).unwrap_err().to_string();
+    assert!(error.starts_with("--set prover.cost=1ms: ") && error.contains("has no effect"), "{error}");
+}
+
+#[test]
+fn resolved_scenario_holds_the_rows_and_its_validator_part_does_not() {
+    let rows: String = (1..=50_000).map(|index| format!("{index}0,{index}\n")).collect();
+    let text = load_with_file(WORKLOAD, format!("proving_ms,payload_bytes\n{rows}"), &[]).unwrap().to_toml();
+    let blocks = list_blocks(&parse_scenario(&text), 50_000);
+    assert!((1..).zip(blocks).all(|(index, (cost, size, _))| (cost, size) == (i64::from(index) * MILLISECOND, index)));
+    assert_eq!(remove_workload_tables(&text), remove_workload_tables(&parse_scenario("").to_toml()));
+    let replaced = load_with_file(&text, BLOCKS, &["workload.file=data.csv"]).unwrap();
+    assert_eq!(list_blocks(&replaced, 3), EXPECTED_BLOCKS);
+}
+
+#[test]
+fn spreadsheet_forms_give_the_same_blocks() {
+    let utf16 = format!("\u{feff}{}", BLOCKS.replace(',', "\t")).encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let texts = [
+        format!("\u{feff}Blocks, July\n\n{BLOCKS},,\n# end\nTotal,1,2\n").replace('\n', "\r\n"),
+        BLOCKS.replace('\n', "\r"),
+        "sep=;\n#;Block Value (gwei);Proving (ms);PAYLOAD_BYTES;note\n1;45.000.000;6.600,5;1.200.000;\"a;\nb\"\n\
+         2;1 250 000;810;64.000;\n3;9,0E+03;7.100;950"
+            .into(),
+        "proving_ms, payload_bytes, block_value,\n\"6,600.5\",\"1,200,000\",4.5e7,\n 810 ,\"64,000\",1250000.0,\n\
+         proving_ms, payload_bytes, block_value,\n7100, \"950\", 9000,"
+            .into(),
+    ];
+    for contents in texts.map(String::into_bytes).into_iter().chain([utf16]) {
+        assert_eq!(list_blocks(&load_with_file(WORKLOAD, contents, &[]).unwrap(), 6), EXPECTED_BLOCKS.repeat(2));
+    }
+}
+
+#[test]
+fn invalid_workload_file_is_refused_with_its_line() {
+    for (rows, expected) in [
+        ("", "line 1: no data row"),
+        ("1,2\r\n\r\n,3", "line 4: proving_ms: the cell is empty"),
+        ("NaN,2", "line 2: proving_ms: `NaN` is not a number"),
+        ("-1,2", "line 2: proving_ms: -1 is out of range"),
+        ("1,2.5", "line 2: payload_bytes: found 2.5; expected a whole number"),
+        ("1,2000001", "payload.max_size, which is 2MB"),
+        ("1,64,000", "line 2: the row has 3 cells"),
+        ("\"6,600\",2", "line 2: `6,600` may be 6600 or 6.6"),
+        ("1.5,2\n\"2,5\",2", "line 3: proving_ms: `2,5` is not a number"),
+    ] {
+        assert_refused(WORKLOAD, format!("proving_ms,payload_bytes\n{rows}"), expected);
+    }
+    for (contents, expected) in [
+        ("", "no header row"),
+        ("PK\u{3}\u{4}\0\0", "not CSV text"),
+        ("proving_s,payload_bytes\n1,2", "the column `proving_ms` is missing; the header has: proving_s"),
+        ("proving_ms,Proving ms,payload_bytes\n1,2,3", "more than one column `proving_ms`"),
+        ("proving_ms;payload_bytes\n6.600;2", "`6.600` may be 6.6 or 6600"),
+        ("proving_ms,payload_bytes,note\n1,2,\"a\n3,4,b\n", "line 2: a quoted cell contains the following rows"),
+        ("proving_ms,payload_bytes,block_value\n1,2,0.045", "appears to be in ETH"),
+        ("proving_ms,payload_bytes,block_value\n1,2,45000000000000000", "block_value in gwei"),
+    ] {
+        assert_refused(WORKLOAD, contents, expected);
+    }
+    assert_refused("workload.file = 'absent.csv'", "", "absent.csv: No such file");
+}
+
+#[test]
+fn matrix_and_pairs_give_the_same_network() {
+    for contents in [
+        "source,Oslo,Lima\nOslo,2,200.5\nLima,210,0\n",
+        "Pings\n;Lima;Oslo\nOslo;200,5;2\nlima;-;210\n",
+        "Destination,Source,Round trip (ms)\nOslo,Lima,210\nLima,Oslo,900\nLima,Oslo,200.5\nLima,OSLO,190\n\
+         Oslo,Oslo,2\nLima,Oslo,N/A",
+    ] {
+        let scenario = load_with_file(LATENCY, contents, &[]).unwrap();
+        assert_eq!(describe_network(&scenario), ["Lima=1", "Oslo=1", "0us,210ms", "200.5ms,2ms"], "{contents}");
+        assert_eq!(create_config(&parse_scenario(&scenario.to_toml())), create_config(&scenario));
+    }
+}
+
+#[test]
+fn listed_regions_select_from_the_file_and_latencies_are_scaled() {
+    let text = "network.profile = 'lan'\nnetwork.pair_spread = 0\n\
+                network.regions = [{ name = 'c', share = '30%' }, { name = 'a', share = '70%' }]\n\
+                network.overrides = [{ validators = 0, region = 'a' }, { validators = 1, region = 'c' }]";
+    let scenario = load_with_file(&format!("{LATENCY}{text}"), ",A,B,C\nA,1,,99\nB,,1,\nC,,,1", &[]).unwrap();
+    // Half of the round trip and two access latencies of 0.25 ms, at a time scale of 10.
+    assert_eq!(scenario.get_topology().get_latency(NodeId(1), NodeId(0)), 5 * MILLISECOND);
+}
+
+#[test]
+fn file_with_the_regions_of_the_profile_keeps_their_shares() {
+    let names = ["na-east", "na-west", "europe", "east-asia", "australia", "southeast-asia", "south-america"];
+    let rows: String = names.iter().map(|name| format!("{name}{}\n", ",50".repeat(7))).collect();
+    let scenario = load_with_file(LATENCY, format!(",{}\n{rows}", names.join(",")), &[]).unwrap();
+    assert_eq!(create_config(&scenario).placements, create_config(&parse_scenario("")).placements);
+}
+
+#[test]
+fn invalid_latency_file_is_refused() {
+    let many_regions: String = (0..257).map(|index| format!("r{index},r{index},1\n")).collect();
+    for (rows, expected) in [
+        ("a,b,5\nb,c,5", "the time between `a` and `c` is missing in both directions"),
+        ("a,b,5\nb,c,5\na,c,0", "the time from `a` to `c` is zero"),
+        ("a,b,fast", "line 2: round_trip_ms: `fast` is not a number"),
+        ("a,,5", "line 2: column 2 has no region name"),
+        (&many_regions, "257 regions exceed the limit of 256"),
+    ] {
+        assert_refused(LATENCY, format!("source,destination,round_trip_ms\n{rows}"), expected);
+    }
+    assert_refused(LATENCY, "source,destination,rtt\na,b,5", "the column `round_trip_ms` is missing");
+    assert_refused(LATENCY, "0,5\n5,0", "a matrix with the region names");
+    assert_refused(LATENCY, b",S\xe3o Paulo\nS\xe3o Paulo,1", "is not UTF-8");
+    assert_refused(
+        &format!("{LATENCY}network.regions = [{{ name = 'olso', share = 1 }}]"),
+        ",oslo\noslo,1",
+        "mean `oslo`",
+    );
+    assert_refused(&format!("{LATENCY}network.round_trip_times = []"), ",a\na,1", "not both");
+}

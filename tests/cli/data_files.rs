@@ -1,0 +1,61 @@
+//! Runs whose workload and latencies come from CSV files.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use slotsim_results::{RunDirectory, SlotRow};
+
+use crate::cluster::{Workspace, assert_output, assert_promises_hold};
+use crate::hosts::{create_host_options, write_launcher};
+
+const BLOCKS: &str = "Proving (ms);Payload bytes;Block value\r\n240,0;1000;7000\r\n480;2000;8000\r\n720;3000;9000\r\n";
+const PINGS: &str = "source,destination,round_trip_ms\neast,west,80\neast,east,10\nwest,west,10\n";
+
+fn create_workspace() -> Workspace {
+    let workspace = Workspace::new(20, "workload.file = 'blocks.csv'\nnetwork.latency_file = 'pings.csv'");
+    fs::write(workspace.get_path("blocks.csv"), BLOCKS).unwrap();
+    fs::write(workspace.get_path("pings.csv"), PINGS).unwrap();
+    workspace
+}
+
+/// Asserts that the run has a copy of each file, and removes the originals.
+fn remove_copied_files(workspace: &Workspace) {
+    for (name, copy_name, expected) in
+        [("blocks.csv", "out/workload.csv", BLOCKS), ("pings.csv", "out/latency.csv", PINGS)]
+    {
+        assert_eq!(fs::read_to_string(workspace.get_path(copy_name)).unwrap(), expected);
+        fs::remove_file(workspace.get_path(name)).unwrap();
+    }
+}
+
+fn assert_blocks_follow_the_file(rows: &[SlotRow]) {
+    assert!(rows[17..].iter().any(|row| row.block_id.is_some()));
+    for row in rows.iter().filter(|row| row.block_id.is_some()) {
+        let number = (row.slot as u32 - 1) % 3 + 1;
+        // The slot of 500 ms stands for 12 s.
+        assert_eq!((row.payload_bytes, row.proving_cost_ms), (Some(1000 * number), Some((10 * number).into())));
+    }
+}
+
+#[test]
+fn virtual_run_is_repeated_from_its_directory_without_the_files() {
+    let workspace = create_workspace();
+    let rows = workspace.assert_promises_hold(&workspace.execute("run small.toml --engine virtual --output out"));
+    assert_blocks_follow_the_file(&rows);
+    remove_copied_files(&workspace);
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+    let output = workspace.execute("run out/scenario.toml --engine virtual --output repeat");
+    assert_eq!(assert_promises_hold(&RunDirectory::open(&workspace.get_path("repeat")).unwrap(), &output), rows);
+}
+
+#[test]
+fn live_run_on_several_hosts_resumes_without_the_files() {
+    let (workspace, (options, _ports)) = (create_workspace(), create_host_options());
+    write_launcher(&workspace, "");
+    let run = workspace.spawn(&format!("run small.toml --output out {options} --launcher ./launch"));
+    workspace.wait_for_saved_slot(0, 3);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    remove_copied_files(&workspace);
+    assert_blocks_follow_the_file(&workspace.assert_promises_hold_after_outage(&workspace.execute("resume out")));
+}
