@@ -34,6 +34,8 @@ fn assert_blocks_follow_the_file(rows: &[SlotRow]) {
         let number = (row.slot as u32 - 1) % 3 + 1;
         // The slot of 500 ms stands for 12 s.
         assert_eq!((row.payload_bytes, row.proving_cost_ms), (Some(1000 * number), Some((10 * number).into())));
+        assert_eq!(row.block_value, Some((6000 + 1000 * number).into()));
+        assert!(row.bid_value <= row.block_value);
     }
 }
 

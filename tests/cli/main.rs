@@ -8,6 +8,7 @@ mod clock;
 mod cluster;
 mod compatibility;
 mod data_files;
+mod economics;
 mod engine_agreement;
 mod faults;
 mod host_clock;

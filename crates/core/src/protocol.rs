@@ -13,7 +13,7 @@ pub struct Protocol {
     pub(crate) groups: Groups,
     pub(crate) overlay: Arc<Overlay>,
     pub(crate) voting_rule: &'static dyn VotingRule,
-    pub(crate) workload: Arc<dyn Workload>,
+    pub workload: Arc<dyn Workload>,
 }
 
 impl Protocol {

@@ -14,12 +14,12 @@ use slotsim_types::{Node, NodeId};
 use std::sync::Arc;
 
 /// Creates the node with id `node`. It is honest except where `schedule`, now or after a later command, has a builder
-/// or validator fault for it.
+/// or validator fault for it, or where the protocol's workload gives it an option.
 pub fn create_node(protocol: &Arc<Protocol>, schedule: &SharedFaultSchedule, node: NodeId) -> Box<dyn Node> {
     let honest_node = slotsim_core::create_node(protocol, node);
     if protocol.config.is_validator(node) {
         Box::new(validator::ValidatorWrapper::new(honest_node, schedule.clone(), protocol.genesis.get_ref()))
     } else {
-        Box::new(builder::BuilderWrapper::new(honest_node, schedule.clone()))
+        Box::new(builder::BuilderWrapper::new(honest_node, schedule.clone(), protocol.workload.clone()))
     }
 }

@@ -6,7 +6,6 @@ use slotsim_core::{Protocol, voting::list_rule_names};
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_scenario::{
     FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule, TraceFilter,
-    remove_workload_tables,
 };
 use slotsim_types::{Backend, Config, Nanos, Node, NodeId};
 use std::sync::Arc;
@@ -30,8 +29,7 @@ pub struct Environment {
 
 impl Environment {
     pub fn new(scenario_text: &str, config: Arc<Config>, backend: &dyn Backend, node: NodeId) -> Result<Environment> {
-        let text = if config.is_validator(node) { &remove_workload_tables(scenario_text) } else { scenario_text };
-        let scenario = Scenario::parse("genesis file", text, &Overrides::default(), &list_rule_names())?;
+        let scenario = Scenario::parse("genesis file", scenario_text, &Overrides::default(), &list_rule_names())?;
         let shared_schedule = scenario.create_shared_fault_schedule();
         let schedule = scenario.get_fault_schedule().clone();
         Ok(Environment {

@@ -111,10 +111,10 @@ impl Process {
         reader: Reader,
         clock: &Clock,
     ) -> Result<Process> {
-        let (id, config) = (NodeId(arguments.id), genesis.config);
+        let (id, config) = (NodeId(arguments.id), genesis.config.clone());
         let backend: Arc<dyn Backend> =
             Arc::new(RealBackend::from_key_table(config.clone(), genesis.keys.clone(), [(id, secrets.signing_keys)])?);
-        let environment = Environment::new(&genesis.scenario, config.clone(), &*backend, id)?;
+        let environment = Environment::new(genesis.get_scenario_text(id)?, config.clone(), &*backend, id)?;
 
         let notifier = Arc::new(Notifier::new()?);
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);

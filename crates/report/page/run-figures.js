@@ -252,7 +252,7 @@ function createBuilderFigures({ statistics }) {
     isNumeric: true,
   });
   const listCsvRows = (row) => [{ ...row, currency_unit: "gwei" }];
-  const caption = "A proven block earns its value and pays its bid. A no-op pays its bid and earns nothing.";
+  const caption = "A proven block earns its final value and pays its bid. A no-op pays its bid and any penalty.";
   return [
     createFigure({ id: "builder-profit", title: "Profit", caption, rows, listCsvRows }, () =>
       createBarOptions(bars, "Profit (ETH)"),
@@ -269,6 +269,8 @@ function createBuilderFigures({ statistics }) {
         defineNumberColumn("No-ops", "noops"),
         defineEthColumn("Bids paid", "bids_paid"),
         defineEthColumn("Lost to no-ops", "noop_loss"),
+        ...(rows.some((row) => row.penalties_paid > 0) ? [defineEthColumn("Penalties", "penalties_paid")] : []),
+        ...(rows.some((row) => row.options > 0) ? [defineNumberColumn("Options exercised", "options_exercised")] : []),
         defineEthColumn("Profit", "profit"),
       ],
     }),

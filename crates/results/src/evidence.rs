@@ -1,7 +1,8 @@
 //! The compact record of a run. It is the checker's only input, during the run and in `check`.
 
 use crate::{
-    FailureKind, RetrievalResult, arrivals::Arrivals, attacks::AttackTarget, histogram::Histogram, recheck::seal::Seal,
+    FailureKind, RetrievalResult, arrivals::Arrivals, attacks::AttackTarget, economics::SlotEconomics,
+    histogram::Histogram, recheck::seal::Seal,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{
@@ -40,6 +41,8 @@ pub(crate) enum Entry {
     ShardWrites(ShardWrites),
     /// It precedes the frame in which these blocks were proposed.
     AttackTargets(Vec<(BlockRef, AttackTarget)>),
+    /// It precedes the frame of its slot.
+    Economics(SlotEconomics),
 }
 
 impl Entry {

@@ -17,6 +17,7 @@ mod clocks;
 mod collector;
 mod custody_auditor;
 mod directory;
+mod economics;
 mod error;
 mod evidence;
 mod evidence_file;

@@ -7,6 +7,7 @@ use crate::{
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
     custody_auditor::CustodyAuditor,
+    economics::list_slot_economics,
     error::WithPath,
     evidence::{Entry, FrameFailures, RetrievalAudit, ShardWrites, SlotConditions},
     evidence_file::{EvidenceReader, EvidenceWriter, Header},
@@ -15,7 +16,7 @@ use crate::{
     recheck::seal::create_seal,
     schedule::ScheduleReader,
 };
-use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_scenario::{Scenario, ScenarioWorkload, SharedFaultSchedule};
 use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Slot};
 use std::{
     ops::Range,
@@ -53,6 +54,7 @@ pub struct Recorder {
     auditor: Auditor,
     custody_auditor: CustodyAuditor,
     schedule: ScheduleReader,
+    workload: ScenarioWorkload,
     files: Option<RunFiles>,
     checkpoint_time: Instant,
     checkpoint_slot: Slot,
@@ -67,6 +69,7 @@ impl Recorder {
             auditor: Auditor::new(options.backend.clone()),
             custody_auditor: CustodyAuditor::default(),
             schedule: ScheduleReader::new(&options),
+            workload: options.scenario.create_workload(&options.faults),
             files: None,
             checkpoint_time: Instant::now(),
             checkpoint_slot: Slot::GENESIS,
@@ -77,6 +80,9 @@ impl Recorder {
     /// Starts recording at time 0, replacing whatever an earlier attempt recorded in `directory`.
     pub fn create(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
         RunFiles::remove_progress(directory)?;
+        for file in &options.scenario.get_settings().data_files {
+            directory.replace_file(file.name, &file.bytes)?;
+        }
         let header = Header { config: (*options.config).clone(), slot_count: options.slot_count };
         let mut evidence = EvidenceWriter::create(&directory.get_path().join(EVIDENCE_FILE), &header)?;
         evidence.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
@@ -244,6 +250,9 @@ impl Recorder {
         let conditions = self.schedule.describe_conditions(&frame, &timely_views);
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
+        }
+        for economics in list_slot_economics(&self.options.config, &self.workload, &frame) {
+            self.add_entry(Entry::Economics(economics))?;
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.checker.has_open_failure() {

@@ -164,7 +164,7 @@ define_row! {
     proposer_down: bool => Boolean,
     down_validator_count: u32 => Integer,
     bid_value: Option<u64> => Integer,
-    /// What the block earns its builder if it is proven.
+    /// What the block is worth when the builders bid.
     block_value: Option<u64> => Integer,
     prover_cpu_ms: Option<f64> => Float,
     payload_release_ms: Option<f64> => Float,
@@ -212,11 +212,21 @@ define_row! {
     block_received_count: u64 => Integer,
     /// The kinds of the unplanned failures that mark the slot, joined by `+`.
     unplanned_failure: String => Text,
+    /// What the block is worth at the end of the slot, and earns its builder if it is proven.
+    final_value: Option<i64> => Integer,
+    noop_penalty: Option<u64> => Integer,
+    /// Whether a rational builder withheld its proof; `None` if the builder had no such option.
+    option_exercised: Option<bool> => Boolean,
 }
 
 impl SlotRow {
     /// Returns whether an unplanned failure may have changed the slot, so that rates and percentiles leave it out.
     pub fn is_marked(&self) -> bool {
         !self.unplanned_failure.is_empty()
+    }
+
+    /// Returns whether the slot has no injected fault, and its builder did not withhold the proof for profit.
+    pub fn is_fault_free(&self) -> bool {
+        self.fault.is_empty() && self.option_exercised != Some(true)
     }
 }

@@ -133,7 +133,7 @@ impl Statistics {
             RowOutcome::Unsaved => {}
         }
         row.loss_cause.into_iter().for_each(|cause| *slots.loss_causes.entry(cause).or_default() += 1);
-        if row.fault.is_empty() {
+        if row.is_fault_free() {
             slots.fault_free.slot_count += 1;
             slots.fault_free.proven_count += u64::from(is_proven);
             slots.fault_free.proven_and_saved_in_next_slot_count +=
@@ -161,8 +161,15 @@ impl Statistics {
                 builder.noops += 1;
                 builder.noop_loss = builder.noop_loss.saturating_add(bid_value);
             }
-            let revenue = row.block_value.filter(|_| is_proven).unwrap_or(0);
-            builder.profit = builder.profit.saturating_add_unsigned(revenue).saturating_sub_unsigned(bid_value);
+            let penalty = row.noop_penalty.unwrap_or(0);
+            builder.penalties_paid = builder.penalties_paid.saturating_add(penalty);
+            builder.options += u64::from(row.option_exercised.is_some());
+            builder.options_exercised += u64::from(row.option_exercised == Some(true));
+            // Before version 0.4.0 a block's value did not move.
+            let value = row.final_value.or(row.block_value.map(|value| value as i64));
+            let revenue = value.filter(|_| is_proven).unwrap_or(0);
+            builder.profit =
+                builder.profit.saturating_add(revenue).saturating_sub_unsigned(bid_value.saturating_add(penalty));
         }
     }
 

@@ -134,7 +134,7 @@ impl Outcomes {
     }
 }
 
-/// Unmarked slots without an injected fault.
+/// Unmarked slots without an injected fault or an exercised option.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultFreeSlots {
     pub slot_count: u64,
@@ -233,8 +233,15 @@ pub struct BuilderResult {
     pub bids_paid: u64,
     /// The bids of its no-op blocks, which earned nothing.
     pub noop_loss: u64,
-    /// The values of its proven blocks, minus `bids_paid`.
+    /// The values of its proven blocks, minus `bids_paid` and `penalties_paid`.
     pub profit: i64,
+    #[serde(default)]
+    pub penalties_paid: u64,
+    /// The blocks for which it chose whether to release the proof, and those for which it withheld it.
+    #[serde(default)]
+    pub options: u64,
+    #[serde(default)]
+    pub options_exercised: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

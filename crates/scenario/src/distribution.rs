@@ -64,10 +64,15 @@ pub(crate) fn convert_to_uniform(random_bits: u64) -> f64 {
     ((random_bits >> 12) as f64 + 0.5) / (1u64 << 52) as f64
 }
 
-/// Maps 64 random bits to a lognormal number with median 1, by the Box-Muller transform.
-pub(crate) fn convert_to_lognormal(random_bits: u64, sigma: f64) -> f64 {
+/// Maps 64 random bits to a standard normal number, by the Box-Muller transform.
+pub(crate) fn convert_to_normal(random_bits: u64) -> f64 {
     let radius = libm::sqrt(-2.0 * libm::log(convert_to_uniform(random_bits)));
-    libm::exp(sigma * radius * libm::cos(TAU * convert_to_uniform(mix_bits(random_bits))))
+    radius * libm::cos(TAU * convert_to_uniform(mix_bits(random_bits)))
+}
+
+/// Maps 64 random bits to a lognormal number with median 1.
+pub(crate) fn convert_to_lognormal(random_bits: u64, sigma: f64) -> f64 {
+    libm::exp(sigma * convert_to_normal(random_bits))
 }
 
 impl Distribution<SlotTime> {

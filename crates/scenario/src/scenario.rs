@@ -1,6 +1,7 @@
 //! A validated scenario, and what the engines take from it.
 
 use crate::data_files::embed_data_files;
+use crate::economics::Economics;
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::selection::SelectionScope;
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
@@ -23,6 +24,7 @@ pub struct Scenario {
     config: Arc<Config>,
     topology: Arc<Topology>,
     distributions: Arc<SlotDistributions>,
+    economics: Arc<Economics>,
     faults: Arc<FaultSchedule>,
     trace_filter: Option<TraceFilter>,
     max_clock_skew: Nanos,
@@ -68,6 +70,7 @@ impl Scenario {
         let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, scope, settings.slots));
         Ok(Scenario {
             trace_filter: trace_filter.transpose().map_err(|error| error.prefix_key("trace"))?,
+            economics: Arc::new(Economics::new(&settings, scope)?),
             faults: Arc::new(FaultSchedule::new(&settings, config.clone(), labels, distributions.median_cost)?),
             settings: Arc::new(settings),
             config,
@@ -117,7 +120,7 @@ impl Scenario {
 
     /// Returns the builders' draws. `faults` supplies the cost of `prover-killer` slots.
     pub fn create_workload(&self, faults: &SharedFaultSchedule) -> ScenarioWorkload {
-        ScenarioWorkload::new(&self.settings, self.distributions.clone(), faults.clone())
+        ScenarioWorkload::new(&self.settings, self.distributions.clone(), self.economics.clone(), faults.clone())
     }
 
     /// Returns `timing.clock_skew`, which bounds [`Scenario::get_clock_skew`].

@@ -51,6 +51,7 @@ define_table! {
         payload: PayloadSettings = Default::default(),
         prover: ProverSettings = Default::default(),
         workload: WorkloadSettings = Default::default(),
+        economics: EconomicsSettings = Default::default(),
         network: NetworkSettings = Default::default(),
         #[serde(rename = "virtual")]
         virtual_engine: VirtualSettings = Default::default(),
@@ -77,6 +78,9 @@ define_table! {
         win_shares: Option<Vec<Share>> = None,
         /// The proving speeds of builders 0, 1, ...; the others have speed 1. Proving time is cost divided by speed.
         speeds: Vec<f64> = Vec::new(),
+        /// The builders that no entry selects are `honest`. Later entries take precedence.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        strategies: Vec<StrategySettings> = Vec::new(),
     }
 }
 
@@ -155,6 +159,23 @@ define_table! {
         order: RowOrder = RowOrder::Sequence,
         /// A resolved scenario has this in place of `file`. Setting `file` replaces it.
         table: Option<WorkloadTable> = None,
+    }
+}
+
+define_table! {
+    /// What a block is worth to its builder, and what a no-op costs.
+    EconomicsSettings {
+        /// The standard deviation of the change in a block's value during one slot, as a share of its value at the bid.
+        value_volatility: Share = Share::from_percent(30),
+        /// What the builder of a no-op pays on top of its bid, as a share of the bid.
+        noop_penalty: Share = Share::ZERO,
+        /// The share of a 1MB block's value that is proportional to the payload size.
+        size_weight: Share = Share::from_percent(25),
+        /// The share of a median block's value that is proportional to the proving cost.
+        cost_weight: Share = Share::from_percent(25),
+        /// When in the slot a `rational` builder decides whether to release its proof. Default: as late as it expects
+        /// the proof to be on time.
+        decision_time: Option<SlotTime> = None,
     }
 }
 
@@ -287,6 +308,23 @@ pub struct ClassSettings {
     pub access_latency: Option<Duration>,
     /// The share of packets that this end loses in each direction, besides `network.packet_loss`. Default: none.
     pub packet_loss: Option<Share>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields, expecting = "a table")]
+pub struct StrategySettings {
+    pub builders: NodeSelection,
+    pub strategy: Strategy,
+}
+
+/// `honest` bids by its chance to prove in time, and releases its proof at once. `rational` bids the same, but holds its
+/// proof and withholds it when that pays. `naive` is honest, but bids as if every proof were on time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Strategy {
+    Honest,
+    Rational,
+    Naive,
 }
 
 /// The rows of a workload file.

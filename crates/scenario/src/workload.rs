@@ -1,13 +1,16 @@
 //! The builders' bids, payload sizes and proving costs. Every draw depends only on the seed and the slot.
 
 use crate::data_files::{WorkloadRow, parse_workload_rows};
-use crate::distribution::{Sampler, convert_to_lognormal, convert_to_uniform, find_median};
+use crate::distribution::{Sampler, convert_to_uniform, find_median};
+use crate::economics::Economics;
 use crate::error::{SettingError, SettingResult, check_range};
-use crate::settings::{RowOrder, Settings};
+use crate::settings::{RowOrder, Settings, Strategy};
 use crate::units::{Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
-use crate::{Distribution, IndexRanges, RandomDistribution, SharedFaultSchedule};
+use crate::{BuilderFaults, Distribution, IndexRanges, RandomDistribution, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
-use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, SECOND, Slot, Workload, derive_index, derive_random};
+use slotsim_types::{
+    BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, SECOND, Slot, Workload, derive_index, derive_random,
+};
 use std::{ops::RangeInclusive, sync::Arc};
 
 const DEFAULT_WIN_PERCENTS: [u64; 3] = [44, 42, 10];
@@ -15,19 +18,12 @@ const DEFAULT_MIN_SIZE: Size = Size(50_000);
 
 pub(crate) const COST_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(3600 * SECOND);
 
-/// The median and the lognormal sigma of what a proven block earns its builder, in gwei.
-const MEDIAN_BLOCK_VALUE: f64 = 50_000_000.0;
-const BLOCK_VALUE_SIGMA: f64 = 0.5;
-
-/// A bid is between these shares of the block's value.
+/// A bid is between these shares of the bid with an expected profit of zero.
 const MIN_BID_SHARE: f64 = 0.8;
 const MAX_BID_SHARE: f64 = 1.0;
 
-/// Returns what the block of `slot` earns its builder if it is proven, in gwei. No bid exceeds it.
-pub fn draw_block_value(seed: u64, slot: Slot) -> u64 {
-    let random_bits = derive_random(seed, "block-value", &[slot.0]);
-    (MEDIAN_BLOCK_VALUE * convert_to_lognormal(random_bits, BLOCK_VALUE_SIGMA)) as u64
-}
+/// A builder expects a `slow-builder` fault to continue once it has lasted for this many slots.
+const SLOWDOWN_DETECTION_SLOTS: u64 = 3;
 
 /// The distributions from which each slot draws.
 #[derive(Debug)]
@@ -90,6 +86,7 @@ pub struct ScenarioWorkload {
     /// Indexed by builder, up to the last one that has a speed.
     speeds: Vec<f64>,
     distributions: Arc<SlotDistributions>,
+    economics: Arc<Economics>,
     /// Indexed by builder. They sum to 1.
     win_shares: Vec<f64>,
     faults: SharedFaultSchedule,
@@ -100,6 +97,7 @@ impl ScenarioWorkload {
     pub(crate) fn new(
         settings: &Settings,
         distributions: Arc<SlotDistributions>,
+        economics: Arc<Economics>,
         faults: SharedFaultSchedule,
     ) -> ScenarioWorkload {
         let mut win_shares: Vec<f64> = get_win_shares(settings).into_iter().map(Share::as_f64).collect();
@@ -114,15 +112,31 @@ impl ScenarioWorkload {
             max_payload_size: settings.payload.max_size,
             speeds: settings.builders.speeds.clone(),
             distributions,
+            economics,
             win_shares,
             faults,
         }
     }
 
-    /// Returns the value in the row of `slot`, or else [`draw_block_value`] for the scenario's seed.
+    /// Returns what the block of `slot` is worth when the builders bid, in gwei. No bid exceeds it.
     pub fn get_block_value(&self, slot: Slot) -> u64 {
+        let draw_value = || {
+            let median_cost = self.distributions.median_cost;
+            let cost_ratio = if median_cost > 0.0 { self.draw_proving_cost(slot) / median_cost } else { 1.0 };
+            self.economics.draw_block_value(slot, self.get_payload_bytes(slot), cost_ratio)
+        };
         let measured_value = self.distributions.find_row(self.seed, slot).and_then(|row| row.block_value);
-        measured_value.map_or_else(|| draw_block_value(self.seed, slot), |value| value.round() as u64)
+        measured_value.unwrap_or_else(draw_value).round() as u64
+    }
+
+    /// Returns what the block of `slot` earns its builder if it is proven, in gwei.
+    pub fn get_final_value(&self, slot: Slot) -> i64 {
+        self.economics.draw_final_value(slot, self.get_block_value(slot))
+    }
+
+    /// Returns `economics.noop_penalty`.
+    pub fn get_noop_penalty(&self) -> Share {
+        self.economics.noop_penalty
     }
 
     pub fn get_payload_bytes(&self, slot: Slot) -> u32 {
@@ -133,19 +147,37 @@ impl ScenarioWorkload {
     }
 
     /// Returns the declared cost of `slot` without any `prover-killer` fault.
-    fn get_proving_cost(&self, slot: Slot) -> Nanos {
+    fn draw_proving_cost(&self, slot: Slot) -> f64 {
         let row = self.distributions.find_row(self.seed, slot);
         let measured_cost = row.map(|row| (row.proving_ms * self.distributions.cost_scale).round());
         let random_bits = derive_random(self.seed, "proving-cost", &[slot.0]);
-        (self.distributions.costs.draw_value(slot, random_bits, measured_cost) as Nanos).min(COST_RANGE.end().0)
+        self.distributions.costs.draw_value(slot, random_bits, measured_cost).min(COST_RANGE.end().0 as f64)
     }
 
-    /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So a builder
-    /// bids highest with exactly its share, and the others keep their proportions while it is down.
-    fn get_bid_value(&self, slot: Slot, builder_index: usize) -> u64 {
+    /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So among builders
+    /// with equal chances of a proof each bids highest with exactly its share, also while others are down.
+    fn get_bid_value(&self, slot: Slot, builder: NodeId) -> u64 {
+        let builder_index = self.get_builder_index(builder);
         let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
-        (self.get_block_value(slot) as f64 * (MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw))) as u64
+        let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
+        if self.economics.strategies[builder_index] != Strategy::Naive {
+            bid_share *= self.economics.compute_break_even_share(self.estimate_proving_time(slot, builder));
+        }
+        (self.get_block_value(slot) as f64 * bid_share) as u64
+    }
+
+    /// Returns the proving time that `builder` expects when it bids. It does not foresee the faults of `slot`.
+    fn estimate_proving_time(&self, slot: Slot, builder: NodeId) -> f64 {
+        let faults = self.faults.load();
+        let slowdown = (1..=SLOWDOWN_DETECTION_SLOTS).try_fold(f64::INFINITY, |factor, age| {
+            Some(factor.min(faults.get_builder_faults(slot - age, builder).proving_time_factor?))
+        });
+        self.draw_proving_cost(slot) / self.get_speed(builder) * slowdown.unwrap_or(1.0)
+    }
+
+    fn get_speed(&self, builder: NodeId) -> f64 {
+        self.speeds.get(self.get_builder_index(builder)).copied().unwrap_or(1.0)
     }
 
     fn get_builder_index(&self, builder: NodeId) -> usize {
@@ -157,15 +189,26 @@ impl Workload for ScenarioWorkload {
     fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan {
         let injected_cost = self.faults.load().get_builder_faults(slot, builder).proving_cost;
         BidPlan {
-            value: self.get_bid_value(slot, self.get_builder_index(builder)),
+            value: self.get_bid_value(slot, builder),
             payload_bytes: self.get_payload_bytes(slot),
-            proving_cost: injected_cost.unwrap_or_else(|| self.get_proving_cost(slot)),
+            proving_cost: injected_cost.unwrap_or_else(|| self.draw_proving_cost(slot) as Nanos),
         }
     }
 
     fn get_proving_time(&self, builder: NodeId, proving_cost: Nanos) -> Nanos {
-        let speed = self.speeds.get(self.get_builder_index(builder)).unwrap_or(&1.0);
-        (proving_cost as f64 / speed) as Nanos
+        (proving_cost as f64 / self.get_speed(builder)) as Nanos
+    }
+
+    /// An injected fault of the block takes precedence over the builder's strategy.
+    fn find_proof_option(&self, slot: Slot, builder: NodeId) -> Option<ProofOption> {
+        let economics = &self.economics;
+        let has_option = economics.strategies[self.get_builder_index(builder)] == Strategy::Rational
+            && self.faults.load().get_builder_faults(slot, builder) == BuilderFaults::default();
+        has_option.then(|| {
+            let (block_value, bid_value) = (self.get_block_value(slot), self.get_bid_value(slot, builder));
+            let is_exercised = economics.is_withholding_profitable(slot, block_value, bid_value);
+            ProofOption { decision_time: economics.decision_time, is_exercised }
+        })
     }
 }
 

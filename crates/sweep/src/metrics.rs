@@ -208,7 +208,7 @@ pub const METRICS: &[Metric] = &[
         name: "fault_free_proven_percent",
         title: "Proven, without a fault",
         unit: "% of such slots",
-        source: Source::Rows(|row| row.fault.is_empty().then_some(row.outcome == RowOutcome::Proven)),
+        source: Source::Rows(|row| row.is_fault_free().then_some(row.outcome == RowOutcome::Proven)),
     },
     Metric {
         name: "fault_free_noop_percent",
@@ -274,6 +274,12 @@ pub const METRICS: &[Metric] = &[
             |run| compute_ratio(100.0 * run.slots.traffic.duplicate_bytes as f64, run.slots.traffic.bytes as f64),
             0.0..=100.0,
         ),
+    },
+    Metric {
+        name: "option_exercise_percent",
+        title: "Options exercised",
+        unit: "% of rational builders' blocks",
+        source: Source::Rows(|row| row.option_exercised),
     },
     Metric {
         name: "builder_profit_per_slot",

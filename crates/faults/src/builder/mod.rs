@@ -3,6 +3,7 @@
 mod false_proof;
 mod payload_release;
 mod proof_release;
+mod rational;
 mod snapshot_release;
 
 use crate::{delay::DelayedOutputs, forgery};
@@ -11,7 +12,7 @@ use proof_release::ProofRelease;
 use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
 use slotsim_types::{
     Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof, Slot,
-    Snapshot, Status, Timer,
+    Snapshot, Status, Timer, Workload,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -27,6 +28,7 @@ struct FaultyBlock {
 pub struct BuilderWrapper {
     honest_node: Box<dyn Node>,
     schedule: SharedFaultSchedule,
+    workload: Arc<dyn Workload>,
     faulty_blocks: BTreeMap<Slot, FaultyBlock>,
     delayed_outputs: DelayedOutputs,
     /// The latest proof that a bid has carried, for `replay-proof`.
@@ -60,9 +62,13 @@ fn classify_output(output: &Output) -> Option<Publication> {
 }
 
 impl BuilderWrapper {
-    pub fn new(honest_node: Box<dyn Node>, schedule: SharedFaultSchedule) -> BuilderWrapper {
+    pub fn new(
+        honest_node: Box<dyn Node>,
+        schedule: SharedFaultSchedule,
+        workload: Arc<dyn Workload>,
+    ) -> BuilderWrapper {
         let (faulty_blocks, delayed_outputs, earlier_proof) = Default::default();
-        BuilderWrapper { honest_node, schedule, faulty_blocks, delayed_outputs, earlier_proof }
+        BuilderWrapper { honest_node, schedule, workload, faulty_blocks, delayed_outputs, earlier_proof }
     }
 
     fn get_faults(&self, context: &Context, slot: Slot) -> BuilderFaults {
@@ -109,7 +115,10 @@ impl BuilderWrapper {
     /// Fixes the faults of `block`, and applies `slow-builder` and `vanish` to its prover. The honest builder starts
     /// the prover before it publishes anything.
     fn start_block(&mut self, context: &mut Context, block: BlockRef, cpu_time: Nanos) {
-        let faults = self.get_faults(context, block.slot);
+        let mut faults = self.get_faults(context, block.slot);
+        if let Some(option) = self.workload.find_proof_option(block.slot, context.node) {
+            rational::apply_option(&mut faults, option);
+        }
         if faults.vanish.is_none() {
             let cpu_time = faults.proving_time_factor.map_or(cpu_time, |factor| (cpu_time as f64 * factor) as Nanos);
             context.outputs.push(Output::Prove { block, cpu_time });

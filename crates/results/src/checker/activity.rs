@@ -4,6 +4,7 @@ use super::Checker;
 use crate::{
     FailureKind,
     arrivals::{ArrivalGroup, ArrivalKey, Arrivals},
+    economics::SlotEconomics,
     evidence::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
     histogram::Histogram,
 };
@@ -14,6 +15,8 @@ use std::collections::BTreeSet;
 #[derive(Default)]
 pub(super) struct SlotActivity {
     pub fault_label: String,
+    /// `None` in evidence before version 4, whose blocks had their base value.
+    pub economics: Option<SlotEconomics>,
     /// Of the unplanned failures that mark the slot.
     pub failure_kinds: BTreeSet<FailureKind>,
     /// The candidates for proposer that were down or recovering. The saved chain decides which one was the proposer.

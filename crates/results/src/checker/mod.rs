@@ -197,6 +197,11 @@ impl Checker {
             Entry::Retrieval(audit) => self.check_failed_retrieval(audit),
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::Conditions(conditions) => self.next_conditions = (**conditions).clone(),
+            Entry::Economics(economics) => {
+                if let Some(activity) = self.get_activity(economics.slot) {
+                    activity.economics = Some(economics.clone());
+                }
+            }
             Entry::AttackTargets(targets) => self.attacks.add_targets(targets),
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),

@@ -77,13 +77,14 @@ impl Checker {
             payload_bytes: terms.map(|terms| terms.payload_length),
             proving_cost_ms: terms.map(|terms| to_milliseconds(terms.proving_cost)),
             bid_value: terms.map(|terms| terms.bid_value),
-            block_value: terms.map(|_| slotsim_scenario::draw_block_value(self.config.seed, slot)),
+            block_value: terms.map(|_| slotsim_scenario::draw_base_value(self.config.seed, slot)),
             saved_in_slot: record.and(activity.saved_in_slot).map(|slot| slot.0),
             loss_cause: is_lost.then(|| self.find_loss_cause(slot, activity, block)),
             victim_block_id: victim.map(|_| block.id),
             victim_builder: victim.map(|(builder, _)| builder.0.saturating_sub(self.config.validator_count)),
             ..self.measure_slot(slot, activity, block)
         };
+        activity.economics.iter().for_each(|economics| economics.complete_row(&mut row));
         self.measure_delays(&mut row, activity, block);
         let attack_outcome = AttackOutcome {
             timely_count: block.timely.len(),

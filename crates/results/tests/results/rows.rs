@@ -51,7 +51,7 @@ fn reasons_come_from_events_and_not_from_the_schedule() {
     assert_eq!(summary.slots.noop_run_lengths, [RunLength { length: 5, count: 1 }]);
     assert_eq!(summary.finality_stalls.ranges, [(7, 8)]);
     let builder = summary.slots.builders[0];
-    assert_eq!((builder.wins, builder.noops, builder.profit), (3, 2, rows[5].block_value.unwrap() as i64 - 300));
+    assert_eq!((builder.wins, builder.noops, builder.profit), (3, 2, rows[5].final_value.unwrap() - 300));
 }
 
 #[test]

@@ -3,12 +3,11 @@
 use super::numbers::NumberFormat;
 use super::table::{Row, Table};
 use super::{DataError, DataResult};
+use crate::economics::MAX_BLOCK_VALUE;
 use crate::units::Size;
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 const MAX_PROVING_MS: f64 = 3_600_000.0;
-/// 10,000 ETH. Values in wei exceed it.
-const MAX_BLOCK_VALUE_GWEI: f64 = 1e13;
 /// A column with fractions whose values are all below this is taken to be in ETH, and refused.
 const MIN_PLAUSIBLE_GWEI: f64 = 1000.0;
 
@@ -42,7 +41,7 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
             let expected = format!("expected a whole number up to payload.max_size, which is {max_payload_size}");
             return Err(DataError::new(row.line, format!("{PAYLOAD_COLUMN}: found {payload_bytes}; {expected}")));
         }
-        let read_value = |column| format.read_cell(row, column, "block_value in gwei", MAX_BLOCK_VALUE_GWEI);
+        let read_value = |column| format.read_cell(row, column, "block_value in gwei", MAX_BLOCK_VALUE);
         Ok(WorkloadRow {
             proving_ms: format.read_cell(row, proving_column, PROVING_COLUMN, MAX_PROVING_MS)?,
             payload_bytes: payload_bytes as u32,

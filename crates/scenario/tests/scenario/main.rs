@@ -2,6 +2,7 @@
 
 mod data_files;
 mod diagnostics;
+mod economics;
 mod faults;
 mod large_schedules;
 mod loading;
@@ -9,10 +10,16 @@ mod selectors;
 mod spellings;
 mod workload;
 
-use slotsim_scenario::{Overrides, Scenario, ScenarioError};
-use slotsim_types::{Config, Digest};
+use slotsim_scenario::{Overrides, Scenario, ScenarioError, ScenarioWorkload};
+use slotsim_types::{Config, Digest, NodeId};
 
 const VOTING_RULES: [&str; 4] = ["view-merge", "view-merge-unsigned", "frozen-only", "committee"];
+
+const FIRST_BUILDER: NodeId = NodeId(1000);
+
+fn create_workload(scenario: &Scenario) -> ScenarioWorkload {
+    scenario.create_workload(&scenario.create_shared_fault_schedule())
+}
 
 fn create_overrides(assignments: &[&str]) -> Overrides {
     Overrides { assignments: assignments.iter().map(ToString::to_string).collect(), ..Overrides::default() }

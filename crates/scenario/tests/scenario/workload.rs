@@ -1,12 +1,5 @@
 use crate::*;
-use slotsim_scenario::ScenarioWorkload;
 use slotsim_types::{BidPlan, MILLISECOND, NodeId, Slot, Workload};
-
-const FIRST_BUILDER: NodeId = NodeId(1000);
-
-fn create_workload(scenario: &Scenario) -> ScenarioWorkload {
-    scenario.create_workload(&scenario.create_shared_fault_schedule())
-}
 
 fn draw_plans(scenario: &Scenario, slot_count: u64) -> Vec<BidPlan> {
     let workload = create_workload(scenario);

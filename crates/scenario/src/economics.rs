@@ -1,0 +1,143 @@
+//! What a block is worth, what builders bid for it, and when a rational builder withholds its proof
+//! (`docs/economics.md`, `journal/economics.md`). Amounts are in gwei.
+
+use crate::distribution::{convert_to_lognormal, convert_to_normal};
+use crate::error::{SettingResult, check_range};
+use crate::selection::SelectionScope;
+use crate::settings::{Settings, Strategy};
+use crate::units::{Duration, Share};
+use crate::{NodeGroup, NodeSet};
+use slotsim_types::{Config, INITIAL_WINDOW_BYTES, Nanos, Slot, derive_random};
+use std::f64::consts::SQRT_2;
+
+/// The median and the lognormal sigma of [`draw_base_value`].
+const MEDIAN_BLOCK_VALUE: f64 = 50_000_000.0;
+const BLOCK_VALUE_SIGMA: f64 = 0.5;
+
+/// 10,000 ETH.
+pub(crate) const MAX_BLOCK_VALUE: f64 = 1e13;
+
+/// A block of this size and of the median cost has its base value.
+const REFERENCE_PAYLOAD_BYTES: f64 = 1_000_000.0;
+
+/// The lognormal sigma of a builder's uncertainty about the time that it has for a proof.
+const PROVING_BUDGET_SIGMA: f64 = 0.05;
+
+/// A builder bids as if it had at least this chance, so that the win shares still decide a block that none can prove.
+const MIN_PROOF_PROBABILITY: f64 = 0.001;
+
+const MAX_VOLATILITY: Share = Share::from_percent(1000);
+const MAX_NOOP_PENALTY: Share = Share::from_percent(10_000);
+
+/// Returns the value of the block of `slot` before its size and its cost apply.
+pub fn draw_base_value(seed: u64, slot: Slot) -> u64 {
+    let random_bits = derive_random(seed, "block-value", &[slot.0]);
+    (MEDIAN_BLOCK_VALUE * convert_to_lognormal(random_bits, BLOCK_VALUE_SIGMA)) as u64
+}
+
+/// The validated `[economics]` table and `builders.strategies`.
+#[derive(Debug)]
+pub(crate) struct Economics {
+    seed: u64,
+    slot_duration: Nanos,
+    volatility: f64,
+    size_weight: f64,
+    cost_weight: f64,
+    pub noop_penalty: Share,
+    /// The latest offset in a slot at which builders expect that a proof can leave and still be on time.
+    proving_budget: Nanos,
+    /// The offset in a slot at which a rational builder decides.
+    pub decision_time: Nanos,
+    /// Indexed by builder.
+    pub strategies: Vec<Strategy>,
+}
+
+impl Economics {
+    pub fn new(settings: &Settings, scope: SelectionScope) -> SettingResult<Economics> {
+        let (economics, timing) = (&settings.economics, &scope.config.timing);
+        let check_share =
+            |key, share, max_share| check_range(&format!("economics.{key}"), share, Share::ZERO..=max_share);
+        let size_weight = check_share("size_weight", economics.size_weight, Share::ONE)?;
+        let proving_budget = (timing.observation_deadline - estimate_proof_delivery_time(scope.config)).max(0);
+        let decision_time = match economics.decision_time {
+            Some(time) => {
+                let range = Duration(0)..=Duration(timing.observation_deadline);
+                check_range("economics.decision_time", time.to_duration(timing.slot_duration), range)?.0
+            }
+            // The builder's bid for the next slot must be able to carry the proof.
+            None => proving_budget.min(timing.slot_duration - timing.bid_cutoff),
+        };
+        Ok(Economics {
+            seed: settings.seed,
+            slot_duration: timing.slot_duration,
+            volatility: check_share("value_volatility", economics.value_volatility, MAX_VOLATILITY)?.as_f64(),
+            size_weight: size_weight.as_f64(),
+            cost_weight: check_share("cost_weight", economics.cost_weight, Share(Share::ONE.0 - size_weight.0))?
+                .as_f64(),
+            noop_penalty: check_share("noop_penalty", economics.noop_penalty, MAX_NOOP_PENALTY)?,
+            proving_budget,
+            decision_time,
+            strategies: resolve_strategies(settings, scope)?,
+        })
+    }
+
+    /// Returns the value of the block of `slot` at its bid. `cost_ratio` is its proving cost divided by the median one.
+    pub fn draw_block_value(&self, slot: Slot, payload_bytes: u32, cost_ratio: f64) -> f64 {
+        let size_ratio = f64::from(payload_bytes) / REFERENCE_PAYLOAD_BYTES;
+        let factor = 1.0 + self.size_weight * (size_ratio - 1.0) + self.cost_weight * (cost_ratio - 1.0);
+        (draw_base_value(self.seed, slot) as f64 * factor).min(MAX_BLOCK_VALUE)
+    }
+
+    /// Returns what a block that is worth `block_value` at its bid is worth at the end of `slot`.
+    pub fn draw_final_value(&self, slot: Slot, block_value: u64) -> i64 {
+        self.draw_value_at(slot, block_value, self.slot_duration)
+    }
+
+    /// Returns whether the block's value at the decision time, which is its expected final value, is a greater loss than
+    /// the penalty. The bid is paid either way.
+    pub fn is_withholding_profitable(&self, slot: Slot, block_value: u64, bid_value: u64) -> bool {
+        self.draw_value_at(slot, block_value, self.decision_time) < -self.noop_penalty.multiply(bid_value as i64)
+    }
+
+    /// The value is a Brownian motion. Its end is drawn first and `offset` from the bridge to it, so that runs with
+    /// different decision times have the same final values.
+    fn draw_value_at(&self, slot: Slot, block_value: u64, offset: Nanos) -> i64 {
+        let [end, bridge] =
+            [0, 1].map(|index| convert_to_normal(derive_random(self.seed, "value-path", &[slot.0, index])));
+        let time = offset as f64 / self.slot_duration as f64;
+        let motion = time * end + libm::sqrt(time * (1.0 - time)) * bridge;
+        (block_value as f64 * (1.0 + self.volatility * motion)) as i64
+    }
+
+    /// Returns the bid with an expected profit of zero, as a share of the block's value.
+    pub fn compute_break_even_share(&self, proving_time: f64) -> f64 {
+        let deviation = libm::log(proving_time / self.proving_budget.max(1) as f64) / PROVING_BUDGET_SIGMA;
+        let probability = (libm::erfc(deviation / SQRT_2) / 2.0).max(MIN_PROOF_PROBABILITY);
+        probability / (1.0 + (1.0 - probability) * self.noop_penalty.as_f64())
+    }
+}
+
+/// Estimates the time from a proof's release until nearly every validator has it.
+fn estimate_proof_delivery_time(config: &Config) -> Nanos {
+    let slow_start_round_count = match config.transport.is_ideal() {
+        true => 0,
+        false => config.proof_wire_bytes.div_ceil(INITIAL_WINDOW_BYTES).max(1).ilog2(),
+    };
+    // The builder sends two copies for each group, and a relay one for each member.
+    let copy_count = 3 * config.validator_count.isqrt() as usize;
+    let upload_time = config.get_upload_time(config.get_builder_id(0), copy_count * config.proof_wire_bytes as usize);
+    config.timing.relay_timeout + upload_time + 2 * Nanos::from(slow_start_round_count) * config.gossip.round_trip_time
+}
+
+fn resolve_strategies(settings: &Settings, scope: SelectionScope) -> SettingResult<Vec<Strategy>> {
+    let mut strategies = vec![Strategy::Honest; settings.builders.count as usize];
+    for (index, entry) in settings.builders.strategies.iter().enumerate() {
+        let seed = derive_random(settings.seed, "builder-strategy", &[index as u64]);
+        let group = NodeGroup { validators: None, builders: Some(entry.builders.clone()) };
+        let builders = group.select_nodes(scope, seed, &NodeSet::default());
+        for builder in builders.map_err(|error| error.prefix_key(format!("builders.strategies.{index}")))?.iter() {
+            strategies[(builder.0 - settings.validators.count) as usize] = entry.strategy;
+        }
+    }
+    Ok(strategies)
+}

@@ -1,0 +1,44 @@
+//! Rational builders, on both engines.
+
+use slotsim_results::{Reason, RowOutcome, SlotRow};
+
+use crate::cluster::{Workspace, assert_output};
+
+const SETTINGS: &str = r#"
+economics = { value_volatility = "400%", noop_penalty = "50%" }
+builders.strategies = [{ builders = 0, strategy = "rational" }]
+"#;
+
+/// Checks the payments of a run, and returns its column `option_exercised`.
+fn run_rational_builder(options: &str) -> Vec<Option<bool>> {
+    let workspace = Workspace::new(24, SETTINGS);
+    let rows = workspace.assert_promises_hold(&workspace.execute(&format!("run small.toml --output out {options}")));
+    let mut expected_profits = [0; 2];
+    for row in &rows {
+        let bid_value = row.bid_value.unwrap();
+        assert_eq!(row.option_exercised.is_some(), row.builder == Some(0));
+        let revenue = if row.option_exercised == Some(true) {
+            assert_eq!((row.reason, row.noop_penalty), (Reason::ProofMissing, Some(bid_value / 2)));
+            -(bid_value as i64 / 2)
+        } else {
+            assert_eq!((row.outcome, row.noop_penalty), (RowOutcome::Proven, None));
+            // The decision is at 70% of 500 ms.
+            assert_eq!(row.proof_release_ms > Some(345.0), row.builder == Some(0));
+            row.final_value.unwrap()
+        };
+        expected_profits[row.builder.unwrap() as usize] += revenue - bid_value as i64;
+    }
+    let builders = workspace.open_run().read_summary().unwrap().slots.builders;
+    assert_eq!([builders[0].profit, builders[1].profit], expected_profits);
+    let exercised_rows: Vec<&SlotRow> = rows.iter().filter(|row| row.option_exercised == Some(true)).collect();
+    let avoided_loss: i64 = exercised_rows.iter().map(|row| -row.final_value.unwrap()).sum();
+    assert!(avoided_loss > builders[0].penalties_paid as i64);
+    let line = format!("exercised in {} of {} blocks", exercised_rows.len(), builders[0].wins);
+    assert_output(&workspace.execute("check out"), 0, &line);
+    rows.iter().map(|row| row.option_exercised).collect()
+}
+
+#[test]
+fn rational_builder_withholds_the_same_proofs_on_both_engines() {
+    assert_eq!(run_rational_builder("--engine virtual"), run_rational_builder("--clock fast"));
+}
