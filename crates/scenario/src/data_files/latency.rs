@@ -11,6 +11,7 @@ use crate::units::{Duration, MatrixEntry, Proportion};
 use slotsim_link::Region;
 use slotsim_types::{MILLISECOND, Nanos};
 use std::collections::{BTreeMap, HashMap};
+use unicode_normalization::UnicodeNormalization;
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 const PAIR_COLUMNS: [&str; 3] = ["source", "destination", "round_trip_ms"];
@@ -21,7 +22,7 @@ const MISSING_VALUES: [&str; 9] = ["", "-", "\u{2013}", "\u{2014}", "na", "n/a",
 /// The measurements of a file. Region names ignore case.
 #[derive(Default)]
 struct Measurements {
-    /// The id and the first spelling of each region, by its lowercase name.
+    /// The id and the first spelling of each region, by the result of [`fold_name`].
     regions: BTreeMap<String, (usize, String)>,
     /// By the ids of the source and the destination.
     times: HashMap<(usize, usize), Vec<Nanos>>,
@@ -41,8 +42,8 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
     } else if let Some(table) = Table::find(text, is_matrix_header) {
         read_matrix(&table)?
     } else {
-        let message = "expected the columns `source`, `destination` and `round_trip_ms`, or a matrix with the region \
-                       names in its first row and its first column";
+        let message = "expected the columns `source`, `destination` and `round_trip_ms`, or a matrix with the same \
+                       region names in its first row and its first column";
         return Err(DataError::new(None, message));
     };
     let regions = network.regions.clone().unwrap_or_else(|| measurements.list_default_regions(network));
@@ -75,9 +76,10 @@ fn read_pairs(table: &Table) -> DataResult<Measurements> {
 
 fn read_matrix(table: &Table) -> DataResult<Measurements> {
     let header = &table.header;
-    let columns: Vec<usize> =
-        (1..header.iter_cells().count()).filter(|&index| !header.get_cell(index).is_empty()).collect();
-    let rows = table.read_data_rows(MAX_ROW_COUNT / columns.len().max(1))?;
+    let column_count = header.iter_cells().count();
+    let rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
+    let has_times = |&column: &usize| rows.iter().any(|row| row.get_cell(column).contains(char::is_numeric));
+    let columns: Vec<usize> = (1..column_count).filter(has_times).collect();
     let format = NumberFormat::detect(table, &rows, &columns)?;
     let mut measurements = Measurements::default();
     for row in &rows {
@@ -95,8 +97,13 @@ fn read_time(table: &Table, format: NumberFormat, row: &Row, column: usize) -> D
         return Ok(None);
     }
     let max_milliseconds = (LATENCY_RANGE.end().0 / MILLISECOND) as f64;
-    let milliseconds = format.read_cell(row, column, table.header.get_cell(column), max_milliseconds)?;
+    let milliseconds = format.read_cell(row, column, table.header.get_cell(column), "ms", max_milliseconds)?;
     Ok(Some((milliseconds * MILLISECOND as f64).round() as Nanos))
+}
+
+/// Returns one spelling for all that differ only in case or in how their accents are encoded.
+fn fold_name(name: &str) -> String {
+    name.nfkc().flat_map(char::to_lowercase).collect()
 }
 
 impl Measurements {
@@ -110,7 +117,7 @@ impl Measurements {
             return Err(DataError::new(row.line, format!("`{name}` is not UTF-8; save the file as \"CSV UTF-8\"")));
         }
         let next_id = self.regions.len();
-        Ok(self.regions.entry(name.to_lowercase()).or_insert((next_id, name)).0)
+        Ok(self.regions.entry(fold_name(&name)).or_insert((next_id, name)).0)
     }
 
     fn add_time(&mut self, pair: (usize, usize), time: Option<Nanos>) {
@@ -120,7 +127,7 @@ impl Measurements {
     }
 
     fn find_region(&self, name: &str) -> DataResult<usize> {
-        self.regions.get(&name.to_lowercase()).map(|&(id, _)| id).ok_or_else(|| {
+        self.regions.get(&fold_name(name)).map(|&(id, _)| id).ok_or_else(|| {
             let names: Vec<&str> = self.regions.keys().map(String::as_str).collect();
             DataError::new(None, format!("`network.regions` has the {}", describe_unknown_name("region", name, &names)))
         })

@@ -23,7 +23,8 @@ impl NumberFormat {
         let mut ambiguous_cell = None;
         for row in rows {
             for cell in columns.iter().map(|&column| row.get_cell(column)).filter(|cell| cell.contains(['.', ','])) {
-                match (DECIMAL_POINT.parse_number(cell), DECIMAL_COMMA.parse_number(cell)) {
+                let number = cell.trim_end_matches(char::is_alphabetic).trim_end();
+                match (DECIMAL_POINT.parse_number(number), DECIMAL_COMMA.parse_number(number)) {
                     (Some(_), None) => return Ok(DECIMAL_POINT),
                     (None, Some(_)) => return Ok(DECIMAL_COMMA),
                     (Some(first), Some(second)) if cell.contains(',') || table.delimiter != b',' => {
@@ -38,12 +39,13 @@ impl NumberFormat {
         Err(DataError::new(line, format!("`{cell}` may be {first} or {second}; {remedy}")))
     }
 
-    /// Returns the number in `column` of `row`, which must be from 0 to `max_value`. Errors call the column `name`.
-    pub fn read_cell(self, row: &Row, column: usize, name: &str, max_value: f64) -> DataResult<f64> {
+    /// Returns the number in `column` of `row`, which must be from 0 to `max_value` and may be followed by `unit`.
+    /// Errors call the column `name`.
+    pub fn read_cell(self, row: &Row, column: usize, name: &str, unit: &str, max_value: f64) -> DataResult<f64> {
         let cell = row.get_cell(column);
-        let cause = match self.parse_number(cell) {
+        let cause = match self.parse_number(cell.trim_end_matches(unit).trim_end()) {
             Some(number) if (0.0..=max_value).contains(&number) => return Ok(number),
-            Some(_) => format!("{cell} is out of range; expected 0 to {max_value}"),
+            Some(_) => format!("{cell} is out of range; expected 0 to {max_value} {unit}"),
             None if cell.is_empty() => "the cell is empty".into(),
             None => format!("`{cell}` is not a number such as 1234{}5", self.decimal_separator),
         };

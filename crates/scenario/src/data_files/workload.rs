@@ -36,14 +36,14 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
     let columns: Vec<usize> = [proving_column, payload_column].into_iter().chain(value_column).collect();
     let format = NumberFormat::detect(&table, &rows, &columns)?;
     let parse_row = |row: &Row| {
-        let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, u32::MAX.into())?;
+        let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, "B", u32::MAX.into())?;
         if payload_bytes.fract() != 0.0 || payload_bytes > max_payload_size.0 as f64 {
             let expected = format!("expected a whole number up to payload.max_size, which is {max_payload_size}");
             return Err(DataError::new(row.line, format!("{PAYLOAD_COLUMN}: found {payload_bytes}; {expected}")));
         }
-        let read_value = |column| format.read_cell(row, column, "block_value in gwei", MAX_BLOCK_VALUE);
+        let read_value = |column| format.read_cell(row, column, VALUE_COLUMN, "gwei", MAX_BLOCK_VALUE);
         Ok(WorkloadRow {
-            proving_ms: format.read_cell(row, proving_column, PROVING_COLUMN, MAX_PROVING_MS)?,
+            proving_ms: format.read_cell(row, proving_column, PROVING_COLUMN, "ms", MAX_PROVING_MS)?,
             payload_bytes: payload_bytes as u32,
             block_value: value_column.map(read_value).transpose()?,
         })

@@ -122,7 +122,7 @@ fn invalid_workload_file_is_refused_with_its_line() {
         ("proving_ms;payload_bytes\n6.600;2", "`6.600` may be 6.6 or 6600"),
         ("proving_ms,payload_bytes,note\n1,2,\"a\n3,4,b\n", "line 2: a quoted cell contains the following rows"),
         ("proving_ms,payload_bytes,block_value\n1,2,0.045", "appears to be in ETH"),
-        ("proving_ms,payload_bytes,block_value\n1,2,45000000000000000", "block_value in gwei"),
+        ("proving_ms,payload_bytes,block_value\n1,2,45000000000000000", "expected 0 to 10000000000000 gwei"),
     ] {
         assert_refused(WORKLOAD, contents, expected);
     }
@@ -133,6 +133,7 @@ fn invalid_workload_file_is_refused_with_its_line() {
 fn matrix_and_pairs_give_the_same_network() {
     for contents in [
         "source,Oslo,Lima\nOslo,2,200.5\nLima,210,0\n",
+        ",Oslo,Lima,Remarks\nOslo,2ms,200.5 ms,checked\nＬｉｍａ,210 ms,,",
         "Pings\n;Lima;Oslo\nOslo;200,5;2\nlima;-;210\n",
         "Destination,Source,Round trip (ms)\nOslo,Lima,210\nLima,Oslo,900\nLima,Oslo,200.5\nLima,OSLO,190\n\
          Oslo,Oslo,2\nLima,Oslo,N/A",
@@ -174,7 +175,7 @@ fn invalid_latency_file_is_refused() {
         assert_refused(LATENCY, format!("source,destination,round_trip_ms\n{rows}"), expected);
     }
     assert_refused(LATENCY, "source,destination,rtt\na,b,5", "the column `round_trip_ms` is missing");
-    assert_refused(LATENCY, "0,5\n5,0", "a matrix with the region names");
+    assert_refused(LATENCY, "0,5\n5,0", "a matrix with the same region names");
     assert_refused(LATENCY, b",S\xe3o Paulo\nS\xe3o Paulo,1", "is not UTF-8");
     assert_refused(
         &format!("{LATENCY}network.regions = [{{ name = 'olso', share = 1 }}]"),
