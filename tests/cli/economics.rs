@@ -1,6 +1,6 @@
 //! Rational builders, on both engines.
 
-use slotsim_results::{Reason, RowOutcome, SlotRow};
+use slotsim_results::{Reason, RowOutcome};
 
 use crate::cluster::{Workspace, assert_output};
 
@@ -30,10 +30,9 @@ fn run_rational_builder(options: &str) -> Vec<Option<bool>> {
     }
     let builders = workspace.open_run().read_summary().unwrap().slots.builders;
     assert_eq!([builders[0].profit, builders[1].profit], expected_profits);
-    let exercised_rows: Vec<&SlotRow> = rows.iter().filter(|row| row.option_exercised == Some(true)).collect();
-    let avoided_loss: i64 = exercised_rows.iter().map(|row| -row.final_value.unwrap()).sum();
-    assert!(avoided_loss > builders[0].penalties_paid as i64);
-    let line = format!("exercised in {} of {} blocks", exercised_rows.len(), builders[0].wins);
+    let exercised_count = rows.iter().filter(|row| row.option_exercised == Some(true)).count();
+    assert!(exercised_count > 0);
+    let line = format!("exercised in {exercised_count} of {} blocks", builders[0].wins);
     assert_output(&workspace.execute("check out"), 0, &line);
     rows.iter().map(|row| row.option_exercised).collect()
 }

@@ -42,11 +42,15 @@ function describeVotes(row, { validator_count, quorum, observation_deadline_ms }
 }
 
 function describeEffect(row) {
-  const [bid, value] = [row.bid_value, row.block_value].map((amount) => `${formatNumber(amount)} gwei`);
+  const amounts = [row.bid_value, row.final_value ?? row.block_value, row.noop_penalty ?? 0];
+  const [bid, value, penalty] = amounts.map((amount) => `${formatNumber(amount)} gwei`);
   if (row.outcome === "proven") {
     return `The state moved from ${row.pre_state} to ${row.post_state}. The builder paid ${bid} and earned ${value}.`;
   }
-  return row.outcome === "noop" && `The state stayed ${row.pre_state}. The builder paid ${bid} and earned nothing.`;
+  if (row.outcome !== "noop") return false;
+  const payment = row.noop_penalty > 0 ? `${bid} and a penalty of ${penalty},` : bid;
+  const motive = row.option_exercised ? ` It withheld its proof because that paid; the block ended at ${value}.` : "";
+  return `The state stayed ${row.pre_state}. The builder paid ${payment} and earned nothing.${motive}`;
 }
 
 function describeSaves(row, { validator_count, builder_count }) {

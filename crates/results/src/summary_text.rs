@@ -1,6 +1,6 @@
 //! The human-readable form of a summary.
 
-use crate::{PromiseResult, PromiseStatus, SlotSet, Stall, Summary};
+use crate::{BuilderResult, PromiseResult, PromiseStatus, SlotSet, Stall, Summary};
 use std::{collections::BTreeMap, fmt};
 
 const MAX_PRINTED_RANGE_COUNT: usize = 4;
@@ -39,6 +39,7 @@ impl Summary {
             let percent = 100.0 * saved as f64 / total as f64;
             lines.push(("fault-free", format!("{saved} of {total} ({percent:.2}%) proven and saved in the next slot")));
         }
+        lines.extend(describe_options(&slots.builders).map(|text| ("free option", text)));
         let time_base = if self.has_protocol_times() { " (protocol time)" } else { "" };
         for (label, times, suffix) in
             [("time to save", self.time_to_save_ms, time_base), ("  wall clock", self.wall_time_to_save_ms, "")]
@@ -131,6 +132,21 @@ impl Summary {
             _ => "INCOMPLETE: no violation in the recorded data".into(),
         }
     }
+}
+
+/// Returns `None` if no builder was rational.
+fn describe_options(builders: &[BuilderResult]) -> Option<String> {
+    let sum_rational = |get_value: fn(&BuilderResult) -> f64| -> f64 {
+        builders.iter().filter(|builder| builder.options > 0).map(get_value).sum()
+    };
+    let option_count = Some(sum_rational(|builder| builder.options as f64)).filter(|&count| count > 0.0)?;
+    let exercised_count = sum_rational(|builder| builder.options_exercised as f64);
+    let percent = 100.0 * exercised_count / option_count;
+    let profit = sum_rational(|builder| builder.profit as f64) / sum_rational(|builder| builder.wins as f64);
+    Some(format!(
+        "exercised in {exercised_count} of {option_count} blocks ({percent:.2}%); rational builders' profit is \
+         {profit:.0} gwei a block"
+    ))
 }
 
 fn describe_promise(promise: &PromiseResult) -> String {

@@ -72,6 +72,17 @@ fn exercise_rate_follows_the_normal_distribution() {
 }
 
 #[test]
+fn exercised_options_avoid_more_loss_than_their_penalties() {
+    let text = format!("{RATIONAL}economics = {{ value_volatility = '200%', noop_penalty = '200%' }}");
+    let workload = create_workload(&parse_scenario(&text));
+    let slots =
+        (1..=10_000).map(Slot).filter(|&slot| workload.find_proof_option(slot, FIRST_BUILDER).unwrap().is_exercised);
+    let compute_gain =
+        |slot| -workload.get_final_value(slot) - 2 * workload.get_bid_plan(slot, FIRST_BUILDER).value as i64;
+    assert!(slots.map(compute_gain).sum::<i64>() > 0);
+}
+
+#[test]
 fn only_a_rational_builder_without_a_fault_has_an_option() {
     let text = format!("{RATIONAL}economics.decision_time = '50%'\nfaults = [{{ kind = 'vanish', slots = 2 }}]");
     let workload = create_workload(&parse_scenario(&text));
