@@ -1,6 +1,6 @@
 //! Allocation of the ports on which the nodes of one host listen.
 //!
-//! Ports come in blocks below the kernel's default ephemeral range, so an outgoing connection never takes the port of
+//! Ports come in blocks outside the kernel's ephemeral range if possible, so an outgoing connection never takes the port of
 //! a node that is down. A run owns a block while it holds a socket on the block's first port. The kernel releases that
 //! socket when the process ends, however it ends.
 
@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant};
 
-const PORT_RANGE: Range<u16> = 10_240..32_768;
+const PORT_RANGE: Range<u16> = 10_240..65_408;
 const BLOCK_PORT_COUNT: u16 = 128;
 /// Time for the kernel to end the nodes of a killed run, which hold their ports until then.
 const RECLAIM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,11 +37,15 @@ impl PortReservation {
     pub fn reserve(ip: IpAddr, node_count: usize) -> Result<PortReservation> {
         UdpSocket::bind((ip, 0)).with_context(|| format!("cannot listen on {ip}"))?;
         let (mut guards, mut free) = (Vec::new(), Vec::new());
+        let ephemeral_ports = read_ephemeral_ports()?;
+        let is_ephemeral =
+            |&first: &u16| first <= *ephemeral_ports.end() && first + BLOCK_PORT_COUNT > *ephemeral_ports.start();
+        let (ephemeral_blocks, mut first_ports): (Vec<_>, Vec<_>) =
+            PORT_RANGE.step_by(BLOCK_PORT_COUNT.into()).partition(is_ephemeral);
         // Runs start at different blocks, so that the ports of an interrupted run are likely to stay free.
-        let mut first_ports: Vec<u16> = PORT_RANGE.step_by(BLOCK_PORT_COUNT.into()).collect();
-        let first_index = std::process::id() as usize % first_ports.len();
+        let first_index = std::process::id() as usize % first_ports.len().max(1);
         first_ports.rotate_left(first_index);
-        for first_port in first_ports {
+        for first_port in first_ports.into_iter().chain(ephemeral_blocks) {
             if free.len() >= 2 * node_count {
                 break;
             }
@@ -81,6 +85,13 @@ impl PortReservation {
     }
 }
 
+fn read_ephemeral_ports() -> Result<RangeInclusive<u16>> {
+    const PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+    let text = std::fs::read_to_string(PATH).with_context(|| format!("cannot read {PATH}"))?;
+    let (first, last) = text.trim().split_once('\t').with_context(|| format!("{PATH} holds no range"))?;
+    Ok(first.parse()?..=last.parse()?)
+}
+
 fn bind_guard(first_port: u16) -> std::io::Result<UdpSocket> {
     UdpSocket::bind((Ipv4Addr::LOCALHOST, first_port))
 }
@@ -101,6 +112,7 @@ mod tests {
         let addresses = reservations.iter().flat_map(PortReservation::get_addresses);
         let ports: HashSet<u16> = addresses.flat_map(|address| [address.peer.port(), address.api.port()]).collect();
         assert_eq!(ports.len(), 2 * 203);
+        assert!(!ports.iter().any(|port| read_ephemeral_ports().unwrap().contains(port)));
 
         let addresses = reservations[0].get_addresses().to_vec();
         assert!(PortReservation::reclaim(&addresses).is_none());
