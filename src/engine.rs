@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, anyhow};
 use clap::ValueEnum;
+use indicatif::FormattedDuration;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use slotsim_live::{Notification, StartError};
 use slotsim_report::LiveServer;
@@ -66,8 +67,10 @@ pub fn drive_live(
              slotsim host bundle.json --index N --directory DIR",
             directory.get_path().display()
         )),
-        Notification::Listening { node_count, duration } => {
-            display.print_line(&format!("{node_count} nodes are listening after {duration:.1?}"))
+        Notification::Listening { node_count, duration, estimate } => {
+            let estimate =
+                estimate.map(|time| format!("; the run takes about {}", FormattedDuration(time))).unwrap_or_default();
+            display.print_line(&format!("{node_count} nodes are listening after {duration:.1?}{estimate}"))
         }
         Notification::Progress { slot, final_slot, results, findings } => {
             server.set_progress(results.saved_slot, *findings);

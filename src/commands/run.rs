@@ -70,6 +70,9 @@ struct ClusterArguments {
     /// The names or addresses of the machines, each of which runs `slotsim host`
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// Each host's share of the nodes, such as its number of cores: a number from 1 to 255 for each [default: equal]
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', requires = "hosts", value_parser = clap::value_parser!(u8).range(1..))]
+    host_weights: Vec<u8>,
     /// A shell command that runs its arguments once on every host, such as "srun --no-kill"
     #[arg(long, value_name = "COMMAND", requires = "hosts")]
     launcher: Option<String>,
@@ -115,11 +118,12 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         return finish_run(&run.directory, result);
     }
 
-    let ClusterArguments { hosts, launcher, first_port, host_directory } = cluster;
+    let ClusterArguments { hosts, host_weights, launcher, first_port, host_directory } = cluster;
     let clock = clock.unwrap_or_default();
     let deployment = Deployment {
         clock,
         hosts,
+        host_weights,
         launcher,
         first_port,
         host_directory,
@@ -128,7 +132,8 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         is_overload_allowed: allow_overload,
     };
     let prepared = PreparedRun::new(scenario.clone(), deployment, output.as_deref().unwrap_or(Path::new("runs")))?;
-    let description = format!("live on the {} clock, about {}", clock, FormattedDuration(prepared.estimate_duration()));
+    let estimate = prepared.estimate_duration().map(|time| format!(", about {}", FormattedDuration(time)));
+    let description = format!("live on the {clock} clock{}", estimate.unwrap_or_default());
     let run = NewRun::create(output.as_deref(), || create_directory(description))?;
     match drive_live(&run.directory, |options| prepared.run(&run.directory, options)) {
         Err(error) if error.is::<StartError>() => Err(run.discard(error)),

@@ -13,6 +13,7 @@ use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{MILLISECOND, Nanos, SECOND};
 
 use crate::checking::StreamingCheck;
+use crate::duration::{estimate_cluster_ratio, estimate_duration};
 use crate::figures::create_engine_report;
 use crate::following::SlotFollower;
 use crate::hosts::{Hosts, LocalHost};
@@ -184,7 +185,11 @@ impl Coordinator<'_> {
         };
         shared_plan.update(|plan| plan.start_clock(&self.layout, start_time))?;
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
-        (self.options.on_notification)(Notification::Listening { node_count, duration });
+        let states: Vec<_> = plan.iter_remaining_hosts().map(|index| &hosts.states[index]).collect();
+        let ratio = self.fleet.as_ref().map(|_| estimate_cluster_ratio(&states, config.timing.slot_duration));
+        let estimate =
+            ratio.map(|ratio| estimate_duration(&self.scenario, plan.clock, plan.get_start_slot(config), ratio));
+        (self.options.on_notification)(Notification::Listening { node_count, duration, estimate });
         Ok(true)
     }
 

@@ -15,6 +15,7 @@ mod audit;
 mod cgroup;
 mod checking;
 mod coordinator;
+mod duration;
 mod fault_socket;
 mod figures;
 mod following;
@@ -43,7 +44,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use slotsim_node::Genesis;
 use slotsim_results::{Findings, Progress, RunDirectory, Summary};
 use slotsim_scenario::Scenario;
@@ -51,6 +52,7 @@ use slotsim_types::{Backend, Slot};
 
 use crate::checking::{StreamingCheck, create_backend};
 use crate::coordinator::Coordinator;
+use crate::duration::estimate_duration;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
 pub use crate::job_control::install_job_control;
@@ -81,6 +83,8 @@ pub enum Notification {
     Listening {
         node_count: usize,
         duration: Duration,
+        /// How long the remaining slots are expected to take on several hosts.
+        estimate: Option<Duration>,
     },
     /// `slot` has been checked. It exceeds `final_slot` while nodes still save blocks or recover.
     Progress {
@@ -117,6 +121,8 @@ pub struct RunOptions<'a> {
 pub struct Deployment {
     pub clock: ClockMode,
     pub hosts: Vec<String>,
+    /// The share of the nodes that each of `hosts` runs. Empty for equal shares.
+    pub host_weights: Vec<u8>,
     /// The first port on each of `hosts`.
     pub first_port: u16,
     /// A shell command that runs its arguments once on every host, such as `srun`.
@@ -129,6 +135,20 @@ pub struct Deployment {
     pub failover_timeout: Option<Duration>,
     /// Whether to run on the wall clock with fewer cores than the preflight's estimate.
     pub is_overload_allowed: bool,
+}
+
+impl Deployment {
+    fn create_plan(&self) -> Plan {
+        Plan {
+            clock: self.clock,
+            hosts: self.hosts.clone(),
+            host_weights: self.host_weights.clone(),
+            host_timeout: self.host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT),
+            failover_timeout: self.failover_timeout.unwrap_or(DEFAULT_FAILOVER_TIMEOUT),
+            is_overload_allowed: self.is_overload_allowed,
+            ..Plan::default()
+        }
+    }
 }
 
 /// Fails if the slots from `first_slot` on cannot run on this machine alone, with their data in `directory`.
@@ -173,8 +193,16 @@ impl PreparedRun {
             let ports = reserve_loopback_ports(&config)?;
             (ports.get_addresses().to_vec(), Some((preflight, ports)), None)
         } else {
-            let (cluster, addresses) =
-                assign_addresses(config.get_node_count(), &deployment.hosts, deployment.first_port)?;
+            let (host_count, weight_count) = (deployment.hosts.len(), deployment.host_weights.len());
+            ensure!(
+                [0, host_count].contains(&weight_count),
+                "--host-weights has {weight_count} values for {host_count} hosts"
+            );
+            let (cluster, addresses) = assign_addresses(
+                &deployment.create_plan().list_initial_hosts(&config),
+                &deployment.hosts,
+                deployment.first_port,
+            )?;
             (addresses, None, Some(cluster))
         };
         Ok(PreparedRun { scenario, deployment, addresses, local, cluster, started_at })
@@ -185,25 +213,16 @@ impl PreparedRun {
         self.local.as_ref().map_or(0, |(preflight, _)| preflight.get_disk_bytes())
     }
 
-    /// Returns the estimated wall time of the run.
-    pub fn estimate_duration(&self) -> Duration {
-        let fast_ratio = self.local.as_ref().map_or(1.0, |(preflight, _)| preflight.estimate_time_ratio());
-        let ratio = match self.deployment.clock {
-            ClockMode::Paced => fast_ratio.max(1.0),
-            ClockMode::Fast => fast_ratio,
-            ClockMode::Wall => 1.0,
-        };
-        let slot_duration = Duration::from_nanos(self.scenario.get_settings().timing.slot.0 as u64);
-        slot_duration.mul_f64(ratio * (self.scenario.get_final_slot().0 + 2) as f64)
+    /// Returns the estimated wall time of the run. For several hosts it comes with [`Notification::Listening`].
+    pub fn estimate_duration(&self) -> Option<Duration> {
+        let (preflight, _) = self.local.as_ref()?;
+        Some(estimate_duration(&self.scenario, self.deployment.clock, Slot::GENESIS, preflight.estimate_time_ratio()))
     }
 
     /// Runs to the end, and writes the results into `directory`, which was created with [`ENGINE_NAME`].
     pub fn run(self, directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
-        let Deployment { clock, hosts, launcher, host_directory, is_overload_allowed, .. } = deployment;
-        let host_timeout = deployment.host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT);
-        let failover_timeout = deployment.failover_timeout.unwrap_or(DEFAULT_FAILOVER_TIMEOUT);
-        let plan = Plan { clock, hosts, is_overload_allowed, host_timeout, failover_timeout, ..Plan::default() };
+        let (plan, Deployment { launcher, host_directory, .. }) = (deployment.create_plan(), deployment);
         let layout = Layout::new(directory.get_path())?;
         let launcher = launcher.map(|command| Launcher { command, host_directory });
         match &local {

@@ -4,7 +4,7 @@
 //! 2. Each member stores it, stops its clock, and answers with an [`Acceptance`]. It accepts one proposal an epoch.
 //! 3. Once all have answered, the coordinator adds the [`EpochStart`]. The members then start the nodes that they lack.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -51,10 +51,19 @@ pub struct Acceptance {
     pub is_running: bool,
 }
 
+/// Returns the host on which each node starts. Hosts take nodes in turn, so that each has its share of both roles. In a
+/// cycle of turns, each host takes as many as its weight.
+pub fn list_initial_hosts(node_count: usize, host_weights: &[u8]) -> Vec<usize> {
+    // A host's turns are spread evenly over the cycle, so that a part of one is in proportion too.
+    let iter_turns =
+        |(index, &weight)| (0..weight).map(move |turn| ((u32::from(turn) << 16) / u32::from(weight), index));
+    let cycle: BTreeSet<(u32, usize)> = host_weights.iter().enumerate().flat_map(iter_turns).collect();
+    cycle.iter().map(|&(_, index)| index).cycle().take(node_count).collect()
+}
+
 impl Membership {
-    /// Returns the host of each node. Nodes are first assigned in turn, so that each host has its share of both roles.
-    pub fn list_node_hosts(&self, node_count: usize, host_count: usize) -> Vec<usize> {
-        let mut hosts: Vec<_> = (0..host_count).cycle().take(node_count).collect();
+    /// Turns the initial host of each node into its current one.
+    pub fn apply_moves(&self, mut hosts: Vec<usize>) -> Vec<usize> {
         self.moves.iter().for_each(|node_move| hosts[node_move.node.as_usize()] = node_move.to_host);
         hosts
     }
@@ -103,13 +112,19 @@ mod tests {
     }
 
     #[test]
+    fn hosts_take_nodes_in_proportion_to_their_weights() {
+        assert_eq!(list_initial_hosts(9, &[1, 3, 2]), [0, 1, 2, 1, 2, 1, 0, 1, 2]);
+    }
+
+    #[test]
     fn moved_nodes_get_unused_ports_of_their_new_machine() {
         let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(String::from);
-        let (_, genesis_addresses) = crate::remote::assign_addresses(6, &hosts, 20_000).unwrap();
+        let initial_hosts = list_initial_hosts(6, &[1; 3]);
+        let (_, genesis_addresses) = crate::remote::assign_addresses(&initial_hosts, &hosts, 20_000).unwrap();
         let moves = [(2, 2, 1), (5, 2, 1), (2, 1, 0)];
         let moves = moves.map(|(node, from_host, to_host)| NodeMove { node: NodeId(node), from_host, to_host }).into();
         let membership = Membership { moves, ..Membership::default() };
-        assert_eq!(membership.list_node_hosts(6, 3), [0, 1, 0, 0, 1, 1]);
+        assert_eq!(membership.apply_moves(initial_hosts), [0, 1, 0, 0, 1, 1]);
         let addresses = membership.list_api_addresses(&genesis_addresses);
         let expected = ["127.0.0.1:20006", "127.0.0.2:20004", "127.0.0.2:20006"];
         assert_eq!([2, 4, 5].map(|index| addresses[index].to_string()), expected);

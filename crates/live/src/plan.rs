@@ -13,7 +13,7 @@ use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
 use slotsim_types::{Config, Nanos, NodeId, SECOND, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_json};
-use crate::membership::{Acceptance, Membership};
+use crate::membership::{Acceptance, Membership, list_initial_hosts};
 use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
 
@@ -29,6 +29,9 @@ pub struct Plan {
     pub revision: u64,
     /// The names of the hosts; empty for a run on loopback.
     pub hosts: Vec<String>,
+    /// Empty if every host has the weight 1.
+    #[serde(default)]
+    pub host_weights: Vec<u8>,
     /// The hosts' services, which `resume` may have moved since a host got its bundle. Empty in the first attempt.
     #[serde(default)]
     pub host_addresses: Vec<SocketAddr>,
@@ -175,9 +178,15 @@ impl Plan {
         self.hosts.get(host_index).map_or("this machine".into(), |name| format!("host {host_index} ({name})"))
     }
 
+    pub fn list_initial_hosts(&self, config: &Config) -> Vec<usize> {
+        let mut weights = self.host_weights.clone();
+        weights.resize(self.get_host_count(), 1);
+        list_initial_hosts(config.get_node_count(), &weights)
+    }
+
     /// Returns the index of each node's host.
     pub fn list_node_hosts(&self, config: &Config) -> Vec<usize> {
-        self.membership.list_node_hosts(config.get_node_count(), self.get_host_count())
+        self.membership.apply_moves(self.list_initial_hosts(config))
     }
 
     pub fn list_host_nodes(&self, config: &Config, host_index: usize) -> Vec<NodeId> {
@@ -252,6 +261,8 @@ pub struct HostState {
     pub time: Nanos,
     /// The time from the start of the host's process until all of its nodes listened.
     pub startup_seconds: f64,
+    /// The wall time that the preflight expects the host's own work to take, divided by the protocol time.
+    pub estimated_time_ratio: f64,
     /// The CPU time that was used during `measured_duration`, which excludes start-up and shutdown.
     pub cpu_time: CpuTime,
     pub measured_duration: Nanos,

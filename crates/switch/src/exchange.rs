@@ -13,17 +13,29 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use std::{mem, sync::Arc};
 
-/// Up to this many hosts exchange their reports directly, in one hop. More form groups, which takes three.
+/// Up to this many hosts exchange their reports directly. More form groups.
 const MAX_UNGROUPED_HOST_COUNT: usize = 16;
 
-/// While nodes run, their packets leave in batches at this interval. The limits in the table are read as often.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// A batch costs a frame for each peer. So until the host reports, its packets wait this long for each member.
+const BATCH_DELAY_PER_MEMBER: Duration = Duration::from_micros(500);
+
+/// How often the limits in the table are read.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A host whose nodes have run for this long in one round reports as soon as that moves the horizon.
 const EARLY_REPORT_DELAY: Duration = Duration::from_millis(10);
 
 /// While nothing is due, the `paced` clock takes this many rounds a slot.
 const IDLE_ROUNDS_PER_SLOT: Nanos = 120;
+
+/// Returns the number of messages, one after another, that a round of `host_count` hosts takes.
+pub fn count_round_hops(host_count: usize) -> u32 {
+    match host_count {
+        ..=1 => 0,
+        2..=MAX_UNGROUPED_HOST_COUNT => 1,
+        _ => 3,
+    }
+}
 
 /// Reliable, ordered connections to the other hosts.
 pub trait RemoteHosts: Send {
@@ -88,7 +100,7 @@ impl Exchange {
 
     pub fn run_to_end(mut self, events: &Receiver<ExchangeEvent>) {
         loop {
-            for event in events.recv_timeout(BATCH_INTERVAL).into_iter().chain(events.try_iter()) {
+            for event in events.recv_timeout(POLL_INTERVAL).into_iter().chain(events.try_iter()) {
                 if let ExchangeEvent::Frame(host_index, frame) = event {
                     self.handle_frame(host_index, decode_frame(frame).expect("the hosts of a run have one version"));
                 }
@@ -168,7 +180,7 @@ impl Exchange {
         let limit = current.find_report_limit(&switch, &state, minima);
         limit.into_iter().for_each(|limit| state.scheduler.promise_minima(limit));
         let is_batch_due =
-            limit.is_some() || state.scheduler.is_idle() || self.batch_sent_at.elapsed() >= BATCH_INTERVAL;
+            limit.is_some() || self.batch_sent_at.elapsed() >= BATCH_DELAY_PER_MEMBER * epoch.members.len() as u32;
         let packets = if is_batch_due { mem::take(&mut state.outbox) } else { Vec::new() };
         let has_grant = state.scheduler.has_grant();
         drop(state);

@@ -20,7 +20,7 @@ mod packet;
 mod switch;
 mod worker;
 
-pub use exchange::{Epoch, RemoteHosts};
+pub use exchange::{Epoch, RemoteHosts, count_round_hops};
 pub use frame::{FrameReader, FrameWriter};
 pub use packet::{Body, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
 pub use switch::{Switch, SwitchFigures, SwitchSettings};

@@ -89,7 +89,8 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     preflight.check_requirements(plan.is_overload_allowed)?;
 
     let layout = directory.create_layout()?;
-    let host = Host::open(layout.clone(), host_index, bundle.genesis.clone(), Some(bundle.clone()), &mut plan)?;
+    let mut host = Host::open(layout.clone(), host_index, bundle.genesis.clone(), Some(bundle.clone()), &mut plan)?;
+    host.state.estimated_time_ratio = preflight.estimate_time_ratio();
     shared_plan.lock().clock_table.clone_from(&plan.clock_table);
     directory.unpack_bundle(&layout, &plan)?;
     write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;

@@ -22,13 +22,14 @@ pub struct ClusterSettings {
     pub host_addresses: Vec<SocketAddr>,
 }
 
-/// Gives the coordinator, each host and each node its ports, counting up from `first_port` on every IP address. Nodes
-/// go to `hosts` in turn. A host may be listed more than once.
+/// Gives the coordinator, each host and each node its ports, counting up from `first_port` on every IP address. `node_hosts`
+/// holds the index in `hosts` of each node. A machine may be listed more than once.
 pub fn assign_addresses(
-    node_count: usize,
+    node_hosts: &[usize],
     hosts: &[String],
     first_port: u16,
 ) -> Result<(ClusterSettings, Vec<NodeAddress>)> {
+    let node_count = node_hosts.len();
     ensure!(hosts.len() <= node_count, "--hosts names {} hosts for {node_count} nodes", hosts.len());
     let resolve_host = |host: &String| {
         let mut addresses = (host.as_str(), 0).to_socket_addrs().with_context(|| format!("cannot resolve {host}"))?;
@@ -52,7 +53,7 @@ pub fn assign_addresses(
     let coordinator_address = take_port(&socket.local_addr()?.ip())?;
     let host_addresses = ips.iter().map(&mut take_port).collect::<Result<_>>()?;
     let assign_node = |ip| Ok(NodeAddress { peer: take_port(ip)?, api: take_port(ip)? });
-    let node_addresses = ips.iter().cycle().take(node_count).map(assign_node).collect::<Result<_>>()?;
+    let node_addresses = node_hosts.iter().map(|&index| &ips[index]).map(assign_node).collect::<Result<_>>()?;
     Ok((ClusterSettings { key: ServiceKey::generate()?, coordinator_address, host_addresses }, node_addresses))
 }
 
@@ -95,7 +96,8 @@ impl Bundle {
     /// Assigns the addresses on `hosts`, from `first_port` or else the same port as before. The keys stay.
     pub fn relocate(&mut self, hosts: &[String], first_port: Option<u16>) -> Result<()> {
         let first_port = first_port.unwrap_or(self.cluster.coordinator_address.port());
-        let (cluster, addresses) = assign_addresses(self.secrets.len(), hosts, first_port)?;
+        let (cluster, addresses) =
+            assign_addresses(&self.plan.list_initial_hosts(&self.genesis.config), hosts, first_port)?;
         self.cluster = ClusterSettings { key: self.cluster.key, ..cluster };
         (self.genesis.addresses, self.plan.hosts) = (addresses, hosts.to_vec());
         Ok(())
@@ -111,12 +113,18 @@ mod tests {
     #[test]
     fn assigns_distinct_ports_when_a_machine_is_listed_twice() {
         let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.1"].map(String::from);
-        let (cluster, nodes) = assign_addresses(7, &hosts, 20_000).unwrap();
+        let node_hosts = [0, 1, 2, 0, 1, 2, 0];
+        let (cluster, nodes) = assign_addresses(&node_hosts, &hosts, 20_000).unwrap();
         let node_addresses = nodes.iter().flat_map(|node| [node.peer, node.api]);
         let addresses: HashSet<_> =
             node_addresses.chain(cluster.host_addresses).chain([cluster.coordinator_address]).collect();
         assert_eq!(addresses.len(), 2 * 7 + 3 + 1);
         assert_eq!(nodes[4].peer.ip().to_string(), "127.0.0.2");
-        assert!(assign_addresses(7, &hosts, 65_530).unwrap_err().to_string().contains("do not fit above port 65530"));
+        assert!(
+            assign_addresses(&node_hosts, &hosts, 65_530)
+                .unwrap_err()
+                .to_string()
+                .contains("do not fit above port 65530")
+        );
     }
 }
