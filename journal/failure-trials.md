@@ -22,3 +22,16 @@ In 0.3.0 a stall could lose hundreds of slots with exit status 0, because no tes
 | A host stopped until its nodes move | `endpoints.json` kept the old URLs, and the summary named the hosts that took the nodes. | Both follow the membership. |
 | Builders without free descriptors | They failed every retrieval for up to 60 slots, a violation of availability. | A failed read of the API ends the node. |
 | A restart during a pause | A slot was proven on the virtual engine and empty live. | The virtual node handles its start when the pause ends. |
+
+## Trials after those fixes
+
+Each ran once on `scenarios/robustness/unplanned.toml` with `--clock fast`, in the dev profile on 32 busy cores, and passed.
+
+| Validators | Clients | Hosts | Slots | Failures | Marked slots of each |
+|---|---|---|---|---|---|
+| 1,000 | 1,000 | 8 | 60 | `destroy-host` and `stall-disk`. The failover took 24.4 s with a timeout of 20 s. | 4 and 0 |
+| 1,000 | 1,000 | 1 | 60 | `kill-all` and `kill-node` | 5 and 4 |
+| 16 | 50 | 5 | 400 | 14, of 13 kinds | 3 to 6, and 0 for each wait |
+| 10 | 20 | 1 and 4 | 400 | 16 restarts of hosts or of the whole run, each | 4 to 6 |
+
+A restart of every node marked 6 slots in 18 of 23 cases, so the limit of 6 has no slack there.
