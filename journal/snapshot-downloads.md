@@ -78,8 +78,25 @@ messages. Its time to save stays 44.0 ms at p50 and 85.0 ms at p99. On an overlo
 18.3 and 19.1 ms of CPU time a slot against 19.9, 18.0 and 20.6 before, so any cost is within that noise. In a live run of 100
 validators, their mean memory rose from about 7.5 to 14.1 MB after the snapshot, and was 8.9 MB 40 slots later.
 
+## Wrong guess: a shard may travel whole
+
+The figures above are from a version that sent each shard of a snapshot as one message, with timeouts from the uplinks. With 7
+validators at 50 kbit/s a shard occupies an uplink for 7 slots. When both builders lost their disks, the queues dropped a client's
+retrieval, which violated availability, and five such runs stalled for 26 to 32 slots. Each row adds one change.
+
+| Change | Those five stalls | 4 validators at 200 kbit/s, 40 builders |
+|---|---|---|
+| Shards travel in background parts that the slower uplink sends in a fraction of a slot | 22 to 42, no violation | No recovery in 108 slots, as in 0.3.0 |
+| On slow links one builder rebuilds first, then two more, then four | 24 to 32 | The same |
+| A response to a sync request has no more blocks than the uplink sends in half its timeout | 17 to 18 | 96 |
+
+The chain's sync had the same fault as the snapshots: 128 blocks took longer than their timeout. At the default rates the last
+two changes have no effect.
+
 ## What remains
 
+- A builder with an empty disk still downloads every block before it bids. With 7 to 10 validators on default links, the whole stall
+  is 5 slots after 50,000 slots of history, 10 with 0.1% packet loss, and 13 after 200,000 slots.
 - With builders on 400 kbit/s and 16 validators on 300 kbit/s, a builder needs 21 slots for one snapshot, and its uplink is
   always busy. Traffic falls from 8.9 to 1.45 GB, but payloads exceed the delay bound in 43 of 400 slots, and in none before.
 - If every builder withholds snapshots for a long time and then all lose their disks, the replay covers that whole time.

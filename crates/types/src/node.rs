@@ -124,6 +124,8 @@ pub enum Output {
 pub enum ReadPurpose {
     /// To answer this peer.
     Serve(NodeId),
+    /// To send this peer a part of a snapshot's shard.
+    ServePart { peer: NodeId, part_index: u32 },
     /// To execute saved blocks again.
     Replay,
 }

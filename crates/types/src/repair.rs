@@ -1,6 +1,6 @@
 //! The messages and the background jobs of shard repair (P4, P5).
 
-use crate::{Backend, Config, Fragment, NodeId, PayloadId, Priority, Slot, Work};
+use crate::{Backend, Config, Fragment, NodeId, PayloadId, Priority, ShardPart, Slot, Work};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Asks which of `segment_count` consecutive ranges of `segment_slot_count` slots the recipient has its shards of.
@@ -53,6 +53,12 @@ pub enum RepairMessage {
     ShardRequest(Vec<PayloadId>),
     /// The sender's shard for a rebuild, or the recipient's shard from a rebuild.
     Shard(Fragment),
+    /// Requests a part of the recipient's shard of a coded snapshot.
+    SnapshotPartRequest {
+        snapshot: PayloadId,
+        part_index: u32,
+    },
+    SnapshotPart(Box<ShardPart>),
 }
 
 impl RepairMessage {
@@ -65,12 +71,18 @@ impl RepairMessage {
             RepairMessage::InventoryRequest(_) => size_of::<InventoryQuery>(),
             RepairMessage::Inventory { segments, .. } => size_of::<InventoryQuery>() + segments.len(),
             RepairMessage::Shard(shard) => shard.get_shard_wire_size(config),
+            RepairMessage::SnapshotPartRequest { .. } => PayloadId::WIRE_SIZE + size_of::<u32>(),
+            RepairMessage::SnapshotPart(part) => part.get_wire_size(config),
         }
     }
 
     /// The other messages are small, and would time out behind queued shards.
     pub fn get_priority(&self) -> Priority {
-        if matches!(self, RepairMessage::Shard(_)) { Priority::Background } else { Priority::Control }
+        if matches!(self, RepairMessage::Shard(_) | RepairMessage::SnapshotPart(_)) {
+            Priority::Background
+        } else {
+            Priority::Control
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Coded snapshots, which let builders recover the state without the payloads before them (C1 to C5).
 
-use crate::{Aggregate, Blob, BlockRef, Config, Digest, Fragment, Header, PayloadId, Slot, Statement};
+use crate::{Aggregate, Blob, BlockRef, Config, Digest, Fragment, Header, NodeId, PayloadId, Slot, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -43,6 +43,30 @@ impl SnapshotPage {
         (1 + MIN_SNAPSHOT_PAGE_COUNT as usize) * size_of::<Digest>()
             + size_of::<u32>()
             + self.get_modelled_length() as usize
+    }
+}
+
+/// One of the nearly equal parts in which a validator sends its shard of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardPart {
+    pub part_index: u32,
+    pub part_count: u32,
+    /// The shard, with only this part of its data.
+    pub fragment: Fragment,
+}
+
+impl ShardPart {
+    /// Returns `None` unless `part_index` is below `part_count`.
+    pub fn new(shard: &Fragment, part_index: u32, part_count: u32) -> Option<ShardPart> {
+        let get_offset = |index: u32| shard.data.0.len() * index as usize / part_count as usize;
+        (part_index < part_count).then(|| {
+            let data = Blob(shard.data.0.slice(get_offset(part_index)..get_offset(part_index + 1)));
+            ShardPart { part_index, part_count, fragment: Fragment { data, ..*shard } }
+        })
+    }
+
+    pub fn get_wire_size(&self, config: &Config) -> usize {
+        PayloadId::WIRE_SIZE + self.fragment.get_shard_wire_size(config).div_ceil(self.part_count.max(1) as usize)
     }
 }
 
@@ -141,6 +165,20 @@ impl Config {
     pub fn outranks_snapshot(&self, slot: Slot, later_slot: Slot) -> bool {
         let get_rank = |slot: Slot| (slot.0 / self.get_snapshot_interval()).trailing_zeros().min(MAX_SNAPSHOT_RANK);
         get_rank(slot) > get_rank(later_slot)
+    }
+
+    /// Returns the number of parts in which `holder` sends its shard of `snapshot` to `recipient`. One part for each
+    /// builder takes at most a quarter of a slot on the slower of their links, so the parts fill no queue.
+    pub fn get_shard_part_count(&self, snapshot: &PayloadId, holder: NodeId, recipient: NodeId) -> u32 {
+        /// The configuration has no downlinks, so this bounds a part on a downlink that is slower than its uplink.
+        const MAX_PART_BYTES: u32 = 256 << 10;
+        const MIN_PART_BYTES: u32 = 1 << 10;
+        let shard_length = self.get_shard_length(snapshot.length);
+        let [upload_time, download_time] =
+            [holder, recipient].map(|node| self.get_upload_time(node, shard_length as usize));
+        let part_time = self.timing.slot_duration / i64::from(4 * self.builder_count.max(4));
+        let part_count = (upload_time.max(download_time) / part_time.max(1) + 1) as u32;
+        part_count.clamp(shard_length.div_ceil(MAX_PART_BYTES), shard_length.div_ceil(MIN_PART_BYTES))
     }
 
     /// C4: returns the lowest slot whose payload is in custody: it has not expired, or it follows the certified

@@ -140,3 +140,14 @@ fn summary_names_the_slots_in_which_deletion_is_overdue() {
     assert!(summary.to_string().contains("deletion      overdue in"), "{summary}");
     assert!(!run_faults(&[]).summary.to_string().contains("deletion"));
 }
+
+#[test]
+fn snapshot_shard_that_takes_many_slots_blocks_no_link() {
+    // A shard of 533 kB takes 7 slots at this rate.
+    for crash_slot in ["500", "510"] {
+        let text = format_slow_scenario("50kbit/s", "50kbit/s").replace("slots = 400", "slots = 600");
+        let summary = run_scenario(&(text + &crash_builders(crash_slot, "empty"))).summary;
+        assert_eq!(summary.get_exit_status(), 0, "{summary}");
+        assert!(summary.finality_stalls.slot_count <= 30, "{summary}");
+    }
+}

@@ -4,7 +4,7 @@
 //! a block. If none arrives within a slot, or no request is outstanding, it also executes the saved payloads from its
 //! own latest state on, or from a later coded snapshot that the validators hold (C6).
 
-use super::snapshots::{SnapshotSearch, SnapshotServer};
+use super::snapshots::{SnapshotSearch, SnapshotServer, get_rebuild_delay_slots};
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
@@ -166,7 +166,9 @@ impl Executor {
             self.snapshot_search.request_certificates(context);
             if self.lagging_slot_count > 0 || context.config.builder_count == 1 {
                 let is_pending = self.restore_coded_snapshot(context, follower, state_slot);
-                if !is_pending || self.lagging_slot_count > CODED_SNAPSHOT_TIMEOUT_SLOTS {
+                if !is_pending
+                    || self.lagging_slot_count > get_rebuild_delay_slots(context) + CODED_SNAPSHOT_TIMEOUT_SLOTS
+                {
                     self.replay_saved_blocks(context, follower);
                 }
             }
@@ -187,6 +189,9 @@ impl Executor {
     fn restore_coded_snapshot(&mut self, context: &mut Context, follower: &mut Follower, state_slot: Slot) -> bool {
         let mut is_pending = false;
         let candidates = self.snapshot_search.list_candidates(follower, state_slot);
+        if !candidates.is_empty() && self.lagging_slot_count < get_rebuild_delay_slots(context) {
+            return true;
+        }
         follower.payloads.set_snapshots(context, &candidates);
         for snapshot in candidates {
             let payload = follower.payloads.get_payload(&snapshot);

@@ -13,7 +13,7 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose, ReadResult,
-    Snapshot, Status, Timer,
+    RepairMessage, Snapshot, Status, Timer,
 };
 use std::sync::Arc;
 
@@ -74,6 +74,9 @@ impl Builder {
             }
             Message::SnapshotCertificate(Some(certificate)) => {
                 self.executor.snapshot_search.add_certificate(context, from, &certificate)
+            }
+            Message::Repair(RepairMessage::SnapshotPart(part)) => {
+                follower.payloads.handle_snapshot_part(context, from, *part)
             }
             Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
             Message::Transfer(transfer) if context.config.is_builder(from) => {

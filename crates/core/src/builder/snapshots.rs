@@ -4,7 +4,7 @@ use crate::chain::validation::verify_snapshot_certificate;
 use crate::follower::Follower;
 use slotsim_types::{
     Config, Context, Digest, ExecutionState, MAX_SNAPSHOT_PAGE_COUNT, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId,
-    PayloadId, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
+    PayloadId, SNAPSHOT_BYTES, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -131,4 +131,17 @@ impl SnapshotSearch {
     pub fn handle_deadline(&mut self) {
         self.sources.clear();
     }
+}
+
+/// C6: returns the slots that this builder waits before it rebuilds a snapshot; 0 unless a shard takes the mean uplink half
+/// a slot. One rebuild is enough for the chain to continue, and many at once would share those uplinks. The number of
+/// builders that rebuild therefore starts at one, and doubles whenever twice that time has passed.
+pub fn get_rebuild_delay_slots(context: &Context) -> u32 {
+    let config = context.config;
+    let placements = &config.placements[..config.validator_count as usize];
+    let total_bits_per_second: f64 = placements.iter().map(|placement| placement.uplink_bits_per_second as f64).sum();
+    let total_shard_bits = 8.0 * f64::from(config.get_shard_length(SNAPSHOT_BYTES)) * placements.len() as f64;
+    let slot_seconds = config.timing.slot_duration as f64 / slotsim_types::SECOND as f64;
+    let shard_slots = total_shard_bits / total_bits_per_second / slot_seconds;
+    ((2.0 * shard_slots) as u32).saturating_mul((context.node.0 - config.validator_count + 1).ilog2())
 }

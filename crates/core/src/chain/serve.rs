@@ -7,10 +7,20 @@ use std::sync::Arc;
 /// Validating one response occupies the requester for about 0.1 ms a block.
 pub const MAX_SEGMENT_BLOCKS: usize = 128;
 
+/// Returns the number of stored blocks that this node sends in half of `relay_timeout`. On a slow uplink a longer response
+/// would be requested again before it arrives.
+fn get_read_limit(context: &Context) -> u32 {
+    const BLOCK_BYTES: usize = 1000;
+    /// A shorter response has the priority of a control message.
+    const MIN_BLOCK_COUNT: i64 = 9;
+    let block_time = context.config.get_upload_time(context.node, BLOCK_BYTES).max(1);
+    (context.config.timing.relay_timeout / 2 / block_time).clamp(MIN_BLOCK_COUNT, MAX_SEGMENT_BLOCKS as i64) as u32
+}
+
 impl Chain {
     pub fn serve_sync_request(&self, context: &mut Context, peer: NodeId, after_slot: Slot, target: &BlockRef) {
         if after_slot < self.tree.get_tip().block.get_parent().slot {
-            let read = Read::Chain { after_slot, limit: MAX_SEGMENT_BLOCKS as u32 };
+            let read = Read::Chain { after_slot, limit: get_read_limit(context) };
             return context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read });
         }
         let last = match self.tree.find_entry(target) {

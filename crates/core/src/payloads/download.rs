@@ -59,11 +59,6 @@ impl Download {
         }
     }
 
-    /// Returns the time that the link of the node that was asked last needs for `byte_count` bytes.
-    pub fn get_source_transfer_time(&self, context: &Context, byte_count: usize) -> Nanos {
-        self.latest_source.map_or(0, |source| context.config.get_upload_time(source, byte_count))
-    }
-
     /// Returns false if this node should rebuild the payload itself instead.
     pub fn ask_next_source(&mut self, context: &mut Context, payload: PayloadId) -> bool {
         self.sources.retain(|&source| source != context.node);

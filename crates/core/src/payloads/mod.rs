@@ -6,13 +6,14 @@
 mod cache;
 mod download;
 mod rebuild;
+mod snapshot_parts;
 
 use cache::PayloadCache;
 use download::Download;
 use rebuild::Rebuild;
 use slotsim_gossip::PayloadGossip;
 use slotsim_types::{
-    Context, EncodedPayload, Fragment, Message, NodeId, Output, Payload, PayloadId, PayloadPart, Slot, Timer,
+    Context, EncodedPayload, Fragment, Message, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart, Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -185,8 +186,9 @@ impl Payloads {
     fn start_retrieval(&mut self, context: &mut Context, payload: PayloadId, requester: Requester, sources: &[NodeId]) {
         let stage = match requester {
             Requester::Peer(..) => Stage::Rebuild(Rebuild::new(context)),
-            // A rebuilder would have to send the whole snapshot to every builder over one uplink.
-            Requester::Local(PayloadPart::Whole) if self.snapshots.contains(&payload) => {
+            Requester::Local(part)
+                if self.snapshots.contains(&payload) && overloads_rebuilder(context, &payload, part) =>
+            {
                 Stage::Rebuild(Rebuild::new(context))
             }
             Requester::Local(part) => Stage::Download(Download::new(part, sources)),
@@ -268,8 +270,7 @@ impl Payloads {
             && let Stage::Download(download) = &mut self.retrievals[index].stage
             && download.acknowledge_source(from)
         {
-            let snapshot_bytes = if self.snapshots.contains(payload) { 2 * payload.length as usize } else { 0 };
-            let timeout = download.get_timeout(context) + download.get_source_transfer_time(context, snapshot_bytes);
+            let timeout = download.get_timeout(context);
             self.set_timer(context, index, timeout);
         }
     }
@@ -283,6 +284,15 @@ impl Payloads {
         } else if let Some(payload) = download.add_chunk(context, chunk) {
             self.cache.insert(context.get_slot(), payload, None);
             self.finish_retrieval(context, &id);
+        }
+    }
+
+    pub fn handle_snapshot_part(&mut self, context: &mut Context, from: NodeId, part: ShardPart) {
+        if let Some(index) = self.find_retrieval_index(&part.fragment.payload)
+            && let Stage::Rebuild(rebuild) = &mut self.retrievals[index].stage
+            && let Some(shard) = rebuild.snapshot_parts.add_part(context, from, part)
+        {
+            self.handle_shard(context, from, &shard);
         }
     }
 
@@ -352,4 +362,13 @@ impl Payloads {
         self.retrievals[index].timer_id = self.timer_count;
         context.set_timer(context.now + timeout, Timer::Retrieval(self.timer_count));
     }
+}
+
+/// Returns whether this node should rebuild `snapshot` itself. A rebuilder would send it whole to every builder, and its
+/// shards to a third of the validators, all at once.
+fn overloads_rebuilder(context: &Context, snapshot: &PayloadId, part: PayloadPart) -> bool {
+    let config = context.config;
+    let is_slow =
+        |validator| config.get_upload_time(validator, snapshot.length as usize) > config.timing.slot_duration / 4;
+    part == PayloadPart::Whole || config.iter_validators().any(is_slow)
 }

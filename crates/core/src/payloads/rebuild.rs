@@ -1,5 +1,6 @@
 //! Collection of W shards from their custodians (P3).
 
+use super::snapshot_parts::SnapshotParts;
 use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, PayloadId, derive_index};
 
 /// How often each validator is asked before the rebuild fails.
@@ -14,8 +15,7 @@ pub struct Rebuild {
     visit_count: u32,
     /// The number of shards when the previous wave was due.
     previous_shard_count: usize,
-    /// The timeout of the latest wave of requests for a snapshot.
-    wave_timeout: Nanos,
+    pub snapshot_parts: SnapshotParts,
     holders: Bitmap,
     shards: Vec<Fragment>,
 }
@@ -29,7 +29,7 @@ impl Rebuild {
             first_validator,
             visit_count: 0,
             previous_shard_count: 0,
-            wave_timeout: 0,
+            snapshot_parts: SnapshotParts::default(),
             holders: Bitmap::default(),
             shards: Vec::new(),
         }
@@ -57,33 +57,9 @@ impl Rebuild {
         Some(if wave_end == pass_end { relay_timeout * (2 << pass) } else { relay_timeout / 2 })
     }
 
-    /// Like [`Self::request_shards`], for a certified snapshot, whose size does not follow the workload and may take
-    /// the links many slots. It asks for few more shards than are missing, only once they stop arriving, and never fails.
+    /// Like [`Self::request_shards`], for a certified snapshot. It has no last pass.
     pub fn request_snapshot_shards(&mut self, context: &mut Context, snapshot: PayloadId) -> Nanos {
-        let (config, validator_count) = (context.config, context.config.validator_count);
-        if std::mem::replace(&mut self.previous_shard_count, self.shards.len()) < self.shards.len() {
-            return self.wave_timeout;
-        }
-        let missing_count = config.get_witness_threshold() - self.shards.len();
-        let get_validator = |visit| NodeId((self.first_validator + visit) % validator_count);
-        let visits = (self.visit_count..self.visit_count + validator_count)
-            .filter(|&visit| !self.holders.contains(get_validator(visit)));
-        let shard_length = config.get_shard_length(snapshot.length);
-        let mut upload_times = Vec::new();
-        for visit in visits.take((3 * missing_count).div_ceil(2)) {
-            context.send(get_validator(visit), Message::ShardRequest(snapshot));
-            upload_times.push(config.get_upload_time(get_validator(visit), shard_length as usize));
-            self.visit_count = visit + 1;
-        }
-        upload_times.sort_unstable();
-        // The configuration has no downlinks, so this node's uplink stands for its downlink.
-        let transfer_time = upload_times[upload_times.len() / 2]
-            + config.get_upload_time(context.node, shard_length as usize)
-            + config.get_slow_start_time(shard_length.into());
-        let pass = self.visit_count / validator_count;
-        let backoff = (config.timing.relay_timeout * Nanos::from(1 + pass)).min(config.timing.slot_duration);
-        self.wave_timeout = transfer_time + backoff;
-        self.wave_timeout
+        self.snapshot_parts.request_parts(context, snapshot, self.first_validator, &self.holders)
     }
 
     /// Sends a whole pass at once, and returns the time to wait for answers. A validator that has no shard yet answers

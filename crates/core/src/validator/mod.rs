@@ -16,8 +16,8 @@ use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
 use crate::{Protocol, proofs};
 use slotsim_types::{
-    Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, Slot, Status, Timer,
-    prefetch_value,
+    Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
+    ReadResult, RepairMessage, Slot, Status, Timer, prefetch_value,
 };
 use std::sync::Arc;
 
@@ -84,6 +84,12 @@ impl Validator {
             Message::ProofQuery(block) => self.proposer.handle_proof_query(context, follower, from, block),
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
             Message::Heartbeat(slot) => return self.proposer.takeover.handle_heartbeat(context, from, slot),
+            Message::Repair(RepairMessage::SnapshotPartRequest { snapshot, part_index }) => {
+                return self.snapshots.serve_shard_part(context, from, snapshot, part_index);
+            }
+            Message::Repair(RepairMessage::SnapshotPart(part)) => {
+                follower.payloads.handle_snapshot_part(context, from, *part)
+            }
             Message::Repair(message) => return self.custody.repair.handle_message(context, follower, from, message),
             Message::ShardRequest(id) if self.snapshots.is_snapshot(&id) => {
                 return self.snapshots.serve_shard(context, from, id);
@@ -225,6 +231,10 @@ impl Node for Validator {
                     self.custody.restore(*stored);
                 }
             }
+            Input::ReadCompleted {
+                purpose: ReadPurpose::ServePart { peer, part_index },
+                result: ReadResult::Shard(Some(shard)),
+            } => snapshots::send_shard_part(context, peer, &shard, part_index),
             Input::ShardLost(id) if self.snapshots.is_snapshot(&id) => self.snapshots.forget_shard(&id),
             Input::ShardLost(payload) => self.custody.repair.add_missing_shard(payload),
             Input::ShardFound(payload) => self.custody.repair.remove_missing_shard(context, &payload),

@@ -9,8 +9,8 @@ use crate::payloads::Requester;
 use crate::state_download::StateDownload;
 use slotsim_types::{
     Aggregate, Attestation, Bitmap, Block, Context, Event, Fragment, Message, NodeId, Output, PayloadId, PayloadPart,
-    Read, ReadPurpose, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage, SnapshotWrite, Work, Write,
-    derive_index,
+    Read, ReadPurpose, RepairMessage, ShardPart, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage,
+    SnapshotWrite, Work, Write, derive_index,
 };
 use std::sync::Arc;
 
@@ -99,6 +99,13 @@ impl SnapshotCustodian {
 
     pub fn serve_shard(&self, context: &mut Context, peer: NodeId, snapshot: PayloadId) {
         context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read: Read::Shard(snapshot) });
+    }
+
+    pub fn serve_shard_part(&self, context: &mut Context, peer: NodeId, snapshot: PayloadId, part_index: u32) {
+        if self.has_shard(&snapshot) {
+            let purpose = ReadPurpose::ServePart { peer, part_index };
+            context.outputs.push(Output::Read { purpose, read: Read::Shard(snapshot) });
+        }
     }
 
     pub fn store_shard(&mut self, context: &mut Context, follower: &Follower, shard: Fragment) {
@@ -344,5 +351,12 @@ fn report_overdue_deletion(context: &mut Context, follower: &Follower) {
         if follower.certified_snapshot_slot + max_age_slots < follower.chain.get_tip_slot() - 1 {
             context.report(Event::DeletionOverdue);
         }
+    }
+}
+
+pub fn send_shard_part(context: &mut Context, peer: NodeId, shard: &Fragment, part_index: u32) {
+    let part_count = context.config.get_shard_part_count(&shard.payload, context.node, peer);
+    if let Some(part) = ShardPart::new(shard, part_index, part_count) {
+        context.send(peer, Message::Repair(RepairMessage::SnapshotPart(Box::new(part))));
     }
 }

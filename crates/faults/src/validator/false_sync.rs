@@ -110,6 +110,7 @@ fn corrupt_fragment(fragment: &mut Fragment) {
 fn falsify_repair_message(message: &mut RepairMessage) {
     match message {
         RepairMessage::Shard(shard) => corrupt_fragment(shard),
+        RepairMessage::SnapshotPart(part) => corrupt_fragment(&mut part.fragment),
         RepairMessage::Inventory { query, segments } => {
             segments.fill(if query.id.is_multiple_of(2) { SegmentState::Incomplete } else { SegmentState::Complete })
         }

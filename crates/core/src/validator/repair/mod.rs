@@ -123,6 +123,8 @@ impl Repair {
                 self.serve_shards(context, from, payloads)
             }
             RepairMessage::Request(_) | RepairMessage::ShardRequest(_) => {}
+            // The validator routes these to its snapshots and its retrievals.
+            RepairMessage::SnapshotPartRequest { .. } | RepairMessage::SnapshotPart(_) => {}
             RepairMessage::InventoryRequest(query) => {
                 let known_slots = follower.get_custody_start(context.config)..follower.chain.get_visible_tip_slot();
                 if let Some(segments) = backlog::list_segment_states(self.get_backlog(), known_slots, &query) {

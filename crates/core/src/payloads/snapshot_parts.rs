@@ -1,0 +1,88 @@
+//! The requests for the shards of a certified snapshot (C5, C6).
+//!
+//! The size of a snapshot does not follow the workload, so one shard may take a slow link many slots. Each holder therefore
+//! sends its shard in parts, one for each request, and the requests continue for as long as the snapshot is needed.
+
+use slotsim_types::{Bitmap, Blob, Context, Fragment, Message, Nanos, NodeId, PayloadId, RepairMessage, ShardPart};
+use std::collections::BTreeMap;
+
+/// The parts of one shard that have arrived.
+#[derive(Default)]
+struct PartialShard {
+    part_count: u32,
+    data: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct SnapshotParts {
+    /// Has an entry for each validator that was asked and has not sent its last part.
+    partial_shards: BTreeMap<NodeId, PartialShard>,
+    /// Validators visited so far, over all passes.
+    visit_count: u32,
+    has_progressed: bool,
+    timeout: Nanos,
+}
+
+fn request_part(context: &mut Context, holder: NodeId, snapshot: PayloadId, part_index: u32) {
+    context.send(holder, Message::Repair(RepairMessage::SnapshotPartRequest { snapshot, part_index }));
+}
+
+impl SnapshotParts {
+    /// Unless a part has arrived since the previous call, resumes the partial shards and asks for few more shards than
+    /// are missing, from `first_validator` on. `holders` have sent theirs. Returns the time until the next call.
+    pub fn request_parts(
+        &mut self,
+        context: &mut Context,
+        snapshot: PayloadId,
+        first_validator: u32,
+        holders: &Bitmap,
+    ) -> Nanos {
+        if std::mem::take(&mut self.has_progressed) {
+            return self.timeout;
+        }
+        let (config, node, validator_count) = (context.config, context.node, context.config.validator_count);
+        let started = self.partial_shards.iter().filter(|(_, partial)| partial.part_count > 0);
+        let mut sources: Bitmap = started.map(|(&validator, _)| validator).collect();
+        let get_validator = |visit| NodeId((first_validator + visit) % validator_count);
+        let visits = self.visit_count..self.visit_count + validator_count;
+        let missing_count = config.get_witness_threshold() - holders.len();
+        for visit in
+            visits.filter(|&visit| !holders.contains(get_validator(visit))).take((3 * missing_count).div_ceil(2))
+        {
+            sources.insert(get_validator(visit));
+            self.visit_count = visit + 1;
+        }
+        let mut transfer_time = 0;
+        for source in sources.iter() {
+            request_part(context, source, snapshot, self.partial_shards.entry(source).or_default().part_count);
+            let part_bytes =
+                config.get_shard_length(snapshot.length) / config.get_shard_part_count(&snapshot, source, node);
+            let link_times = [source, node].map(|sender| config.get_upload_time(sender, part_bytes as usize));
+            // Every builder may have a part in the holder's queue.
+            let queue_time = Nanos::from(config.builder_count) * link_times[0] + link_times[1];
+            transfer_time = transfer_time.max(queue_time + config.get_slow_start_time(part_bytes.into()));
+        }
+        let pass = self.visit_count / validator_count;
+        self.timeout =
+            transfer_time + (config.timing.relay_timeout * Nanos::from(1 + pass)).min(config.timing.slot_duration);
+        self.timeout
+    }
+
+    /// Requests the part after `part`, or returns the unverified shard that `part` completes.
+    pub fn add_part(&mut self, context: &mut Context, from: NodeId, part: ShardPart) -> Option<Fragment> {
+        let snapshot = part.fragment.payload;
+        let max_bytes = part.fragment.get_shard_wire_size(context.config);
+        let partial = self.partial_shards.get_mut(&from).filter(|partial| {
+            partial.part_count == part.part_index && partial.data.len() + part.fragment.data.0.len() <= max_bytes
+        })?;
+        partial.data.extend_from_slice(&part.fragment.data.0);
+        partial.part_count += 1;
+        self.has_progressed = true;
+        if partial.part_count < context.config.get_shard_part_count(&snapshot, from, context.node) {
+            request_part(context, from, snapshot, partial.part_count);
+            return None;
+        }
+        let data = Blob(self.partial_shards.remove(&from)?.data.into());
+        Some(Fragment { payload: snapshot, index: from.0, data })
+    }
+}
