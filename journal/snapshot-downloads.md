@@ -100,3 +100,5 @@ two changes have no effect.
 - With builders on 400 kbit/s and 16 validators on 300 kbit/s, a builder needs 21 slots for one snapshot, and its uplink is
   always busy. Traffic falls from 8.9 to 1.45 GB, but payloads exceed the delay bound in 43 of 400 slots, and in none before.
 - If every builder withholds snapshots for a long time and then all lose their disks, the replay covers that whole time.
+- At 50 kbit/s, two of 7 validators that lose their disks cost 8 to 21 empty slots in three runs, against 4 to 8 in 0.3.0.
+  At 200 kbit/s and 1 Mbit/s the versions are within one slot of each other.
