@@ -2,9 +2,11 @@
 //!
 //! Usage: `cargo run --release -p slotsim-backend --example compare_pairings`
 
-use blst::{blst_p1, blst_p1_affine, blst_p2_affine, min_sig};
+use blst::{blst_fp12, blst_p1, blst_p1_affine, blst_p2_affine, min_sig};
 use slotsim_backend::get_thread_cpu_time;
-use slotsim_pairing::portable;
+use slotsim_pairing::{
+    clear_cofactor, compute_residue_witness, is_pairing_product_one, portable, verify_residue_witness,
+};
 use std::hint::black_box;
 
 const SAMPLE_COUNT: usize = 301;
@@ -39,11 +41,27 @@ fn main() {
     // SAFETY: every pointer comes from a reference.
     unsafe { blst::blst_p1_from_affine(&mut point, &message) };
     println!("{:<20}{:>14}{:>14}{:>14}{:>14}", "microseconds", "blst", "slotsim", "blst, cold", "slotsim, cold");
+    let run_blst_loop = || blst_fp12::miller_loop_n(&[key, key], &[signature, message]);
+    let run_blst_check = || _ = black_box(run_blst_loop().final_exp());
+    let witness = compute_residue_witness(&signature, &message, &key);
     compare(
-        "pairing check",
-        [&|| _ = black_box(portable::compute_pairing_product(&signature, &message, &key)), &|| {
-            black_box(slotsim_pairing::is_pairing_product_one(&signature, &message, &key));
+        "portable Miller loop",
+        [&|| _ = black_box(run_blst_loop()), &|| {
+            _ = black_box(portable::compute_miller_product(&signature, &message, &key, None))
         }],
+    );
+    compare("pairing check", [&run_blst_check, &|| _ = black_box(is_pairing_product_one(&signature, &message, &key))]);
+    compare(
+        "witness computation",
+        [&run_blst_check, &|| _ = black_box(compute_residue_witness(&signature, &message, &key))],
+    );
+    compare(
+        "witness check",
+        [&run_blst_check, &|| _ = black_box(verify_residue_witness(&signature, &message, &key, &witness))],
+    );
+    compare(
+        "cofactor clearing",
+        [&|| assert!(portable::is_in_g1(&signature)), &|| _ = black_box(clear_cofactor(&signature))],
     );
     compare(
         "subgroup check",

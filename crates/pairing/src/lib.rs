@@ -4,13 +4,17 @@
 //! [`portable`]. The results are the same for all points on the curves. The vector code does not run in constant time,
 //! so it is unsuitable for keys of any value. `journal/pairing.md` has the design and its measurements.
 
+mod exponents;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 pub mod portable;
 #[cfg(test)]
 mod tests;
+mod witness;
 
-use blst::{blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
+pub use witness::{compute_residue_witness, verify_residue_witness};
+
+use blst::{blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
 use std::sync::LazyLock;
 
 /// Returns whether the environment variable `SLOTSIM_DISABLE_AVX512` is 1. A benchmark sets it to measure the code
@@ -39,17 +43,31 @@ pub fn is_pairing_product_one(
     message: &blst_p1_affine,
     negated_key: &blst_p2_affine,
 ) -> bool {
-    let product = compute_pairing_product(signature, message, negated_key);
+    let product = apply_final_exponentiation(&compute_miller_product(signature, message, negated_key, None));
     // SAFETY: the pointer comes from a reference.
     unsafe { blst::blst_fp12_is_one(&product) }
 }
 
-fn compute_pairing_product(
+fn compute_miller_product(
     signature: &blst_p1_affine,
     message: &blst_p1_affine,
     negated_key: &blst_p2_affine,
-) -> blst::blst_fp12 {
-    dispatch!(compute_pairing_product(signature, message, negated_key))
+    witness: Option<&blst_fp12>,
+) -> blst_fp12 {
+    dispatch!(compute_miller_product(signature, message, negated_key, witness))
+}
+
+fn apply_final_exponentiation(value: &blst_fp12) -> blst_fp12 {
+    dispatch!(apply_final_exponentiation(value))
+}
+
+fn raise_to_witness_exponent(bases: &[blst_fp12; 4]) -> blst_fp12 {
+    dispatch!(raise_to_witness_exponent(bases))
+}
+
+/// Returns (1 - z) * `point`, which is in G1 for every `point` on the curve. It costs half as much as [`is_in_g1`].
+pub fn clear_cofactor(point: &blst_p1_affine) -> blst_p1 {
+    dispatch!(clear_cofactor(point))
 }
 
 /// Returns whether `point`, which must be on the curve, is in the subgroup G1.

@@ -1,22 +1,152 @@
-//! The operations as calls of blst: the implementation without IFMA, and the reference of tests and benchmarks.
+//! The operations on blst's primitives: the implementation without IFMA.
 
-use blst::{blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
+use crate::exponents::{self, LINE_COUNT, iter_parameter_bits};
+use blst::{blst_fp, blst_fp2, blst_fp6, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
+use std::{iter::zip, sync::LazyLock};
 
-/// Returns e(`signature`, generator of G2) * e(`message`, `negated_key`).
-pub fn compute_pairing_product(
+/// The line (c0, c1, c2) has the value c0 - 2x * c1 * w^2 + 2y * c2 * w^3 at the point (x, y) of G1.
+type Line = blst_fp6;
+
+/// The coefficients c1 and c2 of each line of the generator of G2, scaled so that c0 is 1. The final exponentiation
+/// removes any factor in Fp2.
+pub(crate) static GENERATOR_LINES: LazyLock<[[blst_fp2; 2]; LINE_COUNT]> = LazyLock::new(|| {
+    // SAFETY: blst returns a pointer to a static.
+    compute_lines(unsafe { &*blst::blst_p2_affine_generator() }).map(|Line { fp2: [c0, c1, c2] }| {
+        let mut inverse = blst_fp2::default();
+        // SAFETY: every pointer comes from a reference.
+        unsafe { blst::blst_fp2_inverse(&mut inverse, &c0) };
+        [multiply_fp2(&c1, &inverse), multiply_fp2(&c2, &inverse)]
+    })
+});
+
+/// Defines the safe function `$name` for blst's binary operation `$function` on `$element`.
+macro_rules! define_operation {
+    ($name:ident, $function:ident, $element:ty) => {
+        #[inline(always)]
+        fn $name(left: &$element, right: &$element) -> $element {
+            let mut result = std::mem::MaybeUninit::uninit();
+            // SAFETY: the inputs are references, and blst writes the whole result.
+            unsafe {
+                blst::$function(result.as_mut_ptr(), left, right);
+                result.assume_init()
+            }
+        }
+    };
+}
+
+define_operation!(multiply_fp, blst_fp_mul, blst_fp);
+define_operation!(add_fp, blst_fp_add, blst_fp);
+define_operation!(subtract_fp, blst_fp_sub, blst_fp);
+define_operation!(multiply_fp2, blst_fp2_mul, blst_fp2);
+define_operation!(add_fp2, blst_fp2_add, blst_fp2);
+define_operation!(subtract_fp2, blst_fp2_sub, blst_fp2);
+
+fn compute_lines(point: &blst_p2_affine) -> [Line; LINE_COUNT] {
+    let mut lines = [Line::default(); LINE_COUNT];
+    // SAFETY: `lines` has the 68 elements that blst writes.
+    unsafe { blst::blst_precompute_lines(lines.as_mut_ptr(), point) };
+    lines
+}
+
+/// Returns a function that maps c1 and c2 of a [`Line`] to the coefficients of w^2 and w^3 at `point`.
+fn create_line_evaluator(point: &blst_p1_affine) -> impl Fn(&blst_fp2, &blst_fp2) -> [blst_fp2; 2] {
+    let (x, y) = (subtract_fp(&blst_fp::default(), &add_fp(&point.x, &point.x)), add_fp(&point.y, &point.y));
+    let scale = |element: &blst_fp2, factor: &blst_fp| blst_fp2 {
+        fp: [multiply_fp(&element.fp[0], factor), multiply_fp(&element.fp[1], factor)],
+    };
+    move |c1, c2| [scale(c1, &x), scale(c2, &y)]
+}
+
+/// Returns (1 + a w^2 + b w^3)(c + d w^2 + e w^3), where w^6 = 1 + i.
+fn multiply_lines([a, b]: &[blst_fp2; 2], c: &blst_fp2, [d, e]: &[blst_fp2; 2]) -> blst_fp12 {
+    let (ad, be) = (multiply_fp2(a, d), multiply_fp2(b, e));
+    let wrapped = blst_fp2 { fp: [subtract_fp(&be.fp[0], &be.fp[1]), add_fp(&be.fp[0], &be.fp[1])] };
+    let cross_term = subtract_fp2(&multiply_fp2(&add_fp2(a, b), &add_fp2(d, e)), &add_fp2(&ad, &be));
+    let even_powers = [add_fp2(c, &wrapped), add_fp2(&multiply_fp2(a, c), d), ad];
+    let odd_powers = [blst_fp2::default(), add_fp2(&multiply_fp2(b, c), e), cross_term];
+    blst_fp12 { fp6: [blst_fp6 { fp2: even_powers }, blst_fp6 { fp2: odd_powers }] }
+}
+
+/// Returns the product of the Miller functions of -z for (`signature`, generator of G2) and (`message`,
+/// `negated_key`), times `witness`^-z. All three factors share their squarings.
+pub fn compute_miller_product(
     signature: &blst_p1_affine,
     message: &blst_p1_affine,
     negated_key: &blst_p2_affine,
+    witness: Option<&blst_fp12>,
 ) -> blst_fp12 {
-    let mut product = blst_fp12::default();
-    // SAFETY: every pointer comes from a reference or is blst's static generator, and both arrays have 2 elements.
-    unsafe {
-        // One loop over both pairs shares its squarings, and the product needs one final exponentiation.
-        let g2_points = [blst::blst_p2_affine_generator(), negated_key];
-        let g1_points = [&raw const *signature, message];
-        blst::blst_miller_loop_n(&mut product, g2_points.as_ptr(), g1_points.as_ptr(), 2);
+    let (evaluate_at_signature, evaluate_at_message) =
+        (create_line_evaluator(signature), create_line_evaluator(message));
+    let key_lines = compute_lines(negated_key);
+    let mut lines = zip(&*GENERATOR_LINES, &key_lines);
+    let mut multiply_by_next_lines = |product: &mut blst_fp12| {
+        let ([a, b], Line { fp2: [c, d, e] }) = lines.next().expect("the tables have a line for each step");
+        *product *= multiply_lines(&evaluate_at_signature(a, b), c, &evaluate_at_message(d, e));
+    };
+    let mut product = witness.copied().unwrap_or_default();
+    for is_set in iter_parameter_bits() {
+        let pointer = &raw mut product;
+        // SAFETY: the pointer is valid, and blst allows the output to be the input.
+        unsafe { blst::blst_fp12_sqr(pointer, pointer) };
+        multiply_by_next_lines(&mut product);
+        if is_set {
+            multiply_by_next_lines(&mut product);
+            if let Some(witness) = witness {
+                product *= *witness;
+            }
+        }
     }
-    product.final_exp()
+    product
+}
+
+pub(crate) fn apply_final_exponentiation(value: &blst_fp12) -> blst_fp12 {
+    value.final_exp()
+}
+
+/// `bases` must be in the cyclotomic subgroup.
+pub(crate) fn raise_to_witness_exponent(bases: &[blst_fp12; 4]) -> blst_fp12 {
+    let square = |element: &blst_fp12| {
+        let mut square = blst_fp12::default();
+        // SAFETY: every pointer comes from a reference.
+        unsafe { blst::blst_fp12_cyclotomic_sqr(&mut square, element) };
+        square
+    };
+    exponents::raise_to_witness_exponent(blst_fp12::default(), *bases, |left, right| *left * *right, square)
+}
+
+/// Returns zero for zero.
+pub(crate) fn invert_element(element: &blst_fp12) -> blst_fp12 {
+    let mut inverse = blst_fp12::default();
+    // SAFETY: every pointer comes from a reference.
+    unsafe { blst::blst_fp12_inverse(&mut inverse, element) };
+    inverse
+}
+
+/// Raises `element` to the power p^`COUNT`.
+pub(crate) fn apply_frobenius<const COUNT: usize>(element: &blst_fp12) -> blst_fp12 {
+    const { assert!(COUNT >= 1 && COUNT <= 3, "blst has Frobenius constants for 1 to 3") };
+    let mut power = blst_fp12::default();
+    // SAFETY: every pointer comes from a reference, and `COUNT` is within blst's table of constants.
+    unsafe { blst::blst_fp12_frobenius_map(&mut power, element, COUNT) };
+    power
+}
+
+/// See [`crate::clear_cofactor`].
+pub fn clear_cofactor(point: &blst_p1_affine) -> blst_p1 {
+    let mut multiple = blst_p1::default();
+    let pointer = &raw mut multiple;
+    // SAFETY: every pointer is valid, and blst allows the output to be an input.
+    unsafe {
+        blst::blst_p1_from_affine(pointer, point);
+        for is_set in iter_parameter_bits() {
+            blst::blst_p1_double(pointer, pointer);
+            if is_set {
+                blst::blst_p1_add_or_double_affine(pointer, pointer, point);
+            }
+        }
+        blst::blst_p1_add_or_double_affine(pointer, pointer, point);
+    }
+    multiple
 }
 
 /// See [`crate::is_in_g1`].

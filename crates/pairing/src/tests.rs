@@ -1,4 +1,4 @@
-//! Compares the public operations with blst. Without IFMA, only the expected verdicts are a meaningful check.
+//! Compares the public operations, and those of `portable`, with blst.
 
 use super::*;
 use blst::BLST_ERROR;
@@ -64,9 +64,37 @@ fn only_the_signature_of_the_message_and_key_verifies() {
         let (negated_key, message) = (call_blst!(blst_p2_to_affine(&key)), convert_to_affine(&message));
         let other_point = convert_to_affine(&draw_g1_point(&mut rng));
         assert!(is_pairing_product_one(&signature, &message, &negated_key));
-        assert!(!is_pairing_product_one(&other_point, &message, &negated_key));
-        assert!(!is_pairing_product_one(&signature, &other_point, &negated_key));
-        assert!(!is_pairing_product_one(&signature, &message, &positive_key));
+        let witness = compute_residue_witness(&signature, &message, &negated_key);
+        assert!(verify_residue_witness(&signature, &message, &negated_key, &witness));
+        let mut wrong_witness = witness;
+        wrong_witness.fp2[rng.usize(..3)].fp[rng.usize(..2)] = other_point.x;
+        assert!(!verify_residue_witness(&signature, &message, &negated_key, &wrong_witness));
+        for (signature, message, key) in [
+            (other_point, message, negated_key),
+            (signature, other_point, negated_key),
+            (signature, message, positive_key),
+        ] {
+            assert!(!is_pairing_product_one(&signature, &message, &key));
+            for witness in [witness, Default::default(), compute_residue_witness(&signature, &message, &key)] {
+                assert!(!verify_residue_witness(&signature, &message, &key, &witness));
+            }
+        }
+    }
+}
+
+/// The hosts of one run may have different CPUs, and each must accept the witnesses of the others.
+#[test]
+fn miller_products_of_both_implementations_differ_only_by_a_factor_in_fp6() {
+    let mut rng = Rng::with_seed(6);
+    for _ in 0..20 {
+        let [signature, message] = [(); 2].map(|()| convert_to_affine(&draw_g1_point(&mut rng)));
+        let key = draw_curve_point(&mut rng, blst::blst_p2_uncompress);
+        for witness in [None, Some(&blst_fp12::miller_loop(&key, &signature))] {
+            let divisor = portable::compute_miller_product(&signature, &message, &key, witness);
+            let ratio =
+                compute_miller_product(&signature, &message, &key, witness) * portable::invert_element(&divisor);
+            assert_eq!(ratio.fp6.map(|half| half == Default::default()), [false, true]);
+        }
     }
 }
 
@@ -93,8 +121,17 @@ fn pairing_product_equals_that_of_blst_inside_and_outside_the_subgroups() {
             let points = [convert_to_affine(&draw_g1_point(&mut rng)), curve_point, blst_p1_affine::default()];
             for (signature, message) in points.iter().flat_map(|first| points.iter().map(move |second| (first, second)))
             {
-                let expected = portable::compute_pairing_product(signature, message, &key);
-                assert_eq!(compute_pairing_product(signature, message, &key), expected);
+                let generator = call_blst!(blst_p2_to_affine(blst::blst_p2_generator()));
+                let mut expected = blst_fp12::miller_loop_n(&[generator, key], &[*signature, *message]).final_exp();
+                // SAFETY: the pointer comes from a reference. blst's loop is for z, and ours is for -z.
+                unsafe { blst::blst_fp12_conjugate(&mut expected) };
+                for compute_product in [compute_miller_product, portable::compute_miller_product] {
+                    assert_eq!(apply_final_exponentiation(&compute_product(signature, message, &key, None)), expected);
+                }
+                let witness = compute_residue_witness(signature, message, &key);
+                assert!(
+                    expected == blst_fp12::default() || !verify_residue_witness(signature, message, &key, &witness)
+                );
                 assert!(key != small_key || expected.fp6 == [blst::blst_fp6::default(); 2]);
             }
         }
@@ -102,7 +139,7 @@ fn pairing_product_equals_that_of_blst_inside_and_outside_the_subgroups() {
 }
 
 #[test]
-fn subgroup_check_rejects_every_cofactor_component() {
+fn every_cofactor_component_is_rejected_and_cleared() {
     let mut rng = Rng::with_seed(3);
     let order = parse_number(GROUP_ORDER);
     assert!(is_in_g1(&blst_p1_affine::default()));
@@ -119,6 +156,12 @@ fn subgroup_check_rejects_every_cofactor_component() {
         }
         for point in [torsion, call_blst!(blst_p1_add_or_double(&torsion, &member))] {
             assert_eq!(is_in_g1(&convert_to_affine(&point)), torsion.z == Default::default());
+            let factor = 0xd201_0000_0001_0001_u64.to_le_bytes();
+            let expected = convert_to_affine(&call_blst!(blst_p1_unchecked_mult(&point, factor.as_ptr(), 64)));
+            assert!(is_in_g1(&expected));
+            for clear_cofactor in [clear_cofactor, portable::clear_cofactor] {
+                assert_eq!(convert_to_affine(&clear_cofactor(&convert_to_affine(&point))), expected);
+            }
         }
     }
 }

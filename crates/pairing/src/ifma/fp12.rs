@@ -5,6 +5,7 @@ use super::{
     fp::Fp,
     fp2::{Fp2, ProductSums, multiply_pairs},
 };
+use crate::portable;
 use blst::{blst_fp6, blst_fp12};
 
 /// The coefficients of w^0 to w^5. Every function accepts a weight of up to 125.
@@ -38,29 +39,28 @@ impl Fp12 {
         }))
     }
 
+    /// The weight of the result is the sum of both weights.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn add(&self, other: &Fp12) -> Fp12 {
+        Fp12(build_array(|power| self.0[power] + other.0[power]))
+    }
+
     /// Raises to the power p^6, which inverts an element of the cyclotomic subgroup.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn conjugate(&self) -> Fp12 {
         Fp12(build_array(|power| self.0[power] * if power % 2 == 0 { 1 } else { -1 }))
     }
 
-    /// Raises to the power p^`count`, for a `count` of 1 to 3. The result has weight 1.
+    /// Raises to the power p^`COUNT`. The result has weight 1.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn apply_frobenius(&self, count: usize) -> Fp12 {
-        assert!((1..=3).contains(&count), "count is {count}, but blst has Frobenius constants for 1 to 3");
-        let mut result = blst_fp12::default();
-        // SAFETY: every pointer comes from a reference, and `count` is within blst's table of constants.
-        unsafe { blst::blst_fp12_frobenius_map(&mut result, &self.to_blst(), count) };
-        Fp12::from_blst(&result)
+    pub fn apply_frobenius<const COUNT: usize>(&self) -> Fp12 {
+        Fp12::from_blst(&portable::apply_frobenius::<COUNT>(&self.to_blst()))
     }
 
     /// Returns the inverse with weight 1, or zero for zero.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn invert(&self) -> Fp12 {
-        let mut inverse = blst_fp12::default();
-        // SAFETY: every pointer comes from a reference.
-        unsafe { blst::blst_fp12_inverse(&mut inverse, &self.to_blst()) };
-        Fp12::from_blst(&inverse)
+        Fp12::from_blst(&portable::invert_element(&self.to_blst()))
     }
 
     /// The result has weight 1.

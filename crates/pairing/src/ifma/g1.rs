@@ -1,6 +1,7 @@
 //! Scalar multiplication and the subgroup check on the curve y^2 = x^3 + 4.
 
-use super::{CURVE_PARAMETER, fp::Fp, iter_parameter_bits, lanes::multiply_pairs};
+use super::{fp::Fp, lanes::multiply_pairs};
+use crate::exponents::{CURVE_PARAMETER, iter_parameter_bits};
 use blst::{blst_p1, blst_p1_affine, blst_scalar};
 
 /// The cube root of unity for which z^2 * (x, y) = (root * x, -y) holds in G1, as limbs of an [`Fp`].
@@ -27,6 +28,28 @@ struct Point {
 }
 
 impl Point {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn infinity() -> Point {
+        Point { x: Fp::zero(), y: Fp::one(), z: Fp::zero() }
+    }
+
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn from_affine(point: &blst_p1_affine) -> Point {
+        // blst encodes infinity as (0, 0).
+        if *point == blst_p1_affine::default() {
+            return Point::infinity();
+        }
+        Point { x: Fp::from_blst(&point.x), y: Fp::from_blst(&point.y), z: Fp::one() }
+    }
+
+    /// blst's coordinates are Jacobian.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn to_blst(self) -> blst_p1 {
+        let [x, zz] = multiply_pairs([(self.x, self.z), (self.z, self.z)]);
+        let [y] = multiply_pairs([(self.y, zz)]);
+        blst_p1 { x: x.to_blst(), y: y.to_blst(), z: self.z.to_blst() }
+    }
+
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn double(&self) -> Point {
         let Point { x, y, z } = *self;
@@ -76,12 +99,15 @@ impl Point {
 /// See [`crate::is_in_g1`].
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn is_in_g1(point: &blst_p1_affine) -> bool {
-    // blst encodes infinity as (0, 0).
-    if *point == blst_p1_affine::default() {
-        return true;
-    }
-    let point = Point { x: Fp::from_blst(&point.x), y: Fp::from_blst(&point.y), z: Fp::one() };
+    let point = Point::from_affine(point);
     point.multiply_by_parameter().multiply_by_parameter().add(&point.apply_endomorphism().negate()).z.is_zero()
+}
+
+/// See [`crate::clear_cofactor`].
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn clear_cofactor(point: &blst_p1_affine) -> blst_p1 {
+    let point = Point::from_affine(point);
+    point.multiply_by_parameter().add(&point).to_blst()
 }
 
 /// Returns the remainder and the quotient of `scalar` / z^2. Both are below z^2, because the order of G1 is below z^4.
@@ -123,7 +149,7 @@ pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
     }
     let tables = [multiples, multiples.map(|multiple| multiple.apply_endomorphism())];
     let digits = split_scalar(scalar).map(compute_digits);
-    let mut sum = Point { x: Fp::zero(), y: Fp::one(), z: Fp::zero() };
+    let mut sum = Point::infinity();
     for index in (0..DIGIT_COUNT).rev() {
         sum = sum.double();
         for (table, digits) in tables.iter().zip(&digits) {
@@ -135,7 +161,5 @@ pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
             }
         }
     }
-    let [x, zz] = multiply_pairs([(sum.x, sum.z), (sum.z, sum.z)]);
-    let [y] = multiply_pairs([(sum.y, zz)]);
-    blst_p1 { x: x.to_blst(), y: y.to_blst(), z: sum.z.to_blst() }
+    sum.to_blst()
 }

@@ -15,21 +15,13 @@ mod tests;
 
 use std::mem::MaybeUninit;
 
-pub use g1::{is_in_g1, multiply_g1};
+pub use g1::{clear_cofactor, is_in_g1, multiply_g1};
 pub use g2::sum_g2;
-pub use pairing::compute_pairing_product;
-
-/// The absolute value of the curve's parameter z, which is negative.
-const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
+pub use pairing::{apply_final_exponentiation, compute_miller_product, raise_to_witness_exponent};
 
 /// Returns whether the CPU has the target features that the functions of this module enable, and may use them.
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq") && !crate::is_avx512_disabled()
-}
-
-/// Iterates over the bits of [`CURVE_PARAMETER`] below its leading bit, in descending order.
-fn iter_parameter_bits() -> impl Iterator<Item = bool> {
-    (0..CURVE_PARAMETER.ilog2()).rev().map(|index| CURVE_PARAMETER >> index & 1 == 1)
 }
 
 /// Equals `std::array::from_fn`, which lacks the target features and therefore cannot inline a closure that has them.

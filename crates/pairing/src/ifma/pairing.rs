@@ -4,13 +4,13 @@ use super::{
     fp::Fp,
     fp2::{Fp2, multiply_pairs},
     fp12::Fp12,
-    iter_parameter_bits,
 };
-use blst::{blst_fp6, blst_fp12, blst_p1_affine, blst_p2_affine};
-use std::{array::from_fn, sync::OnceLock};
-
-/// 63 doublings and 5 additions.
-const LINE_COUNT: usize = 68;
+use crate::{
+    exponents::{self, iter_parameter_bits},
+    portable::GENERATOR_LINES,
+};
+use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
+use std::sync::OnceLock;
 
 /// The powers of w that have a coefficient in a [`Line`].
 const LINE_POWERS: [usize; 3] = [0, 2, 3];
@@ -19,16 +19,16 @@ const LINE_POWERS: [usize; 3] = [0, 2, 3];
 /// exponentiation removes any factor in Fp2.
 type Line = [Fp2; 3];
 
-/// Returns the lines of the generator of G2: 26 KB, which the first call computes.
+/// The coefficients c1 and c2 of a [`Line`] whose c0 is 1.
+type ScaledLine = [Fp2; 2];
+
+/// Returns the lines of the generator of G2: 17 KB, which the first call computes.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn get_generator_lines() -> &'static [Line] {
-    static LINES: OnceLock<Vec<Line>> = OnceLock::new();
+fn get_generator_lines() -> &'static [ScaledLine] {
+    static LINES: OnceLock<Vec<ScaledLine>> = OnceLock::new();
+    // blst evaluates its lines at (-2x, 2y).
     LINES.get_or_init(|| {
-        let mut lines = [blst_fp6::default(); LINE_COUNT];
-        // SAFETY: `lines` has the 68 elements that blst writes, and the point is blst's static generator.
-        unsafe { blst::blst_precompute_lines(lines.as_mut_ptr(), blst::blst_p2_affine_generator()) };
-        // blst evaluates its lines at (-2x, 2y).
-        lines.iter().map(|line| from_fn(|index| Fp2::from_blst(&line.fp2[index]) * [1, -2, 2][index])).collect()
+        GENERATOR_LINES.iter().map(|[c1, c2]| [Fp2::from_blst(c1) * -2, Fp2::from_blst(c2) * 2]).collect()
     })
 }
 
@@ -44,8 +44,8 @@ struct MillerLoop {
 impl MillerLoop {
     /// Doubles `multiple`. Returns `generator_line` at the signature and the tangent at the message.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn double_multiple(&mut self, generator_line: &Line) -> [Line; 2] {
-        let ([x, y, z], [c0, c1, c2]) = (self.multiple, *generator_line);
+    fn double_multiple(&mut self, generator_line: &ScaledLine) -> (ScaledLine, Line) {
+        let ([x, y, z], [c1, c2]) = (self.multiple, *generator_line);
         let [xx, yy, zz, xy, yz, c1, c2] =
             multiply_pairs([(x, x), (y, y), (z, z), (x, y), (y, z), (c1, self.signature[0]), (c2, self.signature[1])]);
         // The curve is y^2 = x^3 + b with b = 4(1 + i). `difference` has the largest weight, 73.
@@ -60,13 +60,13 @@ impl MillerLoop {
             (yz, self.message[1]),
         ]);
         self.multiple = [new_x * 2, y_first + y_second * 8, new_z * 8];
-        [[c0, c1, c2], [yy - b3_zz, tangent_x * -3, tangent_y * 2]]
+        ([c1, c2], [yy - b3_zz, tangent_x * -3, tangent_y * 2])
     }
 
     /// Adds `key` to `multiple`. Returns `generator_line` at the signature and the chord at the message.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn add_key(&mut self, generator_line: &Line) -> [Line; 2] {
-        let ([x, y, z], [c0, c1, c2], [key_x, key_y]) = (self.multiple, *generator_line, self.key);
+    fn add_key(&mut self, generator_line: &ScaledLine) -> (ScaledLine, Line) {
+        let ([x, y, z], [c1, c2], [key_x, key_y]) = (self.multiple, *generator_line, self.key);
         let [scaled_key_x, scaled_key_y, c1, c2] =
             multiply_pairs([(key_x, z), (key_y, z), (c1, self.signature[0]), (c2, self.signature[1])]);
         let (dx, dy) = (x - scaled_key_x, y - scaled_key_y);
@@ -83,28 +83,31 @@ impl MillerLoop {
         let [new_x, y_first, y_second, new_z] =
             multiply_pairs([(dx, scaled_x), (dy, x_dx2 - scaled_x), (dx3, y), (dx3, z)]);
         self.multiple = [new_x, y_first - y_second, new_z];
-        [[c0, c1, c2], [dy_key_x - dx_key_y, chord_x * -1, chord_y]]
+        ([c1, c2], [dy_key_x - dx_key_y, chord_x * -1, chord_y])
     }
 
-    /// Returns the product of both Miller functions.
+    /// Returns the product of both Miller functions and `witness`^-z.
     ///
     /// Among the points of the curve, only a key of order 13 is an exception of the addition formula. The product is
     /// then zero, as in blst.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn compute_product(&mut self) -> Fp12 {
+    fn compute_product(&mut self, witness: Option<Fp12>) -> Fp12 {
         let mut generator_lines = get_generator_lines().iter();
         let mut get_next_line = || generator_lines.next().expect("the table has a line for each step");
-        let multiply_by_lines = |product: &Fp12, [first, second]: &[Line; 2]| {
-            product.multiply_by_terms(&LINE_POWERS, first).multiply_by_terms(&LINE_POWERS, second)
+        let multiply_by_lines = |product: &Fp12, (first, second): &(ScaledLine, Line)| {
+            product.multiply_by_terms(&LINE_POWERS[1..], first).add(product).multiply_by_terms(&LINE_POWERS, second)
         };
-        let mut product = Fp12::one();
+        let mut product = witness.unwrap_or(Fp12::one());
         for is_set in iter_parameter_bits() {
             product = multiply_by_lines(&product.square(), &self.double_multiple(get_next_line()));
             if is_set {
                 product = multiply_by_lines(&product, &self.add_key(get_next_line()));
+                if let Some(witness) = &witness {
+                    product = product.multiply(witness);
+                }
             }
         }
-        product.conjugate()
+        product
     }
 }
 
@@ -127,31 +130,41 @@ fn raise_to_parameter(base: &Fp12) -> Fp12 {
 
 /// Raises `value` to the power 3(p^12 - 1)/r, as blst does.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn apply_final_exponentiation(value: &Fp12) -> Fp12 {
+pub fn apply_final_exponentiation(value: &blst_fp12) -> blst_fp12 {
+    let value = Fp12::from_blst(value);
     let unitary = value.conjugate().multiply(&value.invert());
-    let base = unitary.apply_frobenius(2).multiply(&unitary);
+    let base = unitary.apply_frobenius::<2>().multiply(&unitary);
     // The remaining exponent is (z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3 (Hayashida, Hayasaka and Teruya).
     let mut power = base;
     for _ in 0..2 {
         power = raise_to_parameter(&power).multiply(&power.conjugate());
     }
-    power = raise_to_parameter(&power).multiply(&power.apply_frobenius(1));
+    power = raise_to_parameter(&power).multiply(&power.apply_frobenius::<1>());
     power = raise_to_parameter(&raise_to_parameter(&power))
-        .multiply(&power.apply_frobenius(2))
+        .multiply(&power.apply_frobenius::<2>())
         .multiply(&power.conjugate());
-    power.multiply(&base.square_cyclotomic()).multiply(&base)
+    power.multiply(&base.square_cyclotomic()).multiply(&base).to_blst()
 }
 
-/// See [`crate::portable::compute_pairing_product`].
+/// `bases` must be in the cyclotomic subgroup.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn compute_pairing_product(
+pub fn raise_to_witness_exponent(bases: &[blst_fp12; 4]) -> blst_fp12 {
+    let bases = bases.map(|base| Fp12::from_blst(&base));
+    let square = |element: &Fp12| element.square_cyclotomic().reduce();
+    exponents::raise_to_witness_exponent(Fp12::one(), bases, |left, right| left.multiply(right), square).to_blst()
+}
+
+/// See [`crate::portable::compute_miller_product`].
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn compute_miller_product(
     signature: &blst_p1_affine,
     message: &blst_p1_affine,
     negated_key: &blst_p2_affine,
+    witness: Option<&blst_fp12>,
 ) -> blst_fp12 {
     let embed = |point: &blst_p1_affine| [point.x, point.y].map(|value| Fp2::from_real(Fp::from_blst(&value)));
     let key = [Fp2::from_blst(&negated_key.x), Fp2::from_blst(&negated_key.y)];
     let multiple = [key[0], key[1], Fp2::from_real(Fp::one())];
     let mut miller_loop = MillerLoop { signature: embed(signature), message: embed(message), key, multiple };
-    apply_final_exponentiation(&miller_loop.compute_product()).to_blst()
+    miller_loop.compute_product(witness.map(|witness| Fp12::from_blst(witness))).to_blst()
 }

@@ -109,7 +109,7 @@ fn extension_field_equals_that_of_blst() {
         assert_eq!(left.square().to_blst(), value * value);
         let expected: blst_fp12 = call_blst!(blst_fp12_cyclotomic_sqr(&value));
         assert_eq!(left.square_cyclotomic().to_blst(), expected);
-        assert_eq!(apply_final_exponentiation(&left).to_blst(), value.final_exp());
+        assert_eq!(apply_final_exponentiation(&value), value.final_exp());
     }
     run_seeded_cases(200, check);
 }
