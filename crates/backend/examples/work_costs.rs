@@ -65,6 +65,13 @@ fn measure_signatures(backend: &RealBackend, config: &Config) {
         measure(&format!("BLS verification, {name}"), &[Work::BlsVerification], |sample| {
             assert!(backend.verify_aggregate(&aggregates[sample]))
         });
+        let mut hints = Vec::new();
+        measure("  computing its hint", &[Work::BlsHintComputation], |sample| {
+            hints.push(backend.compute_hint(&aggregates[sample]))
+        });
+        measure("  with its hint", &[Work::BlsHintedVerification], |sample| {
+            assert!(backend.verify_with_hint(&aggregates[sample], &hints[sample]))
+        });
     }
 }
 

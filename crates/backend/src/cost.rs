@@ -50,6 +50,8 @@ pub fn get_work_duration(work: Work) -> Nanos {
         Work::Ed25519Verification => 45 * MICROSECOND,
         Work::BlsSigning => 200 * MICROSECOND,
         Work::BlsVerification => 1400 * MICROSECOND,
+        Work::BlsHintComputation => 2200 * MICROSECOND,
+        Work::BlsHintedVerification => 750 * MICROSECOND,
         Work::BlsAggregation { signature_count } => Nanos::from(signature_count) * 19 * MICROSECOND,
         Work::Hashing { byte_count } => get_linear_cost(4, 95, byte_count),
         Work::Encoding { byte_count } => get_linear_cost(450, 2150, byte_count),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use slotsim_types::{
     Account, Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment,
     MIN_SNAPSHOT_PAGE_COUNT, NodeId, Payload, PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement,
-    StatementKind, Transfer, View, mix_bits,
+    StatementKind, Transfer, VerificationHint, View, mix_bits,
 };
 use std::sync::Arc;
 
@@ -121,6 +121,16 @@ impl Backend for ModelledBackend {
         signer_count > 0
             && aggregate.signers.is_within(self.config.validator_count)
             && SignatureSums { statement_sum, signer_sum }.encode() == aggregate.signature
+    }
+
+    fn compute_hint(&self, aggregate: &Aggregate) -> VerificationHint {
+        let mut bytes = [0; VerificationHint::WIRE_SIZE];
+        bytes[..size_of::<BlsSignature>()].copy_from_slice(&aggregate.signature.0);
+        VerificationHint(bytes)
+    }
+
+    fn verify_with_hint(&self, aggregate: &Aggregate, hint: &VerificationHint) -> bool {
+        *hint == self.compute_hint(aggregate) && self.verify_aggregate(aggregate)
     }
 
     fn verify_chunk(&self, chunk: &Fragment) -> bool {

@@ -101,6 +101,27 @@ fn aggregate_of_nearly_whole_groups_verifies_only_with_its_exact_signers() {
 }
 
 #[test]
+fn hint_verifies_only_its_own_valid_aggregate() {
+    for_each_backend(&Config::new_uniform(4, 1), |backend| {
+        let aggregate = create_aggregate(backend, 0..3);
+        let hint = backend.compute_hint(&aggregate);
+        assert!(!backend.verify_with_hint(&aggregate, &backend.compute_hint(&create_aggregate(backend, 1..4))));
+        assert!(backend.verify_with_hint(&aggregate, &hint));
+        let invalid_aggregates = [
+            Aggregate { signers: (0..0).map(NodeId).collect(), ..aggregate.clone() },
+            Aggregate { signers: (0..4).map(NodeId).collect(), ..aggregate.clone() },
+            Aggregate { signers: (0..1000).map(NodeId).collect(), ..aggregate.clone() },
+            Aggregate { statement: Statement::new_vote(aggregate.statement.block), ..aggregate.clone() },
+            Aggregate { signature: BlsSignature([0xff; 48]), ..aggregate },
+        ];
+        for invalid in invalid_aggregates {
+            assert!(!backend.verify_with_hint(&invalid, &hint), "{invalid:?}");
+            assert!(!backend.verify_with_hint(&invalid, &backend.compute_hint(&invalid)), "{invalid:?}");
+        }
+    });
+}
+
+#[test]
 fn aggregate_verifies_only_with_its_statement() {
     for_each_backend(&Config::new_uniform(4, 1), |backend| {
         let aggregate = create_aggregate(backend, 0..3);

@@ -144,11 +144,11 @@ impl Follower {
             Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
                 self.chain.import_block(context, from, block, received_at)
             }
-            Announcement::PrevoteCertificate(certificate) => {
-                self.chain.import_certificate(context, from, certificate, StatementKind::Prevote)
+            Announcement::PrevoteCertificate(certificate, hint) => {
+                self.chain.import_certificate(context, from, certificate, hint.as_deref(), StatementKind::Prevote)
             }
-            Announcement::VoteCertificate(certificate) => {
-                self.chain.import_certificate(context, from, certificate, StatementKind::Vote)
+            Announcement::VoteCertificate(certificate, hint) => {
+                self.chain.import_certificate(context, from, certificate, hint.as_deref(), StatementKind::Vote)
             }
             Announcement::Proof(proof) => {
                 proofs::receive_proof(context, &self.protocol.groups, &mut self.chain, from, proof, received_at)

@@ -44,7 +44,7 @@ impl HostDelays {
             (Message::ProofSuffix(block), _) => self.record_proof(*block, receipt),
             (Message::Gossip(gossip), _) if gossip.is_bulk() => raise_delay(&mut self.max_payload_delay),
             (Message::Shard(shard), _) if shard.payload.slot >= slot => raise_delay(&mut self.max_payload_delay),
-            (_, Some(Block(_) | BlockWithEvidence(..) | PrevoteCertificate(_) | VoteCertificate(_))) => {
+            (_, Some(Block(_) | BlockWithEvidence(..) | PrevoteCertificate(..) | VoteCertificate(..))) => {
                 raise_delay(&mut self.max_vote_delay)
             }
             // Their recipient's deadline decides nothing about them.

@@ -31,7 +31,7 @@ impl Urgency {
 
     pub fn classify_message(message: &Message, config: &Config) -> Urgency {
         match message {
-            Message::Announcement(Announcement::VoteCertificate(_) | Announcement::Proof(_))
+            Message::Announcement(Announcement::VoteCertificate(..) | Announcement::Proof(_))
             | Message::RelayAcknowledgement(_)
             | Message::Gossip(GossipMessage::Subscribe(_) | GossipMessage::Unsubscribe(_)) => Urgency::Terminal,
             _ if message.get_priority(config) == Priority::Control || message.get_proof().is_some() => Urgency::Prompt,

@@ -85,6 +85,15 @@ pub struct Aggregate {
     pub signature: BlsSignature,
 }
 
+/// Values that halve the cost of verifying one aggregate (`docs/payloads.md`). The recipient does not trust them, and
+/// they are neither signed nor stored.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VerificationHint(pub [u8; VerificationHint::WIRE_SIZE]);
+
+impl VerificationHint {
+    pub const WIRE_SIZE: usize = 384;
+}
+
 /// The evidence (O3) that a proposer attaches to a block: the observations of one view of the parent, its uncertified
 /// views (O4), or one aggregate of each, because signatures of different statements do not combine.
 pub type Evidence = Arc<Vec<Arc<Aggregate>>>;

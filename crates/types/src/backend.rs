@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Aggregate, Blob, BlsSignature, Digest, Fragment, NodeId, Payload, PayloadId, Signature, SigningDomain,
-    Slot, SnapshotPage, Statement, Transfer,
+    Slot, SnapshotPage, Statement, Transfer, VerificationHint,
 };
 use std::{fmt::Debug, sync::Arc};
 
@@ -23,6 +23,12 @@ pub trait Backend: Send + Sync {
 
     /// Returns whether exactly `aggregate.signers`, a non-empty set of validators, signed its statement.
     fn verify_aggregate(&self, aggregate: &Aggregate) -> bool;
+
+    /// Returns a hint that [`Self::verify_with_hint`] accepts if `aggregate` is valid.
+    fn compute_hint(&self, aggregate: &Aggregate) -> VerificationHint;
+
+    /// Returns true only if [`Self::verify_aggregate`] does. With a wrong `hint`, a valid `aggregate` may give false.
+    fn verify_with_hint(&self, aggregate: &Aggregate, hint: &VerificationHint) -> bool;
 
     fn verify_chunk(&self, chunk: &Fragment) -> bool;
 

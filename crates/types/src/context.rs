@@ -2,7 +2,7 @@
 
 use crate::{
     Aggregate, Backend, BlsSignature, Config, Digest, EncodedPayload, Event, Fragment, Message, Nanos, NodeId, Output,
-    Payload, PayloadId, Signature, SigningDomain, Slot, Statement, Timer, Work, Write,
+    Payload, PayloadId, Signature, SigningDomain, Slot, Statement, Timer, VerificationHint, Work, Write,
 };
 use std::sync::Arc;
 
@@ -74,6 +74,19 @@ impl Context<'_> {
     pub fn verify_aggregate(&mut self, aggregate: &Aggregate) -> bool {
         self.charge_work(Work::BlsVerification);
         self.backend.verify_aggregate(aggregate)
+    }
+
+    pub fn compute_hint(&mut self, aggregate: &Aggregate) -> Arc<VerificationHint> {
+        self.charge_work(Work::BlsHintComputation);
+        Arc::new(self.backend.compute_hint(aggregate))
+    }
+
+    /// Returns the result of [`Self::verify_aggregate`]. `hint` changes only the cost.
+    pub fn verify_hinted_aggregate(&mut self, aggregate: &Aggregate, hint: Option<&VerificationHint>) -> bool {
+        hint.is_some_and(|hint| {
+            self.charge_work(Work::BlsHintedVerification);
+            self.backend.verify_with_hint(aggregate, hint)
+        }) || self.verify_aggregate(aggregate)
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
     GossipMessage, Header, NodeId, PayloadId, Proof, RepairMessage, Slot, SnapshotCertificate, SnapshotPage, Statement,
-    Transfer,
+    Transfer, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -20,8 +20,8 @@ pub enum Announcement {
     /// Solicits prevotes.
     Block(Arc<Block>),
     /// Solicits votes.
-    PrevoteCertificate(Arc<Aggregate>),
-    VoteCertificate(Arc<Aggregate>),
+    PrevoteCertificate(Arc<Aggregate>, Option<Arc<VerificationHint>>),
+    VoteCertificate(Arc<Aggregate>, Option<Arc<VerificationHint>>),
     Proof(Arc<Proof>),
     /// Solicits the observations of a slot again.
     ObservationRequest(Slot),
@@ -165,8 +165,8 @@ impl Announcement {
             Announcement::BlockWithEvidence(block, evidence) => {
                 block.get_wire_size() + config.get_proof_padding(block) + sum_wire_sizes(evidence)
             }
-            Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
-                certificate.get_wire_size()
+            Announcement::PrevoteCertificate(certificate, hint) | Announcement::VoteCertificate(certificate, hint) => {
+                certificate.get_wire_size() + hint.as_ref().map_or(0, |_| VerificationHint::WIRE_SIZE)
             }
             Announcement::Proof(_) => Proof::WIRE_SIZE.max(config.proof_wire_bytes as usize),
             Announcement::ObservationRequest(_) => size_of::<Slot>(),

@@ -70,7 +70,7 @@ fn summarize_announcement(announcement: &Announcement) -> MessageSummary {
         Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
             summarize_header("block", &block.bid.header)
         }
-        Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
+        Announcement::PrevoteCertificate(certificate, _) | Announcement::VoteCertificate(certificate, _) => {
             summarize_aggregate(certificate, "_certificate")
         }
         Announcement::Proof(proof) => summarize_block("proof", proof.claim.block),

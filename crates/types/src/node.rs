@@ -175,6 +175,8 @@ pub enum Work {
     Ed25519Verification,
     BlsSigning,
     BlsVerification,
+    BlsHintComputation,
+    BlsHintedVerification,
     BlsAggregation {
         signature_count: u32,
     },

@@ -5,7 +5,7 @@
 
 use crate::exchange::MAX_WORKER_COUNT;
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Aggregate, Announcement, Block, Input, Message, Proof};
+use slotsim_types::{Aggregate, Announcement, Block, Input, Message, Proof, VerificationHint};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The latest distinct values that are kept of each type.
@@ -21,6 +21,7 @@ struct Replica<T> {
 pub struct Replicas {
     blocks: VecDeque<Replica<Block>>,
     certificates: VecDeque<Replica<Aggregate>>,
+    hints: VecDeque<Replica<VerificationHint>>,
     proofs: VecDeque<Replica<Proof>>,
 }
 
@@ -38,8 +39,9 @@ impl Replicas {
             Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
                 localize_value(&mut self.blocks, block)
             }
-            Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
-                localize_value(&mut self.certificates, certificate)
+            Announcement::PrevoteCertificate(certificate, hint) | Announcement::VoteCertificate(certificate, hint) => {
+                localize_value(&mut self.certificates, certificate);
+                hint.iter_mut().for_each(|hint| localize_value(&mut self.hints, hint))
             }
             Announcement::Proof(proof) => localize_value(&mut self.proofs, proof),
             Announcement::ObservationRequest(_) | Announcement::Observations(_) => {}

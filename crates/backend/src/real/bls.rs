@@ -1,9 +1,9 @@
 //! BLS signatures of statements, and verification of their aggregates.
 
-use super::KeyTable;
-use super::curve::{KeySum, MessagePoint, SecretScalar};
+use super::curve::{KeySum, MessagePoint, SecretScalar, SignatureEquation};
+use super::{KeyTable, hint};
 use blst::min_sig;
-use slotsim_types::{Aggregate, Bitmap, BlsSignature, Digest, NodeId, Statement};
+use slotsim_types::{Aggregate, Bitmap, BlsSignature, Digest, NodeId, Statement, VerificationHint};
 use std::{collections::VecDeque, sync::Mutex};
 
 /// Entries in each cache: the statements of about two slots.
@@ -73,18 +73,36 @@ impl BlsScheme {
     }
 
     pub fn verify_aggregate(&self, aggregate: &Aggregate) -> bool {
-        if aggregate.signers.is_empty() || !aggregate.signers.is_within(self.keys.get_bls_keys().len() as u32) {
-            return false;
-        }
+        self.verify_unless_cached(aggregate, SignatureEquation::verify)
+    }
+
+    pub fn compute_hint(&self, aggregate: &Aggregate) -> VerificationHint {
+        let hint = self.create_equation(aggregate).and_then(|equation| hint::compute_hint(&equation));
+        hint.unwrap_or(VerificationHint([0; VerificationHint::WIRE_SIZE]))
+    }
+
+    pub fn verify_with_hint(&self, aggregate: &Aggregate, hint: &VerificationHint) -> bool {
+        self.verify_unless_cached(aggregate, |equation| hint::verify_with_hint(equation, hint))
+    }
+
+    fn verify_unless_cached(&self, aggregate: &Aggregate, verify: impl FnOnce(&SignatureEquation) -> bool) -> bool {
         if self.valid_aggregates.with_entries(|entries| entries.contains(aggregate)) {
             return true;
         }
-        let message = self.hash_statement(&aggregate.statement);
-        let is_valid = self.sum_keys(&aggregate.signers).verify_signature(&message, &aggregate.signature.0);
+        let is_valid = self.create_equation(aggregate).as_ref().is_some_and(verify);
         if is_valid {
             self.valid_aggregates.insert(aggregate.clone());
         }
         is_valid
+    }
+
+    /// Returns `None` unless the signers are validators whose keys have a non-zero sum.
+    fn create_equation(&self, aggregate: &Aggregate) -> Option<SignatureEquation> {
+        if !aggregate.signers.is_within(self.keys.get_bls_keys().len() as u32) {
+            return None;
+        }
+        let message = self.hash_statement(&aggregate.statement);
+        SignatureEquation::new(aggregate.signature.0, &message, self.sum_keys(&aggregate.signers))
     }
 
     /// Hashes the chain id and `statement`, which includes the message type (B3).

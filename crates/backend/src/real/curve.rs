@@ -1,6 +1,6 @@
 //! Safe wrappers of the BLS12-381 operations that blst's `min_sig` API does not expose separately.
 
-use blst::{BLST_ERROR, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, min_sig};
+use blst::{blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, min_sig};
 use bytemuck::{Pod, Zeroable};
 use std::ptr;
 
@@ -92,25 +92,45 @@ impl KeySum {
         unsafe { blst::blst_p2_cneg(&mut self.0, true) };
         self
     }
+}
 
-    /// Returns whether `signature` is a non-zero element of G1 with e(`signature`, generator) = e(`message`, `self`).
-    pub fn verify_signature(self, message: &MessagePoint, signature: &[u8; 48]) -> bool {
-        let (mut signature_point, mut message_point) = (blst_p1_affine::default(), blst_p1_affine::default());
+/// The claim that `signature` encodes a non-zero element s of G1 with e(s, generator) * e(`message`, `negated_key`) = 1.
+pub struct SignatureEquation {
+    pub signature: [u8; 48],
+    pub message: blst_p1_affine,
+    pub negated_key: blst_p2_affine,
+}
+
+impl SignatureEquation {
+    /// Returns `None` if `key` is infinity.
+    pub fn new(signature: [u8; 48], message: &MessagePoint, key: KeySum) -> Option<SignatureEquation> {
         let mut negated_key = blst_p2_affine::default();
-        // SAFETY: every pointer comes from a reference, and `signature` has the 48 bytes of a compressed point.
-        unsafe {
-            if blst::blst_p1_uncompress(&mut signature_point, signature.as_ptr()) != BLST_ERROR::BLST_SUCCESS
-                || blst::blst_p1_affine_is_inf(&signature_point)
-                || !slotsim_pairing::is_in_g1(&signature_point)
-                || blst::blst_p2_is_inf(&self.0)
-            {
-                return false;
-            }
-            blst::blst_p1_to_affine(&mut message_point, &message.0);
-            blst::blst_p2_to_affine(&mut negated_key, &self.negate().0);
-        }
-        slotsim_pairing::is_pairing_product_one(&signature_point, &message_point, &negated_key)
+        // SAFETY: every pointer comes from a reference.
+        unsafe { blst::blst_p2_to_affine(&mut negated_key, &key.negate().0) };
+        let message = convert_to_affine(&message.0);
+        // blst encodes infinity as (0, 0).
+        (negated_key != blst_p2_affine::default()).then_some(SignatureEquation { signature, message, negated_key })
     }
+
+    /// Returns the signature if it is a point of the curve other than infinity. It may be outside G1.
+    pub fn decode_signature(&self) -> Option<blst_p1_affine> {
+        let point = min_sig::Signature::uncompress(&self.signature).ok()?.into();
+        (point != blst_p1_affine::default()).then_some(point)
+    }
+
+    pub fn verify(&self) -> bool {
+        self.decode_signature().is_some_and(|signature| {
+            slotsim_pairing::is_in_g1(&signature)
+                && slotsim_pairing::is_pairing_product_one(&signature, &self.message, &self.negated_key)
+        })
+    }
+}
+
+pub fn convert_to_affine(point: &blst_p1) -> blst_p1_affine {
+    let mut affine = blst_p1_affine::default();
+    // SAFETY: every pointer comes from a reference.
+    unsafe { blst::blst_p1_to_affine(&mut affine, point) };
+    affine
 }
 
 #[cfg(test)]

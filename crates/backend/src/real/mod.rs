@@ -3,6 +3,7 @@
 mod bls;
 mod curve;
 mod erasure;
+mod hint;
 mod key_table;
 mod keys;
 mod merkle;
@@ -22,7 +23,7 @@ use merkle::TreeKind;
 use payload::RealPayload;
 use slotsim_types::{
     Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment, NodeId, Payload,
-    PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, Transfer,
+    PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, Transfer, VerificationHint,
 };
 use state::AccountState;
 use std::{any::Any, collections::HashMap, sync::Arc};
@@ -131,6 +132,14 @@ impl Backend for RealBackend {
 
     fn verify_aggregate(&self, aggregate: &Aggregate) -> bool {
         self.bls.verify_aggregate(aggregate)
+    }
+
+    fn compute_hint(&self, aggregate: &Aggregate) -> VerificationHint {
+        self.bls.compute_hint(aggregate)
+    }
+
+    fn verify_with_hint(&self, aggregate: &Aggregate, hint: &VerificationHint) -> bool {
+        self.bls.verify_with_hint(aggregate, hint)
     }
 
     fn verify_chunk(&self, chunk: &Fragment) -> bool {

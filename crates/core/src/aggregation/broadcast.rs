@@ -101,7 +101,7 @@ impl Broadcast {
             && match (self.backoff_end, &self.announcement) {
                 (Some(backoff_end), _) => count >= backoff_end.max(2),
                 // Votes have three times as long as prevotes, and follow the slot's largest burst of work.
-                (None, Announcement::PrevoteCertificate(_)) => {
+                (None, Announcement::PrevoteCertificate(..)) => {
                     count >= 4 && count % 2 == 0 && (!has_progressed || count % 6 == 0)
                 }
                 (None, _) => count >= 2 && (!has_progressed || count % 3 == 0),

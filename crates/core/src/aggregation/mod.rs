@@ -58,7 +58,7 @@ impl Round {
             Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
                 Some(Round { slot: block.slot, phase: Phase::Prevote })
             }
-            Announcement::PrevoteCertificate(certificate) => {
+            Announcement::PrevoteCertificate(certificate, _) => {
                 Some(Round { slot: certificate.statement.slot, phase: Phase::Vote })
             }
             Announcement::ObservationRequest(slot) => Some(Round { slot: *slot, phase: Phase::Observation }),

@@ -3,6 +3,7 @@
 use super::{Chain, ChainChange, Entry, Orphan, validation};
 use slotsim_types::{
     Aggregate, Bid, Block, ChainSegment, Context, Event, Nanos, NodeId, Proof, Slot, Statement, StatementKind,
+    VerificationHint,
 };
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ impl Chain {
             && self.has_orphan_capacity(block.slot, signer)
         {
             self.orphans.push(Orphan { block: block.clone(), signer, received_at });
-            self.import_certificate(context, from, block.parent_certificate.clone(), StatementKind::Prevote);
+            self.import_certificate(context, from, block.parent_certificate.clone(), None, StatementKind::Prevote);
         }
         self.apply_pending(context);
     }
@@ -99,13 +100,14 @@ impl Chain {
         context: &mut Context,
         from: NodeId,
         certificate: Arc<Aggregate>,
+        hint: Option<&VerificationHint>,
         kind: StatementKind,
     ) {
         let statement = certificate.statement;
         if statement.kind != kind
             || !self.is_missing(&statement)
             || self.synchronizer.has_statement(&statement)
-            || !validation::verify_certificate(context, &certificate)
+            || !validation::verify_hinted_certificate(context, &certificate, hint)
         {
             return;
         }

@@ -2,14 +2,24 @@
 
 use slotsim_types::{
     Aggregate, Bid, Block, Context, NodeId, Proof, SigningDomain, Slot, SnapshotCertificate, StatementKind,
+    VerificationHint,
 };
 
 /// Returns whether `certificate` is a prevote or vote certificate signed by a quorum.
 pub fn verify_certificate(context: &mut Context, certificate: &Aggregate) -> bool {
+    verify_hinted_certificate(context, certificate, None)
+}
+
+/// Returns the result of [`verify_certificate`]. `hint` changes only the cost.
+pub fn verify_hinted_certificate(
+    context: &mut Context,
+    certificate: &Aggregate,
+    hint: Option<&VerificationHint>,
+) -> bool {
     certificate.statement.slot == certificate.statement.block.slot
         && certificate.signers.is_within(context.config.validator_count)
         && certificate.signers.len() >= context.config.get_quorum()
-        && context.verify_aggregate(certificate)
+        && context.verify_hinted_aggregate(certificate, hint)
 }
 
 /// C3: returns whether a quorum has signed that it holds shards of the snapshot that `certificate` names.

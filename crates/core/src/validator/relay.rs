@@ -39,7 +39,7 @@ impl Relay {
         let is_candidate = |slot| config.is_proposer_candidate(slot, origin);
         let is_entitled = match announcement {
             Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => is_candidate(block.slot),
-            Announcement::PrevoteCertificate(certificate) | Announcement::VoteCertificate(certificate) => {
+            Announcement::PrevoteCertificate(certificate, _) | Announcement::VoteCertificate(certificate, _) => {
                 is_candidate(certificate.statement.slot)
             }
             // A5: the proposer's clock may already be in the next slot.

@@ -39,14 +39,14 @@ fn create_attacked_cluster(availability: Availability) -> (Cluster, [NodeId; 4])
 }
 
 fn is_vote_certificate(message: &Message) -> bool {
-    matches!(message.get_announcement(), Some(Announcement::VoteCertificate(_)))
+    matches!(message.get_announcement(), Some(Announcement::VoteCertificate(..)))
 }
 
 /// Returns whether `message` can show that block 4 is certified.
 fn certifies_block_4(message: &Message) -> bool {
     match (message, message.get_announcement()) {
         (Message::SyncResponse(segment), _) => segment.blocks.iter().any(|block| block.slot == Slot(4)),
-        (_, Some(Announcement::PrevoteCertificate(certificate))) => certificate.statement.slot == Slot(4),
+        (_, Some(Announcement::PrevoteCertificate(certificate, _))) => certificate.statement.slot == Slot(4),
         (_, Some(Announcement::Block(block) | Announcement::BlockWithEvidence(block, _))) => {
             block.get_parent().slot == Slot(4)
         }
@@ -166,7 +166,7 @@ fn clock_that_steps_back_allows_no_vote_below_a_prevote() {
     offer_conflicting_successors(
         &mut cluster,
         validators,
-        |_, message| matches!(message.get_announcement(), Some(Announcement::PrevoteCertificate(certificate)) if certificate.statement.slot >= Slot(4)),
+        |_, message| matches!(message.get_announcement(), Some(Announcement::PrevoteCertificate(certificate, _)) if certificate.statement.slot >= Slot(4)),
     );
     let slot = (5..).map(Slot).find(|&slot| config.get_scheduled_proposer(slot) != validators[0]).unwrap();
     let node = *validators[1..].iter().find(|&&node| node != config.get_scheduled_proposer(slot)).unwrap();
@@ -178,7 +178,7 @@ fn clock_that_steps_back_allows_no_vote_below_a_prevote() {
     let (vote, received_at) = (Statement::new_vote(certificate.statement.block), config.get_prevote_deadline(Slot(4)));
     assert_eq!(vote.slot, Slot(4));
     cluster.hosts[node.as_usize()].clock_offset = received_at - cluster.now;
-    let message = Message::Announcement(Announcement::PrevoteCertificate(certificate));
+    let message = Message::Announcement(Announcement::PrevoteCertificate(certificate, None));
     cluster.deliver_input(node, Input::Message { from: validators[0], received_at, message });
     cluster.run_until(cluster.now + 10 * MILLISECOND);
     assert!(!list_statements(&cluster, node).contains(&vote));

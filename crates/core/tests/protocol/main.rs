@@ -6,6 +6,7 @@ mod clocks;
 mod custody;
 mod durability;
 mod forwarding;
+mod hints;
 mod outcomes;
 mod proposers;
 mod recovery;

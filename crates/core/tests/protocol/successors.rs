@@ -106,7 +106,7 @@ fn late_certificate_costs_no_successor() {
         for timely_count in [2, 6, 10] {
             let mut cluster = create_delayed_cluster(Availability::Full, move |now, _, to, message| {
                 let is_certificate = matches!(message.get_announcement(),
-                    Some(Announcement::PrevoteCertificate(certificate)) if certificate.statement.slot == Slot(3));
+                    Some(Announcement::PrevoteCertificate(certificate, _)) if certificate.statement.slot == Slot(3));
                 Some(if is_certificate {
                     get_delay_past_deadline(now)
                 } else {
@@ -121,7 +121,7 @@ fn late_certificate_costs_no_successor() {
                 }
                 _ => None,
             });
-            let message = Message::Announcement(Announcement::PrevoteCertificate(certificate.unwrap()));
+            let message = Message::Announcement(Announcement::PrevoteCertificate(certificate.unwrap(), None));
             for node in informed_step.into_iter().flat_map(|step| (0..VALIDATOR_COUNT).step_by(step)) {
                 let input = Input::Message { from: SLOT_3_BUILDER, received_at: cluster.now, message: message.clone() };
                 cluster.deliver_input(NodeId(node), input);

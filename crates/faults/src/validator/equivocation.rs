@@ -45,7 +45,7 @@ impl Equivocation {
             (_, Some(Announcement::Block(block) | Announcement::BlockWithEvidence(block, _))) => {
                 self.attest_statement(context, Statement::new_prevote(block.get_ref()))
             }
-            (_, Some(Announcement::PrevoteCertificate(certificate))) => {
+            (_, Some(Announcement::PrevoteCertificate(certificate, _))) => {
                 self.attest_statement(context, Statement::new_vote(certificate.statement.block))
             }
             (Message::Aggregate(aggregate), _) => _ = self.collect_aggregate(context, aggregate),
@@ -83,10 +83,10 @@ impl Equivocation {
         context.report(Event::CertificateFormed(certificate.clone()));
         let announcement = if statement.kind == StatementKind::Prevote {
             *statement = Statement::new_vote(statement.block);
-            Announcement::PrevoteCertificate(certificate)
+            Announcement::PrevoteCertificate(certificate, None)
         } else {
             self.collections.retain(|(statement, _)| *statement != certificate.statement);
-            Announcement::VoteCertificate(certificate)
+            Announcement::VoteCertificate(certificate, None)
         };
         for node in context.config.iter_validators().chain(context.config.iter_builders()) {
             context.send(node, Message::Announcement(announcement.clone()));

@@ -39,13 +39,14 @@ impl Auction {
             context,
             header.builder,
             header.parent_certificate.clone(),
+            None,
             StatementKind::Prevote,
         );
         // Few nodes may know this head, and the published quorum of observations need not name it.
         let (parent, view) = (header.get_parent(), header.get_claimed_view());
         let head_certificate = follower.chain.tree.get_head_certificate();
         if parent.slot < head_certificate.statement.slot {
-            let announcement = Announcement::PrevoteCertificate(head_certificate.clone());
+            let announcement = Announcement::PrevoteCertificate(head_certificate.clone(), None);
             context.send(header.builder, Message::Announcement(announcement));
         }
         if self.iter_bidders(parent, view).next().is_none() {

@@ -76,12 +76,13 @@ impl Duty {
         else {
             return;
         };
+        let hint = Some(context.compute_hint(&certificate));
         let announcement = if statement.kind == StatementKind::Prevote {
             self.collection = Some((Statement::new_vote(statement.block), collector.create_successor()));
-            Announcement::PrevoteCertificate(certificate.clone())
+            Announcement::PrevoteCertificate(certificate.clone(), hint)
         } else {
             self.collection = None;
-            Announcement::VoteCertificate(certificate.clone())
+            Announcement::VoteCertificate(certificate.clone(), hint)
         };
         self.responsive.union_with(&certificate.signers);
         context.report(Event::CertificateFormed(certificate));
