@@ -4,13 +4,29 @@
 use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::proofs;
-use slotsim_types::{Announcement, Bitmap, BlockRef, Config, Context, Message, Nanos, NodeId, Slot};
+use slotsim_types::{Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Slot};
 
 struct Query {
     block: BlockRef,
     relay: NodeId,
-    /// When the answer will have left this node's uplink.
+    /// When the answer will have left this node's uplink, if that is idle.
     sent_at: Option<Nanos>,
+    /// How long the answer may wait behind this node's forwards of the payload.
+    queueing_delay: Nanos,
+}
+
+/// Returns when the uplink of `node` can start a large proof that is queued at `time`. Under `whole` gossip it first
+/// forwards the payload of `block` to its mesh. This node's arrival time of that payload stands for that of `node`.
+fn estimate_upload_start(config: &Config, follower: &Follower, block: BlockRef, node: NodeId, time: Nanos) -> Nanos {
+    match follower.chain.tree.find_entry(&block) {
+        Some(Entry { block, payload_received_at: Some(received_at), .. })
+            if config.gossip.mode == GossipMode::Whole =>
+        {
+            let byte_count = config.gossip.mesh_degree as usize * block.payload_length as usize;
+            time.max(received_at + config.get_upload_time(node, byte_count))
+        }
+        _ => time,
+    }
 }
 
 #[derive(Default)]
@@ -21,7 +37,7 @@ pub struct ProofSupply {
 impl ProofSupply {
     pub fn add_query(&mut self, relay: NodeId, block: BlockRef) {
         if self.find_query(relay, block).is_none() {
-            self.queries.push(Query { block, relay, sent_at: None });
+            self.queries.push(Query { block, relay, sent_at: None, queueing_delay: 0 });
         }
     }
 
@@ -33,7 +49,7 @@ impl ProofSupply {
     pub fn answer_queries(&mut self, context: &mut Context, follower: &Follower, slot: Slot) {
         let (config, groups) = (context.config, &follower.protocol.groups);
         for index in 0..self.queries.len() {
-            let Query { block, relay, sent_at: None } = self.queries[index] else { continue };
+            let Query { block, relay, sent_at: None, .. } = self.queries[index] else { continue };
             let Some(proof) = follower.chain.tree.find_entry(&block).and_then(Entry::get_proof) else { continue };
             let start = self.queries.iter().filter_map(|query| query.sent_at).fold(context.now, Nanos::max);
             let sent_at = start + config.get_upload_time(context.node, config.proof_wire_bytes as usize);
@@ -43,7 +59,9 @@ impl ProofSupply {
             let mut answered = self.queries.iter().filter(|query| query.block == block && query.sent_at.is_some());
             if !answered.any(|query| groups.are_in_one_group(query.relay, relay)) {
                 context.send(relay, Message::Announcement(Announcement::Proof(proof.clone())));
-                self.queries[index].sent_at = Some(sent_at);
+                let queueing_delay =
+                    estimate_upload_start(config, follower, block, context.node, context.now) - context.now;
+                self.queries[index] = Query { block, relay, sent_at: Some(sent_at), queueing_delay };
             }
         }
     }
@@ -61,7 +79,7 @@ impl ProofSupply {
         let (hop_delay, proof_bytes) = (config.get_delay_bound() / 3, config.proof_wire_bytes);
         let slow_start_time = config.get_slow_start_time(proof_bytes.into());
         let get_forwarding_time = |relay| match self.find_query(relay, block) {
-            Some(query) => Some(query.sent_at? + hop_delay + slow_start_time),
+            Some(query) => Some(query.sent_at? + query.queueing_delay + hop_delay + slow_start_time),
             // F2 can delay a relay by one timeout.
             None => (observers.contains(relay))
                 .then(|| config.get_observation_deadline(block.slot) + config.timing.relay_timeout),
@@ -74,6 +92,7 @@ impl ProofSupply {
                     let transfer_time = slow_start_time / 2
                         + config.get_upload_time(relay, (group.members.len() - 1) * proof_bytes as usize);
                     get_forwarding_time(relay)
+                        .map(|time| estimate_upload_start(config, follower, block, relay, time))
                         .is_some_and(|time| time + hop_delay + transfer_time <= config.get_prevote_deadline(slot))
                 },
             )
