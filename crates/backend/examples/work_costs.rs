@@ -53,8 +53,16 @@ fn measure_signatures(backend: &RealBackend, config: &Config) {
     });
 
     let draw_percent = |sample, validator| derive_index(1, "signers", &[sample, validator], 100);
-    let signer_sets: [(_, &dyn Fn(u64, u64) -> bool); 3] = [
+    let groups = config.list_validator_groups();
+    let is_in_drawn_group = |sample, validator| {
+        groups
+            .iter()
+            .zip(0..)
+            .any(|(members, index)| draw_percent(sample, index) < 67 && members.contains(&NodeId(validator as u32)))
+    };
+    let signer_sets: [(_, &dyn Fn(u64, u64) -> bool); 4] = [
         ("32 signers", &|_, validator| validator < 32),
+        ("2/3 of groups, as without faults", &is_in_drawn_group),
         ("2/3 of validators, independent sets", &|sample, validator| draw_percent(sample, validator) < 67),
         ("2/3 of validators, 10% differ", &|sample, validator| {
             (validator % 3 > 0) != (draw_percent(sample, validator) < 5)

@@ -1,6 +1,6 @@
 //! BLS signatures of statements, and verification of their aggregates.
 
-use super::curve::{KeySum, MessagePoint, SecretScalar, SignatureEquation};
+use super::curve::{KeyPoint, KeySum, MessagePoint, SecretScalar, SignatureEquation};
 use super::{KeyTable, hint};
 use blst::min_sig;
 use slotsim_types::{Aggregate, Bitmap, BlsSignature, Digest, NodeId, Statement, VerificationHint};
@@ -43,7 +43,7 @@ pub struct BlsScheme {
     /// The sums of no key and of every key.
     fixed_sums: [SignerKey; 2],
     /// A certificate mostly consists of whole aggregation groups.
-    group_sums: Vec<(Vec<NodeId>, KeySum)>,
+    group_sums: Vec<(Vec<NodeId>, KeyPoint)>,
     /// The signers of a slot's vote certificate are mostly those of its prevote certificate.
     recent_sums: RecentEntries<SignerKey>,
     /// A validator verifies the certificate of a statement soon after it has signed that statement.
@@ -55,7 +55,7 @@ impl BlsScheme {
     /// `groups` is the partition of the validators whose sums `keys` holds.
     pub fn new(chain_id: Digest, keys: KeyTable, groups: Vec<Vec<NodeId>>) -> BlsScheme {
         let group_sums: Vec<_> = groups.into_iter().zip(keys.get_group_sums().iter().copied()).collect();
-        let sum = group_sums.iter().fold(KeySum::default(), |total, (_, sum)| total.add(*sum));
+        let sum = KeySum::compute(keys.get_group_sums().iter());
         let total = SignerKey { signers: (0..keys.get_bls_keys().len() as u32).map(NodeId).collect(), sum };
         BlsScheme {
             chain_id,
@@ -145,18 +145,20 @@ impl BlsScheme {
         if addition_limit <= 2 * self.group_sums.len() {
             return None;
         }
-        let (mut whole_groups, mut added, mut subtracted) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut added, mut subtracted) = (Vec::new(), Vec::new());
         for (members, sum) in &self.group_sums {
-            let is_majority = 2 * members.iter().filter(|&&member| signers.contains(member)).count() > members.len();
-            let exceptions = members.iter().filter(|&&member| signers.contains(member) != is_majority);
+            let signer_count = members.iter().filter(|&&member| signers.contains(member)).count();
+            let is_majority = 2 * signer_count > members.len();
+            let exceptions = members
+                .iter()
+                .filter(|&&member| signers.contains(member) != is_majority)
+                .take(signer_count.min(members.len() - signer_count));
             let keys = if is_majority { &mut subtracted } else { &mut added };
             keys.extend(exceptions.map(|member| &self.keys.get_bls_keys()[member.as_usize()]));
-            whole_groups.extend(is_majority.then_some(*sum));
+            added.extend(is_majority.then_some(sum));
         }
-        (whole_groups.len() + added.len() + subtracted.len() < addition_limit).then(|| {
-            let exceptions = KeySum::compute(added.into_iter()).add(KeySum::compute(subtracted.into_iter()).negate());
-            whole_groups.into_iter().fold(exceptions, KeySum::add)
-        })
+        (added.len() + subtracted.len() < addition_limit)
+            .then(|| KeySum::compute(added.into_iter()).add(KeySum::compute(subtracted.into_iter()).negate()))
     }
 }
 

@@ -45,7 +45,7 @@ impl MessagePoint {
     }
 }
 
-/// A public key.
+/// A public key, or a sum of them, in affine coordinates.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
 pub struct KeyPoint(blst_p2_affine);
@@ -54,10 +54,6 @@ pub struct KeyPoint(blst_p2_affine);
 unsafe impl Zeroable for KeyPoint {}
 // SAFETY: as above.
 unsafe impl Pod for KeyPoint {}
-// SAFETY: as above.
-unsafe impl Zeroable for KeySum {}
-// SAFETY: as above.
-unsafe impl Pod for KeySum {}
 
 impl KeyPoint {
     /// Checks that `bytes` is on the curve, but not that it is in the subgroup.
@@ -72,7 +68,6 @@ impl KeyPoint {
 
 /// A sum of public keys. The default is the empty sum.
 #[derive(Clone, Copy, Default)]
-#[repr(transparent)]
 pub struct KeySum(blst_p2);
 
 impl KeySum {
@@ -81,6 +76,10 @@ impl KeySum {
     }
 
     pub fn add(self, other: KeySum) -> KeySum {
+        // blst's addition takes constant time, and most corrections of a known sum are empty.
+        if other.0.z == Default::default() {
+            return self;
+        }
         let mut sum = blst_p2::default();
         // SAFETY: every pointer comes from a reference.
         unsafe { blst::blst_p2_add_or_double(&mut sum, &self.0, &other.0) };
@@ -91,6 +90,13 @@ impl KeySum {
         // SAFETY: the pointer comes from a reference.
         unsafe { blst::blst_p2_cneg(&mut self.0, true) };
         self
+    }
+
+    pub fn to_affine(self) -> KeyPoint {
+        let mut point = blst_p2_affine::default();
+        // SAFETY: every pointer comes from a reference.
+        unsafe { blst::blst_p2_to_affine(&mut point, &self.0) };
+        KeyPoint(point)
     }
 }
 
@@ -104,10 +110,7 @@ pub struct SignatureEquation {
 impl SignatureEquation {
     /// Returns `None` if `key` is infinity.
     pub fn new(signature: [u8; 48], message: &MessagePoint, key: KeySum) -> Option<SignatureEquation> {
-        let mut negated_key = blst_p2_affine::default();
-        // SAFETY: every pointer comes from a reference.
-        unsafe { blst::blst_p2_to_affine(&mut negated_key, &key.negate().0) };
-        let message = convert_to_affine(&message.0);
+        let (message, KeyPoint(negated_key)) = (convert_to_affine(&message.0), key.negate().to_affine());
         // blst encodes infinity as (0, 0).
         (negated_key != blst_p2_affine::default()).then_some(SignatureEquation { signature, message, negated_key })
     }

@@ -32,7 +32,8 @@ impl KeyTable {
     pub fn compute(config: &Config, public_keys: &PublicKeys) -> Result<KeyTable, BackendError> {
         let ed25519_keys = Bytes::copy_from_slice(public_keys.get_ed25519_keys(config)?.as_flattened());
         let keys = public_keys.decode_bls_keys(config)?;
-        let sum_group = |members: &Vec<NodeId>| KeySum::compute(members.iter().map(|member| &keys[member.as_usize()]));
+        let sum_group =
+            |members: &Vec<NodeId>| KeySum::compute(members.iter().map(|member| &keys[member.as_usize()])).to_affine();
         let group_sums = config.list_validator_groups().iter().map(sum_group).collect();
         Ok(KeyTable {
             group_sums: Bytes::from_owner(AlignedBytes(group_sums)),
@@ -48,7 +49,7 @@ impl KeyTable {
     /// Uses the result of [`KeyTable::to_bytes`] for `config` without copying it. Its address must be a multiple of 8.
     pub fn from_bytes(config: &Config, mut bytes: Bytes) -> Result<KeyTable, BackendError> {
         let validator_count = config.validator_count as usize;
-        let sum_bytes = config.get_group_count() * size_of::<KeySum>();
+        let sum_bytes = config.get_group_count() * size_of::<KeyPoint>();
         let key_bytes = validator_count * size_of::<KeyPoint>();
         let expected = sum_bytes + key_bytes + config.get_node_count() * 32;
         if bytes.len() != expected || !bytes.as_ptr().cast::<KeyPoint>().is_aligned() {
@@ -63,7 +64,7 @@ impl KeyTable {
     }
 
     /// Returns one sum for each of [`Config::list_validator_groups`].
-    pub(super) fn get_group_sums(&self) -> &[KeySum] {
+    pub(super) fn get_group_sums(&self) -> &[KeyPoint] {
         bytemuck::cast_slice(&self.group_sums)
     }
 
