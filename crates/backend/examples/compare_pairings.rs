@@ -67,9 +67,12 @@ fn main() {
         "subgroup check",
         [&|| assert!(portable::is_in_g1(&signature)), &|| assert!(slotsim_pairing::is_in_g1(&signature))],
     );
+    // SAFETY: every pointer comes from a reference.
+    let multiply_with_blst =
+        || unsafe { blst::blst_sign_pk_in_g2(&mut blst_p1::default(), &point, <&blst::blst_scalar>::from(&secret)) };
     compare(
         "G1 multiplication",
-        [&|| _ = black_box(portable::multiply_g1(&point, (&secret).into())), &|| {
+        [&multiply_with_blst, &|| {
             black_box(slotsim_pairing::multiply_g1(&point, (&secret).into()));
         }],
     );

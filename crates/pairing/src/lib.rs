@@ -1,13 +1,14 @@
 //! The BLS12-381 operations that dominate the CPU time of a live validator.
 //!
 //! On a CPU with AVX-512 IFMA, each operation spreads its field multiplications over 8 vector lanes. Any other CPU runs
-//! [`portable`]. The results are the same for all points on the curves. The vector code does not run in constant time,
-//! so it is unsuitable for keys of any value. `journal/pairing.md` has the design and its measurements.
+//! [`portable`]. The results are the same for all points on the curves. Neither runs in constant time,
+//! so both are unsuitable for keys of any value. `journal/pairing.md` has the design and its measurements.
 
 mod exponents;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 pub mod portable;
+mod scalar;
 #[cfg(test)]
 mod tests;
 mod witness;

@@ -178,7 +178,8 @@ fn scalar_multiple_equals_that_of_blst() {
     scalars.extend((0..200).map(|_| draw_scalar(&mut rng)));
     for scalar in scalars {
         for point in [draw_g1_point(&mut rng), blst_p1::default()] {
-            let expected = convert_to_affine(&portable::multiply_g1(&point, &scalar));
+            let expected = convert_to_affine(&call_blst!(blst_sign_pk_in_g2(&point, &scalar)));
+            assert_eq!(convert_to_affine(&portable::multiply_g1(&point, &scalar)), expected);
             assert_eq!(convert_to_affine(&multiply_g1(&point, &scalar)), expected);
         }
     }

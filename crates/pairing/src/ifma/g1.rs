@@ -1,7 +1,10 @@
 //! Scalar multiplication and the subgroup check on the curve y^2 = x^3 + 4.
 
 use super::{fp::Fp, lanes::multiply_pairs};
-use crate::exponents::{CURVE_PARAMETER, iter_parameter_bits};
+use crate::{
+    exponents::iter_parameter_bits,
+    scalar::{TABLE_LENGTH, iter_scalar_digits},
+};
 use blst::{blst_p1, blst_p1_affine, blst_scalar};
 
 /// The cube root of unity for which z^2 * (x, y) = (root * x, -y) holds in G1, as limbs of an [`Fp`].
@@ -10,12 +13,6 @@ const CUBE_ROOT: [i64; 8] = [
     0xd75aaff33455f, 0xd095356b7cbb6, 0x953a2f6fa079f, 0x1080cf0a3d697,
     0x3f7de3465fe7c, 0x01f71fd6896ec, 0xd9dd9cc172747, 0x07d91,
 ];
-
-/// The number of odd multiples in the table of a scalar multiplication.
-const TABLE_LENGTH: usize = 8;
-
-/// The digits of half a scalar: 128 bits and a carry.
-const DIGIT_COUNT: usize = 129;
 
 /// A point in homogeneous coordinates, with a weight of up to 9.
 ///
@@ -110,31 +107,6 @@ pub fn clear_cofactor(point: &blst_p1_affine) -> blst_p1 {
     point.multiply_by_parameter().add(&point).to_blst()
 }
 
-/// Returns the remainder and the quotient of `scalar` / z^2. Both are below z^2, because the order of G1 is below z^4.
-fn split_scalar(scalar: &blst_scalar) -> [u128; 2] {
-    let divisor = u128::from(CURVE_PARAMETER);
-    let mut quotient = scalar.b;
-    let [low, high] = [(); 2].map(|()| {
-        quotient.iter_mut().rev().fold(0, |remainder, byte| {
-            let dividend = remainder << 8 | u128::from(*byte);
-            *byte = (dividend / divisor) as u8;
-            dividend % divisor
-        })
-    });
-    [high * divisor + low, u128::from_le_bytes(std::array::from_fn(|index| quotient[index]))]
-}
-
-/// Returns the windowed non-adjacent form of `value`: digits of radix 2 that are zero or odd, from the lowest.
-fn compute_digits(mut value: u128) -> [i8; DIGIT_COUNT] {
-    const WINDOW: i8 = 4 * TABLE_LENGTH as i8;
-    std::array::from_fn(|_| {
-        let residue = (value % WINDOW as u128) as i8;
-        let digit = if residue % 2 == 0 { 0 } else { (residue + WINDOW / 2) % WINDOW - WINDOW / 2 };
-        value = value.wrapping_sub(digit as u128) / 2;
-        digit
-    })
-}
-
 /// See [`crate::multiply_g1`].
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
@@ -148,17 +120,12 @@ pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
         multiples[index] = multiples[index - 1].add(&doubled);
     }
     let tables = [multiples, multiples.map(|multiple| multiple.apply_endomorphism())];
-    let digits = split_scalar(scalar).map(compute_digits);
     let mut sum = Point::infinity();
-    for index in (0..DIGIT_COUNT).rev() {
+    for digits in iter_scalar_digits(scalar) {
         sum = sum.double();
-        for (table, digits) in tables.iter().zip(&digits) {
-            let multiple = &table[usize::from(digits[index].unsigned_abs() / 2)];
-            match digits[index] {
-                0 => {}
-                1.. => sum = sum.add(multiple),
-                _ => sum = sum.add(&multiple.negate()),
-            }
+        for (table, digit) in tables.iter().zip(digits).filter(|(_, digit)| *digit != 0) {
+            let multiple = table[usize::from(digit.unsigned_abs() / 2)];
+            sum = sum.add(&if digit < 0 { multiple.negate() } else { multiple });
         }
     }
     sum.to_blst()

@@ -1,7 +1,8 @@
-//! The operations on blst's primitives: the implementation without IFMA.
+//! The Miller loop over two pairs, and the exponentiations that follow it.
 
+use super::field::{add_fp, add_fp2, multiply_fp, multiply_fp2, subtract_fp, subtract_fp2};
 use crate::exponents::{self, LINE_COUNT, iter_parameter_bits};
-use blst::{blst_fp, blst_fp2, blst_fp6, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
+use blst::{blst_fp, blst_fp2, blst_fp6, blst_fp12, blst_p1_affine, blst_p2_affine};
 use std::{iter::zip, sync::LazyLock};
 
 /// The line (c0, c1, c2) has the value c0 - 2x * c1 * w^2 + 2y * c2 * w^3 at the point (x, y) of G1.
@@ -9,7 +10,7 @@ type Line = blst_fp6;
 
 /// The coefficients c1 and c2 of each line of the generator of G2, scaled so that c0 is 1. The final exponentiation
 /// removes any factor in Fp2.
-pub(crate) static GENERATOR_LINES: LazyLock<[[blst_fp2; 2]; LINE_COUNT]> = LazyLock::new(|| {
+pub static GENERATOR_LINES: LazyLock<[[blst_fp2; 2]; LINE_COUNT]> = LazyLock::new(|| {
     // SAFETY: blst returns a pointer to a static.
     compute_lines(unsafe { &*blst::blst_p2_affine_generator() }).map(|Line { fp2: [c0, c1, c2] }| {
         let mut inverse = blst_fp2::default();
@@ -18,28 +19,6 @@ pub(crate) static GENERATOR_LINES: LazyLock<[[blst_fp2; 2]; LINE_COUNT]> = LazyL
         [multiply_fp2(&c1, &inverse), multiply_fp2(&c2, &inverse)]
     })
 });
-
-/// Defines the safe function `$name` for blst's binary operation `$function` on `$element`.
-macro_rules! define_operation {
-    ($name:ident, $function:ident, $element:ty) => {
-        #[inline(always)]
-        fn $name(left: &$element, right: &$element) -> $element {
-            let mut result = std::mem::MaybeUninit::uninit();
-            // SAFETY: the inputs are references, and blst writes the whole result.
-            unsafe {
-                blst::$function(result.as_mut_ptr(), left, right);
-                result.assume_init()
-            }
-        }
-    };
-}
-
-define_operation!(multiply_fp, blst_fp_mul, blst_fp);
-define_operation!(add_fp, blst_fp_add, blst_fp);
-define_operation!(subtract_fp, blst_fp_sub, blst_fp);
-define_operation!(multiply_fp2, blst_fp2_mul, blst_fp2);
-define_operation!(add_fp2, blst_fp2_add, blst_fp2);
-define_operation!(subtract_fp2, blst_fp2_sub, blst_fp2);
 
 fn compute_lines(point: &blst_p2_affine) -> [Line; LINE_COUNT] {
     let mut lines = [Line::default(); LINE_COUNT];
@@ -99,12 +78,12 @@ pub fn compute_miller_product(
     product
 }
 
-pub(crate) fn apply_final_exponentiation(value: &blst_fp12) -> blst_fp12 {
+pub fn apply_final_exponentiation(value: &blst_fp12) -> blst_fp12 {
     value.final_exp()
 }
 
 /// `bases` must be in the cyclotomic subgroup.
-pub(crate) fn raise_to_witness_exponent(bases: &[blst_fp12; 4]) -> blst_fp12 {
+pub fn raise_to_witness_exponent(bases: &[blst_fp12; 4]) -> blst_fp12 {
     let square = |element: &blst_fp12| {
         let mut square = blst_fp12::default();
         // SAFETY: every pointer comes from a reference.
@@ -112,63 +91,4 @@ pub(crate) fn raise_to_witness_exponent(bases: &[blst_fp12; 4]) -> blst_fp12 {
         square
     };
     exponents::raise_to_witness_exponent(blst_fp12::default(), *bases, |left, right| *left * *right, square)
-}
-
-/// Returns zero for zero.
-pub(crate) fn invert_element(element: &blst_fp12) -> blst_fp12 {
-    let mut inverse = blst_fp12::default();
-    // SAFETY: every pointer comes from a reference.
-    unsafe { blst::blst_fp12_inverse(&mut inverse, element) };
-    inverse
-}
-
-/// Raises `element` to the power p^`COUNT`.
-pub(crate) fn apply_frobenius<const COUNT: usize>(element: &blst_fp12) -> blst_fp12 {
-    const { assert!(COUNT >= 1 && COUNT <= 3, "blst has Frobenius constants for 1 to 3") };
-    let mut power = blst_fp12::default();
-    // SAFETY: every pointer comes from a reference, and `COUNT` is within blst's table of constants.
-    unsafe { blst::blst_fp12_frobenius_map(&mut power, element, COUNT) };
-    power
-}
-
-/// See [`crate::clear_cofactor`].
-pub fn clear_cofactor(point: &blst_p1_affine) -> blst_p1 {
-    let mut multiple = blst_p1::default();
-    let pointer = &raw mut multiple;
-    // SAFETY: every pointer is valid, and blst allows the output to be an input.
-    unsafe {
-        blst::blst_p1_from_affine(pointer, point);
-        for is_set in iter_parameter_bits() {
-            blst::blst_p1_double(pointer, pointer);
-            if is_set {
-                blst::blst_p1_add_or_double_affine(pointer, pointer, point);
-            }
-        }
-        blst::blst_p1_add_or_double_affine(pointer, pointer, point);
-    }
-    multiple
-}
-
-/// See [`crate::is_in_g1`].
-pub fn is_in_g1(point: &blst_p1_affine) -> bool {
-    // SAFETY: the pointer comes from a reference.
-    unsafe { blst::blst_p1_affine_in_g1(point) }
-}
-
-/// See [`crate::multiply_g1`].
-pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
-    let mut product = blst_p1::default();
-    // SAFETY: every pointer comes from a reference.
-    unsafe { blst::blst_sign_pk_in_g2(&mut product, point, scalar) };
-    product
-}
-
-/// See [`crate::sum_g2`]. It adds in affine coordinates, with one shared inversion for each level of a tree.
-pub fn sum_g2(points: &[&blst_p2_affine]) -> blst_p2 {
-    let mut sum = blst_p2::default();
-    if !points.is_empty() {
-        // SAFETY: a reference has the layout of a non-null pointer, and the slice is passed with its length.
-        unsafe { blst::blst_p2s_add(&mut sum, points.as_ptr().cast(), points.len()) };
-    }
-    sum
 }

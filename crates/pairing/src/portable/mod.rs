@@ -1,0 +1,10 @@
+//! The operations on blst's primitives: the implementation without IFMA.
+
+mod field;
+mod pairing;
+mod points;
+
+pub(crate) use field::{apply_frobenius, invert_element};
+pub use pairing::compute_miller_product;
+pub(crate) use pairing::{GENERATOR_LINES, apply_final_exponentiation, raise_to_witness_exponent};
+pub use points::{clear_cofactor, is_in_g1, multiply_g1, sum_g2};
