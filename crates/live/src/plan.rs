@@ -181,14 +181,7 @@ impl Plan {
     pub fn list_initial_hosts(&self, config: &Config) -> Vec<usize> {
         let mut weights = self.host_weights.clone();
         weights.resize(self.get_host_count(), 1);
-        let mut hosts = list_initial_hosts(config.get_node_count(), &weights);
-        if std::env::var_os("SLOTSIM_PLACE_BY_REGION").is_some() {
-            let (mut nodes, mut sorted_hosts) = (Vec::from_iter(0..hosts.len()), hosts.clone());
-            nodes.sort_by_key(|&node| config.placements[node].region);
-            sorted_hosts.sort();
-            nodes.into_iter().zip(sorted_hosts).for_each(|(node, host)| hosts[node] = host);
-        }
-        hosts
+        list_initial_hosts(config.get_node_count(), &weights)
     }
 
     /// Returns the index of each node's host.
