@@ -85,7 +85,7 @@ impl Coordinator<'_> {
         let config = self.genesis.config.clone();
         serve_fault_changes(shared_plan.clone(), self.scenario.clone(), config, self.faults.clone())?;
         // A power loss can leave a report empty.
-        let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default();
+        let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default().into_totals();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
         let mut hosts =
             ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states, stop_cause: None };
@@ -106,6 +106,7 @@ impl Coordinator<'_> {
             let wall_seconds = if fleet.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
             self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
         });
+        let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
         if fleet.is_some_and(|fleet| result.is_ok() || is_start_failure || fleet.is_interrupted()) {

@@ -47,9 +47,11 @@ impl SlotFollower<'_> {
         while !self.interrupt.load(Ordering::Relaxed) && !fleet.as_ref().is_some_and(|fleet| fleet.is_unreachable()) {
             let slot = check.get_open_slot();
             let (slot_end, stop_time) = (config.get_slot_start(slot + 1), self.stop_time.load(Ordering::Relaxed));
-            plan.clock_table
-                .iter()
-                .for_each(|table| table.set_checker_limit(config.get_slot_start(slot + MAX_UNCHECKED_SLOTS)));
+            let limit = config.get_slot_start(slot + MAX_UNCHECKED_SLOTS);
+            if let Some(table) = plan.clock_table.as_ref().filter(|table| table.get_checker_limit() != limit) {
+                table.set_checker_limit(limit);
+                fleet.iter().for_each(|fleet| _ = fleet.update_checker_limit(|sent_limit| sent_limit.time = limit));
+            }
             let has_entries = match &plan.clock_table {
                 Some(table) if fleet.is_none() => table.get_watermark() >= slot_end,
                 Some(_) => check.has_entries_until(slot_end),
@@ -62,7 +64,7 @@ impl SlotFollower<'_> {
                 break;
             }
             if !has_entries {
-                sleep(POLL_INTERVAL);
+                sleep(POLL_INTERVAL * plan.get_host_count().isqrt() as u32);
                 continue;
             }
             self.measurements.try_iter().for_each(|(time, measurement)| check.record_measurement(time, measurement));

@@ -68,7 +68,7 @@ pub fn serve_fault_changes(
         let Plan { clock_table, fault_commands, .. } = plan.get_copy();
         // Returns the time up to which the clock may run before every host has `count` commands.
         let set_command_count = |count| match &plan.fleet {
-            Some(fleet) => fleet.set_fault_command_count(count),
+            Some(fleet) => fleet.update_checker_limit(|limit| limit.fault_command_count = count),
             None => clock_table.as_ref().map_or(0, |table| table.set_added_command_count(count)),
         };
         let limit = set_command_count(fault_commands.len() + 1);

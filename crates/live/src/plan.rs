@@ -301,6 +301,29 @@ impl HostState {
         Ok(read_json(&layout.get_host_state_path(host_index))?.unwrap_or_default())
     }
 
+    /// Returns the wall time since the host last stored its report, or 0 if that is unknown.
+    pub fn measure_age(layout: &Layout, host_index: usize) -> Nanos {
+        let modified_at = layout.get_host_state_path(host_index).metadata().and_then(|metadata| metadata.modified());
+        modified_at.ok().and_then(|time| time.elapsed().ok()).map_or(0, |age| age.as_nanos() as Nanos)
+    }
+
+    /// Forgets what held only while the host's process ran.
+    pub fn into_totals(self) -> HostState {
+        let (phase, process_id, acceptance, wait_cause, stop_cause, silent_peers, stopped_nodes, suspension) =
+            Default::default();
+        HostState {
+            phase,
+            process_id,
+            acceptance,
+            wait_cause,
+            stop_cause,
+            silent_peers,
+            stopped_nodes,
+            suspension,
+            ..self
+        }
+    }
+
     pub fn get_phase(&self, plan: &Plan) -> HostPhase {
         if self.attempt == plan.attempt { self.phase } else { HostPhase::Starting }
     }

@@ -121,12 +121,13 @@ impl InterruptedRun<'_, '_> {
         if self.plan.clock != ClockMode::Wall {
             self.plan.previous_wall_seconds = state.measured_wall_duration as f64 / SECOND as f64;
         }
+        let wall_time_lost = HostState::measure_age(&self.layout, 0);
         for node in iter_nodes(&config) {
             let failure = Measurement::UnplannedFailure {
                 kind: FailureKind::Resume,
                 node: Some(node),
                 host: None,
-                wall_time_lost: 0,
+                wall_time_lost,
             };
             [Measurement::NodeDown(node), failure]
                 .into_iter()

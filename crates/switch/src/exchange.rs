@@ -19,8 +19,8 @@ const MAX_UNGROUPED_HOST_COUNT: usize = 16;
 /// A batch costs a frame for each peer. So until the host reports, its packets wait this long for each member.
 const BATCH_DELAY_PER_MEMBER: Duration = Duration::from_micros(500);
 
-/// How often the limits in the table are read.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How often the limits and the pace are read, while the host has a report or packets to send.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A host whose nodes have run for this long in one round reports as soon as that moves the horizon.
 const EARLY_REPORT_DELAY: Duration = Duration::from_millis(10);
@@ -100,7 +100,10 @@ impl Exchange {
 
     pub fn run_to_end(mut self, events: &Receiver<ExchangeEvent>) {
         loop {
-            for event in events.recv_timeout(POLL_INTERVAL).into_iter().chain(events.try_iter()) {
+            let is_waiting = self.current.as_ref().is_none_or(|current| current.rounds.has_reported());
+            let timeout =
+                if is_waiting && self.switch.state.lock().outbox.is_empty() { Duration::MAX } else { POLL_INTERVAL };
+            for event in events.recv_timeout(timeout).into_iter().chain(events.try_iter()) {
                 if let ExchangeEvent::Frame(host_index, frame) = event {
                     self.handle_frame(host_index, decode_frame(frame).expect("the hosts of a run have one version"));
                 }

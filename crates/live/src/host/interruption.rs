@@ -44,6 +44,7 @@ impl Interruption {
     /// Records the end of every node in its event log, no earlier than the checker still reads.
     pub fn record_outages(&self, context: &JobContext, restart: &Restart, host_index: usize) -> Result<()> {
         let is_lost = restart.lost_hosts.contains(&host_index);
+        let wall_time_lost = HostState::measure_age(&context.layout, host_index);
         self.log_end_times.par_iter().try_for_each(|&(node, log_end_time)| {
             let mut log = EventLogWriter::open(&context.layout.get_node_arguments(&context.config, node).event_log)?;
             let measurements = [
@@ -57,7 +58,7 @@ impl Interruption {
                         kind: FailureKind::Resume,
                         node: Some(node),
                         host: None,
-                        wall_time_lost: 0,
+                        wall_time_lost,
                     },
                 ),
             ];

@@ -38,7 +38,7 @@ use self::reporter::Reporter;
 pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};
 pub use self::time_bound::read_time_bound;
 use crate::layout::{Layout, lock_directory};
-use crate::plan::{HostPhase, HostState, Plan};
+use crate::plan::{HostState, Plan};
 use crate::preflight::raise_soft_limits;
 use crate::remote::{Bundle, HostReport};
 use crate::setup::parse_scenario;
@@ -84,13 +84,9 @@ impl Host {
         let (config, scenario) = (genesis.config.clone(), parse_scenario(&genesis.scenario)?);
         let state = HostState {
             attempt: plan.attempt,
-            phase: HostPhase::Starting,
             process_id: u64::from_le_bytes(generate_random_bytes()?),
-            acceptance: None,
             wait_cause: Some("the start".into()),
-            stop_cause: None,
-            suspension: None,
-            ..HostState::read(&layout, index)?
+            ..HostState::read(&layout, index)?.into_totals()
         };
         let cluster = bundle.as_ref().map(|bundle| &bundle.cluster);
         let clock =

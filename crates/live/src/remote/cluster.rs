@@ -114,6 +114,9 @@ impl ClusterHosts {
             Some(_) => Reachability::Silent,
             None => Reachability::Answering,
         };
+        if self.fleet.is_excluded(index) {
+            host.announced = Reachability::Lost;
+        }
         host.report = contact.report;
     }
 
@@ -170,7 +173,9 @@ impl ClusterHosts {
 impl Hosts for ClusterHosts {
     fn read_states(&mut self, states: &mut [HostState]) -> Result<Vec<String>> {
         (0..self.hosts.len()).for_each(|index| self.update_host(index));
-        states.iter_mut().zip(&self.hosts).for_each(|(state, host)| state.clone_from(&host.report.state));
+        // A host that has not answered this coordinator keeps the totals of its stored report.
+        let answered = states.iter_mut().zip(&self.hosts).filter(|(_, host)| host.report.state.process_id != 0);
+        answered.for_each(|(state, host)| state.clone_from(&host.report.state));
         if self.files_updated_at.elapsed() < FILE_UPDATE_INTERVAL {
             return Ok(Vec::new());
         }

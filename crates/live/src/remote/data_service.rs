@@ -24,7 +24,7 @@ use crate::tail::LogTail;
 /// The longest time span of one batch of events.
 const MAX_BATCH_DURATION: Nanos = 3 * SECOND;
 const MAX_RESPONSE_DELAY: Duration = Duration::from_millis(100);
-const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CHAIN_LIMIT: u32 = 1024;
 /// A node writes an entry within about this time of its timestamp. A later one goes into a later batch.
 const LOG_WRITE_DELAY: Nanos = 10 * MILLISECOND;
@@ -144,7 +144,7 @@ impl DataService {
             if table.get_watermark() >= slot_end.min(checker_limit.time) || started_at.elapsed() >= MAX_RESPONSE_DELAY {
                 return;
             }
-            sleep(WATERMARK_POLL_INTERVAL);
+            sleep(MIN_POLL_INTERVAL.max(started_at.elapsed() / 2));
         }
     }
 

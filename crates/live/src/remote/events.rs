@@ -18,7 +18,6 @@ use crate::plan::{HostPhase, Plan};
 use crate::tail::{EventSource, record_entry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// While the check waits for one host, the others' entries are gathered up to this many in all.
 const MAX_BUFFERED_ENTRY_COUNT: usize = 4_000_000;
 /// A host's entries up to this far beyond the check are gathered even then, because the check needs them.
@@ -126,11 +125,8 @@ fn gather_events(fleet: &Fleet, host_index: usize, buffer: &Mutex<HostBuffer>, m
             }
         }
         let is_held = plan.clock_table.is_some() && cursor.time >= checker_limit.time;
-        while (is_held || !is_behind)
-            && requested_at.elapsed() < POLL_INTERVAL
-            && fleet.get_checker_limit() == checker_limit
-        {
-            sleep(LIMIT_POLL_INTERVAL);
+        if is_held || !is_behind {
+            fleet.wait_for_other_limit(checker_limit, requested_at + POLL_INTERVAL);
         }
     }
 }

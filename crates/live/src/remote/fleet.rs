@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use borsh::BorshDeserialize;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_channel::Client;
@@ -52,7 +52,9 @@ pub struct Fleet {
     config: Arc<Config>,
     /// The coordinator's plan, with the host of each node.
     plan: Mutex<(Arc<Plan>, Vec<usize>)>,
-    fault_command_count: Mutex<usize>,
+    /// Goes to the hosts with each request for events.
+    checker_limit: Mutex<CheckerLimit>,
+    limit_change: Condvar,
     contacts: Vec<Mutex<HostContact>>,
     store_clients: Vec<Mutex<Client>>,
     pool: ThreadPool,
@@ -87,7 +89,8 @@ impl Fleet {
             pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
             config: config.clone(),
             plan: Mutex::new((Arc::new(plan.clone()), plan.list_node_hosts(config))),
-            fault_command_count: Mutex::new(plan.fault_commands.len()),
+            checker_limit: Mutex::new(CheckerLimit { time: 0, fault_command_count: plan.fault_commands.len() }),
+            limit_change: Condvar::new(),
             has_failed: AtomicBool::new(false),
             is_interrupted,
             has_abandoned_read: AtomicBool::new(false),
@@ -116,20 +119,20 @@ impl Fleet {
         self.plan.lock().1[node.as_usize()]
     }
 
-    fn get_limit_time(&self) -> Nanos {
-        self.get_plan().clock_table.as_ref().map_or(0, |table| table.get_checker_limit())
-    }
-
-    /// Returns what goes to the hosts with each request for events.
     pub fn get_checker_limit(&self) -> CheckerLimit {
-        let count = self.fault_command_count.lock();
-        CheckerLimit { time: self.get_limit_time(), fault_command_count: *count }
+        *self.checker_limit.lock()
     }
 
-    /// Returns the latest limit that a host without `count` fault commands can have.
-    pub fn set_fault_command_count(&self, count: usize) -> Nanos {
-        *self.fault_command_count.lock() = count;
-        self.get_limit_time()
+    /// Returns the limit's time after `change`.
+    pub fn update_checker_limit(&self, change: impl FnOnce(&mut CheckerLimit)) -> Nanos {
+        let mut limit = self.checker_limit.lock();
+        change(&mut limit);
+        self.limit_change.notify_all();
+        limit.time
+    }
+
+    pub fn wait_for_other_limit(&self, known_limit: CheckerLimit, deadline: Instant) {
+        self.limit_change.wait_while_until(&mut self.checker_limit.lock(), |limit| *limit == known_limit, deadline);
     }
 
     pub fn has_timed_out(&self, host_index: usize) -> bool {

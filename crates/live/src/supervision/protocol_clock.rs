@@ -31,8 +31,6 @@ struct Stall {
     cause: String,
     /// `None` if it waits for the checker.
     host: Option<usize>,
-    /// The epoch and the number of node exits when the wait began.
-    restart_counts: (u64, usize),
 }
 
 pub struct ProtocolSupervisor {
@@ -42,6 +40,8 @@ pub struct ProtocolSupervisor {
     healths: Vec<HostHealth>,
     clock_timer: ChangeTimer<Nanos>,
     stall: Option<Stall>,
+    /// The epoch and the number of node exits when the clock last moved.
+    restart_counts: (u64, usize),
     /// A coordinator starts with an epoch of its own, whatever its predecessor left unfinished.
     has_proposed: bool,
     /// Why the nodes of the hosts that do not answer cannot move.
@@ -97,6 +97,7 @@ impl ProtocolSupervisor {
             healths: vec![HostHealth::default(); host_count],
             clock_timer: ChangeTimer::default(),
             stall: None,
+            restart_counts: (0, 0),
             has_proposed: false,
             failover_refusal: None,
             timed_out_host_count: 0,
@@ -186,19 +187,22 @@ impl ProtocolSupervisor {
         let restart_counts = (plan.membership.epoch, states.iter().map(|state| state.unexpected_exits.len()).sum());
         // A wait that ended with a restart is recorded as that failure.
         if let Some(stall) =
-            self.stall.take_if(|stall| stall.time != time).filter(|it| it.restart_counts == restart_counts)
+            self.stall.take_if(|stall| stall.time != time).filter(|_| self.restart_counts == restart_counts)
         {
             let (host, wall_time_lost) = (stall.host.map(|index| index as u32), stall.duration.as_nanos() as Nanos);
             let measurement =
                 Measurement::UnplannedFailure { kind: FailureKind::Stall, node: None, host, wall_time_lost };
             reactions.push(Reaction::Record(stall.time, measurement));
         }
+        if duration.is_zero() {
+            self.restart_counts = restart_counts;
+        }
         let Some((host, cause)) =
             (duration >= MIN_STALL_DURATION).then(|| self.find_wait_cause(states, plan, time)).flatten()
         else {
             return reactions;
         };
-        let stall = self.stall.get_or_insert(Stall { time, duration, cause: String::new(), host, restart_counts });
+        let stall = self.stall.get_or_insert(Stall { time, duration, cause: String::new(), host });
         if host.is_some() && duration >= plan.host_timeout {
             let refusal = self.failover_refusal.iter().map(|cause| format!("; no nodes were moved, because {cause}"));
             let text = format!("the clock has waited longer than --host-timeout ({:?}) for {cause}", plan.host_timeout);
