@@ -126,3 +126,19 @@ fn diff_lists_the_settings_metrics_and_slots_that_differ() {
     fs::remove_file(workspace.get_path("b/summary.json")).unwrap();
     assert_output(&workspace.execute("diff a b"), 2, "b has not ended");
 }
+
+#[test]
+fn diff_and_explain_use_the_data_file_that_each_run_had() {
+    let workspace = Workspace::new(4, "workload.file = 'blocks.csv'");
+    for (directory, proving_ms) in [("a", 1000), ("b", 10_000)] {
+        fs::write(
+            workspace.get_path("blocks.csv"),
+            format!("proving_ms,payload_bytes\n1000,5000\n{proving_ms},5000\n"),
+        )
+        .unwrap();
+        assert_output(&workspace.execute(&format!("run small.toml --engine virtual --output {directory}")), 0, "");
+    }
+    fs::remove_file(workspace.get_path("blocks.csv")).unwrap();
+    assert_texts(&workspace, "diff a b", &["workload.table.csv 3 lines, hash", "noop (proof-late) 2 2, 4"]);
+    assert_texts(&workspace, "explain b --slot 2", &["2 proof overdue builder"]);
+}

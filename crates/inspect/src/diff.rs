@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use slotsim_results::{RunDirectory, SUMMARY_FILE, SlotRow, SlotSet, Summary};
 use slotsim_sweep::{METRICS, Sample, align_columns};
+use slotsim_types::Digest;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
@@ -88,6 +89,11 @@ fn flatten_value(key: &str, value: &Value, entries: &mut BTreeMap<String, String
         |name: &str, child| flatten_value(format!("{key}.{name}").trim_start_matches('.'), child, entries);
     match value {
         Value::Null => {}
+        // An embedded data file.
+        Value::String(text) if text.contains('\n') => {
+            let digest = Digest::compute("slotsim/diff", text).to_string();
+            entries.insert(key.into(), format!("{} lines, hash {digest:.8}", text.lines().count()));
+        }
         Value::Object(fields) => fields.iter().for_each(|(name, child)| add_child(name, child)),
         Value::Array(items) => items.iter().enumerate().for_each(|(index, child)| add_child(&index.to_string(), child)),
         _ => _ = entries.insert(key.into(), value.as_str().map_or_else(|| value.to_string(), String::from)),

@@ -41,8 +41,10 @@ impl SlotQuery {
 
     /// Returns what the run's tables and summary say about the slot.
     pub fn describe_outcome(&self) -> String {
+        // An extra slot has no row, so it is only assumed to hold the successor.
+        let successor_slot = self.successor_slot.filter(|&slot| slot <= self.scenario.get_slot_count());
         // An unfinished run has no summary.
-        text::format_row(&self.config, &self.row, self.successor_slot, self.directory.read_summary().ok().as_ref())
+        text::format_row(&self.config, &self.row, successor_slot, self.directory.read_summary().ok().as_ref())
     }
 
     /// Returns the messages of the slot as text and as the data of the report. It replays a virtual run with `options`.

@@ -3,7 +3,7 @@
 use crate::Variable;
 use anyhow::{Context, Result, ensure};
 use slotsim_core::voting::list_rule_names;
-use slotsim_scenario::{Overrides, Scenario, Settings};
+use slotsim_scenario::{Overrides, Scenario, Settings, settings::RowOrder};
 use slotsim_sweep::Dimension;
 use slotsim_types::MILLISECOND;
 use std::collections::BTreeSet;
@@ -88,9 +88,12 @@ impl Space {
     }
 }
 
-/// Returns a run length in which every fault has the same share of the slots as in the whole scenario.
+/// Returns a run length in which every fault and every workload row has the same share of the slots as in the whole scenario.
 fn choose_slot_count(settings: &Settings) -> u64 {
-    let has_overrides = !settings.payload.overrides.is_empty() || !settings.prover.overrides.is_empty();
+    let has_sequence = settings.workload.table.is_some() && settings.workload.order == RowOrder::Sequence;
+    if has_sequence || !settings.payload.overrides.is_empty() || !settings.prover.overrides.is_empty() {
+        return settings.slots;
+    }
     let is_representative = |slot_count: &u64| {
         settings.faults.iter().all(|fault| match (&fault.slots, fault.every, fault.until) {
             (None, ..) => true,
@@ -98,12 +101,22 @@ fn choose_slot_count(settings: &Settings) -> u64 {
             _ => false,
         })
     };
-    (MIN_CUT_SLOT_COUNT..settings.slots).find(is_representative).filter(|_| !has_overrides).unwrap_or(settings.slots)
+    (MIN_CUT_SLOT_COUNT..settings.slots).find(is_representative).unwrap_or(settings.slots)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn default_run_length_covers_a_workload_in_sequence() {
+        for (order, expected) in [("sequence", 50_000), ("random", 1000)] {
+            let table = r#"workload.table={source="a.csv",csv="proving_ms,payload_bytes\n1000,5000\n"}"#;
+            let assignments = vec![table.into(), format!("workload.order={order}"), "faults=[]".into()];
+            let space = Space::new("standard".into(), Overrides { assignments, ..Default::default() }, Vec::new());
+            assert_eq!(space.unwrap().slot_count, expected);
+        }
+    }
 
     #[test]
     fn default_run_length_keeps_the_share_of_every_fault() {

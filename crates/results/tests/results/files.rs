@@ -94,7 +94,15 @@ fn interrupted_or_killed_run_is_incomplete_and_resumes_to_the_same_results() {
         assert_eq!(summary, expected_summary);
         assert!(read_file(&directory, SLOTS_CSV_FILE) == read_file(&expected, SLOTS_CSV_FILE));
         assert_eq!(check_directory(&directory).unwrap(), expected_summary);
+        assert_eq!(read_node_counts(&directory), read_node_counts(&expected));
     }
+}
+
+/// Returns the cells of the `_count` columns of `nodes.csv`.
+fn read_node_counts(directory: &RunDirectory) -> Vec<(String, String)> {
+    let reader = csv::Reader::from_path(directory.get_path().join(NODES_CSV_FILE)).unwrap();
+    let cells = reader.into_deserialize::<std::collections::BTreeMap<String, String>>().flat_map(|row| row.unwrap());
+    cells.filter(|(name, _)| name.ends_with("_count")).collect()
 }
 
 #[test]
