@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use slotsim_fuzz::{check_case, generate_case};
+use slotsim_fuzz::{check_case, generate_case, shrink_case};
 
 /// Without a terminal, a progress line is printed after this many seeds.
 const SEEDS_PER_LOG_LINE: u64 = 10_000;
@@ -37,19 +37,31 @@ pub struct Arguments {
     /// Check these scenario files instead of drawing seeds
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["seeds", "first_seed", "threads", "output"])]
     replay: Vec<PathBuf>,
+    /// Print a minimal scenario that fails the same check as this file
+    #[arg(long, value_name = "FILE", exclusive = true)]
+    shrink: Option<PathBuf>,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
+    if let Some(path) = &arguments.shrink {
+        let case = shrink_case(&read_case(path)?).with_context(|| path.display().to_string())?;
+        let case = case.with_context(|| format!("{} passes every check, so it cannot be shrunk", path.display()))?;
+        println!("{}", case.trim_end());
+        return Ok(ExitCode::SUCCESS);
+    }
     let failure_count =
         if arguments.replay.is_empty() { check_seeds(&arguments)? } else { check_files(&arguments.replay)? };
     Ok(ExitCode::from(u8::from(failure_count > 0)))
 }
 
+fn read_case(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
 fn check_files(paths: &[PathBuf]) -> Result<u64> {
     let mut failure_count = 0;
     for path in paths {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        match check_case(&text) {
+        match check_case(&read_case(path)?) {
             Ok(_) => println!("{}: passed", path.display()),
             Err(slotsim_fuzz::Failure::InvalidCase(cause)) => anyhow::bail!("{}: {cause}", path.display()),
             Err(failure) => {

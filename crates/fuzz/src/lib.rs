@@ -8,7 +8,9 @@ mod consistency;
 mod generator;
 mod honest_blocks;
 mod requirement;
+mod shrink;
 
 pub use check::{Failure, check_case, check_completeness, check_results};
 pub use consistency::find_contradiction;
 pub use generator::generate_case;
+pub use shrink::shrink_case;
