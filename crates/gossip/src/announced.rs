@@ -6,7 +6,9 @@ use crate::{
     mesh::{Graph, Mesh},
     router::{Entry, Strategy, get_repair_timer},
 };
-use slotsim_types::{Context, GossipMessage, GossipTimer, Message, Nanos, NodeId, Slot, Timer, derive_index};
+use slotsim_types::{
+    Context, GossipMessage, GossipTimer, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
+};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 
@@ -28,6 +30,8 @@ pub(crate) struct State {
     is_timer_set: bool,
     /// This node published the payload, and no peer has sent a control message about it since.
     is_unanswered: bool,
+    /// The peers outside the mesh that have sent IHAVE.
+    holders: Vec<NodeId>,
 }
 
 #[derive(Clone, Default)]
@@ -41,8 +45,12 @@ struct ChunkState {
 }
 
 impl Entry<State> {
-    fn get_chunk_state(&mut self, index: u32) -> Option<&mut ChunkState> {
+    fn allocate_chunk_states(&mut self) {
         self.state.chunks.resize_with(self.assembly.chunk_count as usize, ChunkState::default);
+    }
+
+    fn get_chunk_state(&mut self, index: u32) -> Option<&mut ChunkState> {
+        self.allocate_chunk_states();
         self.state.chunks.get_mut(index as usize)
     }
 
@@ -60,8 +68,23 @@ impl Entry<State> {
             (chunk.request_count, chunk.requested_at) = (chunk.request_count + 1, context.now);
             context.send(peer, Message::Gossip(GossipMessage::Request { payload, first_index: index, chunks: 1 }));
         }
+        self.set_repair_timer(context, timeout);
+    }
+
+    fn set_repair_timer(&mut self, context: &mut Context, timeout: Nanos) {
         if !std::mem::replace(&mut self.state.is_timer_set, true) {
-            context.set_timer(context.now + timeout, Timer::Gossip(get_repair_timer(&payload)));
+            context.set_timer(context.now + timeout, Timer::Gossip(get_repair_timer(&self.assembly.id)));
+        }
+    }
+
+    /// Makes a sender of IHAVE the next announcer of chunk `index`, if every announcer has been asked for it.
+    fn add_holder_as_announcer(&mut self, node: NodeId, index: u32) {
+        let State { chunks, holders, .. } = &mut self.state;
+        let chunk = &mut chunks[index as usize];
+        if chunk.request_count == chunk.announcers.len() {
+            let mut rotated = holders.iter().cycle().skip((node.0 + index) as usize).take(holders.len());
+            let holder = rotated.find(|holder| !chunk.announcers.contains(holder));
+            chunk.announcers.extend(holder.copied());
         }
     }
 }
@@ -69,6 +92,17 @@ impl Entry<State> {
 impl Announced {
     pub fn new(graph: &Graph, node: NodeId) -> Announced {
         Announced { mesh: Mesh::new(graph, node), early_announcements: VecDeque::new() }
+    }
+
+    /// No builder relays for a validator, so validators with full meshes can leave a builder without any mesh peer.
+    fn announce_completion(&self, context: &mut Context, payload: PayloadId) {
+        self.mesh.send_idontwant(context, payload);
+        let config = context.config;
+        if config.is_validator(context.node) {
+            for builder in self.mesh.iter_other_peers().filter(|&peer| config.is_builder(peer)) {
+                context.send(builder, Message::Gossip(GossipMessage::IHave(payload)));
+            }
+        }
     }
 
     fn forward_chunk(&self, context: &mut Context, entry: &mut Entry<State>, index: u32, from: NodeId) {
@@ -111,7 +145,7 @@ impl Strategy for Announced {
             }
         }
         if entry.assembly.is_complete() {
-            self.mesh.send_idontwant(context, entry.assembly.id);
+            self.announce_completion(context, entry.assembly.id);
         }
     }
 
@@ -133,7 +167,7 @@ impl Strategy for Announced {
         if is_new && entry.builder.is_some() {
             self.forward_chunk(context, entry, index, from);
             if entry.assembly.is_complete() {
-                self.mesh.send_idontwant(context, entry.assembly.id);
+                self.announce_completion(context, entry.assembly.id);
             }
         }
     }
@@ -165,6 +199,12 @@ impl Strategy for Announced {
                     entry.request_chunk(context, index);
                 }
             }
+            // The mesh gets one more heartbeat to announce the chunks.
+            GossipMessage::IHave(_) if !entry.assembly.is_complete() && !entry.state.holders.contains(&from) => {
+                entry.state.holders.push(from);
+                entry.allocate_chunk_states();
+                entry.set_repair_timer(context, context.config.gossip.heartbeat);
+            }
             GossipMessage::Request { first_index: index, .. } if entry.assembly.has_chunk(index) => {
                 if let Some(chunk) = entry.get_chunk_state(index).filter(|chunk| !chunk.served_peers.contains(&from)) {
                     chunk.served_peers.push(from);
@@ -189,6 +229,7 @@ impl Strategy for Announced {
             }
             for index in 0..entry.state.chunks.len() as u32 {
                 if !entry.assembly.has_chunk(index) {
+                    entry.add_holder_as_announcer(context.node, index);
                     entry.request_chunk(context, index);
                 }
             }

@@ -43,6 +43,10 @@ impl Mesh {
         self.peers.iter().filter(|peer| peer.is_in_mesh).map(|peer| peer.node)
     }
 
+    pub fn iter_other_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|peer| !peer.is_in_mesh).map(|peer| peer.node)
+    }
+
     /// Grafts the initial mesh again after a restart, because its peers may have pruned this node.
     pub fn start(&mut self, context: &mut Context) {
         if context.get_slot() > Slot::GENESIS {
