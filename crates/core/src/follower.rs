@@ -110,9 +110,9 @@ impl Follower {
             ChainChange::Imported { block, payload, builder } if payload.slot + 1 >= context.get_slot() => {
                 let completion = self.payloads.gossip.expect_payload(context, payload, builder);
                 self.handle_completion(context, completion);
-                // Two bids of one builder name the same payload if their pre-states are equal.
-                if let Some(time) = self.chain.tree.find_payload_entry(&payload).and_then(|it| it.payload_received_at) {
-                    self.chain.tree.mark_payload_received(&payload, time);
+                // Two bids of one builder can name one payload, and the first block may have left the tree.
+                if self.payloads.gossip.get_payload(&payload).is_some() {
+                    self.chain.tree.mark_payload_received(&payload, context.now);
                 }
                 if self.chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some()) {
                     proofs::schedule_forwarding(context, payload.slot);
@@ -170,6 +170,7 @@ impl Follower {
                 proofs::handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)
             }
             Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
+            Input::Timer(Timer::Uploads) => self.chain.uploads.handle_timer(context),
             Input::PayloadRequested(payload) => self.payloads.retrieve(context, payload, Requester::Client, &[]),
             Input::ReadCompleted { purpose: ReadPurpose::Serve(peer), result } => match result {
                 ReadResult::Chain(Some(segment)) => context.send(peer, Message::SyncResponse(Arc::new(segment))),

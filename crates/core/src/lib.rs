@@ -14,6 +14,7 @@ mod protocol;
 mod state_download;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod uploads;
 mod validator;
 pub mod voting;
 

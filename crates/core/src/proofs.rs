@@ -5,6 +5,7 @@
 
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
+use crate::uploads::UploadQueue;
 use slotsim_types::{
     Announcement, BlockRef, Config, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
 };
@@ -50,7 +51,7 @@ pub fn relay_published_proof(
     send_to_group(context, groups, &proof);
     chain.import_proof(context, proof.clone(), received_at);
     if let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) {
-        answer_queries(context, entry);
+        answer_queries(context, &mut chain.uploads, entry);
         entry.forwarding.is_forwarded = true;
         offer_to_other_groups(context, groups, chain, &proof);
     }
@@ -71,7 +72,7 @@ pub fn receive_proof(
     let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) else {
         return;
     };
-    answer_queries(context, entry);
+    answer_queries(context, &mut chain.uploads, entry);
     let is_from_validator = from != context.node && context.config.is_validator(from);
     entry.forwarding.is_received_from_group |= is_from_validator && groups.are_in_one_group(from, context.node);
     let needs_timer = !was_held && !entry.forwarding.is_received_from_group;
@@ -231,15 +232,15 @@ pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, bloc
         && !entry.forwarding.waiting_peers.contains(&peer)
     {
         entry.forwarding.waiting_peers.push(peer);
-        answer_queries(context, entry);
+        answer_queries(context, &mut chain.uploads, entry);
     }
 }
 
-fn answer_queries(context: &mut Context, entry: &mut Entry) {
+fn answer_queries(context: &mut Context, uploads: &mut UploadQueue, entry: &mut Entry) {
     let Some((proof, _)) = &entry.proof else { return };
     for peer in entry.forwarding.waiting_peers.drain(..) {
         if is_urgent_requester(context.config, peer, entry.reference.slot) {
-            context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
+            uploads.send_answer(context, peer, Message::Announcement(Announcement::Proof(proof.clone())));
         } else {
             offer_proof(context, peer, proof);
         }

@@ -159,6 +159,8 @@ pub enum Timer {
     Proof(ProofTimer, Slot),
     /// A builder asks validators for what it lacks of this slot's blocks (A6).
     Prefetch(Slot),
+    /// A validator's uplink is free for further answers to builders (A6).
+    Uploads,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

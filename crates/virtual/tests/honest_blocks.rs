@@ -42,20 +42,31 @@ fn run_with_late_evidence(settings: &str, extra_fault: &str) -> Vec<SlotRow> {
     ))
 }
 
+/// As the next proposer, the slow validator may itself lack the data.
+fn is_vetoed_by_slow_proposer(rows: &[SlotRow], row: &SlotRow) -> bool {
+    row.reason == Reason::DataUncertain && rows.get(row.slot as usize).is_some_and(|next| next.proposer == 50)
+}
+
 #[test]
 fn lying_third_and_a_slow_validator_veto_no_early_proof() {
     for availability in ["full", "sampling"] {
         for proof_size in ["256B", "8193B", "300kB", "1MB"] {
             let settings = format!("protocol.availability = '{availability}'\nprover.proof_wire_size = '{proof_size}'");
             let rows = run_with_late_evidence(&settings, "");
-            // As the next proposer, the slow validator may itself lack the proof.
-            let is_decided_by_slow_validator =
-                |row: &SlotRow| rows.get(row.slot as usize).is_some_and(|next| next.proposer == 50);
-            assert_no_row(&rows, |row| {
-                row.outcome != RowOutcome::Proven
-                    && !(is_decided_by_slow_validator(row) && row.reason == Reason::DataUncertain)
-            });
+            assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven && !is_vetoed_by_slow_proposer(&rows, row));
         }
+    }
+}
+
+/// A5: only the block's own builder bids `proven`, so the proposer must rebuild the payload to supply the shards.
+#[test]
+fn lying_third_vetoes_no_early_proof_without_a_second_proven_bid() {
+    for proof_size in ["256B", "300kB"] {
+        let settings = format!(
+            "builders.win_shares = [1.0]\nprotocol.availability = 'sampling'\nprover.proof_wire_size = '{proof_size}'"
+        );
+        let rows = run_with_late_evidence(&settings, "{ kind = 'omit-proof', builders = '1-3' }");
+        assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven && !is_vetoed_by_slow_proposer(&rows, row));
     }
 }
 

@@ -8,6 +8,7 @@ pub mod validation;
 
 pub use tree::{BlockTree, Entry};
 
+use crate::uploads::UploadQueue;
 use slotsim_types::{
     Aggregate, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof,
     Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
@@ -49,6 +50,7 @@ struct Orphan {
 pub struct Chain {
     pub tree: BlockTree,
     pub changes: VecDeque<ChainChange>,
+    pub uploads: UploadQueue,
     /// The tip's vote certificate; `None` at genesis.
     vote_certificate: Option<Arc<Aggregate>>,
     /// The highest committed block whose flush has completed.
@@ -73,6 +75,7 @@ impl Chain {
         Chain {
             tree: BlockTree::new(genesis.clone(), certificate),
             changes: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
+            uploads: UploadQueue::default(),
             vote_certificate: None,
             durable_tip: genesis.clone(),
             visible_tip: genesis.clone(),

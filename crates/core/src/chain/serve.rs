@@ -42,9 +42,9 @@ impl Chain {
         }
     }
 
-    pub fn serve_proof_request(&self, context: &mut Context, peer: NodeId, block: &BlockRef) {
+    pub fn serve_proof_request(&mut self, context: &mut Context, peer: NodeId, block: &BlockRef) {
         if let Some(proof) = self.tree.find_entry(block).and_then(|entry| entry.get_proof()) {
-            context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
+            self.uploads.send_answer(context, peer, Message::Announcement(Announcement::Proof(proof.clone())));
         }
     }
 }

@@ -163,7 +163,7 @@ impl Validator {
         self.voter.correct_first_slot(context);
         self.relay.prune(context.get_slot());
         self.sampler.prune(context.get_slot());
-        self.custody.handle_deadline(context, &self.follower);
+        self.custody.handle_deadline(context, &mut self.follower);
         self.proposer.prune(context.get_slot());
         self.snapshots.handle_deadline(context, &mut self.follower);
     }
@@ -207,6 +207,7 @@ impl Validator {
         if self.proposer.is_active() {
             self.proposer.advance(context, follower, self.voter.get_first_slot());
         }
+        self.custody.serve_waiting_peers(context, &mut follower.chain.uploads);
         self.custody.repair.advance(context, follower);
     }
 }

@@ -106,7 +106,7 @@ impl Offer {
     ) -> Option<Support> {
         let (config, header) = (context.config, &self.bid.header);
         let prospect = Prospect::new(inputs, auction, parent, header, self.has_valid_evidence);
-        let support = prospect.get_support(config);
+        let support = prospect.get_support(context);
         let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
             && context.now >= config.get_slot_start(header.slot) + prospect.get_waiting_time(context, support)
             && !prospect.lacks_proof(config);

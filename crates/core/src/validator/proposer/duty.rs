@@ -10,8 +10,8 @@ use super::{
 use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
 use slotsim_types::{
-    Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, SigningDomain, Slot,
-    Statement, StatementKind, Timer,
+    Aggregate, Announcement, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId,
+    SigningDomain, Slot, Statement, StatementKind, Timer, View,
 };
 use std::sync::Arc;
 
@@ -138,6 +138,22 @@ impl Duty {
 
     pub fn mark_observations_overdue(&mut self) {
         self.observations.is_overdue = true;
+    }
+
+    /// A5: under `sampling`, rebuilds a payload whose samples were early and that has `late` evidence nonetheless. No
+    /// other builder may bid `proven`, and the observations alone do not show that enough shards exist.
+    pub fn rebuild_parent_payload(&self, context: &mut Context, follower: &mut Follower) {
+        let (config, head) = (context.config, follower.chain.tree.get_head());
+        if config.availability != Availability::Full
+            && context.now < config.get_slot_start(self.slot)
+            && self.observations.find_evidence(head.reference, View::Late).is_some()
+            && head.view == View::Timely
+            && supply::is_payload_early(config, head)
+            && supply::can_send_shards(context, head, self.observations.get_viewers(head.reference, View::Late).len())
+            && self.auction.iter_bidders(head.reference, View::Timely).all(|builder| builder == head.block.builder)
+        {
+            follower.payloads.rebuild_from_every_validator(context, head.block.get_payload_id());
+        }
     }
 
     pub fn publish_observations(&mut self, context: &mut Context, follower: &Follower) {

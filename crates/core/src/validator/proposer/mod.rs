@@ -124,11 +124,12 @@ impl Proposer {
     }
 
     /// `first_slot` is the first slot in which the validator may sign a block (R3).
-    pub fn advance(&mut self, context: &mut Context, follower: &Follower, first_slot: Slot) {
+    pub fn advance(&mut self, context: &mut Context, follower: &mut Follower, first_slot: Slot) {
         for duty in &mut self.duties {
             // A candidate that has yielded would repeat the proposer's publications.
             if !self.takeover.has_yielded(context, follower, duty.slot) {
                 duty.publish_observations(context, follower);
+                duty.rebuild_parent_payload(context, follower);
                 duty.proof_supply.answer_queries(context, follower, duty.slot);
             }
             if duty.slot >= first_slot

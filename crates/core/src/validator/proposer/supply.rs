@@ -1,8 +1,9 @@
 //! A5: what a proposer sends beside a `proven` block, so that `late` validators can prevote it without a request. A
 //! request and its response would add two hops to the block's two.
 
-use super::support::Prospect;
-use slotsim_types::{Announcement, Bitmap, Context, Message, Slot, View};
+use super::support::{Prospect, list_timeouts};
+use crate::chain::Entry;
+use slotsim_types::{Announcement, Bitmap, Config, Context, Message, Slot, View};
 use std::sync::Arc;
 
 /// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
@@ -23,6 +24,21 @@ pub fn supply_shards(context: &mut Context, prospect: &Prospect) {
     {
         validators.iter().for_each(|validator| context.send(validator, Message::Shard(encoded.get_shard(validator))));
     }
+}
+
+/// Returns whether this validator had the payload of `entry` one delay bound before the deadline.
+pub fn is_payload_early(config: &Config, entry: &Entry) -> bool {
+    let latest_arrival = config.get_observation_deadline(entry.reference.slot) - config.get_delay_bound();
+    entry.payload_received_at.is_some_and(|time| time <= latest_arrival)
+}
+
+/// Returns whether `shard_count` shards of `parent` arrive by the prevote deadline if they are sent after A4's first wait.
+pub fn can_send_shards(context: &Context, parent: &Entry, shard_count: usize) -> bool {
+    let config = context.config;
+    let shard_length = config.get_shard_length(parent.block.payload_length);
+    let transfer_time = config.get_upload_time(context.node, shard_count * shard_length as usize)
+        + config.get_slow_start_time(shard_length.into());
+    list_timeouts(config)[0] + config.get_delay_bound() / 3 + transfer_time <= config.timing.prevote_deadline
 }
 
 /// Returns the parent's large proof and the validators that have it, if the quorum of `slot` may need others. After a

@@ -1,5 +1,6 @@
 //! A2 and A4: how sure a proposer is that a quorum will prevote the outcome that a bid gives its parent.
 
+use super::supply::{self, is_payload_early};
 use super::{auction::Auction, observations::ObservationCollection, proof_supply::ProofSupply};
 use crate::chain::Entry;
 use crate::follower::Follower;
@@ -64,8 +65,8 @@ impl<'a> Prospect<'a> {
         }
     }
 
-    pub fn get_support(&self, config: &Config) -> Support {
-        let parent = self.parent.reference;
+    pub fn get_support(&self, context: &Context) -> Support {
+        let (config, parent) = (context.config, self.parent.reference);
         let has_evidence = self.bid_evidence.is_some() || self.observations.find_evidence(parent, self.view).is_some();
         match self.view {
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => Support::OwnView,
@@ -73,7 +74,7 @@ impl<'a> Prospect<'a> {
             View::Late if has_evidence || parent.slot == Slot::GENESIS => Support::LateEvidence,
             View::Timely if has_evidence => {
                 let has_data = (self.is_conclusive(config) && !self.has_late_evidence())
-                    || (self.can_quorum_have_shards(config) && self.can_quorum_have_proof(config));
+                    || (self.can_quorum_have_shards(context) && self.can_quorum_have_proof(config));
                 if has_data { Support::EvidenceWithData } else { Support::EvidenceWithoutData }
             }
             view if view == self.parent.view => Support::OwnView,
@@ -83,12 +84,17 @@ impl<'a> Prospect<'a> {
 
     /// Returns whether an honest builder or this proposer holds the payload, and so sends the missing shards (A5).
     /// Some bids may come from accomplices of the parent's builder, so they count only beside the proposer's own arrival.
-    fn can_quorum_have_shards(&self, config: &Config) -> bool {
+    fn can_quorum_have_shards(&self, context: &Context) -> bool {
+        let config = context.config;
         match self.get_other_bidders(View::Timely).len() {
-            0 => config.availability == Availability::Full && self.is_payload_early(config),
+            0 if config.availability == Availability::Full => is_payload_early(config, self.parent),
+            0 => {
+                self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
+                    && self.can_send_shards(context)
+            }
             holder_count => {
                 holder_count + 1 == config.builder_count as usize
-                    || self.is_payload_early(config)
+                    || is_payload_early(config, self.parent)
                     || (self.parent.payload_received_at.is_some() && self.has_every_bidder_payload())
             }
         }
@@ -97,16 +103,18 @@ impl<'a> Prospect<'a> {
     /// Returns whether gossip has had a delay bound before the deadline to bring every validator the payload, from which
     /// each derives its shard, and has brought it to every bidder.
     pub fn has_payload_spread(&self, config: &Config) -> bool {
-        config.availability == Availability::Full && self.is_payload_early(config) && self.has_every_bidder_payload()
+        config.availability == Availability::Full
+            && is_payload_early(config, self.parent)
+            && self.has_every_bidder_payload()
     }
 
     fn has_every_bidder_payload(&self) -> bool {
         self.get_other_bidders(View::Late).subtract(&self.get_other_bidders(View::Timely)).is_empty()
     }
 
-    fn is_payload_early(&self, config: &Config) -> bool {
-        let latest_arrival = config.get_observation_deadline(self.parent.reference.slot) - config.get_delay_bound();
-        self.parent.payload_received_at.is_some_and(|time| time <= latest_arrival)
+    /// Returns whether this proposer, once it has rebuilt the payload, can send the `late` validators their shards.
+    fn can_send_shards(&self, context: &Context) -> bool {
+        supply::can_send_shards(context, self.parent, self.get_viewers(View::Late).len())
     }
 
     /// Returns the builders, other than the parent's, that have bid the outcome for which `view` stands.
@@ -115,11 +123,10 @@ impl<'a> Prospect<'a> {
         bidders.filter(|&builder| builder != self.parent.block.builder).collect()
     }
 
-    /// Returns whether one `proven` bid of another builder would outrank `late` evidence.
-    fn lacks_only_proven_bid(&self, config: &Config) -> bool {
-        config.builder_count > 1
-            && self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
-            && self.is_payload_early(config)
+    /// Returns whether `proven` lacks only a bid, or this proposer's rebuild, to outrank `late` evidence.
+    fn lacks_only_shard_source(&self, config: &Config) -> bool {
+        self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
+            && is_payload_early(config, self.parent)
             && self.can_quorum_have_proof(config)
     }
 
@@ -176,12 +183,12 @@ impl<'a> Prospect<'a> {
             // V1: the validators may have locked the head.
             _ if parent.slot < head.slot && !observations.has_quorum(context, parent.slot) => bid_timeout,
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
-            Support::LateEvidence if self.lacks_only_proven_bid(config) => evidence_timeout,
+            Support::LateEvidence if self.lacks_only_shard_source(config) => evidence_timeout,
             Support::LateEvidence | Support::EvidenceWithData => 0,
             Support::EvidenceWithoutData if !self.has_late_evidence() => {
                 // Without a source of shards, liars may have completed this evidence, and `late` evidence may follow.
                 let has_source =
-                    self.can_quorum_have_shards(config) || !self.get_other_bidders(View::Timely).is_empty();
+                    self.can_quorum_have_shards(context) || !self.get_other_bidders(View::Timely).is_empty();
                 if has_source || config.builder_count == 1 { 0 } else { evidence_timeout }
             }
             _ if observations.has_evidence(parent) => bid_timeout,
