@@ -1,5 +1,6 @@
 //! Runs one case and judges its outcome.
 
+use crate::congestion::list_congested_slots;
 use crate::consistency::find_contradiction;
 use crate::honest_blocks::check_honest_blocks;
 use crate::requirement::Requirement;
@@ -52,8 +53,9 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
 pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
     let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
     check_promises(summary, rows)?;
+    let congested_slots = list_congested_slots(text, summary, rows)?;
     for requirement in &requirements {
-        check_progress(requirement, rows, summary.validator_count)?;
+        check_progress(requirement, rows, summary.validator_count, &congested_slots)?;
         check_honest_blocks(text, requirement, rows)?;
     }
     find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)
@@ -93,7 +95,12 @@ fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding)
         && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }
 
-fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: u32) -> Result<(), Failure> {
+fn check_progress(
+    requirement: &Requirement,
+    rows: &[SlotRow],
+    validator_count: u32,
+    congested_slots: &[u64],
+) -> Result<(), Failure> {
     let Requirement { first_slot, last_slot, excluded, grace_slots, has_faulty_builders, .. } = requirement;
     let last_row = rows.iter().find(|row| row.slot == *last_slot);
     let last_row = last_row.ok_or_else(|| reject_case(format!("last_slot {last_slot} is not a slot of the run")))?;
@@ -102,7 +109,9 @@ fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: 
     let required_rows: Vec<_> = rows.iter().filter(is_required).skip(*grace_slots).collect();
     if *has_faulty_builders {
         let has_block = |row: &&SlotRow| matches!(row.outcome, RowOutcome::Proven | RowOutcome::Noop);
-        let stall = required_rows.windows(grace_slots + 1).find(|window| !window.iter().any(has_block));
+        let is_exempt = |window: &[&SlotRow]| matches!(window, [row] if congested_slots.contains(&row.slot));
+        let mut windows = required_rows.windows(grace_slots + 1);
+        let stall = windows.find(|window| !window.iter().any(has_block) && !is_exempt(window));
         return stall.map_or(Ok(()), |window| Err(Failure::Stall { slot: window[0].slot, slot_count: window.len() }));
     }
     let lost_row = required_rows.iter().find(|row| row.outcome != RowOutcome::Proven);

@@ -4,6 +4,7 @@
 //! progress, so a stored case does not depend on the generator. `docs/fuzzing.md` describes both.
 
 mod check;
+mod congestion;
 mod consistency;
 mod generator;
 mod honest_blocks;

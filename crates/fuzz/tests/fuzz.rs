@@ -1,7 +1,7 @@
 //! Runs the first seeds and the stored cases, and shows that the generator is broad and that the checks can fail.
 
 use rayon::prelude::*;
-use slotsim_fuzz::{Failure, check_case, generate_case};
+use slotsim_fuzz::{Failure, check_case, generate_case, shrink_case};
 use std::path::Path;
 
 const SEED_COUNT: u64 = 600;
@@ -139,6 +139,48 @@ fn slow_clocks_of_w_validators_may_cause_a_late_proof_and_nothing_else() {
     // With fewer slow clocks, only a weaker rule accepts the proof.
     let result = check_small_case("[]", &format!("{faults}\"0-1\"\n[protocol]\nvoting_rule = \"view-merge-unsigned\""));
     assert!(matches!(result, Err(Failure::Violation { promise: "validity", slot: 5, .. })), "{result:?}");
+}
+
+#[test]
+fn lost_slot_is_exempt_only_under_whole_gossip_with_a_delay_above_the_bound() {
+    let check_lost_slot = |gossip, availability, delay| {
+        check_case(&format!(
+            "#fuzz {{ first_slot = 11, last_slot = 11, excluded = [], grace_slots = 0, has_faulty_builders = true }}
+             network.gossip = '{gossip}'\nprotocol = {{ availability = '{availability}', sample_count = 1 }}
+             faults = [
+                 {{ kind = 'delay', slots = '10', offset = '5%', duration = '50%', amount = '{delay}' }},
+                 {{ kind = 'pause', builders = 'all', slots = '10-11', offset = '80%', duration = '60%' }},
+             ]\n{SMALL_CLUSTER}"
+        ))
+    };
+    check_lost_slot("whole", "full", "320ms").unwrap();
+    for (gossip, availability, delay) in
+        [("whole", "full", "20ms"), ("whole", "sampling", "320ms"), ("segmented", "full", "320ms")]
+    {
+        let result = check_lost_slot(gossip, availability, delay).map(drop);
+        assert!(matches!(result, Err(Failure::Stall { slot: 11, .. })), "{gossip}, {availability}: {result:?}");
+    }
+}
+
+#[test]
+fn shrinking_keeps_only_what_the_failure_needs() {
+    let text = format!(
+        "#fuzz {{ first_slot = 5, last_slot = 12, excluded = [], grace_slots = 0 }}\n\
+         #fuzz {{ first_slot = 18, last_slot = 20, excluded = [], grace_slots = 0 }}
+         protocol.relay_count = 2
+         faults = [
+             {{ kind = 'vanish', slots = '1' }},
+             {{ kind = 'withhold-proof', slots = '6-11' }},
+             {{ kind = 'pause', validators = '3-3', slots = '14' }},
+         ]\n{SMALL_CLUSTER}"
+    );
+    let shrunk = shrink_case(&text).unwrap().unwrap();
+    assert!(shrunk.ends_with("faults = [\n    { kind = \"withhold-proof\", slots = \"6-6\" },\n]\n"), "{shrunk}");
+    assert!(shrunk.contains("\nslots = 12\n") && !shrunk.contains("protocol"), "{shrunk}");
+    assert!(matches!(check_case(&shrunk), Err(Failure::LostSlot { slot: 6, .. })));
+    assert_eq!(shrink_case(&shrunk).unwrap(), Some(shrunk));
+    assert_eq!(shrink_case(SMALL_CLUSTER).unwrap(), None);
+    assert!(matches!(shrink_case("slots = -1"), Err(Failure::InvalidCase(_))));
 }
 
 #[test]
