@@ -6,13 +6,11 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, anyhow};
 use clap::ValueEnum;
-use indicatif::FormattedDuration;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use slotsim_live::{Notification, StartError};
-use slotsim_report::LiveServer;
 use slotsim_results::{RunDirectory, RunState, Summary};
 
 use crate::INVALID_INPUT;
+use crate::live;
 use crate::progress::ProgressDisplay;
 
 /// Exit status of a run that did not finish, or whose data is missing.
@@ -34,7 +32,7 @@ impl Engine {
 
     pub fn get_name(self) -> &'static str {
         match self {
-            Engine::Live => slotsim_live::ENGINE_NAME,
+            Engine::Live => slotsim_results::LIVE_ENGINE_NAME,
             Engine::Virtual => slotsim_virtual::ENGINE_NAME,
         }
     }
@@ -48,44 +46,6 @@ pub fn register_interrupt() -> Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, interrupt.clone())?;
     }
     Ok(interrupt)
-}
-
-/// Calls `run` with options that display progress and stop on Ctrl-C, and serves the report meanwhile.
-pub fn drive_live(
-    directory: &RunDirectory,
-    run: impl FnOnce(slotsim_live::RunOptions) -> Result<Summary>,
-) -> Result<Summary> {
-    let (interrupt, mut display) = (register_interrupt()?, ProgressDisplay::new());
-    let server = LiveServer::start(directory)?;
-    display.print_line(&format!("live report: {}", server.get_url()));
-    let on_notification = &mut |notification| match notification {
-        Notification::StartingHosts { launcher: Some(command) } => {
-            display.print_line(&format!("starting the hosts with: {command}"))
-        }
-        Notification::StartingHosts { launcher: None } => display.print_line(&format!(
-            "waiting for the hosts, as there is no --launcher. Copy {}/bundle.json to each, and run there: \
-             slotsim host bundle.json --index N --directory DIR",
-            directory.get_path().display()
-        )),
-        Notification::Listening { node_count, duration, estimate } => {
-            let estimate =
-                estimate.map(|time| format!("; the run takes about {}", FormattedDuration(time))).unwrap_or_default();
-            display.print_line(&format!("{node_count} nodes are listening after {duration:.1?}{estimate}"))
-        }
-        Notification::Progress { slot, final_slot, results, findings } => {
-            server.set_progress(results.saved_slot, *findings);
-            display.show_slot(slot, final_slot, &results)
-        }
-        Notification::Waiting(cause) => display.show_wait(&cause),
-        Notification::Warning(message) => display.print_line(&format!("warning: {message}")),
-        Notification::Stopping => {
-            display.clear();
-            display.print_line("stopping the nodes and finishing the check")
-        }
-    };
-    let result = run(slotsim_live::RunOptions { on_notification, interrupt: &interrupt });
-    server.finish();
-    result
 }
 
 /// Calls `run` with options that display progress and stop on Ctrl-C.
@@ -120,7 +80,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
         }
         Err(error) => {
             eprintln!("error: {error:#}");
-            if error.is::<StartError>() { INVALID_INPUT } else { INCOMPLETE }
+            if live::is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
         }
     };
     if is_resumable && directory.read_manifest()?.state == RunState::Incomplete {

@@ -5,6 +5,8 @@ extern crate slotsim_console;
 
 mod commands;
 mod engine;
+#[cfg_attr(not(all(feature = "live", target_os = "linux")), path = "live/unavailable.rs")]
+mod live;
 mod output;
 mod progress;
 

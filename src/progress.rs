@@ -33,6 +33,7 @@ impl ProgressDisplay {
         ProgressDisplay { bar: create_bar(), origin: None, logged_at: Instant::now() }
     }
 
+    #[cfg(all(feature = "live", target_os = "linux"))]
     pub fn print_line(&self, line: &str) {
         self.bar.suspend(|| eprintln!("{line}"));
     }
@@ -62,6 +63,7 @@ impl ProgressDisplay {
     }
 
     /// The next slot replaces it on a terminal.
+    #[cfg(all(feature = "live", target_os = "linux"))]
     pub fn show_wait(&self, cause: &str) {
         let line = format!("the clock waits for {cause}");
         if std::io::stderr().is_terminal() { self.bar.set_message(line) } else { self.print_line(&line) }

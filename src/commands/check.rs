@@ -18,7 +18,7 @@ pub struct Arguments {
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let directory = RunDirectory::open(&arguments.directory)?;
     let result = match Engine::read_from(&directory)? {
-        Engine::Live => slotsim_live::check(&directory),
+        Engine::Live => crate::live::check(&directory),
         Engine::Virtual => slotsim_virtual::check(&directory).map_err(Into::into),
     };
     print_result(&directory, result)

@@ -3,10 +3,7 @@
 mod check;
 mod diff;
 mod explain;
-mod fault;
 mod fuzz;
-mod host;
-mod node;
 mod report;
 mod resume;
 mod run;
@@ -17,6 +14,8 @@ mod sweep;
 use std::process::ExitCode;
 
 use anyhow::Context;
+
+use crate::live;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,23 +35,18 @@ pub enum Command {
     Explain(explain::Arguments),
     /// List the settings, metrics and slots in which two runs differ
     Diff(diff::Arguments),
-    /// Inject a fault into a running live cluster, or end one
-    Fault(fault::Arguments),
     /// Check random fault schedules on the virtual engine
     Fuzz(fuzz::Arguments),
-    /// Run one machine's nodes of a live run over several machines
-    Host(host::Arguments),
-    #[command(hide = true)]
-    Node(node::Arguments),
+    #[command(flatten)]
+    Live(live::Command),
     /// List the built-in scenarios, or print one as commented TOML to edit
     Scenarios(scenarios::Arguments),
 }
 
 impl Command {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
-        if !matches!(self, Self::Node(_)) {
-            slotsim_live::limit_allocator_arenas();
-            slotsim_live::install_job_control().context("cannot install signal handlers")?;
+        if !matches!(&self, Self::Live(command) if command.is_node()) {
+            live::set_up_process().context("cannot install signal handlers")?;
         }
         match self {
             Self::Run(arguments) => run::execute(arguments),
@@ -63,10 +57,8 @@ impl Command {
             Self::Search(arguments) => search::execute(arguments),
             Self::Explain(arguments) => explain::execute(arguments),
             Self::Diff(arguments) => diff::execute(arguments),
-            Self::Fault(arguments) => fault::execute(arguments),
             Self::Fuzz(arguments) => fuzz::execute(arguments),
-            Self::Host(arguments) => host::execute(arguments),
-            Self::Node(arguments) => node::execute(arguments),
+            Self::Live(command) => command.execute(),
             Self::Scenarios(arguments) => scenarios::execute(arguments),
         }
     }

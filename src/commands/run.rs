@@ -1,17 +1,15 @@
 //! `slotsim run`.
 
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use indicatif::FormattedDuration;
-use slotsim_live::{ClockMode, Deployment, PreparedRun, StartError};
+use anyhow::Result;
 use slotsim_results::RunDirectory;
 use slotsim_scenario::{Overrides, Scenario};
 
-use crate::engine::{Engine, drive_live, drive_virtual, finish_run};
+use crate::engine::{Engine, drive_virtual, finish_run};
+use crate::live;
 use crate::output::NewRun;
 
 #[derive(clap::Args)]
@@ -19,7 +17,7 @@ pub struct Arguments {
     /// A TOML file, or a built-in scenario from `slotsim scenarios`
     #[arg(default_value = "quickstart")]
     scenario: String,
-    #[arg(long, value_enum, default_value_t = Engine::Live)]
+    #[arg(long, value_enum, default_value_t = live::DEFAULT_ENGINE)]
     engine: Engine,
     /// An empty or new directory for the results [default: a new one under runs/]
     #[arg(long, value_name = "DIR")]
@@ -36,69 +34,12 @@ pub struct Arguments {
     /// Overrides a scenario key, such as validators.count=100. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     assignments: Vec<String>,
-    /// The clock of the live engine [default: paced]
-    #[arg(long, value_enum, value_name = "MODE")]
-    clock: Option<ClockMode>,
-    /// Runs on the wall clock even if the preflight estimates more cores than the host has. Timing is then likely to be invalid
-    #[arg(long)]
-    allow_overload: bool,
     #[command(flatten)]
-    timeouts: TimeoutArguments,
-    #[command(flatten)]
-    cluster: ClusterArguments,
-}
-
-#[derive(clap::Args)]
-pub struct TimeoutArguments {
-    /// How long a live node or host may not answer before it is replaced [default: 30s]
-    #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
-    pub failover_timeout: Option<Duration>,
-    /// How long a live run waits for a node, host or disk before it stops, to be resumed later [default: 2min]
-    #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
-    pub host_timeout: Option<Duration>,
-}
-
-fn parse_timeout(text: &str) -> Result<Duration> {
-    let timeout = humantime::parse_duration(text)?;
-    ensure!(timeout >= Duration::from_secs(1), "the timeout must be at least 1s");
-    Ok(timeout)
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Several machines")]
-struct ClusterArguments {
-    /// The names or addresses of the machines, each of which runs `slotsim host`
-    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
-    hosts: Vec<String>,
-    /// Each host's share of the nodes, such as its number of cores: a number from 1 to 255 for each [default: equal]
-    #[arg(long, value_name = "A,B,...", value_delimiter = ',', requires = "hosts", value_parser = clap::value_parser!(u8).range(1..))]
-    host_weights: Vec<u8>,
-    /// A shell command that runs its arguments once on every host, such as "srun --no-kill"
-    #[arg(long, value_name = "COMMAND", requires = "hosts")]
-    launcher: Option<String>,
-    /// The first port on each host. A host takes one, and each of its nodes two
-    #[arg(long, value_name = "PORT", default_value_t = 10_240, requires = "hosts")]
-    first_port: u16,
-    /// Where the hosts that --launcher starts keep their data, such as a local scratch disk [default: host-data/ in the
-    /// run directory]
-    #[arg(long, value_name = "DIR", requires = "launcher")]
-    host_directory: Option<PathBuf>,
+    live: live::RunArguments,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments {
-        scenario: name,
-        engine,
-        output,
-        slots,
-        seed,
-        threads,
-        assignments,
-        clock,
-        allow_overload,
-        timeouts,
-        cluster,
-    } = arguments;
+    let Arguments { scenario: name, engine, output, slots, seed, threads, assignments, live } = arguments;
     let overrides = Overrides { assignments, slots, seed };
     let scenario = Scenario::load(&name, &overrides, &slotsim_core::voting::list_rule_names())?;
     let create_directory = |description: String| -> Result<_> {
@@ -110,35 +51,14 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         Ok(directory)
     };
     if engine == Engine::Virtual {
-        ensure!(cluster.hosts.is_empty(), "--hosts needs --engine live");
-        ensure!(clock.is_none(), "--clock needs --engine live");
+        live.refuse_live_options()?;
         let run = NewRun::create(output.as_deref(), || create_directory("virtual".into()))?;
         let result =
             drive_virtual(threads.map(usize::from), |options| slotsim_virtual::run(&scenario, &run.directory, options));
         return finish_run(&run.directory, result);
     }
 
-    let ClusterArguments { hosts, host_weights, launcher, first_port, host_directory } = cluster;
-    let clock = clock.unwrap_or_default();
-    let deployment = Deployment {
-        clock,
-        hosts,
-        host_weights,
-        launcher,
-        first_port,
-        host_directory,
-        host_timeout: timeouts.host_timeout,
-        failover_timeout: timeouts.failover_timeout,
-        is_overload_allowed: allow_overload,
-    };
-    let prepared = PreparedRun::new(scenario.clone(), deployment, output.as_deref().unwrap_or(Path::new("runs")))?;
-    let estimate = prepared.estimate_duration().map(|time| format!(", about {}", FormattedDuration(time)));
-    let description = format!("live on the {clock} clock{}", estimate.unwrap_or_default());
-    let run = NewRun::create(output.as_deref(), || create_directory(description))?;
-    match drive_live(&run.directory, |options| prepared.run(&run.directory, options)) {
-        Err(error) if error.is::<StartError>() => Err(run.discard(error)),
-        result => finish_run(&run.directory, result),
-    }
+    live.execute(&scenario, output.as_deref(), create_directory)
 }
 
 fn describe_size(scenario: &Scenario) -> String {

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use slotsim_live::{ClockMode, Deployment, Notification, PreparedRun, lock_directory};
-use slotsim_results::{RunDirectory, Summary};
+use slotsim_results::{RunDirectory, Summary, lock_directory};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_sweep::{
     ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, Run, Runner, Share, SweepDirectory, SweepResults,
@@ -16,6 +15,7 @@ use slotsim_sweep::{
 };
 
 use crate::engine::{Engine, INCOMPLETE, register_interrupt};
+use crate::live;
 use crate::progress::SweepProgress;
 
 #[derive(clap::Args)]
@@ -122,9 +122,9 @@ fn estimate_point_bytes(grid: &Grid, engine: Engine, path: &Path) -> Result<Vec<
         if engine == Engine::Virtual {
             return Ok(result_bytes);
         }
-        let prepared = PreparedRun::new(scenario, create_deployment(), path)
+        let node_bytes = live::estimate_sweep_run_bytes(scenario, path)
             .with_context(|| format!("in the runs with {}", manifest.describe_point(point_index)))?;
-        Ok(result_bytes + prepared.get_disk_bytes())
+        Ok(result_bytes + node_bytes)
     };
     (0..manifest.get_point_count()).map(estimate_bytes).collect()
 }
@@ -189,15 +189,7 @@ impl Runner for EngineRunner<'_> {
                 };
                 slotsim_virtual::run(scenario, directory, options)?
             }
-            Engine::Live => {
-                let on_notification = &mut |notification| match notification {
-                    Notification::Progress { slot, final_slot, .. } => advance_to(slot.min(final_slot).0),
-                    Notification::Warning(message) => self.progress.print_line(&format!("warning: {message}")),
-                    _ => {}
-                };
-                let prepared = PreparedRun::new(scenario.clone(), create_deployment(), directory.get_path())?;
-                prepared.run(directory, slotsim_live::RunOptions { on_notification, interrupt: self.interrupt })?
-            }
+            Engine::Live => live::execute_sweep_run(scenario, directory, self.interrupt, &self.progress, advance_to)?,
         };
         slotsim_report::write_sweep_run_report(directory)?;
         Ok(summary)
@@ -213,9 +205,4 @@ impl Runner for EngineRunner<'_> {
         let point = self.grid.get_manifest().describe_point(run.point_index);
         self.progress.finish_run(&format!("{point}, seed {}: {text}", run.seed));
     }
-}
-
-/// No client follows the runs of a sweep, so they skip idle time.
-fn create_deployment() -> Deployment {
-    Deployment { clock: ClockMode::Fast, ..Deployment::default() }
 }

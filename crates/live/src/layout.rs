@@ -1,10 +1,10 @@
 //! The files that the live engine adds to a run directory.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotsim_node::NodeArguments;
@@ -119,19 +119,6 @@ pub fn get_role_and_index(config: &Config, node: NodeId) -> (&'static str, u32) 
 
 pub fn iter_nodes(config: &Config) -> impl Iterator<Item = NodeId> + use<> {
     config.iter_validators().chain(config.iter_builders())
-}
-
-/// Takes the exclusive lock of `directory`, which lasts until the result is dropped or the process ends.
-pub fn lock_directory(directory: &Path) -> Result<File> {
-    let path = directory.join("lock");
-    let file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => bail!("{} is in use by another slotsim process", directory.display()),
-        Err(TryLockError::Error(error)) => {
-            bail!("cannot lock {}: {error}; choose a directory on a file system that supports flock", path.display())
-        }
-    }
 }
 
 #[derive(Clone, Copy, PartialEq)]

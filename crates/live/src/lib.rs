@@ -56,7 +56,6 @@ use crate::duration::estimate_duration;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
 pub use crate::job_control::install_job_control;
-pub use crate::layout::lock_directory;
 use crate::layout::{Durability, Layout, iter_nodes, write_json};
 use crate::plan::Plan;
 use crate::preflight::Preflight;
@@ -67,8 +66,7 @@ pub use crate::resume::{DeploymentChanges, resume};
 use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
 pub use slotsim_clock::ClockMode;
 
-/// The engine's name in `manifest.json`.
-pub const ENGINE_NAME: &str = "live";
+pub use slotsim_results::LIVE_ENGINE_NAME as ENGINE_NAME;
 
 pub const DEFAULT_HOST_TIMEOUT: Duration = Duration::from_secs(120);
 pub const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(30);

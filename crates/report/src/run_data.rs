@@ -3,10 +3,9 @@
 use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
-use slotsim_live::ClockMode;
 use slotsim_results::{
-    EVIDENCE_FILE, Findings, FrameFollower, Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE,
-    SaveTimes, SlotRow, SlotStatistics, Summary,
+    EVIDENCE_FILE, Findings, FrameFollower, LIVE_ENGINE_NAME, Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
+    SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Digest, MILLISECOND, Nanos, Slot};
@@ -23,7 +22,8 @@ const HASH_PREFIX_LENGTH: usize = 8;
 pub struct RunData {
     manifest: Manifest,
     /// The mode of the live engine's clock, until the run has a summary.
-    clock: Option<ClockMode>,
+    #[cfg(all(feature = "live", target_os = "linux"))]
+    clock: Option<slotsim_live::ClockMode>,
     scenario_text: String,
     parameters: Parameters,
     #[serde(flatten)]
@@ -124,6 +124,7 @@ impl RunData {
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
             manifest: directory.read_manifest()?,
+            #[cfg(all(feature = "live", target_os = "linux"))]
             clock: match verdict {
                 Verdict::Ended { .. } => None,
                 _ => slotsim_live::read_clock_mode(directory)?,
@@ -153,7 +154,10 @@ impl RunData {
 
 fn replay_evidence(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> {
     let backend = match &*directory.read_manifest()?.engine {
-        slotsim_live::ENGINE_NAME => slotsim_live::create_run_backend(directory)?,
+        #[cfg(all(feature = "live", target_os = "linux"))]
+        LIVE_ENGINE_NAME => slotsim_live::create_run_backend(directory)?,
+        #[cfg(not(all(feature = "live", target_os = "linux")))]
+        LIVE_ENGINE_NAME => bail!(slotsim_results::Error::LiveEngineUnavailable),
         slotsim_virtual::ENGINE_NAME => slotsim_virtual::create_run_backend(directory)?,
         name => bail!("manifest.json names the unknown engine `{name}`"),
     };

@@ -4,8 +4,10 @@ use crate::{Result, error::WithPath};
 use slotsim_types::Digest;
 use std::{fs::File, path::Path, sync::OnceLock};
 
-/// Opens the executable of this process, even after a rebuild has replaced the file at its path.
-const EXECUTABLE_PATH: &str = "/proc/self/exe";
+/// Opens the executable of this process; on Linux, even after a rebuild has replaced the file at its path.
+fn open_executable() -> std::io::Result<File> {
+    File::open(if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? })
+}
 
 /// Returns the BLAKE3 hash of the executable.
 pub fn get_build_id() -> Result<Digest> {
@@ -13,7 +15,7 @@ pub fn get_build_id() -> Result<Digest> {
     if let Some(&build_id) = BUILD_ID.get() {
         return Ok(build_id);
     }
-    let hash = File::open(EXECUTABLE_PATH).and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()));
-    let build_id = Digest(hash.with_path(Path::new(EXECUTABLE_PATH))?.into());
+    let hash = open_executable().and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()));
+    let build_id = Digest(hash.with_path(Path::new("the slotsim executable"))?.into());
     Ok(*BUILD_ID.get_or_init(|| build_id))
 }

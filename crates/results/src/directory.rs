@@ -22,6 +22,9 @@ pub const TRACE_FILE: &str = "trace.jsonl";
 /// The audit's execution state, with which `resume` avoids executing every payload again.
 pub const CHECKPOINT_FILE: &str = "audit-state.bin";
 
+/// The live engine's name in `manifest.json`. A build without that engine reads its runs too.
+pub const LIVE_ENGINE_NAME: &str = "live";
+
 const PROGRAM_VERSION: &str = env!("CARGO_PKG_VERSION");
 const DEFAULT_PARENT_DIRECTORY: &str = "runs";
 
@@ -186,6 +189,17 @@ impl RunDirectory {
     fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         let path = self.path.join(name);
         serde_json::from_slice(&fs::read(&path).with_path(&path)?).with_path(&path)
+    }
+}
+
+/// Takes the exclusive lock of `directory`, which lasts until the result is dropped or the process ends.
+pub fn lock_directory(directory: &Path) -> Result<fs::File> {
+    let path = directory.join("lock");
+    let file = fs::File::create(&path).with_path(&path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(fs::TryLockError::WouldBlock) => Err(Error::InUse(directory.to_owned())),
+        Err(fs::TryLockError::Error(cause)) => Err(Error::Lock { path, cause }),
     }
 }
 

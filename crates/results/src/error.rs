@@ -12,6 +12,12 @@ pub enum Error {
     UnsupportedVersion { path: PathBuf, found: u32, expected: u32 },
     #[error("{} was recorded with other protocol parameters or another slot count", .0.display())]
     ConfigMismatch(PathBuf),
+    #[error("{} is in use by another slotsim process", .0.display())]
+    InUse(PathBuf),
+    #[error("cannot lock {}: {cause}; choose a directory on a file system that supports flock", path.display())]
+    Lock { path: PathBuf, cause: std::io::Error },
+    #[error("this build has only the virtual engine; the live engine needs Linux and the Cargo feature `live`")]
+    LiveEngineUnavailable,
     #[error("{}: {cause}", path.display())]
     File { path: PathBuf, cause: Box<dyn std::error::Error + Send + Sync> },
 }

@@ -40,10 +40,10 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
 pub fn check_disk_space(path: &Path, run_count: usize, byte_count: u64) -> Result<()> {
     let absolute_path = std::path::absolute(path)?;
     let existing_path = absolute_path.ancestors().find(|path| path.exists()).unwrap_or(&absolute_path);
-    let statistics = nix::sys::statvfs::statvfs(existing_path)
-        .with_context(|| format!("cannot access {}", existing_path.display()))?;
+    let statistics =
+        rustix::fs::statvfs(existing_path).with_context(|| format!("cannot access {}", existing_path.display()))?;
     let (path, remedy) = (path.display(), "lower --seeds, --slots or the number of values, or change --output");
-    let available_bytes = statistics.blocks_available() * statistics.fragment_size();
+    let available_bytes = statistics.f_bavail * statistics.f_frsize;
     ensure!(
         byte_count <= available_bytes,
         "{run_count} runs need about {} of disk, and {path} has {}; {remedy}",
@@ -51,9 +51,9 @@ pub fn check_disk_space(path: &Path, run_count: usize, byte_count: u64) -> Resul
         format_bytes(available_bytes)
     );
     // A file system without a limit on files reports a total of 0.
-    let (file_count, available_file_count) = (run_count as u64 * FILES_PER_RUN, statistics.files_available());
+    let (file_count, available_file_count) = (run_count as u64 * FILES_PER_RUN, statistics.f_favail);
     ensure!(
-        statistics.files() == 0 || file_count <= available_file_count,
+        statistics.f_files == 0 || file_count <= available_file_count,
         "{run_count} runs need {file_count} files, and {path} has room for {available_file_count}; {remedy}"
     );
     Ok(())

@@ -37,7 +37,7 @@ pub use self::member::run_cluster_host;
 use self::reporter::Reporter;
 pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};
 pub use self::time_bound::read_time_bound;
-use crate::layout::{Layout, lock_directory};
+use crate::layout::Layout;
 use crate::plan::{HostState, Plan};
 use crate::preflight::raise_soft_limits;
 use crate::remote::{Bundle, HostReport};
@@ -73,7 +73,7 @@ impl Host {
         plan: &mut Plan,
     ) -> Result<Host> {
         fs::create_dir_all(layout.get_host_directory(index))?;
-        let lock = lock_directory(&layout.get_host_directory(index))?;
+        let lock = slotsim_results::lock_directory(&layout.get_host_directory(index))?;
         raise_soft_limits()?;
         // Every start writes it again, so neither a power loss nor another version can leave an invalid one.
         let genesis_cache_path = layout.get_genesis_cache_path(index);

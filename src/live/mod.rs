@@ -1,0 +1,55 @@
+//! Everything that the command line takes from the live engine. `unavailable.rs` replaces it in a build without one.
+
+mod display;
+mod fault;
+mod host;
+mod node;
+mod resume;
+mod run;
+mod sweep;
+
+use std::process::ExitCode;
+
+use crate::engine::Engine;
+
+pub use resume::ResumeArguments;
+pub use run::RunArguments;
+pub use slotsim_live::check;
+pub use sweep::{estimate_sweep_run_bytes, execute_sweep_run};
+
+pub const DEFAULT_ENGINE: Engine = Engine::Live;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Inject a fault into a running live cluster, or end one
+    Fault(fault::Arguments),
+    /// Run one machine's nodes of a live run over several machines
+    Host(host::Arguments),
+    #[command(hide = true)]
+    Node(node::Arguments),
+}
+
+impl Command {
+    pub fn is_node(&self) -> bool {
+        matches!(self, Self::Node(_))
+    }
+
+    pub fn execute(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Fault(arguments) => fault::execute(arguments),
+            Self::Host(arguments) => host::execute(arguments),
+            Self::Node(arguments) => node::execute(arguments),
+        }
+    }
+}
+
+/// Call it before any thread starts.
+pub fn set_up_process() -> std::io::Result<()> {
+    slotsim_live::limit_allocator_arenas();
+    slotsim_live::install_job_control()
+}
+
+/// Returns whether `error` occurred before any slot ran.
+pub fn is_start_error(error: &anyhow::Error) -> bool {
+    error.is::<slotsim_live::StartError>()
+}

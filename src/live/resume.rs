@@ -1,0 +1,72 @@
+//! `slotsim resume` for a live run.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use slotsim_live::DeploymentChanges;
+use slotsim_results::{RunDirectory, Summary};
+
+use super::display::drive_live;
+use super::run::TimeoutArguments;
+
+#[derive(clap::Args)]
+pub struct ResumeArguments {
+    /// Runs live even if the preflight estimates more cores than the host has
+    #[arg(long)]
+    allow_overload: bool,
+    #[command(flatten)]
+    timeouts: TimeoutArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several machines that have all stopped [default: as before]")]
+struct ClusterArguments {
+    /// The machines, as many as before. Each needs the data of the host at its index
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    hosts: Option<Vec<String>>,
+    /// A shell command that runs its arguments once on every host
+    #[arg(long, value_name = "COMMAND")]
+    launcher: Option<String>,
+    /// Waits for hosts that you start, although the run had a launcher
+    #[arg(long, conflicts_with_all = ["launcher", "host_directory"])]
+    no_launcher: bool,
+    /// The first port on each host
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<u16>,
+    /// Where the hosts that the launcher starts have their data
+    #[arg(long, value_name = "DIR")]
+    host_directory: Option<PathBuf>,
+    /// The indices of hosts whose data is lost. Their nodes start with lost disks
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    lost_hosts: Vec<usize>,
+}
+
+impl ResumeArguments {
+    pub fn refuse_live_options(self) -> Result<()> {
+        ensure!(!self.into_changes().has_host_options(), "the options for several hosts need a live run");
+        Ok(())
+    }
+
+    pub fn execute(self, directory: &RunDirectory) -> Result<Summary> {
+        drive_live(directory, |options| slotsim_live::resume(directory, self.into_changes(), options))
+    }
+
+    fn into_changes(self) -> DeploymentChanges {
+        let ClusterArguments { hosts, launcher, no_launcher, first_port, host_directory, lost_hosts } = self.cluster;
+        let launcher = (no_launcher || launcher.is_some()).then_some(launcher);
+        let is_overload_allowed = self.allow_overload;
+        let TimeoutArguments { failover_timeout, host_timeout } = self.timeouts;
+        DeploymentChanges {
+            hosts,
+            first_port,
+            launcher,
+            host_directory,
+            lost_hosts,
+            is_overload_allowed,
+            host_timeout,
+            failover_timeout,
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Replaces `mod.rs` in a build without the live engine. It has no live options or commands, and refuses live runs.
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Result, bail};
+use slotsim_results::{Error::LiveEngineUnavailable, RunDirectory, Summary};
+use slotsim_scenario::Scenario;
+
+use crate::engine::Engine;
+use crate::progress::SweepProgress;
+
+pub const DEFAULT_ENGINE: Engine = Engine::Virtual;
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+#[derive(clap::Args)]
+pub struct RunArguments {}
+
+#[derive(clap::Args)]
+pub struct ResumeArguments {}
+
+impl Command {
+    pub fn is_node(&self) -> bool {
+        match *self {}
+    }
+
+    pub fn execute(self) -> Result<ExitCode> {
+        match self {}
+    }
+}
+
+impl RunArguments {
+    pub fn refuse_live_options(&self) -> Result<()> {
+        Ok(())
+    }
+
+    pub fn execute(
+        self,
+        _: &Scenario,
+        _: Option<&Path>,
+        _: impl FnOnce(String) -> Result<RunDirectory>,
+    ) -> Result<ExitCode> {
+        bail!(LiveEngineUnavailable)
+    }
+}
+
+impl ResumeArguments {
+    pub fn refuse_live_options(self) -> Result<()> {
+        Ok(())
+    }
+
+    pub fn execute(self, _: &RunDirectory) -> Result<Summary> {
+        bail!(LiveEngineUnavailable)
+    }
+}
+
+pub fn check(_: &RunDirectory) -> Result<Summary> {
+    bail!(LiveEngineUnavailable)
+}
+
+pub fn estimate_sweep_run_bytes(_: Scenario, _: &Path) -> Result<u64> {
+    bail!(LiveEngineUnavailable)
+}
+
+pub fn execute_sweep_run(
+    _: &Scenario,
+    _: &RunDirectory,
+    _: &Arc<AtomicBool>,
+    _: &SweepProgress,
+    _: impl FnMut(u64),
+) -> Result<Summary> {
+    bail!(LiveEngineUnavailable)
+}
+
+/// Keeps a closed terminal from ending the command.
+pub fn set_up_process() -> std::io::Result<()> {
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::default()).map(drop)
+}
+
+pub fn is_start_error(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(LiveEngineUnavailable))
+}
