@@ -1,6 +1,7 @@
 //! What validators and builders have in common: following the chain, holding payloads and serving both to peers.
 
 use crate::chain::{Chain, ChainChange};
+use crate::demand::{self, RequestedSlots};
 use crate::payloads::{Payloads, Requester};
 use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
@@ -22,6 +23,7 @@ pub struct Follower {
     stored_lease_slot: Slot,
     /// The slot of the pending deadline timer.
     deadline_slot: Slot,
+    pub requested_observations: RequestedSlots,
 }
 
 impl Follower {
@@ -34,6 +36,7 @@ impl Follower {
             restart_slot: None,
             stored_lease_slot: Slot::GENESIS,
             deadline_slot: Slot::GENESIS,
+            requested_observations: RequestedSlots::default(),
         }
     }
 
@@ -96,6 +99,24 @@ impl Follower {
     pub fn set_deadline_timer(&self, context: &mut Context) {
         let slot = self.deadline_slot;
         set_periodic_timer(context, context.config.get_observation_deadline(slot), Timer::Deadline(slot));
+        if self.protocol.voting_rule.has_demands(context.config) {
+            demand::set_timer(context, slot);
+        }
+    }
+
+    /// O5: returns whether, as far as this node knows, no node needs the observations of `slot`.
+    pub fn can_omit_observations(&self, config: &slotsim_types::Config, slot: Slot) -> bool {
+        self.protocol.voting_rule.observes_on_demand(config)
+            && self.chain.is_slot_complete(slot)
+            && !self.requested_observations.contains(slot)
+    }
+
+    pub fn is_timer_obsolete(&self, timer: Timer) -> bool {
+        match timer {
+            Timer::Gossip(timer) => self.payloads.gossip.is_timer_obsolete(timer),
+            Timer::ObservationDemand(slot) | Timer::Prefetch(slot) => self.chain.is_slot_complete(slot),
+            _ => false,
+        }
     }
 
     /// Returns false for a timer that was set again after a clock step, and whose other copy has been handled.
@@ -156,7 +177,7 @@ impl Follower {
             Announcement::Observations(aggregates) => {
                 aggregates.iter().for_each(|aggregate| self.chain.fetch_observed_block(context, from, aggregate))
             }
-            Announcement::ObservationRequest(_) => {}
+            Announcement::ObservationRequest(slot) => self.requested_observations.insert(context, slot),
         }
     }
 
@@ -165,6 +186,7 @@ impl Follower {
         match input {
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
             Input::Timer(Timer::Gossip(timer)) => self.payloads.gossip.handle_timer(context, timer),
+            Input::Timer(Timer::ObservationDemand(slot)) => demand::handle_timer(context, &self.chain, slot),
             Input::Timer(Timer::Sync(request_id)) => self.chain.handle_sync_timer(context, request_id),
             Input::Timer(Timer::Proof(timer, slot)) => {
                 proofs::handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)

@@ -7,6 +7,7 @@
 mod aggregation;
 mod builder;
 mod chain;
+mod demand;
 mod follower;
 mod payloads;
 mod proofs;

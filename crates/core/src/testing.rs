@@ -86,6 +86,7 @@ pub struct Host {
     /// Counts starts, so that the timers and flushes of an earlier one are dropped.
     incarnation: u32,
     unflushed_writes: Vec<Write>,
+    pub flush_count: usize,
     pub disk: Disk,
     pub clock_offset: Nanos,
     pub events: Vec<Event>,
@@ -257,6 +258,7 @@ impl Cluster {
             }
             Output::SetTimer { at, timer } => ((at - host.clock_offset - self.now).max(0), Input::Timer(timer)),
             Output::Flush => {
+                host.flush_count += 1;
                 host.unflushed_writes.drain(..).for_each(|write| host.disk.apply_write(&self.protocol.config, write));
                 (FLUSH_DURATION, Input::Flushed)
             }

@@ -115,6 +115,11 @@ impl PayloadGossip {
         dispatch!(&mut self.0, router => router.handle_timer(context, timer))
     }
 
+    /// Returns whether `timer` will have no effect.
+    pub fn is_timer_obsolete(&self, timer: GossipTimer) -> bool {
+        dispatch!(&self.0, router => router.is_timer_obsolete(timer))
+    }
+
     /// Returns the payload if the node holds all of its chunks.
     pub fn get_payload(&self, payload: &PayloadId) -> Option<Payload> {
         dispatch!(&self.0, router => router.get_payload(payload))

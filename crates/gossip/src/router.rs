@@ -53,6 +53,10 @@ pub(crate) trait Strategy {
 
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<Self::State>], timer: GossipTimer);
 
+    fn is_timer_obsolete(&self, _entries: &[Entry<Self::State>], _timer: GossipTimer) -> bool {
+        false
+    }
+
     /// The observation deadline of `slot` has come. `entries` includes those about to be pruned.
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<Self::State>], slot: Slot);
 }
@@ -163,6 +167,10 @@ impl<S: Strategy> Router<S> {
 
     pub fn handle_timer(&mut self, context: &mut Context, timer: GossipTimer) {
         self.strategy.handle_timer(context, &mut self.entries, timer);
+    }
+
+    pub fn is_timer_obsolete(&self, timer: GossipTimer) -> bool {
+        self.strategy.is_timer_obsolete(&self.entries, timer)
     }
 
     pub fn get_payload(&self, id: &PayloadId) -> Option<Payload> {

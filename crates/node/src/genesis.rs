@@ -10,7 +10,7 @@ use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::{path::Path, sync::Arc};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Everything that the nodes of a run share. The start time is not part of it, because it is chosen once they all
 /// listen: see [`crate::Command::Start`].
@@ -118,8 +118,8 @@ pub fn parse_versioned<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result
     let Versioned::<serde::de::IgnoredAny> { format_version, .. } =
         serde_json::from_slice(bytes).with_context(describe_failure)?;
     ensure!(
-        format_version == FORMAT_VERSION,
-        "{} has format version {format_version}; expected {FORMAT_VERSION}",
+        (1..=FORMAT_VERSION).contains(&format_version),
+        "{} has format version {format_version}; expected 1 to {FORMAT_VERSION}",
         path.display()
     );
     Ok(serde_json::from_slice::<Versioned<T>>(bytes).with_context(describe_failure)?.contents)

@@ -117,6 +117,9 @@ impl Collector {
             &Event::EvidenceFormed { slot, block, view } => {
                 frame.milestones.push(create_milestone(block, MilestoneKind::EvidenceFormed { slot, view }))
             }
+            &Event::OmittedObservationsRequested(block) => {
+                frame.milestones.push(create_milestone(block, MilestoneKind::OmittedObservationsRequested))
+            }
             &Event::BidReceived { slot, parent, view } => {
                 frame.milestones.push(create_milestone(parent, MilestoneKind::BidReceived { slot, view }))
             }

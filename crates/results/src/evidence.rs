@@ -231,6 +231,7 @@ pub(crate) enum MilestoneKind {
         view: View,
     },
     ProofOverdue,
+    OmittedObservationsRequested,
 }
 
 /// A time measured from the start of the slot that it concerns; for `Saved`, from the start of the following slot.

@@ -123,6 +123,9 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
         Event::EvidenceFormed { slot, block, view } => {
             ("evidence_formed", json!({"slot": slot, "block": describe_block(*block), "view": view}))
         }
+        Event::OmittedObservationsRequested(block) => {
+            ("omitted_observations_requested", json!({"block": describe_block(*block)}))
+        }
         Event::ExecutionLag { is_lagging } => ("execution_lag", json!({"is_lagging": is_lagging})),
         Event::MessageSent { to, message } => ("message_sent", describe_message(message, "to", *to)),
         Event::MessageReceived { from, message } => ("message_received", describe_message(message, "from", *from)),

@@ -2,13 +2,13 @@
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
 use crate::settings::{
-    AvailabilityMode, GossipName, LibraryName, NetworkSettings, ProposerSelectionName, Settings, TimingSettings,
-    TransportName,
+    AvailabilityMode, GossipName, LibraryName, NetworkSettings, ObservationModeName, ProposerSelectionName, Settings,
+    TimingSettings, TransportName,
 };
 use crate::units::{Duration, Size, SlotTime};
 use slotsim_types::{
     Availability, Config, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND,
-    ProposerSelection, SECOND, Timing, TransportModel,
+    ObservationMode, ProposerSelection, SECOND, Timing, TransportModel,
 };
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
@@ -46,6 +46,11 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     config.proposer_selection = match protocol.proposer_selection {
         None | Some(ProposerSelectionName::Scheduled) => ProposerSelection::Scheduled,
         Some(ProposerSelectionName::SkipAbsent) => ProposerSelection::SkipAbsent,
+    };
+    config.observation_mode = match protocol.observations {
+        None | Some(ObservationModeName::OnDemand) => ObservationMode::OnDemand,
+        Some(ObservationModeName::OnDemandVolatile) => ObservationMode::OnDemandVolatile,
+        Some(ObservationModeName::Always) => ObservationMode::Always,
     };
 
     let sample_count = protocol.sample_count.unwrap_or(DEFAULT_SAMPLE_COUNT.min(validator_count - 1));

@@ -109,6 +109,8 @@ define_table! {
         voting_rule: String = "view-merge".into(),
         /// Default: `scheduled`.
         proposer_selection: Option<ProposerSelectionName> = None,
+        /// When `timely` validators sign their observations. Default: `on-demand`.
+        observations: Option<ObservationModeName> = None,
         availability: AvailabilityMode = AvailabilityMode::Full,
         /// Shards that each validator samples under `sampling`. Default: 16, or every other validator's if fewer.
         sample_count: Option<u32> = None,
@@ -350,6 +352,16 @@ pub enum RowOrder {
 pub enum ProposerSelectionName {
     Scheduled,
     SkipAbsent,
+}
+
+/// `on-demand` omits the observations of a slot in which every node has everything early; `on-demand-volatile` also
+/// omits the flush of those views, so that a crash can erase them; `always` omits nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ObservationModeName {
+    OnDemand,
+    OnDemandVolatile,
+    Always,
 }
 
 /// What a validator needs, besides its own shard, to have a payload: all of it, or random samples.

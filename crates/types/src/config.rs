@@ -16,6 +16,9 @@ pub struct Config {
     /// The default is not serialized, so that files of version 0.1.0 keep their hashes.
     #[serde(default, skip_serializing_if = "ProposerSelection::is_scheduled")]
     pub proposer_selection: ProposerSelection,
+    /// The default is not serialized, so that files of earlier versions keep their hashes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub observation_mode: ObservationMode,
     pub availability: Availability,
     /// Relays per group that a broadcast starts with. Each also aggregates the group's attestations.
     pub relay_count: u32,
@@ -69,6 +72,19 @@ pub struct VotingRuleConfig {
     pub committee_size: u32,
     /// The number of `timely` committee members that makes a block `proven`.
     pub committee_threshold: u32,
+}
+
+/// When a `timely` validator signs its observation of a slot that has a vote certificate (O5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObservationMode {
+    #[default]
+    OnDemand,
+    /// Also omits the flush of an unsigned view, which leaves one flush a slot of two. It is off because a crash of more
+    /// than a third of the validators then drops a timely proof. Use it for runs without one (journal/flushes.md).
+    OnDemandVolatile,
+    /// Puts evidence in every block, for comparison. It costs each validator a signature and a message in every slot
+    /// (journal/observations.md).
+    Always,
 }
 
 /// What a validator needs, besides its own shard, to have a payload (P2).
@@ -274,6 +290,7 @@ impl Config {
                 committee_threshold: validator_count.min(512) / 2 + 1,
             },
             proposer_selection: ProposerSelection::Scheduled,
+            observation_mode: ObservationMode::default(),
             availability: Availability::Full,
             relay_count: 1,
             max_payload_bytes: 2_000_000,

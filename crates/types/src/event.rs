@@ -31,7 +31,7 @@ pub enum Event {
     },
     /// A proposer formed a prevote or vote certificate.
     CertificateFormed(Arc<Aggregate>),
-    /// A validator froze its view of a block that it knew at the deadline. The view is durable.
+    /// A validator froze its view of a block that it knew at the deadline. The view is durable, except under `on-demand-volatile`.
     ViewFrozen(FrozenView),
     /// A validator obtained a valid proof after the observation deadline, at `received_at` on its clock.
     LateProofReceived {
@@ -48,7 +48,7 @@ pub enum Event {
         slot: Slot,
         byte_count: u32,
     },
-    /// A record is durable and visible to clients.
+    /// A record is visible to clients (V5).
     Saved(Box<Record>),
     /// A validator restored its shard of a proven block (P4).
     ShardRepaired(PayloadId),
@@ -83,6 +83,8 @@ pub enum Event {
         from: NodeId,
         message: Box<MessageSummary>,
     },
+    /// The next proposer requested the observations of this block only after its deadline (O5, O6).
+    OmittedObservationsRequested(BlockRef),
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

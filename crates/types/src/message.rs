@@ -23,7 +23,7 @@ pub enum Announcement {
     PrevoteCertificate(Arc<Aggregate>, Option<Arc<VerificationHint>>),
     VoteCertificate(Arc<Aggregate>, Option<Arc<VerificationHint>>),
     Proof(Arc<Proof>),
-    /// Solicits the observations of a slot again.
+    /// Solicits the observations of a slot (O5).
     ObservationRequest(Slot),
     /// The aggregated observations of one slot, one aggregate per statement.
     Observations(Arc<Vec<Arc<Aggregate>>>),
@@ -120,6 +120,8 @@ pub enum Message {
     ProofPrefix(Arc<Proof>),
     /// The last bytes of the proof of this block.
     ProofSuffix(BlockRef),
+    /// O5: asks the next proposer to request the observations of this slot, because the sender may need evidence.
+    ObservationDemand(Slot),
 }
 
 /// The queue of a link that a message uses.
@@ -211,7 +213,7 @@ impl Message {
                 Message::SnapshotCertificateRequest => 0,
                 Message::SnapshotCertificate(certificate) => certificate.as_ref().map_or(0, |it| it.get_wire_size()),
                 Message::Transfer(_) => size_of::<Transfer>(),
-                Message::Heartbeat(_) => size_of::<Slot>(),
+                Message::Heartbeat(_) | Message::ObservationDemand(_) => size_of::<Slot>(),
                 Message::ShardPushRequest { validators, .. } => PayloadId::WIRE_SIZE + validators.get_wire_size(),
                 Message::Repair(message) => message.get_wire_size(config),
             }

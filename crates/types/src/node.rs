@@ -16,6 +16,11 @@ pub trait Node: Send {
 
     fn get_status(&self) -> Status;
 
+    /// Returns whether `timer` will have no effect, whatever inputs precede it. An engine need not deliver it then.
+    fn is_timer_obsolete(&self, _timer: Timer) -> bool {
+        false
+    }
+
     /// Returns a payload that the node has in memory, with which it would answer [`Input::PayloadRequested`] at once.
     fn find_payload(&self, _id: &PayloadId) -> Option<Payload> {
         None
@@ -161,6 +166,8 @@ pub enum Timer {
     Prefetch(Slot),
     /// A validator's uplink is free for further answers to builders (A6).
     Uploads,
+    /// A node for which this slot is not complete demands its observations (O5).
+    ObservationDemand(Slot),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

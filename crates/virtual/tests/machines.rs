@@ -118,10 +118,11 @@ fn slow_disk_delays_the_vote() {
 }
 
 #[test]
-fn clock_offset_moves_the_observation() {
+fn clock_offset_moves_the_observation_deadline() {
     let reports = observe_fault("clock-offset", "10-14", "amount = \"100ms\"");
     let get_offset = |slot| {
-        find_attestation_time(&reports, |kind| matches!(kind, StatementKind::Observation(_)), slot) % SLOT_DURATION
+        let is_view = |event: &Event| matches!(event, Event::ViewFrozen(view) if view.block.slot.0 == slot);
+        reports.iter().find(|(_, event)| is_view(event)).expect("the validator froze a view").0 % SLOT_DURATION
     };
     assert_eq!(get_offset(5) - get_offset(12), 100 * MILLISECOND);
 }

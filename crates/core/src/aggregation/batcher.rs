@@ -98,17 +98,14 @@ impl Batcher {
         }
     }
 
-    /// Sends the batch of `timer_id` unless `is_complete` holds for its round.
-    pub fn handle_timer(
-        &mut self,
-        context: &mut Context,
-        tree: &BlockTree,
-        timer_id: u64,
-        is_complete: impl Fn(Round) -> bool,
-    ) {
-        if let Some(index) =
-            self.batches.iter().position(|batch| batch.timer_id == timer_id && !is_complete(batch.round))
-        {
+    /// Returns the round of the attestations that wait for `timer_id`, if any do.
+    pub fn find_pending_round(&self, timer_id: u64) -> Option<Round> {
+        let batch = self.batches.iter().find(|batch| batch.timer_id == timer_id)?;
+        (!batch.attestations.is_empty()).then_some(batch.round)
+    }
+
+    pub fn handle_timer(&mut self, context: &mut Context, tree: &BlockTree, timer_id: u64) {
+        if let Some(index) = self.batches.iter().position(|batch| batch.timer_id == timer_id) {
             self.send_batch(context, tree, index);
         }
     }

@@ -70,6 +70,11 @@ impl Broadcast {
         }
     }
 
+    /// Returns whether every group has acknowledged, or has been addressed directly.
+    pub fn is_delivered(&self) -> bool {
+        self.progress.iter().all(|progress| progress.is_finished)
+    }
+
     pub fn has_addressed(&self, relay: NodeId) -> bool {
         self.addressed.contains(relay)
     }
@@ -89,7 +94,7 @@ impl Broadcast {
         self.timeout_count += 1;
         let timing = &context.config.timing;
         if self.timeout_count * timing.relay_timeout > timing.observation_deadline
-            || (attested.is_none() && self.progress.iter().all(|progress| progress.is_finished))
+            || (attested.is_none() && self.is_delivered())
         {
             return false;
         }

@@ -157,7 +157,8 @@ impl Bidder {
         let proof = head.get_proof().filter(|proof| executor.find_state(&proof.claim.post_state).is_some()).cloned();
         let (proof, needs_noop) = if rule.has_evidence(config) {
             // The evidence may reach the proposer too late for a bid to answer it, so an open outcome gets both bids.
-            let is_conclusive = timely.as_ref().is_some_and(|timely| rule.is_conclusive(config, timely));
+            let is_conclusive = timely.as_ref().is_some_and(|timely| rule.is_conclusive(config, timely))
+                || (parent.slot + 1 == self.bid_slot && follower.can_omit_observations(config, parent.slot));
             // `timely` evidence can follow `late` evidence if the proof was on time.
             let is_on_time =
                 head.proof.as_ref().is_some_and(|&(_, time)| time <= config.get_observation_deadline(parent.slot));

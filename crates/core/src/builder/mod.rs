@@ -152,6 +152,13 @@ impl Node for Builder {
         self.advance(context);
     }
 
+    fn is_timer_obsolete(&self, timer: Timer) -> bool {
+        match timer {
+            Timer::Broadcast(id) => self.publisher.is_broadcast_finished(id),
+            timer => self.follower.is_timer_obsolete(timer),
+        }
+    }
+
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.follower.payloads.get_payload(id)
     }

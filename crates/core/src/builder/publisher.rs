@@ -102,6 +102,10 @@ impl Publisher {
         }
     }
 
+    pub fn is_broadcast_finished(&self, id: BroadcastId) -> bool {
+        self.proof_broadcasts.iter().all(|(_, broadcast)| broadcast.id != id || broadcast.is_delivered())
+    }
+
     pub fn handle_broadcast_timer(&mut self, context: &mut Context, follower: &Follower, id: BroadcastId) {
         self.proof_broadcasts.retain_mut(|(_, broadcast)| {
             broadcast.id != id || broadcast.handle_timer(context, &follower.protocol.groups, None)

@@ -127,6 +127,12 @@ impl Chain {
         self.visible_tip.slot
     }
 
+    /// O5: returns whether the tip is the block of `slot`, and the node has its proof and its payload.
+    pub fn is_slot_complete(&self, slot: Slot) -> bool {
+        let tip = self.tree.get_tip();
+        tip.reference.slot == slot && tip.was_complete_at(Nanos::MAX)
+    }
+
     pub fn is_flushing(&self) -> bool {
         !self.flush_actions.is_empty()
     }

@@ -83,6 +83,7 @@ impl Validator {
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),
             Message::ProofQuery(block) => self.proposer.handle_proof_query(context, follower, from, block),
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
+            Message::ObservationDemand(slot) => self.proposer.add_demand(context, from, slot),
             Message::Heartbeat(slot) => return self.proposer.takeover.handle_heartbeat(context, from, slot),
             Message::Repair(RepairMessage::SnapshotPartRequest { snapshot, part_index }) => {
                 return self.snapshots.serve_shard_part(context, from, snapshot, part_index);
@@ -141,6 +142,8 @@ impl Validator {
             Timer::Batch(timer_id) => return self.relay.handle_batch_timer(context, &self.follower.chain, timer_id),
             Timer::Broadcast(id) => return self.proposer.handle_broadcast_timer(context, &self.follower, id),
             Timer::ObservationCollection(slot) => self.proposer.request_observations(context, &self.follower, slot),
+            Timer::ObservationDemand(slot) if self.relay.is_observation_solicited(slot) => return,
+            Timer::ObservationDemand(_) => return self.follower.handle_input(context, Input::Timer(timer)),
             Timer::Sampling(slot) => return self.sampler.handle_timer(context, slot),
             Timer::Repair => self.custody.repair.handle_request_timer(context),
             Timer::RepairCollection(id) => return self.custody.repair.handle_collection_timer(context, id),
@@ -265,6 +268,14 @@ impl Node for Validator {
                 self.relay.prefetch_buffers();
                 self.custody.prefetch_buffers();
             }
+        }
+    }
+
+    fn is_timer_obsolete(&self, timer: Timer) -> bool {
+        match timer {
+            Timer::Batch(timer_id) => self.relay.is_batch_timer_obsolete(&self.follower.chain, timer_id),
+            Timer::Broadcast(id) => self.proposer.is_broadcast_finished(id),
+            timer => self.follower.is_timer_obsolete(timer),
         }
     }
 

@@ -90,11 +90,22 @@ impl Relay {
     }
 
     pub fn handle_batch_timer(&mut self, context: &mut Context, chain: &Chain, timer_id: u64) {
-        self.batcher.handle_timer(context, &chain.tree, timer_id, |round| match round.phase {
+        if !self.is_batch_timer_obsolete(chain, timer_id) {
+            self.batcher.handle_timer(context, &chain.tree, timer_id);
+        }
+    }
+
+    pub fn is_batch_timer_obsolete(&self, chain: &Chain, timer_id: u64) -> bool {
+        self.batcher.find_pending_round(timer_id).is_none_or(|round| match round.phase {
             Phase::Prevote => chain.tree.get_head().reference.slot >= round.slot,
             Phase::Vote => chain.get_tip_slot() >= round.slot,
             Phase::Observation | Phase::UncertifiedView => false,
-        });
+        })
+    }
+
+    /// Returns whether a relay of the group waits for this validator's observation of `slot`.
+    pub fn is_observation_solicited(&self, slot: Slot) -> bool {
+        self.solicitations.iter().any(|&(round, _)| round == Round { slot, phase: Phase::Observation })
     }
 
     /// Sends `relay` this validator's attestation of `round`, now or once there is one.

@@ -1,4 +1,4 @@
-//! The rules that decide what a validator signs: prevotes (V1 to V3, V6, V7), votes (V4) and views (O1, O2, O4).
+//! The rules that decide what a validator signs: prevotes (V1 to V3, V6, V7), votes (V4) and views (O1, O2, O4, O5).
 //!
 //! A statement is signed only once what it relies on is durable. Without faults that takes one flush, before the vote.
 
@@ -6,8 +6,8 @@ use super::{custody::Custody, outcome::OutcomeCheck, recovery::Recovery};
 use crate::chain::{Entry, FlushAction};
 use crate::follower::Follower;
 use slotsim_types::{
-    Aggregate, BlockRef, Context, Event, FrozenView, PrevoteRefusal, SafetyState, Slot, Statement, StatementKind, View,
-    WorkingSet, Write,
+    Aggregate, BlockRef, Context, Event, FrozenView, ObservationMode, PrevoteRefusal, SafetyState, Slot, Statement,
+    StatementKind, View, WorkingSet, Write,
 };
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ pub struct Voter {
     voted_slot: Slot,
     /// The views of blocks up to this slot can no longer become `timely`, even if the clock steps back.
     frozen_slot: Slot,
+    /// O5: the observation of the latest deadline, if it is not signed.
+    omitted_observation: Option<Statement>,
     /// The first slot in which the validator may sign prevotes, votes and blocks.
     first_slot: Slot,
     recovery: Option<Box<Recovery>>,
@@ -73,6 +75,12 @@ impl Voter {
         let prevote = if is_open { self.try_prevote(context, follower, custody, slot) } else { None };
         if slot > self.voted_slot {
             self.try_vote(context, follower, custody, slot);
+        }
+        let is_requested = |observation: &mut Statement| {
+            observation.block == self.safety.lock && follower.requested_observations.contains(observation.slot)
+        };
+        if let Some(observation) = self.omitted_observation.take_if(is_requested) {
+            self.flush_decision(context, follower, custody, [FlushAction::Attest(observation)]);
         }
         prevote
     }
@@ -200,7 +208,7 @@ impl Voter {
         }
     }
 
-    /// O1, O2 and O4, at the observation deadline of `slot`.
+    /// O1, O2, O4 and O5, at the observation deadline of `slot`.
     pub fn observe_slot(&mut self, context: &mut Context, follower: &mut Follower, custody: &mut Custody, slot: Slot) {
         for (block, reason) in self.refusals.drain(..) {
             context.report(Event::PrevoteWithheld { block, reason });
@@ -210,17 +218,28 @@ impl Voter {
         if follower.get_restart_slot().is_some_and(|restart_slot| slot <= restart_slot) {
             return;
         }
-        let mut actions =
+        let views =
             if slot > self.frozen_slot { self.freeze_views(context, follower, custody, slot) } else { Vec::new() };
         self.raise_lock(follower.chain.tree.get_head().reference);
         let lock = self.safety.lock;
         self.frozen_slot = self.frozen_slot.max(lock.slot.min(slot));
+        let view = follower.chain.tree.find_entry(&lock).map_or(View::Late, |entry| entry.view);
+        let observation = Statement { kind: StatementKind::Observation(view), slot, block: lock };
+        let is_omitted =
+            (lock.slot, view) == (slot, View::Timely) && follower.can_omit_observations(context.config, slot);
+        self.omitted_observation = is_omitted.then_some(observation);
+        if is_omitted
+            && context.config.observation_mode == ObservationMode::OnDemandVolatile
+            && !follower.chain.is_flushing()
+        {
+            return views.into_iter().for_each(|view| context.report(Event::ViewFrozen(view)));
+        }
+        let mut actions: Vec<_> = views.into_iter().map(FlushAction::ReportView).collect();
         // While blocks are being saved, only evidence needs observations; otherwise recovery (R2) needs them all.
         let is_needed = follower.chain.get_tip_slot() < slot
             || follower.protocol.voting_rule.is_observer(context.config, slot, context.node);
-        if lock.slot <= slot && is_needed {
-            let view = follower.chain.tree.find_entry(&lock).map_or(View::Late, |entry| entry.view);
-            actions.push(FlushAction::Attest(Statement { kind: StatementKind::Observation(view), slot, block: lock }));
+        if lock.slot <= slot && is_needed && !is_omitted {
+            actions.push(FlushAction::Attest(observation));
         }
         if lock.slot < slot {
             actions.extend(self.create_uncertified_view(context, follower, slot).map(FlushAction::Attest));
@@ -246,9 +265,9 @@ impl Voter {
         follower: &mut Follower,
         custody: &mut Custody,
         slot: Slot,
-    ) -> Vec<FlushAction> {
+    ) -> Vec<FrozenView> {
         let deadline = context.config.get_observation_deadline(slot);
-        let mut reports = Vec::new();
+        let mut views = Vec::new();
         for entry in follower.chain.tree.get_slot_entries_mut(slot) {
             self.frozen_slot = slot;
             let payload = entry.block.get_payload_id();
@@ -259,15 +278,15 @@ impl Voter {
                 context.write(Write::TimelyView(proof.clone()));
                 entry.view = View::Timely;
             }
-            reports.push(FlushAction::ReportView(FrozenView {
+            views.push(FrozenView {
                 block: entry.reference,
                 view: entry.view,
                 block_received_at: entry.received_at,
                 payload_received_at: entry.payload_received_at,
                 proof_received_at: entry.proof.as_ref().map(|&(_, received_at)| received_at),
                 has_invalid_proof: entry.has_invalid_proof,
-            }));
+            });
         }
-        reports
+        views
     }
 }

@@ -22,6 +22,10 @@ impl VotingRule for Committee {
         } as usize)
     }
 
+    fn observes_on_demand(&self, _config: &Config) -> bool {
+        false
+    }
+
     /// The committee is the start of an affine permutation of the validators, drawn anew for each slot.
     fn is_observer(&self, config: &Config, block_slot: Slot, validator: NodeId) -> bool {
         let validator_count = u64::from(config.validator_count);

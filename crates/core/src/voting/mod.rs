@@ -7,7 +7,7 @@ mod frozen_only;
 mod view_merge;
 mod view_merge_unsigned;
 
-use slotsim_types::{Aggregate, BlockRef, Config, NodeId, Slot, View};
+use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, View};
 use std::sync::Arc;
 
 const RULES: &[(&str, &dyn VotingRule)] = &[
@@ -42,6 +42,11 @@ pub trait VotingRule: Send + Sync {
         self.get_evidence_threshold(config, View::Timely)
     }
 
+    /// Returns whether observers that are `timely` sign only on demand (O5).
+    fn observes_on_demand(&self, config: &Config) -> bool {
+        config.observation_mode != ObservationMode::Always
+    }
+
     /// Returns whether the observation that `validator` makes of the block of `block_slot` counts toward evidence.
     fn is_observer(&self, _config: &Config, _block_slot: Slot, _validator: NodeId) -> bool {
         true
@@ -56,6 +61,11 @@ pub trait VotingRule: Send + Sync {
 impl dyn VotingRule {
     pub(crate) fn has_evidence(&self, config: &Config) -> bool {
         self.get_evidence_threshold(config, View::Late).is_some()
+    }
+
+    /// O5: returns whether nodes demand the observations from which they may need evidence.
+    pub(crate) fn has_demands(&self, config: &Config) -> bool {
+        self.observes_on_demand(config) && self.has_evidence(config)
     }
 
     /// Returns whether `parts` are evidence (O3, O4) of `view` for `block`, provided that their signatures verify.

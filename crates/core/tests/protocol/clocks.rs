@@ -82,10 +82,11 @@ fn assert_step_loses_no_slot(node: NodeId, old_offset: Nanos, new_offset: Nanos)
         cluster.run_until_slot(12);
         let outcomes = assert_agreement(&cluster, &list_nodes(&cluster), 10);
         assert_eq!(&outcomes[5..], "PPPPP", "node {node}, {old_offset} to {new_offset} ns at tenth {tenth}");
-        let observations = list_statements(&cluster, node).into_iter().filter(|statement| {
-            matches!(statement.kind, StatementKind::Observation(_)) && (Slot(7)..Slot(11)).contains(&statement.slot)
-        });
-        assert_eq!(observations.count(), if config.is_validator(node) { 4 } else { 0 });
+        let views = cluster.hosts[node.as_usize()]
+            .events
+            .iter()
+            .filter(|event| matches!(event, Event::ViewFrozen(view) if (Slot(7)..Slot(11)).contains(&view.block.slot)));
+        assert_eq!(views.count(), if config.is_validator(node) { 4 } else { 0 });
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use slotsim_core::testing::{Cluster, LATENCY};
-use slotsim_types::{Availability, Config, Input, MILLISECOND, Message, NodeId, Slot, StatementKind};
+use slotsim_types::{Config, Input, MILLISECOND, Message, NodeId, ObservationMode, Slot, StatementKind};
 use std::{cell::RefCell, rc::Rc};
 
 fn list_prevoted_slots(cluster: &Cluster, node: NodeId) -> Vec<u64> {
@@ -10,17 +10,16 @@ fn list_prevoted_slots(cluster: &Cluster, node: NodeId) -> Vec<u64> {
     prevotes.map(|statement| statement.slot.0).collect()
 }
 
-/// V3: the shards of slot 3 arrive after the flush of the vote.
+/// V3: the shards of slot 3 arrive after the flush of the vote, and the deadline has none.
 #[test]
 fn shard_is_durable_before_a_proven_prevote() {
-    let availability = Availability::Sampling { sample_count: 1 };
-    let mut cluster = create_configured_cluster(Config { availability, ..Config::new_uniform(4, 2) });
+    let observation_mode = ObservationMode::OnDemandVolatile;
+    let mut cluster = create_configured_cluster(Config { observation_mode, ..Config::new_uniform(4, 2) });
     cluster.filter = Box::new(|_, _, _, message| {
         let is_delayed = matches!(message, Message::Shard(_)) && is_payload_data_of(message, 3);
-        let is_prevote = matches!(message, Message::Attestation(it) if it.statement.slot == Slot(4));
-        (!is_prevote).then_some(if is_delayed { 150 * MILLISECOND } else { 0 })
+        Some(if is_delayed { 150 * MILLISECOND } else { 0 })
     });
-    cluster.run_until(cluster.protocol.config.get_prevote_deadline(Slot(4)));
+    cluster.run_until(cluster.protocol.config.get_slot_start(Slot(4)) + 3 * LATENCY);
     assert!(find_proposed_block(&cluster, 4).parent_proof.is_some());
     for node in (0..4).map(NodeId) {
         assert_eq!(list_prevoted_slots(&cluster, node), [1, 2, 3, 4]);

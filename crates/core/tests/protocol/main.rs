@@ -7,6 +7,7 @@ mod custody;
 mod durability;
 mod forwarding;
 mod hints;
+mod observations;
 mod outcomes;
 mod proposers;
 mod recovery;

@@ -18,8 +18,7 @@ fn restarted_validator_is_silent_and_not_ready_until_a_later_certificate() {
     cluster.run_until_slot(12);
     assert!(cluster.get_status(node).is_caught_up);
     let later = list_statements(&cluster, node).split_off(earlier_count);
-    assert!(matches!((later[0].kind, later[0].slot), (StatementKind::Observation(_), Slot(7))));
-    assert_eq!((later[1].kind, later[1].slot), (StatementKind::Prevote, Slot(8)));
+    assert_eq!((later[0].kind, later[0].slot), (StatementKind::Prevote, Slot(8)));
 }
 
 #[test]

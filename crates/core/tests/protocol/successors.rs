@@ -162,7 +162,7 @@ fn block_that_contains_uncertified_views_is_invalid() {
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid, signature })));
         cluster.deliver_input(NodeId(0), Input::Message { from: proposer, received_at: cluster.now, message });
         cluster.run_until(SLOT_4_START + 10 * MILLISECOND);
-        list_statements(&cluster, NodeId(0)).last().unwrap().slot == Slot(4)
+        list_statements(&cluster, NodeId(0)).iter().any(|statement| statement.slot == Slot(4))
     };
     assert!(is_prevoted(StatementKind::Observation(View::Timely)));
     assert!(!is_prevoted(StatementKind::UncertifiedView(View::Timely)));

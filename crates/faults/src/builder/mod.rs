@@ -179,6 +179,10 @@ impl Node for BuilderWrapper {
         }
     }
 
+    fn is_timer_obsolete(&self, timer: Timer) -> bool {
+        self.honest_node.is_timer_obsolete(timer)
+    }
+
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.honest_node.find_payload(id)
     }

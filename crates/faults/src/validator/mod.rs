@@ -10,7 +10,7 @@ use equivocation::Equivocation;
 use false_sync::FalseSync;
 use proof_assembly::{ProofAssembly, is_proof_part};
 use slotsim_scenario::{SharedFaultSchedule, ValidatorFaults};
-use slotsim_types::{BlockRef, Context, Input, Message, Nanos, Node, Payload, PayloadId, Status, Timer};
+use slotsim_types::{Announcement, BlockRef, Context, Input, Message, Nanos, Node, Payload, PayloadId, Status, Timer};
 use std::ops::Range;
 
 pub struct ValidatorWrapper {
@@ -65,6 +65,14 @@ impl ValidatorWrapper {
             }
         }
         let honest_start = context.outputs.len();
+        if let Input::Timer(Timer::Deadline(slot)) = input
+            && (faults.false_observation || faults.equivocate)
+        {
+            // O5 would omit the observation that these faults rewrite.
+            let message = Message::Announcement(Announcement::ObservationRequest(slot));
+            let request = Input::Message { from: config.get_builder_id(0), received_at: context.now, message };
+            self.honest_node.handle_input(context, request);
+        }
         self.honest_node.handle_input(context, input);
         if faults.equivocate {
             for output in context.outputs.split_off(honest_start) {
@@ -94,6 +102,10 @@ impl Node for ValidatorWrapper {
         } else {
             self.handle_input_with_faults(context, input)
         }
+    }
+
+    fn is_timer_obsolete(&self, timer: Timer) -> bool {
+        self.honest_node.is_timer_obsolete(timer)
     }
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {

@@ -71,6 +71,7 @@ impl Settings {
         // Real cryptography and execution take about a hundred times as long.
         let is_real = validator_count <= 7 && max_kb <= 20 && random.draw_boolean(1) && random.draw_boolean(25);
         let proposer_selection = random.fork("proposer selection").choose_item(&["scheduled", "skip-absent"]);
+        let observations = random.fork("observations").choose_item(&["on-demand", "on-demand", "on-demand", "always"]);
         let mut retention_random = random.fork("retention");
         let has_retention = retention_random.draw_boolean(40);
         let retention_slots = retention_random.choose_item(&[1, 1, 1, 2, 8, 20, 50]);
@@ -95,6 +96,7 @@ clock_skew = "{skew_us}us"
 
 [protocol]
 proposer_selection = "{proposer_selection}"
+observations = "{observations}"
 availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}

@@ -200,6 +200,10 @@ impl Strategy for Segmented {
         }
     }
 
+    fn is_timer_obsolete(&self, entries: &[Entry<State>], timer: GossipTimer) -> bool {
+        entries.iter().all(|entry| entry.assembly.is_complete() || get_repair_timer(&entry.assembly.id) != timer)
+    }
+
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
         for Entry { assembly, state, builder, last_received_at, .. } in entries.iter() {
             if assembly.id.slot != slot || builder.is_none() {

@@ -104,9 +104,16 @@ impl Driver<'_> {
         Ok(())
     }
 
+    /// Removes the timers that would wake the node next and have no effect.
+    fn discard_obsolete_timers(&mut self) {
+        let is_obsolete = |_, item: &Item| matches!(item, Item::Input(TimedInput { input: Input::Timer(timer), .. }) if self.node.is_timer_obsolete(*timer));
+        while self.queue.pop_if(is_obsolete).is_some() {}
+    }
+
     /// Writes the events of a batch of inputs to the log, shows its results to clients, and returns its messages.
     pub fn release_effects(&mut self) -> Result<Vec<Outgoing>, NodeError> {
         self.stopwatch.finish_batch();
+        self.discard_obsolete_timers();
         if !self.is_caught_up
             && self.has_handled_input
             && let status = self.node.get_status()

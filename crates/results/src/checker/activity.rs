@@ -32,6 +32,8 @@ pub(super) struct SlotActivity {
     pub evidence_times: Vec<(View, Nanos)>,
     pub bid_times: Vec<(View, Nanos)>,
     pub host_delay: Option<HostDelay>,
+    /// When the proposer requested the previous slot's observations, if it did so after their deadline (O5).
+    pub observation_request_time: Option<Nanos>,
     /// The slot during which an honest node first saved this one.
     pub saved_in_slot: Option<Slot>,
     /// The slot during which a validator first froze a view. It is an earlier one if clocks are ahead.
@@ -183,6 +185,9 @@ impl Checker {
     fn add_milestone(&mut self, &Milestone { time, block, kind }: &Milestone) -> Option<()> {
         match kind {
             MilestoneKind::EvidenceFormed { slot, view } => self.get_activity(slot)?.evidence_times.push((view, time)),
+            MilestoneKind::OmittedObservationsRequested => {
+                self.get_activity(block.slot + 1)?.observation_request_time = Some(time)
+            }
             MilestoneKind::BidReceived { slot, view } => self.get_activity(slot)?.bid_times.push((view, time)),
             MilestoneKind::Proposed { builder } => {
                 _ = self.get_block_activity(block)?.proposal.get_or_insert((builder, time))

@@ -47,7 +47,7 @@ impl Checker {
         );
         let previous_deadline = slot_start - self.config.timing.slot_duration + self.config.timing.observation_deadline;
         row.evidence_delay_ms = get_delay(
-            Some(previous_deadline),
+            activity.observation_request_time.or(Some(previous_deadline)),
             activity.evidence_times.first().map(|&(_, time)| time),
             get_p99(VoteHostDelay),
         );

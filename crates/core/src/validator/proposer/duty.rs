@@ -26,7 +26,10 @@ pub struct Duty {
     pub slot: Slot,
     pub auction: Auction,
     pub proof_supply: ProofSupply,
-    observations: ObservationCollection,
+    pub observations: ObservationCollection,
+    are_demands_answered: bool,
+    /// O6: the proposed block, while it has neither evidence for a parent that was presumed `timely` nor a certificate.
+    block_without_evidence: Option<Arc<Block>>,
     /// The prevote or vote that is being collected for the proposed block.
     collection: Option<(Statement, Collector)>,
     broadcasts: Vec<Broadcast>,
@@ -42,6 +45,8 @@ impl Duty {
             auction: Auction::default(),
             proof_supply: ProofSupply::default(),
             observations: ObservationCollection::new(slot - 1),
+            are_demands_answered: false,
+            block_without_evidence: None,
             collection: None,
             broadcasts: Vec::new(),
             broadcast_count: 0,
@@ -84,6 +89,7 @@ impl Duty {
             self.collection = None;
             Announcement::VoteCertificate(certificate.clone(), hint)
         };
+        self.block_without_evidence = None;
         self.responsive.union_with(&certificate.signers);
         context.report(Event::CertificateFormed(certificate));
         self.announce(context, follower, announcement);
@@ -101,6 +107,9 @@ impl Duty {
         let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
         let Some((bid, has_valid_evidence)) = self.auction.select_bid(context, inputs) else {
             if !std::mem::replace(&mut self.are_timeouts_set, true) {
+                // O6: evidence makes builders fetch what they lack for a `proven` bid (A1).
+                self.observations.add_demand(false);
+                self.answer_demands(context, follower);
                 for timeout in list_timeouts(config) {
                     context.set_timer(config.get_slot_start(self.slot) + timeout, Timer::SlotStart(self.slot));
                 }
@@ -125,6 +134,12 @@ impl Duty {
         if block.parent_proof.is_some() {
             supply::supply_shards(context, &prospect);
             needed_proof = supply::find_needed_proof(context, &prospect, self.slot);
+            if prospect.is_presumed_timely(context.config)
+                && !has_valid_evidence
+                && prospect.find_attachment().is_none()
+            {
+                self.block_without_evidence = Some(block.clone());
+            }
         }
         let announcement = match prospect.find_attachment() {
             Some(evidence) => Announcement::BlockWithEvidence(block, evidence.clone()),
@@ -136,8 +151,41 @@ impl Duty {
         }
     }
 
-    pub fn mark_observations_overdue(&mut self) {
-        self.observations.is_overdue = true;
+    pub fn set_collection_timer(&self, context: &mut Context, follower: &Follower) {
+        // The relays that have just delivered a vote certificate are more likely to be slow than down.
+        let timeout_count = if follower.chain.get_tip_slot() + 1 >= self.slot { 2 } else { 1 };
+        let timing = &context.config.timing;
+        context.set_timer(
+            context.now + timeout_count * timing.relay_timeout + timing.aggregator_timeout,
+            Timer::ObservationCollection(self.slot - 1),
+        );
+    }
+
+    /// O5: requests the observations after the first demand.
+    pub fn answer_demands(&mut self, context: &mut Context, follower: &Follower) {
+        let (config, rule, observed_slot) = (context.config, follower.protocol.voting_rule, self.slot - 1);
+        if self.observations.is_demanded
+            && rule.has_demands(config)
+            && !std::mem::replace(&mut self.are_demands_answered, true)
+        {
+            if context.now >= config.get_observation_deadline(observed_slot)
+                && follower.can_omit_observations(config, observed_slot)
+            {
+                context.report(Event::OmittedObservationsRequested(follower.chain.tree.get_tip().reference));
+                self.set_collection_timer(context, follower);
+            }
+            self.announce(context, follower, Announcement::ObservationRequest(observed_slot));
+        }
+    }
+
+    /// O6: broadcasts the block again if its prevotes may be waiting for evidence.
+    fn attach_evidence(&mut self, context: &mut Context, follower: &Follower) {
+        if let Some(block) = self.block_without_evidence.clone()
+            && let Some(evidence) = self.observations.find_evidence(block.get_parent(), View::Timely).cloned()
+        {
+            self.block_without_evidence = None;
+            self.announce(context, follower, Announcement::BlockWithEvidence(block, evidence));
+        }
     }
 
     /// A5: under `sampling`, rebuilds a payload whose samples were early and that has `late` evidence nonetheless. No
@@ -162,6 +210,7 @@ impl Duty {
                 Publication::Evidence(evidence) => {
                     self.auction.trust_evidence(&evidence);
                     send_to_builders(context, &Announcement::Observations(evidence));
+                    self.attach_evidence(context, follower);
                 }
                 Publication::Quorum(aggregates) => {
                     self.announce(context, follower, Announcement::Observations(Arc::new(aggregates)))
@@ -222,8 +271,23 @@ impl Duty {
         }
     }
 
+    pub fn is_broadcast_finished(&self, id: BroadcastId) -> bool {
+        let is_open = |round: Round| {
+            round.phase == Phase::Observation
+                || self.collection.as_ref().is_some_and(|(statement, _)| Round::from_statement(statement) == round)
+        };
+        self.broadcasts.iter().filter(|broadcast| broadcast.id == id).all(|broadcast| {
+            broadcast.is_delivered() && !Round::from_announcement(&broadcast.announcement).is_some_and(is_open)
+        })
+    }
+
     pub fn handle_broadcast_timer(&mut self, context: &mut Context, follower: &Follower, id: BroadcastId) {
         let Some(index) = self.broadcasts.iter().position(|broadcast| broadcast.id == id) else { return };
+        // O6: the quorum may need validators that were paused or cut off when they should have sent a demand.
+        if self.block_without_evidence.is_some() {
+            self.observations.add_demand(true);
+            self.answer_demands(context, follower);
+        }
         let attested = Round::from_announcement(&self.broadcasts[index].announcement).and_then(|round| match &mut self
             .collection
         {

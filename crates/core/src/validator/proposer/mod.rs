@@ -51,18 +51,21 @@ impl Proposer {
 
     /// Called at the observation deadline before `slot`.
     pub fn prepare_slot(&mut self, context: &mut Context, follower: &mut Follower, slot: Slot) {
-        if self.find_or_create_duty(context, slot).is_some() {
-            // The relays that have just delivered a vote certificate are more likely to be slow than down.
-            let timeout_count = if follower.chain.get_tip_slot() + 1 >= slot { 2 } else { 1 };
-            let timing = &context.config.timing;
-            context.set_timer(
-                context.now + timeout_count * timing.relay_timeout + timing.aggregator_timeout,
-                Timer::ObservationCollection(slot - 1),
-            );
+        if let Some(duty) = self.find_or_create_duty(context, slot) {
+            if !follower.can_omit_observations(context.config, slot - 1) {
+                duty.set_collection_timer(context, follower);
+            }
             takeover::send_heartbeats(context, follower, slot);
             if self.takeover.is_proposer(context, follower, slot) {
                 auction::prefetch_head_payload(context, follower, slot);
             }
+        }
+    }
+
+    /// O5: notes that `from` may need evidence about `observed_slot`.
+    pub fn add_demand(&mut self, context: &mut Context, from: NodeId, observed_slot: Slot) {
+        if let Some(duty) = self.find_or_create_duty(context, observed_slot + 1) {
+            duty.observations.add_demand(context.config.is_validator(from));
         }
     }
 
@@ -108,7 +111,7 @@ impl Proposer {
 
     pub fn request_observations(&mut self, context: &mut Context, follower: &Follower, observed_slot: Slot) {
         let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == observed_slot + 1) else { return };
-        duty.mark_observations_overdue();
+        duty.observations.is_overdue = true;
         if self.takeover.is_proposer(context, follower, duty.slot) {
             duty.publish_observations(context, follower);
             duty.request_observations(context, follower);
@@ -117,6 +120,10 @@ impl Proposer {
 
     pub fn handle_acknowledgement(&mut self, follower: &Follower, relay: NodeId, id: BroadcastId) {
         self.duties.iter_mut().for_each(|duty| duty.handle_acknowledgement(follower, relay, id));
+    }
+
+    pub fn is_broadcast_finished(&self, id: BroadcastId) -> bool {
+        self.duties.iter().all(|duty| duty.is_broadcast_finished(id))
     }
 
     pub fn handle_broadcast_timer(&mut self, context: &mut Context, follower: &Follower, id: BroadcastId) {
@@ -128,6 +135,7 @@ impl Proposer {
         for duty in &mut self.duties {
             // A candidate that has yielded would repeat the proposer's publications.
             if !self.takeover.has_yielded(context, follower, duty.slot) {
+                duty.answer_demands(context, follower);
                 duty.publish_observations(context, follower);
                 duty.rebuild_parent_payload(context, follower);
                 duty.proof_supply.answer_queries(context, follower, duty.slot);

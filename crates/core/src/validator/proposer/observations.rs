@@ -3,7 +3,7 @@
 use crate::aggregation::Collector;
 use crate::follower::Follower;
 use slotsim_types::{
-    Aggregate, Bitmap, BlockRef, Context, Event, Evidence, NodeId, Slot, Statement, StatementKind, View,
+    Aggregate, Bitmap, BlockRef, Config, Context, Event, Evidence, NodeId, Slot, Statement, StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -26,6 +26,10 @@ pub struct ObservationCollection {
     /// The observations have had their time, so `timely` evidence is no longer held back until it is conclusive.
     pub is_overdue: bool,
     is_quorum_published: bool,
+    /// O5: some node may need evidence.
+    pub is_demanded: bool,
+    /// One of them is a validator, whose view may therefore be `late`.
+    may_have_late_view: bool,
 }
 
 impl ObservationCollection {
@@ -37,10 +41,26 @@ impl ObservationCollection {
             evidence: Vec::new(),
             is_overdue: false,
             is_quorum_published: false,
+            is_demanded: false,
+            may_have_late_view: false,
         }
     }
 
+    pub fn add_demand(&mut self, may_be_late: bool) {
+        self.is_demanded = true;
+        self.may_have_late_view |= may_be_late;
+    }
+
+    /// O6: returns whether the absence of demands shows that every validator inside the delay bound is `timely` for `block`.
+    pub fn is_presumed_timely(&self, config: &Config, follower: &Follower, block: BlockRef) -> bool {
+        let tip = follower.chain.tree.get_tip();
+        follower.protocol.voting_rule.observes_on_demand(config)
+            && !self.may_have_late_view
+            && (tip.reference, tip.view, block.slot) == (block, View::Timely, self.slot)
+    }
+
     pub fn add_aggregate(&mut self, follower: &Follower, relay: NodeId, aggregate: Arc<Aggregate>) {
+        self.add_demand(aggregate.statement.kind.get_view() == Some(View::Late));
         let collector = match aggregate.statement.kind {
             StatementKind::UncertifiedView(_) => &mut self.uncertified_views,
             _ => &mut self.collector,
@@ -85,7 +105,9 @@ impl ObservationCollection {
     pub fn get_observers_if_incomplete(&self, context: &Context, follower: &Follower) -> Option<Bitmap> {
         let needs_evidence = follower.protocol.voting_rule.has_evidence(context.config)
             && !self.has_evidence(follower.chain.tree.get_head().reference);
-        let is_in_time = context.now < context.config.get_prevote_deadline(self.slot + 1);
+        let config = context.config;
+        let is_in_time = (config.get_observation_deadline(self.slot)..config.get_prevote_deadline(self.slot + 1))
+            .contains(&context.now);
         (is_in_time && (needs_evidence || self.needs_quorum(follower))).then(|| self.get_observers())
     }
 

@@ -18,7 +18,7 @@ pub enum Support {
     /// `timely` evidence, but the quorum needs `late` validators that may lack their shard or a large proof (A5).
     EvidenceWithoutData,
     LateEvidence,
-    /// `timely` evidence, and a quorum can have the data by the prevote deadline.
+    /// `timely` evidence, and a quorum can have the data by the prevote deadline. Or no validator needs either (O6).
     EvidenceWithData,
 }
 
@@ -70,6 +70,7 @@ impl<'a> Prospect<'a> {
         let has_evidence = self.bid_evidence.is_some() || self.observations.find_evidence(parent, self.view).is_some();
         match self.view {
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => Support::OwnView,
+            View::Timely if self.is_presumed_timely(config) => Support::EvidenceWithData,
             // B3: genesis has one outcome.
             View::Late if has_evidence || parent.slot == Slot::GENESIS => Support::LateEvidence,
             View::Timely if has_evidence => {
@@ -80,6 +81,10 @@ impl<'a> Prospect<'a> {
             view if view == self.parent.view => Support::OwnView,
             _ => Support::None,
         }
+    }
+
+    pub fn is_presumed_timely(&self, config: &Config) -> bool {
+        self.observations.is_presumed_timely(config, self.follower, self.parent.reference)
     }
 
     /// Returns whether an honest builder or this proposer holds the payload, and so sends the missing shards (A5).
@@ -191,7 +196,7 @@ impl<'a> Prospect<'a> {
                     self.can_quorum_have_shards(context) || !self.get_other_bidders(View::Timely).is_empty();
                 if has_source || config.builder_count == 1 { 0 } else { evidence_timeout }
             }
-            _ if observations.has_evidence(parent) => bid_timeout,
+            _ if observations.has_evidence(parent) || self.is_presumed_timely(config) => bid_timeout,
             _ => evidence_timeout,
         }
     }

@@ -1,0 +1,81 @@
+//! Observations are signed only when some node may need evidence (O5, O6).
+
+use crate::support::*;
+use slotsim_core::testing::Cluster;
+use slotsim_types::{
+    Announcement, Config, Input, MILLISECOND, Message, Nanos, NodeId, ObservationMode, Slot, VotingRuleConfig,
+};
+
+const SLOT_3_START: Nanos = 3600 * MILLISECOND;
+const SLOT_4_START: Nanos = 4800 * MILLISECOND;
+
+/// Returns the signatures and the flushes of all validators.
+fn count_operations(cluster: &Cluster) -> [usize; 2] {
+    cluster.protocol.config.iter_validators().fold([0, 0], |[signature_count, flush_count], node| {
+        [
+            signature_count + list_statements(cluster, node).len(),
+            flush_count + cluster.hosts[node.as_usize()].flush_count,
+        ]
+    })
+}
+
+#[test]
+fn slot_without_faults_costs_the_documented_signatures_and_flushes() {
+    for (name, observation_mode, expected) in [
+        ("view-merge", ObservationMode::Always, [3, 2]),
+        ("view-merge", ObservationMode::OnDemand, [2, 2]),
+        ("view-merge", ObservationMode::OnDemandVolatile, [2, 1]),
+        ("frozen-only", ObservationMode::OnDemand, [2, 2]),
+        ("committee", ObservationMode::OnDemand, [3, 2]),
+    ] {
+        let config = Config::new_uniform(12, 3);
+        let voting_rule = VotingRuleConfig { name: name.into(), ..config.voting_rule };
+        let mut cluster = create_configured_cluster(Config { voting_rule, observation_mode, ..config });
+        let [before, after] = [3, 13].map(|slot| {
+            cluster.run_until_slot(slot);
+            count_operations(&cluster)
+        });
+        let counts = [after[0] - before[0], after[1] - before[1]];
+        assert_eq!(counts, expected.map(|count| count * 12 * 10), "{name}, {observation_mode:?}");
+        assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 11), "P".repeat(11));
+    }
+}
+
+/// Of 12 validators, three get no proof of slot 3 and two stop before slot 4, so its quorum needs a `late` validator.
+/// `get_delay` takes the time, and whether the sender is one of the three.
+fn run_with_late_validators(get_delay: impl Fn(Nanos, bool) -> Option<Nanos> + 'static) -> String {
+    let mut cluster = create_cluster(12, 3);
+    let others = list_non_proposers(&cluster, 1..=6);
+    let (down, late) = (others[..2].to_vec(), others[2..5].to_vec());
+    cluster.run_until(SLOT_3_START + 100 * MILLISECOND);
+    drop_messages(&mut cluster, |_, _, _, message| is_proof_of(message, 3));
+    cluster.run_until(SLOT_3_START + 400 * MILLISECOND);
+    let message = Message::Announcement(Announcement::Proof(find_published_proof(&cluster, 3)));
+    let timely: Vec<_> = list_nodes(&cluster).into_iter().filter(|node| !late.contains(node)).collect();
+    cluster.filter = Box::new(move |now, from, to, message| {
+        get_delay(now, late.contains(&from)).filter(|_| !(late.contains(&to) && is_proof_of(message, 3)))
+    });
+    for node in timely {
+        let input = Input::Message { from: NodeId(12), received_at: cluster.now, message: message.clone() };
+        cluster.deliver_input(node, input);
+    }
+    cluster.run_until(cluster.protocol.config.get_observation_deadline(Slot(3)) - MILLISECOND);
+    down.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_until_slot(8);
+    assert_agreement(&cluster, &[NodeId(13)], 5)
+}
+
+/// O5: every hop gains 100 ms once the slot is complete for the other nodes.
+#[test]
+fn demand_brings_evidence_in_time_within_the_delay_bound() {
+    assert_eq!(run_with_late_validators(|_, _| Some(100 * MILLISECOND)), "PPPPP");
+}
+
+/// O6: no message of a `late` validator arrives before slot 4.
+#[test]
+fn proposer_adds_evidence_to_a_block_whose_prevotes_stall() {
+    assert_eq!(
+        run_with_late_validators(|now, is_from_late| (!is_from_late || now >= SLOT_4_START).then_some(0)),
+        "PPPPP"
+    );
+}
