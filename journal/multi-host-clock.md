@@ -1,5 +1,7 @@
 # The protocol clock on several hosts
 
+This is the clock of version 0.3.0. [switch.md](switch.md) replaces it.
+
 ## Problem
 
 Every run on several machines had ended in "timing invalid" ([multi-host.md](multi-host.md)), on 80 and 160 hosts. The protocol

@@ -1,5 +1,7 @@
 # The protocol clock
 
+This is the clock of version 0.3.0. [switch.md](switch.md) replaces it.
+
 ## Problem
 
 At 1,000 validators the live engine of 0.2.0 measured its host. On `max-payload` the time to save was 390 ms against 60 ms on the virtual
