@@ -28,7 +28,8 @@ const MAX_NAMED_CAUSE_COUNT: usize = 3;
 struct Stall {
     time: Nanos,
     duration: Duration,
-    cause: String,
+    /// What the user was last told, and at which duration.
+    shown_cause: (String, Duration),
     /// `None` if it waits for the checker.
     host: Option<usize>,
 }
@@ -202,15 +203,16 @@ impl ProtocolSupervisor {
         else {
             return reactions;
         };
-        let stall = self.stall.get_or_insert(Stall { time, duration, cause: String::new(), host });
+        let stall = self.stall.get_or_insert(Stall { time, duration, shown_cause: Default::default(), host });
         if host.is_some() && duration >= plan.host_timeout {
             let refusal = self.failover_refusal.iter().map(|cause| format!("; no nodes were moved, because {cause}"));
             let text = format!("the clock has waited longer than --host-timeout ({:?}) for {cause}", plan.host_timeout);
             reactions.push(Reaction::Stop(text + &refusal.collect::<String>()));
-        } else if stall.cause != cause {
-            reactions.push(Reaction::Notify(Notification::Waiting(cause.clone())));
+        } else if stall.shown_cause.0 != cause && duration >= stall.shown_cause.1 + MIN_STALL_DURATION {
+            stall.shown_cause = (cause.clone(), duration);
+            reactions.push(Reaction::Notify(Notification::Waiting(cause)));
         }
-        (stall.duration, stall.cause, stall.host) = (duration, cause, stall.host.or(host));
+        (stall.duration, stall.host) = (duration, stall.host.or(host));
         reactions
     }
 
