@@ -1,12 +1,13 @@
 //! The files that the live engine adds to a run directory.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub use slotsim_files::Durability;
 use slotsim_node::NodeArguments;
 use slotsim_types::{Config, NodeId};
 
@@ -121,28 +122,12 @@ pub fn iter_nodes(config: &Config) -> impl Iterator<Item = NodeId> + use<> {
     config.iter_validators().chain(config.iter_builders())
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Durability {
-    Synced,
-    Unsynced,
-}
-
-/// Replaces a file atomically. Each path must have one writer at a time.
 pub fn replace_file(path: &Path, bytes: &[u8], durability: Durability) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    let replace = || {
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(bytes)?;
-        if durability == Durability::Synced {
-            file.sync_data()?;
-        }
-        fs::rename(&temporary_path, path)
-    };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+    slotsim_files::replace_file(path, bytes, durability).with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn sync_path(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot sync {}", path.display()))
+    slotsim_files::sync_path(path).with_context(|| format!("cannot sync {}", path.display()))
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize, durability: Durability) -> Result<()> {

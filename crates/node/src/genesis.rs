@@ -4,10 +4,11 @@ use crate::NodeAddress;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use slotsim_backend::{PublicKeys, SecretKey};
+use slotsim_files::{Durability, replace_file_with_mode};
 use slotsim_types::Config;
-use std::fs::{self, File, OpenOptions};
-use std::io::{Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
 use std::{path::Path, sync::Arc};
 
 const FORMAT_VERSION: u32 = 2;
@@ -91,20 +92,8 @@ pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 fn write_versioned(path: &Path, contents: &impl Serialize, mode: u32) -> Result<()> {
-    replace_file(path, &serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?, mode)
-}
-
-/// Writes through a temporary file, so that a node which starts meanwhile reads the old or the new contents.
-pub(crate) fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    OpenOptions::new()
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(mode)
-        .open(&temporary_path)
-        .and_then(|mut file| file.write_all(bytes))
-        .and_then(|()| fs::rename(&temporary_path, path))
+    let bytes = serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?;
+    replace_file_with_mode(path, &bytes, Durability::Unsynced, mode)
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

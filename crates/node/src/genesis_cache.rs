@@ -3,12 +3,12 @@
 //! Decoding the keys of 10,000 validators is most of a node's start. Nodes map this file instead, and so also share
 //! the keys' memory (`journal/multi-host.md`). Only the build that wrote the file may read it.
 
-use crate::genesis::replace_file;
 use crate::{Genesis, NodeAddress};
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_backend::KeyTable;
+use slotsim_files::{Durability, replace_file};
 use slotsim_scenario::remove_workload_tables;
 use slotsim_types::{Config, NodeId, Placement};
 use std::{fs::File, path::Path, sync::Arc};
@@ -73,7 +73,7 @@ impl DecodedGenesis {
         bytes.resize(bytes.len().next_multiple_of(KEY_TABLE_ALIGNMENT), 0);
         bytes.extend(self.keys.to_bytes());
         bytes.extend_from_slice(&self.builder_scenario);
-        replace_file(path, &bytes, 0o644)
+        replace_file(path, &bytes, Durability::Unsynced).with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn map_cache(path: &Path) -> Result<DecodedGenesis> {
@@ -141,7 +141,7 @@ mod tests {
 
         let bytes = std::fs::read(&path).unwrap();
         for length in [0, 100, bytes.len() - 1] {
-            replace_file(&path, &bytes[..length], 0o644).unwrap();
+            replace_file(&path, &bytes[..length], Durability::Unsynced).unwrap();
             assert!(DecodedGenesis::map_cache(&path).is_err(), "{length}");
         }
     }

@@ -1,11 +1,15 @@
-//! The Linux system calls that the standard library, `mio` and `socket2` do not wrap. All `unsafe` code is here.
+//! The Linux system calls that the standard library, `rustix` and `socket2` do not wrap. All `unsafe` code is here.
 
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
 use slotsim_types::{Nanos, SECOND};
 use socket2::SockAddr;
 use std::fs::File;
 use std::io::{self, IoSlice, Read, Write};
 use std::mem::{MaybeUninit, zeroed};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
 use std::{array, ptr};
@@ -99,32 +103,23 @@ pub fn poll_descriptors(descriptors: &mut [libc::pollfd], should_block: bool) ->
     }
 }
 
-/// Takes ownership of the descriptor that a system call has just returned.
-fn adopt_descriptor(status: RawFd) -> io::Result<OwnedFd> {
-    check_status(status)?;
-    // SAFETY: the descriptor is new, so nothing else owns it.
-    Ok(unsafe { OwnedFd::from_raw_fd(status) })
-}
-
 /// A `timerfd`. Unlike the timeout of `poll`, it has no slack that grows with the length of the wait.
 pub struct WakeTimer(OwnedFd);
 
 impl WakeTimer {
     pub fn new() -> io::Result<WakeTimer> {
-        // SAFETY: `timerfd_create` takes no pointer.
-        adopt_descriptor(unsafe { libc::timerfd_create(libc::CLOCK_REALTIME, libc::TFD_CLOEXEC) }).map(WakeTimer)
+        Ok(WakeTimer(timerfd_create(TimerfdClockId::Realtime, TimerfdFlags::CLOEXEC)?))
     }
 
     /// Makes the descriptor unreadable until `unix_time`, and readable from then on.
     pub fn set_expiry(&self, unix_time: Nanos) -> io::Result<()> {
-        let setting = libc::itimerspec {
-            it_interval: libc::timespec { tv_sec: 0, tv_nsec: 0 },
-            it_value: libc::timespec { tv_sec: unix_time / SECOND, tv_nsec: unix_time % SECOND },
-        };
-        // SAFETY: `setting` is valid, and the old setting may be null.
-        let status =
-            unsafe { libc::timerfd_settime(self.0.as_raw_fd(), libc::TFD_TIMER_ABSTIME, &setting, ptr::null_mut()) };
-        check_status(status).map(drop)
+        let it_value = Timespec { tv_sec: unix_time / SECOND, tv_nsec: unix_time % SECOND };
+        timerfd_settime(
+            &self.0,
+            TimerfdTimerFlags::ABSTIME,
+            &Itimerspec { it_interval: Timespec::default(), it_value },
+        )?;
+        Ok(())
     }
 }
 
@@ -139,9 +134,7 @@ pub struct Notifier(File);
 
 impl Notifier {
     pub fn new() -> io::Result<Notifier> {
-        // SAFETY: `eventfd` takes no pointer.
-        let descriptor = adopt_descriptor(unsafe { libc::eventfd(0, libc::EFD_CLOEXEC | libc::EFD_NONBLOCK) })?;
-        Ok(Notifier(descriptor.into()))
+        Ok(Notifier(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()))
     }
 
     pub fn set_readable(&self) {

@@ -205,10 +205,7 @@ pub fn lock_directory(directory: &Path) -> Result<fs::File> {
 
 /// Replaces the file at `path` atomically. Concurrent calls for one path need a lock.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    let mut file = fs::File::create(&temporary_path).with_path(&temporary_path)?;
-    file.write_all(bytes).and_then(|()| file.sync_all()).with_path(&temporary_path)?;
-    fs::rename(&temporary_path, path).with_path(path)
+    slotsim_files::replace_file(path, bytes, slotsim_files::Durability::Synced).with_path(path)
 }
 
 /// Creates `output`, which must be absent or empty, or else `runs/<name>-<number>`.

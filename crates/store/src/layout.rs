@@ -57,7 +57,7 @@ pub(crate) fn open_writable(path: &Path) -> Result<File> {
 }
 
 pub(crate) fn sync_path(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).add_context("sync", path)
+    slotsim_files::sync_path(path).add_context("sync", path)
 }
 
 /// The contents of the `identity` file. Its encoding is the same in every format version.

@@ -4,17 +4,15 @@ use crate::{
     error::{IoContext, Result, allow_missing},
     layout::{Layout, decode_checked, encode_checked},
 };
+use slotsim_files::{Durability, replace_file};
 use slotsim_types::{Blob, Slot};
 use std::fs;
 
 /// Replaces the snapshot atomically. A crash leaves the old one or the new one.
 pub(crate) fn write_snapshot(layout: &Layout, slot: Slot, state: Blob) -> Result<()> {
     let path = layout.get_snapshot_path();
-    let temporary_path = path.with_extension("new");
     let bytes = encode_checked(layout.seed, &(slot, state));
-    fs::write(&temporary_path, bytes).add_context("write", &temporary_path)?;
-    crate::layout::sync_path(&temporary_path)?;
-    fs::rename(&temporary_path, &path).add_context("replace", &path)
+    replace_file(&path, &bytes, Durability::Synced).add_context("replace", &path)
 }
 
 /// Returns the slot and the encoded state of the snapshot, unless it is absent, corrupt or above `tip_slot`.

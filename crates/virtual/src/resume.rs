@@ -1,6 +1,7 @@
 //! Finishes an interrupted run by replaying it. Each recorded row is reproduced, or kept in a subdirectory.
 
 use crate::{ENGINE_NAME, Error, Result, RunOptions, read_scenario, run};
+use slotsim_files::sync_path;
 use slotsim_results::{
     CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, NODES_CSV_FILE, RunDirectory, RunState, SCENARIO_FILE,
     SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE, get_build_id,
@@ -117,10 +118,6 @@ fn replace_results(path: &Path, replay_path: &Path) -> Result<()> {
 fn remove_file(directory_path: &Path, name: &str) -> Result<()> {
     let path = directory_path.join(name);
     add_path(ignore_absent(fs::remove_file(&path)).and_then(|()| sync_path(directory_path)), &path)
-}
-
-fn sync_path(path: &Path) -> io::Result<()> {
-    fs::File::open(path)?.sync_all()
 }
 
 fn ignore_absent(result: io::Result<()>) -> io::Result<()> {

@@ -8,7 +8,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS};
-use slotsim_scenario::{DiskMode, NodeAction};
+use slotsim_scenario::{DiskMode, NodeAction, count_stale_slots};
 use slotsim_store::DiskFault;
 use slotsim_switch::Switch;
 use slotsim_types::{Nanos, NodeId};
@@ -17,9 +17,6 @@ use super::jobs::{NodeProcess, Outage};
 use crate::plan::Plan;
 
 const PANIC_EXIT_STATUS: i32 = 101;
-
-/// How many slots a `stale` disk is behind.
-const STALE_SLOT_COUNT: u64 = 10;
 
 /// The faults that are in force on a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -120,7 +117,7 @@ impl HostedNode {
         }
     }
 
-    /// Takes `action`. `seed` selects the bytes of a corrupt disk.
+    /// Takes `action`. `seed` decides the damage to the disk.
     pub fn apply_action(&mut self, action: NodeAction, seed: u64) {
         self.faults.apply_action(action);
         match action {
@@ -130,7 +127,7 @@ impl HostedNode {
                 self.pending_disk_faults.extend(match disk_mode {
                     DiskMode::Keep => None,
                     DiskMode::DropUnsynced => Some(DiskFault::DropUnsynced),
-                    DiskMode::Stale => Some(DiskFault::Stale { slot_count: STALE_SLOT_COUNT }),
+                    DiskMode::Stale => Some(DiskFault::Stale { slot_count: count_stale_slots(seed) }),
                     DiskMode::Corrupt => Some(DiskFault::Corrupt { seed }),
                     DiskMode::Empty => Some(DiskFault::Empty),
                 });

@@ -6,6 +6,7 @@
 
 mod behavior;
 mod command;
+mod disk_damage;
 mod fault;
 mod interval_cache;
 mod node_actions;
@@ -17,6 +18,7 @@ mod timing;
 
 pub use behavior::{BuilderFaults, SplitView, ValidatorFaults, Withholding};
 pub use command::{FaultChange, FaultCommand, SharedFaultSchedule};
+pub use disk_damage::{count_stale_slots, derive_disk_seed};
 pub use interval_cache::IntervalCache;
 pub use node_actions::{LocalFaults, NodeAction, NodeActionCursor, TimedNodeAction};
 pub use schedule::FaultSchedule;

@@ -7,11 +7,8 @@ use crate::{
     machine::Machine,
 };
 use slotsim_results::Measurement;
-use slotsim_scenario::{DiskMode, NodeAction};
-use slotsim_types::{Input, Nanos, derive_random, mix_bits};
-
-/// A `stale` disk is between 1 and this many slots old.
-const MAX_STALE_SLOT_COUNT: u64 = 32;
+use slotsim_scenario::{DiskMode, NodeAction, count_stale_slots, derive_disk_seed};
+use slotsim_types::{Input, Nanos, mix_bits};
 
 impl Partition<'_> {
     pub(super) fn schedule_starts_and_faults(&mut self) {
@@ -116,24 +113,15 @@ impl Partition<'_> {
     }
 
     fn damage_disk(&mut self, node_index: u32, disk_mode: DiskMode) {
-        let seed = self.derive_fault_seed(node_index);
         let machine = &mut self.machines[node_index as usize];
+        let seed = derive_disk_seed(&self.setup.config, machine.id, self.now);
         match disk_mode {
             DiskMode::Keep | DiskMode::DropUnsynced => return,
             DiskMode::Empty => *machine.disk = Disk::new(&self.setup.config, machine.id),
-            DiskMode::Stale => machine.disk.roll_back(&self.chain.lock(), 1 + seed % MAX_STALE_SLOT_COUNT),
+            DiskMode::Stale => machine.disk.roll_back(&self.chain.lock(), count_stale_slots(seed)),
             DiskMode::Corrupt => machine.disk.corrupt(&self.chain.lock(), seed),
         }
         self.collector.record_measurement(machine.busy_until.max(self.now), Measurement::DiskLost(machine.id));
-    }
-
-    fn derive_fault_seed(&self, node_index: u32) -> u64 {
-        let node = self.machines[node_index as usize].id;
-        derive_random(
-            self.setup.config.seed,
-            "disk-fault",
-            &[node.0.into(), self.setup.config.get_time_counter(self.now)],
-        )
     }
 }
 

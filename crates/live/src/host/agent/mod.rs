@@ -17,9 +17,9 @@ use anyhow::{Context, Result, ensure};
 use nix::unistd::Pid;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_results::FailureKind;
-use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction};
+use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction, derive_disk_seed};
 use slotsim_store::DiskFault;
-use slotsim_types::{MILLISECOND, Nanos, NodeId, derive_random};
+use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
@@ -237,7 +237,7 @@ impl Agent {
         for &TimedNodeAction { time, node, action } in actions {
             self.active_faults[node.as_usize()].apply_action(action);
             let Some(node) = self.nodes.get_mut(&node) else { continue };
-            node.apply_action(action, derive_random(config.seed, "disk-fault", &[time as u64]));
+            node.apply_action(action, derive_disk_seed(config, node.id, time));
             // An operator can erase the disk of a node that is down.
             if matches!(action, NodeAction::Restart(_)) && self.context.is_store_missing(node.id) {
                 node.pending_disk_faults.push(DiskFault::Empty);
