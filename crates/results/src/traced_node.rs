@@ -3,7 +3,7 @@
 use crate::TraceFilter;
 use slotsim_scenario::IndexRanges;
 use slotsim_types::{
-    Context, Event, Input, MessageSummary, Node, NodeId, Output, Payload, PayloadId, Snapshot, Status,
+    Context, Event, Input, MessageSummary, Node, NodeId, Output, Payload, PayloadId, Snapshot, Status, Timer,
 };
 
 /// Wraps `node` if `filter` selects `id`. Apply it after the fault wrappers, so that it sees what is really sent.
@@ -46,6 +46,10 @@ impl Node for TracedNode {
 
     fn get_status(&self) -> Status {
         self.node.get_status()
+    }
+
+    fn is_timer_obsolete(&self, timer: Timer) -> bool {
+        self.node.is_timer_obsolete(timer)
     }
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
