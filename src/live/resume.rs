@@ -7,15 +7,12 @@ use slotsim_live::DeploymentChanges;
 use slotsim_results::{RunDirectory, Summary};
 
 use super::display::drive_live;
-use super::run::TimeoutArguments;
+use super::run::LimitArguments;
 
 #[derive(clap::Args)]
 pub struct ResumeArguments {
-    /// Runs live even if the preflight estimates more cores than the host has
-    #[arg(long)]
-    allow_overload: bool,
     #[command(flatten)]
-    timeouts: TimeoutArguments,
+    limits: LimitArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -56,8 +53,7 @@ impl ResumeArguments {
     fn into_changes(self) -> DeploymentChanges {
         let ClusterArguments { hosts, launcher, no_launcher, first_port, host_directory, lost_hosts } = self.cluster;
         let launcher = (no_launcher || launcher.is_some()).then_some(launcher);
-        let is_overload_allowed = self.allow_overload;
-        let TimeoutArguments { failover_timeout, host_timeout } = self.timeouts;
+        let LimitArguments { allow_overload: is_overload_allowed, failover_timeout, host_timeout } = self.limits;
         DeploymentChanges {
             hosts,
             first_port,

@@ -19,17 +19,17 @@ pub struct RunArguments {
     /// The clock of the live engine [default: paced]
     #[arg(long, value_enum, value_name = "MODE")]
     clock: Option<ClockMode>,
-    /// Runs on the wall clock even if the preflight estimates more cores than the host has. Timing is then likely to be invalid
-    #[arg(long)]
-    allow_overload: bool,
     #[command(flatten)]
-    timeouts: TimeoutArguments,
+    limits: LimitArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
 
 #[derive(clap::Args)]
-pub struct TimeoutArguments {
+pub struct LimitArguments {
+    /// Runs on the wall clock even if the preflight estimates more cores than the host has. Timing is then likely to be invalid
+    #[arg(long)]
+    pub allow_overload: bool,
     /// How long a live node or host may not answer before it is replaced [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     pub failover_timeout: Option<Duration>,
@@ -79,7 +79,7 @@ impl RunArguments {
         output: Option<&Path>,
         create_directory: impl FnOnce(String) -> Result<RunDirectory>,
     ) -> Result<ExitCode> {
-        let RunArguments { clock, allow_overload, timeouts, cluster } = self;
+        let RunArguments { clock, limits, cluster } = self;
         let ClusterArguments { hosts, host_weights, launcher, first_port, host_directory } = cluster;
         let clock = clock.unwrap_or_default();
         let deployment = Deployment {
@@ -89,9 +89,9 @@ impl RunArguments {
             launcher,
             first_port,
             host_directory,
-            host_timeout: timeouts.host_timeout,
-            failover_timeout: timeouts.failover_timeout,
-            is_overload_allowed: allow_overload,
+            host_timeout: limits.host_timeout,
+            failover_timeout: limits.failover_timeout,
+            is_overload_allowed: limits.allow_overload,
         };
         let prepared = PreparedRun::new(scenario.clone(), deployment, output.unwrap_or(Path::new("runs")))?;
         let estimate = prepared.estimate_duration().map(|time| format!(", about {}", FormattedDuration(time)));
