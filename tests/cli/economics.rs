@@ -7,6 +7,7 @@ use crate::cluster::{Workspace, assert_output};
 const SETTINGS: &str = r#"
 economics = { value_volatility = "400%", noop_penalty = "50%" }
 builders.strategies = [{ builders = 0, strategy = "rational" }]
+trace = {} # for `explain` on the live engine
 "#;
 
 /// Checks the payments of a run, and returns its column `option_exercised`.
@@ -31,9 +32,10 @@ fn run_rational_builder(options: &str) -> Vec<Option<bool>> {
     let builders = workspace.open_run().read_summary().unwrap().slots.builders;
     assert_eq!([builders[0].profit, builders[1].profit], expected_profits);
     let exercised_count = rows.iter().filter(|row| row.option_exercised == Some(true)).count();
-    assert!(exercised_count > 0);
     let line = format!("exercised in {exercised_count} of {} blocks", builders[0].wins);
     assert_output(&workspace.execute("check out"), 0, &line);
+    let slot = rows.iter().find(|row| row.option_exercised == Some(true)).unwrap().slot;
+    assert_output(&workspace.execute(&format!("explain out --slot {slot}")), 0, "rational builder withheld its proof");
     rows.iter().map(|row| row.option_exercised).collect()
 }
 

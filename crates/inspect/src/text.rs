@@ -14,6 +14,9 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
     let mut lines = Vec::new();
     let mut add_line = |name: &str, text: String| lines.push(vec![name.into(), text]);
     add_line("faults", if row.fault.is_empty() { "none".into() } else { row.fault.replace('+', ", ") });
+    if row.option_exercised == Some(true) {
+        add_line("strategy", "the rational builder withheld its proof, because the block had become a loss".into());
+    }
     if row.is_marked() {
         add_line("marked by", row.unplanned_failure.replace('+', ", "));
     }
