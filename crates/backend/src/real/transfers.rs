@@ -114,10 +114,10 @@ pub fn generate_payload(
     let (header, body) = bytes.split_at_mut(HEADER_BYTES.min(length));
     header.copy_from_slice(&builder.0.to_le_bytes()[..header.len()]);
     let outputs = body.as_chunks_mut().0;
-    let client_transfers = select_client_transfers(state, submitted, outputs.len());
-    for (output, transfer) in
-        outputs.iter_mut().zip(client_transfers.into_iter().chain(generate_transfers(seed, state)))
-    {
+    let mut transfers = select_client_transfers(state, submitted, outputs.len());
+    // Generating in a short loop of its own lets the CPU overlap the cache misses of many accounts.
+    transfers.extend(generate_transfers(seed, state).take(outputs.len() - transfers.len()));
+    for (output, transfer) in outputs.iter_mut().zip(transfers) {
         encode_transfer(&transfer, output);
     }
     bytes
