@@ -50,6 +50,10 @@ The fuzzer then found three further ways to the same no-op. Failures fell from 4
 Part of that fall came from the generator, whose first version required more than a proposer can know. With a slow validator it now
 draws a second builder that bids honestly, and lets observations pass that validator in time.
 
+The estimate first assumed idle uplinks. In `gossip-overload` with `view-merge` and 300 validators, a block that it had chosen got 216
+prevotes, and needed 200. Verification hints then moved certificates by 0.2 ms, that block got 196, and 2 of 24 seeds lost a slot.
+The estimate now includes the forwards of `whole` gossip that a proof waits behind. None of the 24 seeds loses a slot.
+
 ## Shards with validators down
 
 A5 asked only the builders that had already bid `proven`, which can be the withholder alone. It now asks all, and a request stands until the

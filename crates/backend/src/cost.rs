@@ -38,6 +38,7 @@ impl FlushTimer {
 }
 
 /// Returns the CPU time that the real backend needs for `work` on one AMD EPYC core, with 1,000 validators.
+/// The BLS times are those without IFMA, while the sibling hyperthread is busy.
 ///
 /// The `work_costs` example prints these durations beside those that it measures on the current machine.
 #[inline]
@@ -48,10 +49,10 @@ pub fn get_work_duration(work: Work) -> Nanos {
     match work {
         Work::Ed25519Signing => 23 * MICROSECOND,
         Work::Ed25519Verification => 45 * MICROSECOND,
-        Work::BlsSigning => 200 * MICROSECOND,
-        Work::BlsVerification => 1400 * MICROSECOND,
-        Work::BlsHintComputation => 2200 * MICROSECOND,
-        Work::BlsHintedVerification => 750 * MICROSECOND,
+        Work::BlsSigning => 170 * MICROSECOND,
+        Work::BlsVerification => 1200 * MICROSECOND,
+        Work::BlsHintComputation => 2300 * MICROSECOND,
+        Work::BlsHintedVerification => 680 * MICROSECOND,
         Work::BlsAggregation { signature_count } => Nanos::from(signature_count) * 19 * MICROSECOND,
         Work::Hashing { byte_count } => get_linear_cost(4, 95, byte_count),
         Work::Encoding { byte_count } => get_linear_cost(450, 2150, byte_count),

@@ -41,7 +41,10 @@ fn convert_to_affine(point: &blst_p1) -> blst_p1_affine {
 }
 
 /// Draws compressed points until `uncompress` accepts one. Almost no such point is in the subgroup.
-fn draw_curve_point<T: Default>(rng: &mut Rng, uncompress: unsafe extern "C" fn(*mut T, *const u8) -> BLST_ERROR) -> T {
+pub fn draw_curve_point<T: Default>(
+    rng: &mut Rng,
+    uncompress: unsafe extern "C" fn(*mut T, *const u8) -> BLST_ERROR,
+) -> T {
     loop {
         let (mut point, mut bytes) = (T::default(), [(); 96].map(|()| rng.u8(..)));
         bytes[0] = bytes[0] & 0x3f | 0x80;
@@ -78,22 +81,6 @@ fn only_the_signature_of_the_message_and_key_verifies() {
             for witness in [witness, Default::default(), compute_residue_witness(&signature, &message, &key)] {
                 assert!(!verify_residue_witness(&signature, &message, &key, &witness));
             }
-        }
-    }
-}
-
-/// The hosts of one run may have different CPUs, and each must accept the witnesses of the others.
-#[test]
-fn miller_products_of_both_implementations_differ_only_by_a_factor_in_fp6() {
-    let mut rng = Rng::with_seed(6);
-    for _ in 0..20 {
-        let [signature, message] = [(); 2].map(|()| convert_to_affine(&draw_g1_point(&mut rng)));
-        let key = draw_curve_point(&mut rng, blst::blst_p2_uncompress);
-        for witness in [None, Some(&blst_fp12::miller_loop(&key, &signature))] {
-            let divisor = portable::compute_miller_product(&signature, &message, &key, witness);
-            let ratio =
-                compute_miller_product(&signature, &message, &key, witness) * portable::invert_element(&divisor);
-            assert_eq!(ratio.fp6.map(|half| half == Default::default()), [false, true]);
         }
     }
 }

@@ -5,9 +5,12 @@ use super::{
     fp2::{Fp2, ProductSums},
     fp12::Fp12,
     lanes::multiply_pairs,
-    pairing::apply_final_exponentiation,
+    pairing::{apply_final_exponentiation, compute_miller_product, raise_to_witness_exponent},
 };
-use crate::tests::call_blst;
+use crate::{
+    portable,
+    tests::{call_blst, draw_curve_point},
+};
 use blst::{blst_fp, blst_fp2, blst_fp12};
 use fastrand::Rng;
 use std::{
@@ -112,4 +115,24 @@ fn extension_field_equals_that_of_blst() {
         assert_eq!(apply_final_exponentiation(&value), value.final_exp());
     }
     run_seeded_cases(200, check);
+}
+
+/// The hosts of one run may have different CPUs, and each must accept the witnesses of the others.
+#[test]
+fn witnesses_equal_those_of_the_portable_implementation() {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn check(rng: &mut Rng) {
+        let [signature, message] = from_fn(|_| draw_curve_point(rng, blst::blst_p1_uncompress));
+        let key = draw_curve_point(rng, blst::blst_p2_uncompress);
+        let bases = from_fn(|_| Fp12(from_fn(|_| draw_fp2(rng, 1))).to_blst().final_exp());
+        assert_eq!(raise_to_witness_exponent(&bases), portable::raise_to_witness_exponent(&bases));
+        for witness in [None, Some(&blst_fp12::miller_loop(&key, &signature))] {
+            let divisor = portable::compute_miller_product(&signature, &message, &key, witness);
+            let ratio =
+                compute_miller_product(&signature, &message, &key, witness) * portable::invert_element(&divisor);
+            // A factor in Fp6 changes no witness.
+            assert_eq!(ratio.fp6.map(|half| half == Default::default()), [false, true]);
+        }
+    }
+    run_seeded_cases(20, check);
 }
