@@ -29,7 +29,7 @@ of the generator; that change came within the hour.
 | 0 to 199,999 | 0 | After 14, commit 71b0916: 401 s on 16 threads of a busy 32-core machine |
 | 410,000 to 509,999 | 0 | Commit 3787939: 188 s, likewise |
 
-No seed found a fork, a rollback or a lost payload. All failed cases are in `crates/fuzz/regressions/`.
+No seed found a fork, a rollback or a lost payload.
 
 | | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -70,6 +70,22 @@ proposer has only the bid cutoff to fetch the payload, and a faulty builder can 
   no own prevote. It now requires every validator's vote, which an earlier prevote in a future slot blocks as well.
 - The first prefetch made replay slower. The cache evicts in order of arrival, so an early payload was gone before its
   turn, and each loss cost a slot. Executed payloads are now evicted at once.
+
+## Shrinking
+
+The regressions had grown to 175 drawn files, most of them for the first two bugs, and nothing showed that they still reached any bug.
+
+| Option | Verdict |
+|---|---|
+| Shrink the generator's random choices, as proptest does | Not built. A stored case could not be shrunk after the generator changes. |
+| Remove any line or lower any number | Not built. A case with fewer validators or another deadline can fail on correct code, because it leaves the fault model. |
+| Steps that keep a case inside the model (chosen) | Cases keep 1 to 6 faults. |
+
+We undid each known fix behind a switch in a copy, replayed all files, and shrank the smallest that failed. Where none failed, we tried other seeds. Each stored
+case passed with its fix and failed without it. Of 32 bugs, the old files and the new seeds together still reached only 19, and other seeds reached 5 more.
+
+No case was found for bugs 1, 10, 11, 13 and 14, a missed snapshot certificate, the rank of `proven` (A2) or bids after `late` evidence (A1). Later rules
+probably cover them twice. Their old files tested nothing, and were deleted.
 
 ## Left out on purpose
 
