@@ -269,17 +269,18 @@ impl Repair {
     }
 
     /// Returns the peer to ask for `stripe` now, if any. One stripe per peer at a time spreads the load, and limits
-    /// what a false offer can delay.
+    /// what a false offer can delay. A sole holder that has served one stripe gets the others at once, which saves a
+    /// round trip for each.
     fn select_peer(&self, config: &Config, stripe: u32) -> Option<&Peer> {
         let download = &self.downloads[stripe as usize];
+        let is_busy = |peer: &Peer| self.downloads.iter().any(|download| download.peer == Some(peer.node));
+        let has_served = |peer: &Peer| self.downloads.iter().any(|download| download.server == Some(peer.node));
+        let has_one_holder = || self.peers.iter().filter(|peer| peer.offered_stripes != 0).count() == 1;
         (self.peers.iter())
             .filter(|peer| peer.offered_stripes >> stripe & 1 == 1)
             .filter(|peer| download.peer.is_none() || (download.is_replaceable && peer.timeout_count == 0))
-            .filter(|peer| self.downloads.iter().all(|download| download.peer != Some(peer.node)))
-            .min_by_key(|peer| {
-                let has_served = self.downloads.iter().any(|download| download.server == Some(peer.node));
-                (!has_served, peer.timeout_count, Reverse(get_uplink(config, peer.node)))
-            })
+            .filter(|peer| !is_busy(peer) || (has_served(peer) && has_one_holder()))
+            .min_by_key(|peer| (!has_served(peer), peer.timeout_count, Reverse(get_uplink(config, peer.node))))
     }
 
     /// Queries relays drawn anew for each slot, so that no fixed set of failed nodes isolates this one. A few members
