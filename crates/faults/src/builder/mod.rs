@@ -21,6 +21,8 @@ const MAX_FAULTY_BLOCK_COUNT: usize = 64;
 
 /// A block of this builder. A field is `None` if the builder publishes that item honestly.
 struct FaultyBlock {
+    /// The payloads of this builder's bids. An equivocating proposer can also sign another builder's in that slot.
+    payloads: Vec<PayloadId>,
     payload_release: Option<PayloadRelease>,
     proof_release: Option<ProofRelease>,
 }
@@ -30,14 +32,16 @@ pub struct BuilderWrapper {
     schedule: SharedFaultSchedule,
     workload: Arc<dyn Workload>,
     faulty_blocks: BTreeMap<Slot, FaultyBlock>,
+    /// The payloads of the bids for the latest slot.
+    bid_payloads: Vec<PayloadId>,
     delayed_outputs: DelayedOutputs,
     /// The latest proof that a bid has carried, for `replay-proof`.
     earlier_proof: Option<Arc<Proof>>,
 }
 
-/// The part of a block that an output publishes, with the block's slot.
+/// The part of a block that an output publishes: a payload, or the proof of a slot.
 enum Publication {
-    Payload(Slot),
+    Payload(Slot, Option<PayloadId>),
     Proof(Slot),
 }
 
@@ -52,10 +56,10 @@ fn get_published_payload(message: &Message) -> Option<&PayloadId> {
 
 fn classify_output(output: &Output) -> Option<Publication> {
     match output {
-        Output::Report(Event::PayloadPublished(block)) => Some(Publication::Payload(block.slot)),
+        Output::Report(Event::PayloadPublished(block)) => Some(Publication::Payload(block.slot, None)),
         Output::Report(Event::ProofPublished(proof)) => Some(Publication::Proof(proof.claim.block.slot)),
         Output::Send { message, .. } => get_published_payload(message)
-            .map(|payload| Publication::Payload(payload.slot))
+            .map(|payload| Publication::Payload(payload.slot, Some(*payload)))
             .or_else(|| message.get_proof().map(|proof| Publication::Proof(proof.claim.block.slot))),
         _ => None,
     }
@@ -67,8 +71,8 @@ impl BuilderWrapper {
         schedule: SharedFaultSchedule,
         workload: Arc<dyn Workload>,
     ) -> BuilderWrapper {
-        let (faulty_blocks, delayed_outputs, earlier_proof) = Default::default();
-        BuilderWrapper { honest_node, schedule, workload, faulty_blocks, delayed_outputs, earlier_proof }
+        let (faulty_blocks, bid_payloads, delayed_outputs, earlier_proof) = Default::default();
+        BuilderWrapper { honest_node, schedule, workload, faulty_blocks, bid_payloads, delayed_outputs, earlier_proof }
     }
 
     fn get_faults(&self, context: &Context, slot: Slot) -> BuilderFaults {
@@ -81,15 +85,17 @@ impl BuilderWrapper {
             Output::Prove { .. }
                 | Output::Report(Event::ProofOverdue(_))
                 | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. }
-        ) || classify_output(output).is_some_and(|(Publication::Payload(slot) | Publication::Proof(slot))| {
+        ) || classify_output(output).is_some_and(|(Publication::Payload(slot, _) | Publication::Proof(slot))| {
             self.faulty_blocks.contains_key(&slot)
         })
     }
 
     fn rewrite_output(&mut self, context: &mut Context, output: Output) {
         match (classify_output(&output), output) {
-            (Some(Publication::Payload(slot)), output) => {
-                match self.faulty_blocks.get_mut(&slot).and_then(|block| block.payload_release.as_mut()) {
+            (Some(Publication::Payload(slot, payload)), output) => {
+                let is_own = |block: &&mut FaultyBlock| payload.is_none_or(|payload| block.payloads.contains(&payload));
+                match self.faulty_blocks.get_mut(&slot).filter(is_own).and_then(|block| block.payload_release.as_mut())
+                {
                     Some(release) => release.filter_output(context, &mut self.delayed_outputs, output),
                     None => context.outputs.push(output),
                 }
@@ -126,7 +132,8 @@ impl BuilderWrapper {
         let payload_release = PayloadRelease::new(context.config, block.slot, &faults);
         let proof_release = ProofRelease::new(context, block.slot, &faults, self.earlier_proof.clone());
         if payload_release.is_some() || proof_release.is_some() {
-            self.faulty_blocks.insert(block.slot, FaultyBlock { payload_release, proof_release });
+            let payloads = self.bid_payloads.clone();
+            self.faulty_blocks.insert(block.slot, FaultyBlock { payloads, payload_release, proof_release });
             if self.faulty_blocks.len() > MAX_FAULTY_BLOCK_COUNT {
                 self.faulty_blocks.pop_first();
             }
@@ -136,6 +143,8 @@ impl BuilderWrapper {
     /// Applies `omit-proof`, and keeps a bid from publishing a valid proof that the builder has withheld or replaced.
     fn rewrite_bid(&mut self, context: &mut Context, proposer: NodeId, bid: Arc<Bid>) {
         let header = &bid.header;
+        self.bid_payloads.retain(|payload| payload.slot == header.slot);
+        self.bid_payloads.push(header.get_payload_id());
         let parent = self.faulty_blocks.get(&header.get_parent().slot);
         let release = parent.and_then(|parent| parent.proof_release.as_ref()).filter(|_| header.parent_proof.is_some());
         let is_proof_secret = release.is_some_and(|release| !release.is_valid_proof_published(context.now));
