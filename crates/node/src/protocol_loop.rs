@@ -13,7 +13,9 @@ use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use slotsim_clock::{Grant, NodeTimes, get_monotonic_time};
-use slotsim_switch::{Body, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
+use slotsim_switch::{
+    Body, DeliveredBodies, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, Sharing, ToNode,
+};
 use slotsim_types::{Availability, Config, GossipMessage, Message, Nanos, NodeId, StoredState};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -27,6 +29,7 @@ pub struct ProtocolLoop {
     socket: io::Stdin,
     reader: FrameReader<ToNode>,
     writer: FrameWriter,
+    delivered_bodies: DeliveredBodies,
     proof_padding: Bytes,
     /// When the previous start of the node in this process ended.
     restart_time: Nanos,
@@ -48,6 +51,7 @@ impl EventLoop for ProtocolLoop {
             if let Some(stored_state) = pending_start.take() {
                 driver.start_node(stored_state, grant.resume_time.max(self.restart_time))?;
             }
+            self.delivered_bodies.record_packets(&packets);
             for packet in packets {
                 driver.queue_arrival(decode_packet(&packet)?, packet.route.arrival, 0);
             }
@@ -67,8 +71,8 @@ impl EventLoop for ProtocolLoop {
 impl ProtocolLoop {
     pub fn new(config: &Config) -> ProtocolLoop {
         sys::use_batch_scheduling();
-        let ((reader, writer), proof_padding) = (Default::default(), create_proof_padding(config));
-        ProtocolLoop { socket: io::stdin(), reader, writer, proof_padding, restart_time: 0 }
+        let ((reader, writer, delivered_bodies), proof_padding) = (Default::default(), create_proof_padding(config));
+        ProtocolLoop { socket: io::stdin(), reader, writer, delivered_bodies, proof_padding, restart_time: 0 }
     }
 
     fn read_frame(&mut self) -> Result<Option<(ToNode, Vec<Packet>)>> {
@@ -181,7 +185,9 @@ impl ProtocolLoop {
             };
             let data = get_fragment_data(&mut message).map(|data| mem::take(data).0).or(padding).unwrap_or_default();
             let key = (borsh::to_vec(&message).expect("writing to a Vec cannot fail"), data.as_ptr_range());
-            let body = bodies.entry(key).or_insert_with_key(|key| Arc::new(Body::new(key.0.clone(), data, sharing)));
+            let body = bodies.entry(key).or_insert_with_key(|key| {
+                Arc::new(self.delivered_bodies.replace_with_reference(Body::new(key.0.clone(), data, sharing)))
+            });
             Packet { route: Route { from, to, arrival, host_delay, impact }, body: body.clone() }
         };
         messages.into_iter().map(encode_packet).collect()

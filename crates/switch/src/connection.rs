@@ -1,5 +1,6 @@
 //! The switch's end of a node's socket.
 
+use crate::forwarding::DeliveredBodies;
 use crate::frame::{FrameReader, FrameWriter};
 use crate::packet::{FromNode, Packet, ToNode};
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -20,6 +21,7 @@ pub struct Connection {
     socket: UnixStream,
     reader: FrameReader<FromNode>,
     writer: FrameWriter,
+    delivered_bodies: DeliveredBodies,
     is_write_blocked: bool,
 }
 
@@ -32,16 +34,20 @@ impl Connection {
             .into_iter()
             .try_for_each(|end| set_socket_send_buffer_size(end, SOCKET_BUFFER_BYTES))?;
         epoll::add(poller, &socket, EventData::new_u64(node.0.into()), READ_INTEREST)?;
-        let (reader, writer) = Default::default();
-        Ok((Connection { node, socket, reader, writer, is_write_blocked: false }, node_socket))
+        let (reader, writer, delivered_bodies) = Default::default();
+        Ok((Connection { node, socket, reader, writer, delivered_bodies, is_write_blocked: false }, node_socket))
     }
 
     /// Returns the next frame that the socket holds whole.
     pub fn read_frame(&mut self) -> Option<(FromNode, Vec<Packet>)> {
-        self.reader.read_frame(&self.socket).map_err(|error| self.handle_error(&error)).ok()
+        let frame = self.reader.read_frame(&self.socket).and_then(|(header, mut packets)| {
+            self.delivered_bodies.resolve_references(&mut packets).map(|()| (header, packets))
+        });
+        frame.map_err(|error| self.handle_error(&error)).ok()
     }
 
     pub fn send_frame(&mut self, header: &ToNode, packets: &[Packet], poller: &OwnedFd) {
+        self.delivered_bodies.record_packets(packets);
         self.writer.queue_frame(header, packets);
         self.write_frames(poller);
     }

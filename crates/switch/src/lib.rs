@@ -14,6 +14,7 @@
 mod connection;
 mod data_cache;
 mod exchange;
+mod forwarding;
 mod frame;
 mod pace;
 mod packet;
@@ -21,6 +22,7 @@ mod switch;
 mod worker;
 
 pub use exchange::{Epoch, RemoteHosts, count_round_hops};
+pub use forwarding::DeliveredBodies;
 pub use frame::{FrameReader, FrameWriter};
 pub use packet::{Body, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
 pub use switch::{Switch, SwitchFigures, SwitchSettings};

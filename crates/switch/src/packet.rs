@@ -38,6 +38,8 @@ pub struct Body {
     pub(crate) sharing: Sharing,
     /// Between hosts: the hash of shared data, which is left out if the recipient is likely to have it.
     pub(crate) reference: Option<Digest>,
+    /// From a node: the index among its [`crate::DeliveredBodies`] of the body for which this empty one stands.
+    pub(crate) delivered_index: Option<u32>,
     #[borsh(skip)]
     digest: OnceLock<Digest>,
 }
@@ -49,6 +51,7 @@ impl Body {
             encoding,
             data,
             reference: None,
+            delivered_index: None,
             digest: OnceLock::new(),
         }
     }
