@@ -43,6 +43,7 @@ def parse_options() -> argparse.Namespace:
     add("--reference", default=BASELINE_COMMIT, help="a binary, a commit, `candidate` or `none`; default: %(default)s")
     for name, subject in [("set", "both versions"), ("candidate-set", "one version"), ("reference-set", "one version")]:
         add(f"--{name}", action="append", default=[], metavar="KEY=VALUE", help=f"a scenario override of {subject}")
+    add("--clock", choices=["wall", "paced", "fast"], default="wall", help="default: %(default)s")
     add("--repeats", type=integer, default=3, help="runs of each case on each version; default: %(default)s")
     add("--slots", type=integer, default=100, help="default: %(default)s")
     add("--validators", type=integer, default=1000, help="default: %(default)s")
@@ -66,23 +67,25 @@ def prepare_versions(options: argparse.Namespace, binary_directory: Path) -> lis
     """Returns the versions in the order in which they run."""
     candidate_path, reference_path = binary_directory / "candidate", binary_directory / "reference"
     source = prepare_binary(options.candidate, options.build_directory, candidate_path)
-    candidate = Version("candidate", source, candidate_path, options.candidate_set)
+    candidate = Version("candidate", source, candidate_path, options.candidate_set, options.clock)
     if options.reference == "none":
         return [candidate]
     if options.reference == "candidate":
-        return [Version("reference", source, candidate_path, options.reference_set), candidate]
+        return [Version("reference", source, candidate_path, options.reference_set, options.clock), candidate]
     source = prepare_binary(options.reference, options.build_directory, reference_path)
-    return [Version("reference", source, reference_path, options.reference_set), candidate]
+    return [Version("reference", source, reference_path, options.reference_set, options.clock), candidate]
 
 
 def run_benchmark(options: argparse.Namespace, binary_directory: Path) -> int:
     output_directory: Path = options.output or Path(time.strftime("runs/benchmark-%Y%m%d-%H%M%S"))
     if output_directory.exists():
         raise BenchmarkError(f"--output {output_directory} exists; expected a new directory")
-    workload = Workload(options.slots, options.validators, options.clients, options.slot_lengths, options.set)
+    workload = Workload(
+        options.slots, options.validators, options.clients, options.slot_lengths, options.clock, options.set
+    )
     cases = [case for name in dict.fromkeys(options.cases or ["plain"]) for case in create_cases(name, workload)]
     versions = prepare_versions(options, binary_directory)
-    if any(case.client_count for case in cases):
+    if any(case.client_count or case.name == "repair" for case in cases):
         build_tools(options.tools, binary_directory)
     baselines = options.baselines and Baselines(options.baselines, options.build_directory, options.libp2p_nodes)
     for case in cases:

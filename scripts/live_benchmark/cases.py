@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from .host import BenchmarkError
 
-CASE_NAMES = ["plain", "clients", "deadline", "failover", "shortest-slot"]
+CASE_NAMES = ["standard", "plain", "clients", "deadline", "failover", "repair", "shortest-slot"]
 
 # The defaults of a scenario that are not shares of the slot.
 STANDARD_SLOT_MS = 1200
@@ -15,6 +15,8 @@ STANDARD_CLOCK_SKEW_MS = 2
 KILL_PHASE_SLOT_COUNT = 3
 CATCH_UP_PHASE_SLOT_COUNT = 10
 MIN_FAILOVER_SLOT_COUNT = 30
+# The clients' final audit takes wall time, in which this many times more slots pass on the `fast` clock.
+FAST_AUDIT_FACTOR = 3
 
 
 @dataclass
@@ -25,6 +27,7 @@ class Workload:
     validator_count: int
     client_count: int
     slot_lengths_ms: list[int]
+    clock: str
     overrides: list[str]
 
 
@@ -76,8 +79,10 @@ def create_cases(name: str, workload: Workload) -> list[Case]:
     slot_count = workload.slot_count
     overrides = [f"validators.count={workload.validator_count}", *workload.overrides]
     # The clients' final audit fetches every payload again, and must end before the nodes stop.
-    audit_override = f"extra_slots={12 + slot_count // 10}"
+    audit_override = f"extra_slots={(12 + slot_count // 10) * (FAST_AUDIT_FACTOR if workload.clock == 'fast' else 1)}"
     match name:
+        case "standard":
+            return [Case(name, "standard", slot_count, overrides)]
         case "plain":
             return [Case(name, "max-payload", slot_count, overrides)]
         case "clients":
@@ -88,6 +93,9 @@ def create_cases(name: str, workload: Workload) -> list[Case]:
             fault, phases = create_failover(slot_count)
             overrides = [audit_override, fault, *overrides]
             return [Case(name, "max-payload", slot_count, overrides, workload.client_count, phases)]
+        case "repair":
+            fault = f'{{ kind = "crash", validators = "random:10%", slots = "{slot_count // 2 + 1}", disk = "empty" }}'
+            return [Case(name, "max-payload", slot_count, [f"faults=[{fault}]", *overrides])]
         case "shortest-slot":
             return [
                 Case(f"slot-{slot_ms}ms", "max-payload", slot_count, scale_timing(slot_ms) + overrides, is_scaled=True)

@@ -35,11 +35,13 @@ class SlotFigures:
     empty_slot_count: int
     host_delay: HostDelay | None
     host_delay_near_deadline: HostDelay | None
+    wall_ms_per_slot: float | None = None
 
 
 @dataclass
 class RunFigures:
     core_seconds_per_slot: float
+    wall_time_to_save_p99_ms: float | None
     mean_validator_memory_mb: float | None
     max_validator_memory_mb: float | None
     timing_valid: bool
@@ -83,6 +85,12 @@ def summarize_phase(run: RunResults, save_times: dict[int, Histogram], phase: ra
     return summarize_slots(run, bins, block_rows, [row for row in run.rows if int(row["slot"]) in phase])
 
 
+def find_repair_phases(run: RunResults) -> dict[str, range]:
+    """Returns the slots before and during the repair of shards, or nothing if there was none."""
+    slots = [int(row["slot"]) for row in run.rows if int(row.get("repaired_shard_count") or 0)]
+    return {"before": range(2, slots[0]), "repairing": range(slots[0], slots[-1] + 1)} if slots else {}
+
+
 def fit_core_seconds(resource_rows: list[Row], slot_count: int) -> float | None:
     """Returns the least-squares slope of CPU time over slots 2 to `slot_count`; None with too few samples."""
     samples = [row for row in resource_rows if 2 <= int(row["slot"]) <= slot_count]
@@ -105,6 +113,7 @@ def summarize_run(run: RunResults, resource_rows: list[Row], has_clients: bool) 
 
     return RunFigures(
         core_seconds_per_slot=fitted_seconds or summary["cpu_seconds_per_slot"],
+        wall_time_to_save_p99_ms=(summary.get("wall_time_to_save_ms") or {}).get("p99"),
         mean_validator_memory_mb=get_peak_mb("mean_validator_memory_bytes"),
         max_validator_memory_mb=get_peak_mb("max_validator_memory_bytes"),
         timing_valid=summary["timing_valid"],

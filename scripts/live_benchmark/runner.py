@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -24,7 +25,8 @@ from .host import (
     start_process,
     wait_for_exit,
 )
-from .metrics import RunFigures, SlotFigures, summarize_phase, summarize_run
+from .metrics import RunFigures, SlotFigures, find_repair_phases, summarize_phase, summarize_run
+from .slot_times import SlotTimes, compute_wall_ms_per_slot, record_slot_times
 
 # Time for starting and stopping the nodes, and for the final checks.
 TIMEOUT_MARGIN_SECONDS = 300
@@ -37,6 +39,7 @@ class Version:
     source: str
     binary_path: Path
     overrides: list[str]
+    clock: str
 
     def describe(self) -> str:
         return " ".join([self.source, *self.overrides])
@@ -107,6 +110,7 @@ def run_clients(case: Case, tool_directory: Path, run_directory: Path, timeout_s
     command = [str(tool_directory / HISTORY_TOOL), "record", str(run_directory), "--history", str(history_path)]
     command += ["--clients", str(case.client_count), "--final-slot", str(case.slot_count)]
     command += ["--timeout", f"{timeout_seconds:.0f}s"]
+    command += [f"--phase-start={slots.start}" for slots in case.phases.values()]
     # No other child is reaped meanwhile, so the difference is the CPU time of the clients.
     start_cpu_seconds = get_child_cpu_seconds()
     with start_process(command, log_path) as process:
@@ -117,7 +121,9 @@ def run_clients(case: Case, tool_directory: Path, run_directory: Path, timeout_s
     return ClientFigures(exit_status, cpu_seconds / case.slot_count, log_path.read_text().splitlines())
 
 
-def add_results(report: RunReport, case: Case, tool_directory: Path, run_directory: Path) -> None:
+def add_results(
+    report: RunReport, case: Case, tool_directory: Path, run_directory: Path, slot_times: SlotTimes
+) -> None:
     if report.clients and report.clients.exit_status != 0:
         report.failures.append(f"history check exited with {report.clients.exit_status}")
     run = read_results(run_directory)
@@ -130,10 +136,13 @@ def add_results(report: RunReport, case: Case, tool_directory: Path, run_directo
     resource_rows = read_table(resources_path) if resources_path.exists() else []
     report.figures = summarize_run(run, resource_rows, case.client_count > 0)
     report.recovery_slots = run.summary["recovery_slots"]
-    if case.phases:
+    report.figures.slots.wall_ms_per_slot = compute_wall_ms_per_slot(slot_times, range(1, case.slot_count + 1))
+    if phases := find_repair_phases(run) if case.name == "repair" else case.phases:
         histograms = json.loads(get_output([tool_directory / SAVE_TIMES_TOOL, run_directory]))
         save_times = {int(slot): histogram for slot, histogram in histograms.items()}
-        report.phases = {name: summarize_phase(run, save_times, slots) for name, slots in case.phases.items()}
+        for name, slots in phases.items():
+            report.phases[name] = summarize_phase(run, save_times, slots)
+            report.phases[name].wall_ms_per_slot = compute_wall_ms_per_slot(slot_times, slots)
 
 
 def run_case(case: Case, version: Version, repeat: int, tool_directory: Path, output_directory: Path) -> RunReport:
@@ -141,7 +150,7 @@ def run_case(case: Case, version: Version, repeat: int, tool_directory: Path, ou
     arguments = list_arguments(case, version) + (["--allow-overload"] if case.is_scaled else [])
     # A reference without this option has only the wall clock.
     if "--clock" in get_output([version.binary_path, "run", "--help"]):
-        arguments += ["--clock", "wall"]
+        arguments += ["--clock", version.clock]
     report = RunReport(case.name, version.name, repeat, arguments, case.is_scaled)
     log_progress(f"running {run_directory.name}")
     # Writeback of the previous run must not delay this run's fsync calls.
@@ -151,14 +160,15 @@ def run_case(case: Case, version: Version, repeat: int, tool_directory: Path, ou
         command = [str(version.binary_path), *arguments, "--output", str(run_directory)]
         with start_process(command, run_directory.with_suffix(".log")) as process:
             timeout_seconds = wait_until_listening(process, run_directory)
-            if timeout_seconds and case.client_count:
-                report.clients = run_clients(case, tool_directory, run_directory, timeout_seconds)
-            report.exit_status = wait_for_exit(process, timeout_seconds or 0)
+            with record_slot_times(run_directory) if timeout_seconds else nullcontext(SlotTimes()) as slot_times:
+                if timeout_seconds and case.client_count:
+                    report.clients = run_clients(case, tool_directory, run_directory, timeout_seconds)
+                report.exit_status = wait_for_exit(process, timeout_seconds or 0)
         report.wall_seconds = time.monotonic() - start_time
         report.steal_seconds = read_steal_seconds() - start_steal_seconds
     finally:
         remove_directory(run_directory / "nodes")
-    add_results(report, case, tool_directory, run_directory)
+    add_results(report, case, tool_directory, run_directory, slot_times)
     if figures := report.figures:
         log_progress(
             f"{figures.core_seconds_per_slot:.2f} core-seconds a slot, time to save {figures.slots.time_to_save_p50_ms}"

@@ -11,8 +11,10 @@ from .runner import RunReport, Version
 COLUMNS = [
     "case",
     "version",
+    "slot ms",
     "core-s",
     "save ms",
+    "wall save ms",
     "next slot",
     "empty",
     "host delay ms",
@@ -24,6 +26,7 @@ COLUMNS = [
     "steal s",
 ]
 LEGEND = f"""\
+slot ms: wall time a slot. wall save ms: p99 of the time to save on the wall clock.
 core-s: nodes and supervisor, a slot; not the clients. save ms: p50 / p99 (baselines: of payload delivery).
 next slot: fault-free slots (phases: all slots) proven and saved in the next one. memory MB: mean / max of a validator.
 host delay ms: each slot's p99 on proofs, as median / max (slots above {HOST_DELAY_LIMIT_MS:g} ms / slots).
@@ -48,6 +51,7 @@ def format_host_delay(delay: HostDelay | None) -> str:
 def format_slots(slots: SlotFigures) -> Cells:
     count, slot_count = slots.saved_in_next_slot_count, slots.slot_count
     return {
+        "slot ms": format_values(slots.wall_ms_per_slot),
         "save ms": format_values(slots.time_to_save_p50_ms, slots.time_to_save_p99_ms),
         "next slot": f"{count}/{slot_count} {count / slot_count:.1%}" if slot_count else "-",
         "empty": str(slots.empty_slot_count) if slot_count else "-",
@@ -66,6 +70,7 @@ def format_run(run: RunReport) -> list[Cells]:
     if figures := run.figures:
         cells |= format_slots(figures.slots)
         cells["core-s"] = f"{figures.core_seconds_per_slot:.2f}"
+        cells["wall save ms"] = format_values(figures.wall_time_to_save_p99_ms)
         cells["memory MB"] = format_values(
             figures.mean_validator_memory_mb, figures.max_validator_memory_mb, precision=1
         )
@@ -104,6 +109,7 @@ def summarize_repeats(runs: list[RunReport]) -> str:
     figures = [run.figures for run in runs if run.figures]
     parts = []
     for name, precision, values in [
+        ("slot ms", 0, [run.slots.wall_ms_per_slot for run in figures if run.slots.wall_ms_per_slot]),
         ("core-s", 2, [run.core_seconds_per_slot for run in figures]),
         ("save p99 ms", 0, [run.slots.time_to_save_p99_ms for run in figures if run.slots.time_to_save_p99_ms]),
     ]:

@@ -10,7 +10,8 @@ from pathlib import Path
 
 from live_benchmark.builds import REPOSITORY
 from live_benchmark.cases import create_failover, scale_timing
-from live_benchmark.metrics import HostDelay, fit_core_seconds, summarize_phase, summarize_run
+from live_benchmark.metrics import HostDelay, find_repair_phases, fit_core_seconds, summarize_phase, summarize_run
+from live_benchmark.slot_times import compute_wall_ms_per_slot
 from run_results import RunResults, compute_percentile
 
 BINARY_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"), "debug")
@@ -83,6 +84,18 @@ class MetricsTest(unittest.TestCase):
         self.assertAlmostEqual(fit_core_seconds(rows, 12), 11)
         self.assertIsNone(fit_core_seconds(rows, 8))
 
+    def test_wall_time_spans_the_observed_slot_starts(self):
+        slot_times = {1: 0.0, 3: 10.0, 6: 11.5, 7: 50.0}
+        self.assertEqual(compute_wall_ms_per_slot(slot_times, range(2, 6)), 500)
+        self.assertIsNone(compute_wall_ms_per_slot(slot_times, range(2, 5)))
+
+    def test_repair_lasts_from_the_first_repaired_shard_to_the_last(self):
+        run = create_run()
+        self.assertEqual(find_repair_phases(run), {})
+        for index, count in [(2, "0"), (4, "7"), (6, "1")]:
+            run.rows[index]["repaired_shard_count"] = count
+        self.assertEqual(find_repair_phases(run), {"before": range(2, 5), "repairing": range(5, 8)})
+
     def test_failover_phases_cover_every_block_once(self):
         for slot_count in (30, 31, 100, 2000):
             phases = create_failover(slot_count)[1].values()
@@ -120,6 +133,7 @@ class CommandTest(unittest.TestCase):
         self.assertEqual(run["clients"]["exit_status"], 0)
         self.assertEqual(run["recovery_slots"]["caught_up"]["count"], 2)
         self.assertEqual(sum(phase["slot_count"] for phase in run["phases"].values()), 30)
+        self.assertIn("p99 ms from slot 11:", "".join(run["clients"]["report"]))
 
     def test_unsaved_slots_fail_the_benchmark(self):
         arguments = ["shortest-slot", "--slot-lengths=400", "--reference=none", "--repeats=1", "--slots=2"]

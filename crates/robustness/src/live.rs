@@ -71,7 +71,7 @@ pub fn run_live(case: &Case, overrides: &Overrides, options: &LiveOptions) -> Re
     let run = RunDirectory::open(&run_path)?;
     let mut evaluation =
         evaluate_run(case, &scenario, &run.read_summary().with_context(describe_log)?, &run.read_rows()?);
-    let check_options = CheckOptions { impaired_slots: case.impaired_slots.into() };
+    let check_options = CheckOptions { impaired_slots: case.impaired_slots.into(), ..CheckOptions::default() };
     let report = check_history(&read_history(&record_options.history_path)?, &check_options)?;
     evaluation.broken_promises.extend(list_history_failures(&report));
     fs::write(directory.join("history.txt"), report.to_string())?;

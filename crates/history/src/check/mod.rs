@@ -13,6 +13,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct CheckOptions {
+    /// Also report latencies from this slot until the next such one, or until the final audit. It may be repeated.
+    #[arg(long = "phase-start", value_name = "SLOT")]
+    pub phase_starts: Vec<u64>,
     /// Slots outside the fault model of availability, such as 10-20,31-35: a partition, or more than a third down.
     /// Only a request that overlaps them may fail to retrieve a proven payload. Wrong bytes are never excused.
     #[arg(long, value_delimiter = ',', value_parser = parse_slot_range)]
@@ -79,7 +82,7 @@ pub fn check_history(entries: &[Entry], options: &CheckOptions) -> Result<Report
     records::check_recovery(&history, report.get_verdict_mut(Property::Recovery));
     transfers::check_transfers(&history, report.get_verdict_mut(Property::Transfers));
     check_responses(&history, report.get_verdict_mut(Property::Responses));
-    timing::measure_history(&history, &mut report);
+    timing::measure_history(&history, &options.phase_starts, &mut report);
     Ok(report)
 }
 

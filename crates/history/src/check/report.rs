@@ -73,6 +73,8 @@ pub struct Report {
     pub saved_slot: u64,
     /// Of the requests that succeeded, by kind.
     pub latencies_ms: BTreeMap<&'static str, Percentiles>,
+    /// The same for each phase, by its first slot. A request belongs to the phase in which it started.
+    pub phase_latencies_ms: BTreeMap<u64, BTreeMap<&'static str, Percentiles>>,
     /// Of the other requests, by error code.
     pub error_counts: BTreeMap<String, u64>,
     /// The start and end, in slots, of each period in which no client received a new record.
@@ -106,6 +108,10 @@ impl fmt::Display for Report {
         writeln!(formatter, "latency, ms       count      p50      p99      max")?;
         for (kind, Percentiles { count, p50, p99, max }) in &self.latencies_ms {
             writeln!(formatter, "  {kind:<12} {count:>8} {p50:>8.1} {p99:>8.1} {max:>8.1}")?;
+        }
+        for (slot, latencies) in &self.phase_latencies_ms {
+            let parts: Vec<_> = latencies.iter().map(|(kind, latency)| format!("{kind} {:.0}", latency.p99)).collect();
+            writeln!(formatter, "p99 ms from slot {slot}: {}", parts.join(", "))?;
         }
         writeln!(formatter, "errors: {:?}", self.error_counts)?;
         for (start, end) in &self.stalls {

@@ -76,8 +76,14 @@ fn get_request_kind(request: &Request) -> &'static str {
     }
 }
 
-pub fn measure_history(history: &History, report: &mut Report) {
+fn compute_percentiles(latencies_ms: BTreeMap<&str, Vec<f64>>) -> BTreeMap<&str, Percentiles> {
+    latencies_ms.into_iter().filter_map(|(kind, samples)| Some((kind, Percentiles::compute(samples)?))).collect()
+}
+
+pub fn measure_history(history: &History, phase_starts: &[u64], report: &mut Report) {
     let mut latencies_ms: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
+    let mut phase_latencies_ms: BTreeMap<u64, BTreeMap<&str, Vec<f64>>> = BTreeMap::new();
+    let final_slot = history.final_audit.map_or(u64::MAX, |(slot, _)| slot);
     let mut first_receipt_times = HashMap::new();
     let (mut saved_slot, mut save_time) = (0, None);
     for operation in iter_operations(history.entries) {
@@ -99,7 +105,13 @@ pub fn measure_history(history: &History, report: &mut Report) {
             Response::Disconnected => "disconnected",
             Response::TimedOut => "timed_out",
             _ => {
-                latencies_ms.entry(kind).or_default().push(operation.end_us.saturating_sub(start_us) as f64 / 1000.0);
+                let latency_ms = operation.end_us.saturating_sub(start_us) as f64 / 1000.0;
+                latencies_ms.entry(kind).or_default().push(latency_ms);
+                let has_begun =
+                    |&&start: &&u64| (start..=final_slot).contains(&(history.clock.get_slot(start_us) as u64));
+                if let Some(&start) = phase_starts.iter().filter(has_begun).max() {
+                    phase_latencies_ms.entry(start).or_default().entry(kind).or_default().push(latency_ms);
+                }
                 continue;
             }
         };
@@ -107,8 +119,9 @@ pub fn measure_history(history: &History, report: &mut Report) {
     }
     report.saved_slot = saved_slot;
     report.operation_count = iter_operations(history.entries).count();
-    report.latencies_ms =
-        latencies_ms.into_iter().filter_map(|(kind, samples)| Some((kind, Percentiles::compute(samples)?))).collect();
+    report.latencies_ms = compute_percentiles(latencies_ms);
+    report.phase_latencies_ms =
+        phase_latencies_ms.into_iter().map(|(slot, latencies_ms)| (slot, compute_percentiles(latencies_ms))).collect();
 }
 
 #[cfg(test)]
