@@ -1,8 +1,9 @@
-//! Lets a node forward shared data without writing it back to the switch.
+//! Lets a node forward broadcast data without writing it back to the switch.
 //!
 //! Both ends of a node's socket record the packets of each grant. Grants and reports alternate, so the two lists are equal
 //! whenever a report refers to one. Each recipient still reads the data from its own socket.
 
+use crate::memory_file::MemoryFile;
 use crate::packet::{Body, Packet, Sharing};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 const MAX_BODY_COUNT: usize = 48;
 const MAX_DATA_BYTES: usize = 3 << 20;
 
-/// The latest shared bodies that a node has received, oldest first.
+/// The latest broadcast bodies that a node has received, oldest first.
 #[derive(Default)]
 pub struct DeliveredBodies {
     bodies: VecDeque<Arc<Body>>,
@@ -22,7 +23,7 @@ pub struct DeliveredBodies {
 
 impl DeliveredBodies {
     pub fn record_packets(&mut self, packets: &[Packet]) {
-        for Packet { body, .. } in packets.iter().filter(|packet| packet.body.sharing != Sharing::None) {
+        for Packet { body, .. } in packets.iter().filter(|packet| packet.body.sharing == Sharing::Broadcast) {
             self.data_bytes += body.data.len();
             self.bodies.push_back(body.clone());
             while self.bodies.len() > MAX_BODY_COUNT || self.data_bytes > MAX_DATA_BYTES {
@@ -36,7 +37,7 @@ impl DeliveredBodies {
         let is_same = |other: &Arc<Body>| {
             other.data.as_ptr_range() == body.data.as_ptr_range() && other.encoding == body.encoding
         };
-        let Some(index) = (body.sharing != Sharing::None).then(|| self.bodies.iter().rposition(is_same)).flatten()
+        let Some(index) = (body.sharing == Sharing::Broadcast).then(|| self.bodies.iter().rposition(is_same)).flatten()
         else {
             return body;
         };
@@ -50,6 +51,7 @@ impl DeliveredBodies {
         for Packet { body, .. } in packets {
             if let Some(index) = body.delivered_index {
                 *body = self.bodies.get(index as usize).ok_or(ErrorKind::InvalidData)?.clone();
+                body.file.get_or_init(|| MemoryFile::create(&body.data).map(Arc::new));
             }
         }
         Ok(())

@@ -2,6 +2,7 @@
 //!
 //! A frame is the 32-bit length of an [`Index`], its Borsh encoding, and the data of each body.
 
+use crate::memory_file::MemoryFile;
 use crate::packet::{Body, Packet, Route};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
@@ -39,6 +40,16 @@ impl<H> Index<H, Body> {
 
 /// Returns the parts of a frame. A body that several packets share is encoded once.
 pub fn encode_frame(header: &impl BorshSerialize, packets: &[Packet]) -> Vec<Bytes> {
+    encode_parts(header, packets).map(|part| part.bytes).collect()
+}
+
+struct Part {
+    bytes: Bytes,
+    /// A file that ends with `bytes`.
+    file: Option<Arc<MemoryFile>>,
+}
+
+fn encode_parts(header: &impl BorshSerialize, packets: &[Packet]) -> impl Iterator<Item = Part> {
     let mut index = Index { header, routes: Vec::with_capacity(packets.len()), bodies: Vec::new() };
     let mut body_indices = HashMap::new();
     for Packet { route, body } in packets {
@@ -51,8 +62,10 @@ pub fn encode_frame(header: &impl BorshSerialize, packets: &[Packet]) -> Vec<Byt
     let mut bytes = borsh::to_vec(&(0u32, &index)).expect("writing to a Vec cannot fail");
     let length = (bytes.len() - LENGTH_BYTES) as u32;
     bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-    let data = index.bodies.iter().map(|(body, _)| body.data.clone()).filter(|data| !data.is_empty());
-    [bytes.into()].into_iter().chain(data).collect()
+    let create_part =
+        |(body, _): (&Body, _)| Part { bytes: body.data.clone(), file: body.file.get().cloned().flatten() };
+    let data = index.bodies.into_iter().filter(|&(_, length)| length > 0).map(create_part);
+    [Part { bytes: bytes.into(), file: None }].into_iter().chain(data)
 }
 
 pub fn decode_frame<H: BorshDeserialize>(frame: Bytes) -> io::Result<(H, Vec<Packet>)> {
@@ -120,23 +133,59 @@ fn fill_buffer(socket: impl AsFd, buffer: &mut Vec<u8>, min_length: usize) -> io
 
 /// The frames that a socket has not taken yet.
 #[derive(Default)]
-pub struct FrameWriter(VecDeque<Bytes>);
+pub struct FrameWriter(VecDeque<Part>);
 
 impl FrameWriter {
     pub fn queue_frame(&mut self, header: &impl BorshSerialize, packets: &[Packet]) {
-        self.0.extend(encode_frame(header, packets));
+        self.0.extend(encode_parts(header, packets));
     }
 
     /// After [`ErrorKind::WouldBlock`], the next call continues.
     pub fn write_frames(&mut self, socket: impl AsFd) -> io::Result<()> {
-        while !self.0.is_empty() {
-            let slices: Vec<_> = self.0.iter().take(MAX_SLICE_COUNT).map(|part| IoSlice::new(part)).collect();
-            let mut byte_count = retry_on_intr(|| writev(&socket, &slices))?;
-            while let Some(part) = self.0.pop_front_if(|part| part.len() <= byte_count) {
-                byte_count -= part.len();
+        while let Some(Part { bytes, file }) = self.0.front() {
+            let copied_parts = self.0.iter().take(MAX_SLICE_COUNT).take_while(|part| part.file.is_none());
+            let slices: Vec<_> = copied_parts.map(|part| IoSlice::new(&part.bytes)).collect();
+            let mut byte_count = retry_on_intr(|| match file {
+                Some(file) => file.send_suffix(&socket, bytes.len()),
+                None => writev(&socket, &slices),
+            })?;
+            while let Some(part) = self.0.pop_front_if(|part| part.bytes.len() <= byte_count) {
+                byte_count -= part.bytes.len();
             }
-            self.0.front_mut().into_iter().for_each(|part| part.advance(byte_count));
+            self.0.front_mut().into_iter().for_each(|part| part.bytes.advance(byte_count));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::packet::{Route, Sharing};
+    use rustix::net::sockopt::set_socket_send_buffer_size;
+    use slotsim_clock::Impact;
+    use slotsim_types::NodeId;
+    use std::os::unix::net::UnixStream;
+
+    #[test]
+    fn data_in_files_and_in_memory_passes_a_socket_that_is_often_full() {
+        let route = Route { from: NodeId(0), to: NodeId(1), arrival: 0, host_delay: 0, impact: Impact::Low };
+        let packets = [(241, true), (251, false), (239, true)].map(|(period, has_file)| {
+            let data: Bytes = (0..100_001).map(|index| (index % period) as u8).collect();
+            let body = Body::new(Vec::new(), data, Sharing::Broadcast);
+            body.file.get_or_init(|| has_file.then(|| Arc::new(MemoryFile::create(&body.data).unwrap())));
+            Packet { route, body: Arc::new(body) }
+        });
+        let (sender, receiver) = UnixStream::pair().unwrap();
+        set_socket_send_buffer_size(&sender, 4096).unwrap();
+        [&sender, &receiver].iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+        let (mut writer, mut reader) = (FrameWriter::default(), FrameReader::<u8>::default());
+        writer.queue_frame(&7u8, &packets);
+        while let Err(error) = writer.write_frames(&sender) {
+            assert_eq!([error.kind(), reader.read_frame(&receiver).unwrap_err().kind()], [ErrorKind::WouldBlock; 2]);
+        }
+        let (header, received) = reader.read_frame(&receiver).unwrap();
+        assert_eq!(header, 7);
+        assert!(received.iter().map(|packet| &packet.body.data).eq(packets.iter().map(|packet| &packet.body.data)));
     }
 }

@@ -1,5 +1,6 @@
 //! What a node and its switch tell each other.
 
+use crate::memory_file::MemoryFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler};
@@ -42,6 +43,9 @@ pub struct Body {
     pub(crate) delivered_index: Option<u32>,
     #[borsh(skip)]
     digest: OnceLock<Digest>,
+    /// In the switch: a copy of the data, once a node has forwarded it.
+    #[borsh(skip)]
+    pub(crate) file: OnceLock<Option<Arc<MemoryFile>>>,
 }
 
 impl Body {
@@ -53,6 +57,7 @@ impl Body {
             reference: None,
             delivered_index: None,
             digest: OnceLock::new(),
+            file: OnceLock::new(),
         }
     }
 
