@@ -10,10 +10,13 @@ pub struct Keys {
     pub due_time: Nanos,
     pub horizon: Nanos,
     pub gate: Nanos,
+    /// The due node with the least rank runs first.
+    pub rank: Nanos,
 }
 
 impl Keys {
-    pub const NONE: Keys = Keys { minima: Minima::NONE, due_time: Nanos::MAX, horizon: Nanos::MAX, gate: Nanos::MAX };
+    pub const NONE: Keys =
+        Keys { minima: Minima::NONE, due_time: Nanos::MAX, horizon: Nanos::MAX, gate: Nanos::MAX, rank: Nanos::MAX };
 
     fn merge(self, other: Keys) -> Keys {
         Keys {
@@ -21,6 +24,7 @@ impl Keys {
             due_time: self.due_time.min(other.due_time),
             horizon: self.horizon.min(other.horizon),
             gate: self.gate.min(other.gate),
+            rank: self.rank.min(other.rank),
         }
     }
 
@@ -50,7 +54,7 @@ impl MinimumTree {
         }
     }
 
-    /// Returns a node that can run at `position`, preferring an early one.
+    /// Returns a node that can run at `position`, preferring a low rank.
     pub fn find_due_node(&self, position: &Position) -> Option<NodeId> {
         self.search_subtree(1, position)
     }
@@ -62,7 +66,7 @@ impl MinimumTree {
         if let Some(node_index) = index.checked_sub(self.0.len() / 2) {
             return Some(NodeId(node_index as u32));
         }
-        let first = 2 * index + usize::from(self.0[2 * index + 1].due_time < self.0[2 * index].due_time);
+        let first = 2 * index + usize::from(self.0[2 * index + 1].rank < self.0[2 * index].rank);
         self.search_subtree(first, position).or_else(|| self.search_subtree(first ^ 1, position))
     }
 }

@@ -319,10 +319,10 @@ impl<M> Entry<M> {
         let keys = Keys { minima: Minima { next_time, send_time, active_send_time }, ..Keys::NONE };
         match (self.attachment, self.activity, is_gated) {
             (Attachment::Attached, Activity::Idle, true) => {
-                Keys { due_time: next_time, gate: next_time - lookahead, ..keys }
+                Keys { rank: send_time, due_time: next_time, gate: next_time - lookahead, ..keys }
             }
             (Attachment::Attached, Activity::Idle, false) => {
-                Keys { due_time: next_time, horizon: next_time - lookahead, ..keys }
+                Keys { rank: send_time, due_time: next_time, horizon: next_time - lookahead, ..keys }
             }
             _ => keys,
         }

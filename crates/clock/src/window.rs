@@ -6,6 +6,9 @@ use slotsim_types::{Nanos, NodeId};
 /// Nodes may run this many further tolerances ahead of an input of low impact (`journal/switch.md`).
 const LOW_IMPACT_TOLERANCE_COUNT: Nanos = 3;
 
+/// With few steps, cores are idle while the last nodes of each one finish (`journal/one-machine.md`).
+const STEPS_PER_TOLERANCE: Nanos = 12;
+
 /// How much the timing of other nodes depends on an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Impact {
@@ -61,7 +64,7 @@ impl Window {
     pub fn new(tolerance: Nanos, lookaheads: Vec<Nanos>) -> Window {
         Window {
             tolerance,
-            step: (tolerance / 2).max(1),
+            step: (tolerance / STEPS_PER_TOLERANCE).max(1),
             max_lookahead: lookaheads.iter().copied().max().unwrap_or(0),
             lookaheads,
         }

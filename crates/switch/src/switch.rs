@@ -18,8 +18,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::{io, thread};
 
-/// More nodes than cores have a grant, so that a core has work while the switch prepares the next one.
-const RUNNING_NODES_PER_CORE: usize = 4;
+/// More nodes than cores have a grant, so that a core has work while the switch prepares the next one. With still
+/// more, each grant would end at an earlier horizon, and more grants would be needed.
+const RUNNING_NODES_PER_CORE: usize = 2;
 const CORES_PER_WORKER: usize = 4;
 
 pub struct SwitchSettings {
