@@ -10,6 +10,8 @@ All times below are thread CPU time on a shared AMD Zen 5 host. Other processes 
 virtual core's sibling hyperthread cannot be chosen. "Idle sibling" and "busy sibling" are inferred from blst's time in the same
 run. The commands are `cargo run --release -p slotsim-backend --example compare_pairings` and `--example work_costs`.
 
+[verification-hints.md](verification-hints.md) later removed the final exponentiation from most verifications.
+
 ## Design
 
 - A field element is 8 signed limbs of 52 bits in one vector. Montgomery's factor 2^416 leaves 35 spare bits, so an addition is

@@ -88,6 +88,9 @@ on an idle core. An observation in every slot would add 0.15 core-seconds withou
 | A builder's generation, encoding and execution | 40 | 5,200 | 0.21 | 4,800 | 0.19 |
 | Sum | | | 1.65 | | 0.99 |
 
+The BLS rows add up to 1.14 and 0.50 core-seconds. One profile each of commit 7083f83, which signs observations only on demand, had 1.57
+and 0.69. The load average was 250, and Ed25519 exceeded its row by 1.23 to 1.3 times in the same profiles.
+
 The witness check is the largest item. Without IFMA it has about 9,550 products and 4,400 reductions, or 530,000 `mulx`
 instructions. The two carry chains allow one a cycle, which is 170 us at 3.1 GHz, against 356 us measured. With IFMA
 [the limit](pairing.md#roofline) is 59 us, against 109 us.
