@@ -80,7 +80,7 @@ impl ModelledBackend {
     }
 
     fn create_payload(&self, id: PayloadId) -> Arc<dyn EncodedPayload> {
-        Arc::new(ModelledPayload { id, chunk_count: self.config.get_chunk_count(id.length) })
+        Arc::new(ModelledPayload { id, config: self.config.clone() })
     }
 }
 
@@ -142,6 +142,11 @@ impl Backend for ModelledBackend {
         self.is_modelled_fragment(shard) && shard.index < self.config.validator_count
     }
 
+    fn split_shard_range(&self, range: &Fragment) -> Option<Vec<Fragment>> {
+        let indices = self.config.find_shard_range(range.index).filter(|_| self.is_modelled_fragment(range))?;
+        Some(indices.map(|index| Fragment { index, ..range.clone() }).collect())
+    }
+
     fn encode_payload(&self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>> {
         let is_expected = |(chunk, index): (&Fragment, u32)| {
             chunk.payload == payload.id && chunk.index == index && self.is_modelled_fragment(chunk)
@@ -201,7 +206,7 @@ impl Backend for ModelledBackend {
 
 struct ModelledPayload {
     id: PayloadId,
-    chunk_count: u32,
+    config: Arc<Config>,
 }
 
 impl ModelledPayload {
@@ -216,11 +221,18 @@ impl EncodedPayload for ModelledPayload {
     }
 
     fn get_payload(&self) -> Payload {
-        Payload { id: self.id, chunks: (0..self.chunk_count).map(|index| self.create_fragment(index)).collect() }
+        Payload {
+            id: self.id,
+            chunks: (0..self.config.get_chunk_count(self.id.length)).map(|index| self.create_fragment(index)).collect(),
+        }
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {
         self.create_fragment(validator.0)
+    }
+
+    fn get_shard_range(&self, validator: NodeId) -> Fragment {
+        self.create_fragment(self.config.get_shard_range(validator).start)
     }
 }
 

@@ -266,3 +266,23 @@ fn snapshot_pages_verify_and_join_to_the_snapshot() {
         }
     });
 }
+
+#[test]
+fn shard_ranges_split_into_the_shards_and_reject_malformed_input() {
+    for (validator_count, length) in [(3, 10), (7, 0), (32, 5000), (49, 100_000), (100, 100_000)] {
+        let config = Config { shard_message_limit: Some(6), ..Config::new_uniform(validator_count, 1) };
+        for_each_backend(&config, |backend| {
+            let encoded = build_payload(backend, &config, length);
+            for indices in config.iter_shard_ranges() {
+                let range = encoded.get_shard_range(NodeId(indices.end - 1));
+                let expected: Vec<_> = indices.map(|index| encoded.get_shard(NodeId(index))).collect();
+                assert_eq!(backend.split_shard_range(&range), Some(expected));
+                let encoded_size = borsh::object_length(&range).unwrap();
+                assert!(range.data.0.is_empty() || encoded_size == range.get_shard_range_wire_size(&config));
+                let data = Blob([&range.data.0[..], &[0]].concat().into());
+                assert_eq!(backend.split_shard_range(&Fragment { data, ..range.clone() }), None);
+                assert_eq!(backend.split_shard_range(&Fragment { index: validator_count, ..range }), None);
+            }
+        });
+    }
+}

@@ -12,6 +12,7 @@ mod follower;
 mod payloads;
 mod proofs;
 mod protocol;
+mod shard_relay;
 mod state_download;
 #[cfg(feature = "testing")]
 pub mod testing;

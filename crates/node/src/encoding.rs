@@ -13,6 +13,7 @@ pub fn get_fragment_data(message: &mut Message) -> Option<&mut Blob> {
     match message {
         Message::Gossip(GossipMessage::Chunk(fragment))
         | Message::Shard(fragment)
+        | Message::ShardRange(fragment)
         | Message::Repair(RepairMessage::Shard(fragment))
         | Message::PayloadChunk(fragment) => Some(&mut fragment.data),
         _ => None,

@@ -43,7 +43,9 @@ impl HostDelays {
             (_, Some(Proof(proof))) => self.record_proof(proof.claim.block, receipt),
             (Message::ProofSuffix(block), _) => self.record_proof(*block, receipt),
             (Message::Gossip(gossip), _) if gossip.is_bulk() => raise_delay(&mut self.max_payload_delay),
-            (Message::Shard(shard), _) if shard.payload.slot >= slot => raise_delay(&mut self.max_payload_delay),
+            (Message::Shard(shard) | Message::ShardRange(shard), _) if shard.payload.slot >= slot => {
+                raise_delay(&mut self.max_payload_delay)
+            }
             (_, Some(Block(_) | BlockWithEvidence(..) | PrevoteCertificate(..) | VoteCertificate(..))) => {
                 raise_delay(&mut self.max_vote_delay)
             }

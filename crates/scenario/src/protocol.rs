@@ -8,7 +8,7 @@ use crate::settings::{
 use crate::units::{Duration, Size, SlotTime};
 use slotsim_types::{
     Availability, Config, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND,
-    ObservationMode, ProposerSelection, SECOND, Timing, TransportModel,
+    MIN_SHARD_MESSAGE_LIMIT, ObservationMode, ProposerSelection, SECOND, Timing, TransportModel,
 };
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
@@ -60,6 +60,10 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
         AvailabilityMode::Sampling => Availability::Sampling { sample_count },
     };
     config.relay_count = check_range("protocol.relay_count", protocol.relay_count, 1..=16)?;
+    config.shard_message_limit = protocol
+        .shard_message_limit
+        .map(|limit| check_range("protocol.shard_message_limit", limit, MIN_SHARD_MESSAGE_LIMIT..=MAX_VALIDATOR_COUNT))
+        .transpose()?;
     config.custody_retention_slots = protocol
         .custody_retention_slots
         .map(|slot_count| check_range("protocol.custody_retention_slots", slot_count, 1..=u32::MAX.into()))

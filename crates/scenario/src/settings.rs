@@ -120,6 +120,9 @@ define_table! {
         committee_threshold: Option<u32> = None,
         /// Relays per group of validators that a broadcast starts with. Each also aggregates attestations.
         relay_count: u32 = 1,
+        /// The most messages in which a builder sends the shards of a payload. Default: 1024. With more validators
+        /// than that, validators relay shards.
+        shard_message_limit: Option<u32> = None,
         /// Validators delete shards this many slots after saving them. Default: they keep every shard.
         custody_retention_slots: Option<u64> = None,
     }

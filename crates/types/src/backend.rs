@@ -34,6 +34,9 @@ pub trait Backend: Send + Sync {
 
     fn verify_shard(&self, shard: &Fragment) -> bool;
 
+    /// Returns the unverified shards in the result of [`EncodedPayload::get_shard_range`]; `None` if it is malformed.
+    fn split_shard_range(&self, range: &Fragment) -> Option<Vec<Fragment>>;
+
     /// Derives the shards of `payload`. Returns `None` if they do not match its commitment.
     fn encode_payload(&self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>>;
 
@@ -79,6 +82,9 @@ pub trait EncodedPayload: Send + Sync {
     fn get_payload(&self) -> Payload;
 
     fn get_shard(&self, validator: NodeId) -> Fragment;
+
+    /// Returns the shards of [`crate::Config::get_shard_range`] with one Merkle path, under the index of the first.
+    fn get_shard_range(&self, validator: NodeId) -> Fragment;
 }
 
 /// An immutable state of all accounts.

@@ -22,6 +22,9 @@ pub struct Config {
     pub availability: Availability,
     /// Relays per group that a broadcast starts with. Each also aggregates the group's attestations.
     pub relay_count: u32,
+    /// The most messages in which a builder sends the shards of a payload (P6); `None` for the default.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub shard_message_limit: Option<u32>,
     pub max_payload_bytes: u32,
     /// Bytes that a gossiped proof occupies on a link.
     pub proof_wire_bytes: u32,
@@ -293,6 +296,7 @@ impl Config {
             observation_mode: ObservationMode::default(),
             availability: Availability::Full,
             relay_count: 1,
+            shard_message_limit: None,
             max_payload_bytes: 2_000_000,
             proof_wire_bytes: 256,
             custody_retention_slots: None,

@@ -23,6 +23,7 @@ mod random;
 mod record;
 mod repair;
 mod retention;
+mod shard_range;
 mod store;
 mod transport;
 
@@ -46,5 +47,6 @@ pub use random::*;
 pub use record::*;
 pub use repair::*;
 pub use retention::*;
+pub use shard_range::*;
 pub use store::*;
 pub use transport::*;

@@ -120,6 +120,8 @@ pub enum Message {
     ProofPrefix(Arc<Proof>),
     /// The last bytes of the proof of this block.
     ProofSuffix(BlockRef),
+    /// P6: from a builder to the relay of a range of shards.
+    ShardRange(Fragment),
     /// O5: asks the next proposer to request the observations of this slot, because the sender may need evidence.
     ObservationDemand(Slot),
 }
@@ -194,6 +196,7 @@ impl Message {
                 Message::Aggregate(aggregate) => aggregate.get_wire_size(),
                 Message::Gossip(message) => message.get_wire_size(config),
                 Message::Shard(shard) => shard.get_shard_wire_size(config),
+                Message::ShardRange(range) => range.get_shard_range_wire_size(config),
                 Message::ShardRequest(_) | Message::PayloadRequest { .. } | Message::RebuildStarted(_) => {
                     PayloadId::WIRE_SIZE
                 }
@@ -222,7 +225,7 @@ impl Message {
     pub fn get_priority(&self, config: &Config) -> Priority {
         match self {
             Message::Gossip(message) if message.is_bulk() => Priority::Bulk,
-            Message::Shard(_) => Priority::Bulk,
+            Message::Shard(_) | Message::ShardRange(_) => Priority::Bulk,
             Message::Repair(message) => message.get_priority(),
             Message::PayloadChunk(_) | Message::Snapshot(_) => Priority::Background,
             Message::SyncResponse(segment) if segment.blocks.len() > 8 => Priority::Background,

@@ -41,6 +41,7 @@ fn summarize_message(message: &Message) -> MessageSummary {
         Message::Gossip(GossipMessage::Chunk(chunk)) => summarize_fragment("chunk", chunk),
         Message::Gossip(message) => create_summary("gossip_control", message.get_payload_id().map(|id| id.slot)),
         Message::Shard(shard) => summarize_fragment("shard", shard),
+        Message::ShardRange(range) => summarize_fragment("shard_range", range),
         Message::ShardRequest(payload)
         | Message::SampleRequest { payload, .. }
         | Message::ShardPushRequest { payload, .. } => create_summary("shard_request", payload.slot),

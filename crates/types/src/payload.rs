@@ -1,6 +1,6 @@
 //! Payloads, their chunks and shards, and client transfers.
 
-use crate::{Config, Digest, Slot};
+use crate::{Config, Digest, NodeId, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,8 @@ impl PayloadId {
     pub const WIRE_SIZE: usize = 44;
 }
 
-/// A gossip chunk or a custody shard. `data` holds its bytes and what verifies them against the commitment (P1).
+/// A gossip chunk, a custody shard or a range of shards. `data` holds its bytes and what verifies them against the
+/// commitment (P1).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fragment {
     pub payload: PayloadId,
@@ -59,6 +60,12 @@ impl Fragment {
 
     pub fn get_shard_wire_size(&self, config: &Config) -> usize {
         Self::get_overhead(config.validator_count) + config.get_shard_length(self.payload.length) as usize
+    }
+
+    pub fn get_shard_range_wire_size(&self, config: &Config) -> usize {
+        let shard_count = config.get_shard_range(NodeId(self.index)).len();
+        Self::get_overhead(config.validator_count.div_ceil(config.get_shard_range_length()))
+            + shard_count * config.get_shard_length(self.payload.length) as usize
     }
 
     /// Returns the bytes of the fixed fields, the Merkle path among `leaf_count` leaves and the other tree's root.

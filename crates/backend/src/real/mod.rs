@@ -150,6 +150,10 @@ impl Backend for RealBackend {
         payload::verify_fragment(&self.config, TreeKind::Shards, shard)
     }
 
+    fn split_shard_range(&self, range: &Fragment) -> Option<Vec<Fragment>> {
+        payload::split_shard_range(&self.config, range)
+    }
+
     fn encode_payload(&self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>> {
         self.encode_matching(payload.id, self.get_payload_bytes(payload))
     }

@@ -1,6 +1,7 @@
 //! The payload commitment, and chunks and shards that verify alone against it (P1).
 //!
-//! The `data` of a fragment is its Merkle path, the root of the other tree, and then its contents.
+//! The `data` of a fragment is its Merkle path, the root of the other tree, and then its contents. That of a range of
+//! shards has the path from the root of the range's subtree, and the contents of all its shards.
 
 use super::{
     erasure::ErasureCode,
@@ -41,6 +42,30 @@ pub fn verify_fragment(config: &Config, kind: TreeKind, fragment: &Fragment) -> 
             if kind == TreeKind::Chunks { (&root, parts.other_root) } else { (parts.other_root, &root) };
         compute_commitment(id.slot, id.length, chunk_root, shard_root) == id.commitment
     })
+}
+
+/// Returns the shards of `range`, after computing the lower part of their paths. Returns `None` if its index or any
+/// length is not valid for its payload.
+pub fn split_shard_range(config: &Config, range: &Fragment) -> Option<Vec<Fragment>> {
+    let payload = Some(range.payload).filter(|payload| payload.length <= config.get_max_coded_bytes())?;
+    let (indices, width) = (config.find_shard_range(range.index)?, config.get_shard_range_length() as usize);
+    let shard_length = config.get_shard_length(payload.length) as usize;
+    let hash_count = merkle::get_depth(config.validator_count as usize) - merkle::get_depth(width) + 1;
+    let (shared_hashes, contents) = range.data.0.split_at_checked(hash_count * size_of::<Hash>())?;
+    if contents.len() != indices.len() * shard_length {
+        return None;
+    }
+    let shards = indices.zip(contents.chunks(shard_length));
+    let mut leaves: Vec<_> =
+        shards.clone().map(|(index, contents)| merkle::hash_leaf(TreeKind::Shards, index as usize, contents)).collect();
+    leaves.resize(width, Hash::default());
+    let subtree = MerkleTree::new(&leaves);
+    let create_shard = |(index, contents): (u32, &[u8])| {
+        let lower_path = subtree.iter_path((index - range.index) as usize).map(|hash| &hash[..]);
+        let parts: Vec<_> = lower_path.chain([shared_hashes, contents]).collect();
+        Fragment { payload, index, data: Blob(parts.concat().into()) }
+    };
+    Some(shards.map(create_shard).collect())
 }
 
 /// Iterates over the payload bytes in the chunks of `payload`, up to the first malformed chunk.
@@ -84,12 +109,13 @@ impl RealPayload {
         self
     }
 
-    fn create_fragment(&self, kind: TreeKind, index: usize, contents: &[u8]) -> Fragment {
+    /// `contents` are the leaves of a subtree of `depth` levels, from leaf `index` on.
+    fn create_fragment(&self, kind: TreeKind, index: usize, depth: usize, contents: &[u8]) -> Fragment {
         let (tree, other_tree) = match kind {
             TreeKind::Chunks => (&self.chunk_tree, &self.shard_tree),
             _ => (&self.shard_tree, &self.chunk_tree),
         };
-        let hashes = tree.iter_path(index).chain([other_tree.get_root()]);
+        let hashes = tree.iter_path(index).skip(depth).chain([other_tree.get_root()]);
         let parts: Vec<&[u8]> = hashes.map(|hash| &hash[..]).chain([contents]).collect();
         Fragment { payload: self.id, index: index as u32, data: Blob(parts.concat().into()) }
     }
@@ -113,7 +139,7 @@ impl EncodedPayload for RealPayload {
         let chunks = self.chunks.get_or_init(|| {
             let shards = self.shards.get().expect("`discard_shards` sets `chunks` first");
             let contents = split_into_chunks(&self.config, &shards[..self.id.length as usize]).enumerate();
-            contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, contents)).collect()
+            contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, 0, contents)).collect()
         });
         Payload { id: self.id, chunks: chunks.clone() }
     }
@@ -121,7 +147,7 @@ impl EncodedPayload for RealPayload {
     fn get_shard(&self, validator: NodeId) -> Fragment {
         let (index, length) = (validator.as_usize(), self.config.get_shard_length(self.id.length) as usize);
         let create_shard =
-            |shards: &[u8]| self.create_fragment(TreeKind::Shards, index, &shards[index * length..][..length]);
+            |shards: &[u8]| self.create_fragment(TreeKind::Shards, index, 0, &shards[index * length..][..length]);
         if self.shards.get().is_none() {
             let first_shard = self.first_shard.get_or_init(|| create_shard(&self.encode_chunks()));
             if first_shard.index == validator.0 {
@@ -129,6 +155,14 @@ impl EncodedPayload for RealPayload {
             }
         }
         create_shard(self.shards.get_or_init(|| self.encode_chunks()))
+    }
+
+    fn get_shard_range(&self, validator: NodeId) -> Fragment {
+        let indices = self.config.get_shard_range(validator);
+        let (index, length) = (indices.start as usize, self.config.get_shard_length(self.id.length) as usize);
+        let depth = merkle::get_depth(self.config.get_shard_range_length() as usize);
+        let shards = self.shards.get_or_init(|| self.encode_chunks());
+        self.create_fragment(TreeKind::Shards, index, depth, &shards[index * length..][..indices.len() * length])
     }
 }
 

@@ -1,8 +1,9 @@
-//! What the builder of a proposed block sends: the payload, the shards (P2) and the proof (B2).
+//! What the builder of a proposed block sends: the payload, the shards (P6) and the proof (B2).
 
 use super::executor::Executor;
 use crate::aggregation::Broadcast;
 use crate::follower::Follower;
+use crate::shard_relay;
 use slotsim_types::{
     Announcement, BlockRef, BroadcastId, Context, EncodedPayload, Event, Hashed, Message, NodeId, Output, Proof,
     ProofClaim, SigningDomain, Slot, Timer,
@@ -45,9 +46,7 @@ impl Publisher {
     /// Sends the shards of the published payloads, and executes those payloads while the prover runs.
     pub fn send_shards(&mut self, context: &mut Context, follower: &Follower, executor: &mut Executor) {
         for (block, encoded) in self.unsent_shards.drain(..) {
-            for validator in context.config.iter_validators() {
-                context.send(validator, Message::Shard(encoded.get_shard(validator)));
-            }
+            shard_relay::publish_shards(context, &*encoded, &follower.chain.tree.get_head_certificate().signers);
             if let Some(entry) = follower.chain.tree.find_entry(&block) {
                 executor.execute_block(context, follower, &entry.block);
             }

@@ -28,7 +28,7 @@ pub struct Custody {
     shards: Vec<HeldShard>,
     /// The payloads of the shards that were written after the voter's latest flush started.
     unflushed_payloads: SmallVec<[PayloadId; 2]>,
-    /// Verified shards that precede their block: the latest two of each builder, because an equivocating
+    /// Verified shards that precede their block: the latest two of each builder and relay, because an equivocating
     /// proposer can sign both of its bids.
     early_shards: Vec<(NodeId, HeldShard)>,
     /// Peers that requested a shard of the current slot before it arrived.
@@ -98,15 +98,17 @@ impl Custody {
     ) {
         let payload = shard.payload;
         let is_known = follower.chain.tree.find_payload_entry(&payload).is_some();
-        let is_early = context.config.is_builder(from) && payload.slot.0.abs_diff(context.get_slot().0) <= 1;
-        if self.has_shard(&payload) || !(is_known || is_early) || !context.verify_shard(&shard) {
+        let is_source =
+            || context.config.is_builder(from) || context.config.get_shard_range(context.node).contains(&from.0);
+        let is_early = || is_source() && payload.slot.0.abs_diff(context.get_slot().0) <= 1;
+        if self.has_shard(&payload) || !(is_known || is_early()) || !context.verify_shard(&shard) {
             return;
         }
         let held = HeldShard { shard, received_at };
         if is_known {
             self.store_shard(context, held);
         } else {
-            let previous = self.early_shards.extract_if(.., |(builder, _)| *builder == from);
+            let previous = self.early_shards.extract_if(.., |(source, _)| *source == from);
             let other = previous.filter(|(_, other)| other.shard.payload != payload).last();
             self.early_shards.extend(other);
             self.early_shards.push((from, held));

@@ -14,7 +14,7 @@ use crate::aggregation::Round;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
-use crate::{Protocol, proofs};
+use crate::{Protocol, proofs, shard_relay};
 use slotsim_types::{
     Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
     ReadResult, RepairMessage, Slot, Status, Timer, prefetch_value,
@@ -102,6 +102,10 @@ impl Validator {
                 return self.snapshots.handle_message(context, follower, from, message);
             }
             Message::ShardRequest(payload) => return self.custody.serve_shard(context, follower, from, payload),
+            Message::ShardRange(range) => {
+                let Some(shard) = shard_relay::forward_shards(context, from, &range) else { return };
+                return self.handle_message(context, from, received_at, Message::Shard(shard));
+            }
             Message::Shard(shard) => {
                 follower.payloads.handle_shard(context, from, &shard);
                 if shard.index == context.node.0 {

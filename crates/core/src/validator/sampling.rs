@@ -3,18 +3,54 @@
 use super::custody::Custody;
 use crate::chain::BlockTree;
 use slotsim_types::{
-    Availability, Bitmap, Context, Fragment, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
+    Availability, Bitmap, Block, Context, Fragment, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
 };
 
 struct Sampling {
     payload: PayloadId,
     builder: NodeId,
-    /// The custodians whose shards have not arrived.
+    /// The custodians whose shards have not arrived, which may include this validator.
     outstanding: Vec<NodeId>,
-    latest_arrival: Nanos,
+    /// `None` until a shard shows that the builder has published. `timeout` does not run before that.
+    latest_arrival: Option<Nanos>,
+    /// P6: the first timer asks the builder for this validator's own shard, before the validators that sample it do.
+    is_waiting_for_relay: bool,
     /// The builder is asked once no sample has arrived for this long. It doubles with each attempt.
     timeout: Nanos,
     requested_at: Nanos,
+}
+
+impl Sampling {
+    fn start(context: &mut Context, block: &Block, sample_count: u32, has_shard: bool) -> Sampling {
+        let (payload, relay_timeout) = (block.get_payload_id(), context.config.timing.relay_timeout);
+        let mut outstanding = draw_custodians(context, payload.slot, &block.parent_certificate.signers, sample_count);
+        outstanding.iter().for_each(|&custodian| context.send(custodian, Message::ShardRequest(payload)));
+        outstanding.push(context.node);
+        let (requested_at, timeout) = (context.now, 3 * relay_timeout);
+        let first_timeout = if has_shard { timeout } else { 2 * relay_timeout };
+        context.set_timer(requested_at + first_timeout, Timer::Sampling(payload.slot));
+        Sampling {
+            payload,
+            builder: block.builder,
+            outstanding,
+            latest_arrival: None,
+            is_waiting_for_relay: !has_shard,
+            timeout,
+            requested_at,
+        }
+    }
+
+    /// Returns when to ask the builder. Arrivals postpone that only while its answer can still be on time.
+    fn get_due_time(&self, context: &Context) -> Nanos {
+        let Some(latest_arrival) = self.latest_arrival else { return context.now + self.timeout };
+        let last_request_time =
+            context.config.get_observation_deadline(self.payload.slot) - context.config.get_delay_bound();
+        (latest_arrival.min(context.now) + self.timeout).min(last_request_time).max(self.requested_at + self.timeout)
+    }
+
+    fn request_from_builder(&self, context: &mut Context, validator: NodeId) {
+        context.send(self.builder, Message::SampleRequest { payload: self.payload, validator });
+    }
 }
 
 #[derive(Default)]
@@ -24,32 +60,28 @@ pub struct Sampler {
 
 impl Sampler {
     /// Requests samples once the validator's own shard shows that the builder has published, and marks the payloads
-    /// whose samples have all arrived.
+    /// whose samples have all arrived. With relays it requests them with the block, which offsets the relay's hop.
     pub fn advance(&mut self, context: &mut Context, tree: &mut BlockTree, custody: &Custody) {
         let Availability::Sampling { sample_count } = context.config.availability else { return };
         for entry in
             tree.get_slot_entries_mut(context.get_slot()).iter_mut().filter(|entry| entry.payload_received_at.is_none())
         {
             let payload = entry.block.get_payload_id();
-            let Some(shard_received_at) = custody.get_arrival_time(&payload) else { continue };
+            let shard_received_at = custody.get_arrival_time(&payload);
+            if shard_received_at.is_none() && !context.config.has_shard_relays() {
+                continue;
+            }
             let index = self.samplings.iter().position(|sampling| sampling.payload == payload).unwrap_or_else(|| {
-                let outstanding =
-                    draw_custodians(context, payload.slot, &entry.block.parent_certificate.signers, sample_count);
-                outstanding.iter().for_each(|&custodian| context.send(custodian, Message::ShardRequest(payload)));
-                let timeout = 3 * context.config.timing.relay_timeout;
-                context.set_timer(context.now + timeout, Timer::Sampling(payload.slot));
-                self.samplings.push(Sampling {
-                    payload,
-                    builder: entry.block.builder,
-                    outstanding,
-                    latest_arrival: shard_received_at,
-                    timeout,
-                    requested_at: context.now,
-                });
+                self.samplings.push(Sampling::start(context, &entry.block, sample_count, shard_received_at.is_some()));
                 self.samplings.len() - 1
             });
-            let sampling = &self.samplings[index];
-            entry.payload_received_at = sampling.outstanding.is_empty().then_some(sampling.latest_arrival);
+            let sampling = &mut self.samplings[index];
+            if shard_received_at.is_some() {
+                sampling.outstanding.retain(|&custodian| custodian != context.node);
+                sampling.latest_arrival = sampling.latest_arrival.max(shard_received_at);
+                sampling.is_waiting_for_relay = false;
+            }
+            entry.payload_received_at = sampling.latest_arrival.filter(|_| sampling.outstanding.is_empty());
         }
     }
 
@@ -59,7 +91,7 @@ impl Sampler {
             && context.verify_shard(shard)
         {
             sampling.outstanding.swap_remove(index);
-            sampling.latest_arrival = sampling.latest_arrival.max(received_at);
+            sampling.latest_arrival = sampling.latest_arrival.max(Some(received_at));
         }
     }
 
@@ -72,17 +104,17 @@ impl Sampler {
         let is_incomplete =
             |sampling: &&mut Sampling| sampling.payload.slot == slot && !sampling.outstanding.is_empty();
         for sampling in self.samplings.iter_mut().filter(is_incomplete) {
-            let get_due_time = |sampling: &Sampling| {
-                sampling.requested_at.max(sampling.latest_arrival.min(context.now)) + sampling.timeout
-            };
+            if std::mem::take(&mut sampling.is_waiting_for_relay) {
+                sampling.request_from_builder(context, context.node);
+            }
             // A request in the future shows that the clock has stepped back by more than the timeout.
-            let is_due = get_due_time(sampling) <= context.now || sampling.requested_at > context.now;
+            let is_due = sampling.get_due_time(context) <= context.now || sampling.requested_at > context.now;
             if is_due {
                 (sampling.requested_at, sampling.timeout) = (context.now, 2 * sampling.timeout);
             }
-            let due_time = get_due_time(sampling);
+            let due_time = sampling.get_due_time(context);
             for &validator in sampling.outstanding.iter().filter(|_| is_due) {
-                context.send(sampling.builder, Message::SampleRequest { payload: sampling.payload, validator });
+                sampling.request_from_builder(context, validator);
             }
             if due_time < context.config.get_observation_deadline(slot) {
                 context.set_timer(due_time, Timer::Sampling(slot));
@@ -100,7 +132,7 @@ fn draw_custodians(context: &Context, slot: Slot, responsive: &Bitmap, sample_co
     let (config, node) = (context.config, context.node);
     let sample_count = sample_count.min(config.validator_count - 1) as usize;
     let is_restricted = responsive.len() > sample_count;
-    let mut custodians = Vec::with_capacity(sample_count);
+    let mut custodians = Vec::with_capacity(sample_count + 1);
     let mut draw_count = 0;
     while custodians.len() < sample_count {
         draw_count += 1;

@@ -13,5 +13,6 @@ mod proposers;
 mod recovery;
 mod repair;
 mod retention;
+mod shard_relays;
 mod successors;
 mod support;

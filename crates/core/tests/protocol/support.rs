@@ -72,7 +72,9 @@ pub fn is_proof_of(message: &Message, slot: u64) -> bool {
 pub fn is_payload_data_of(message: &Message, slot: u64) -> bool {
     let payload = match message {
         Message::Gossip(message) => message.get_payload_id(),
-        Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(&fragment.payload),
+        Message::Shard(fragment) | Message::ShardRange(fragment) | Message::PayloadChunk(fragment) => {
+            Some(&fragment.payload)
+        }
         _ => None,
     };
     payload.is_some_and(|payload| payload.slot == Slot(slot))

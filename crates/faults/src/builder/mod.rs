@@ -48,7 +48,9 @@ enum Publication {
 fn get_published_payload(message: &Message) -> Option<&PayloadId> {
     match message {
         Message::Gossip(message) => message.get_payload_id(),
-        Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(&fragment.payload),
+        Message::Shard(fragment) | Message::ShardRange(fragment) | Message::PayloadChunk(fragment) => {
+            Some(&fragment.payload)
+        }
         Message::RebuildStarted(payload) => Some(payload),
         _ => None,
     }

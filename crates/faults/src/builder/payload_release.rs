@@ -3,7 +3,7 @@
 use crate::delay::DelayedOutputs;
 use slotsim_scenario::{BuilderFaults, NodeSet, VanishPoint};
 use slotsim_types::{
-    Availability, Config, Context, GossipMessage, Input, Message, Nanos, Node, Output, PayloadId, Slot,
+    Availability, Config, Context, GossipMessage, Input, Message, Nanos, Node, NodeId, Output, PayloadId, Slot,
 };
 
 /// Recipients that get every chunk directly. A copy for each of hundreds would fill the uplink past the deadline, so
@@ -35,6 +35,16 @@ impl PayloadRelease {
 
     /// Emits, delays or drops the report of the publication or a message about the payload, pushed or requested.
     pub fn filter_output(&mut self, context: &mut Context, delayed_outputs: &mut DelayedOutputs, output: Output) {
+        // A relay would pass the shards to its whole range.
+        if let Output::Send { message: Message::ShardRange(range), .. } = &output
+            && !self.recipients.is_empty()
+        {
+            for shard in context.backend.split_shard_range(range).expect("the honest builder's range is well-formed") {
+                let output = Output::Send { to: NodeId(shard.index), message: Message::Shard(shard) };
+                self.filter_output(context, delayed_outputs, output);
+            }
+            return;
+        }
         let is_on_schedule = match &output {
             Output::Send { to, message } => {
                 self.payload = self.payload.or(super::get_published_payload(message).copied());

@@ -32,7 +32,9 @@ fn list_payload_offsets(fixture: &Fixture) -> Vec<Nanos> {
     fixture.select_messages(|sent| {
         let payload = match &sent.message {
             Message::Gossip(message) if message.is_bulk() => message.get_payload_id()?,
-            Message::Shard(fragment) | Message::PayloadChunk(fragment) => &fragment.payload,
+            Message::Shard(fragment) | Message::ShardRange(fragment) | Message::PayloadChunk(fragment) => {
+                &fragment.payload
+            }
             _ => return None,
         };
         (payload.slot == Slot(3)).then_some(sent.time - SLOT_3_START)
@@ -144,6 +146,27 @@ fn builder_sends_a_withheld_payload_only_to_recipients() {
     });
     assert!(addressees.iter().all(|node| [7, 8].contains(node)));
     assert!([7, 8].iter().all(|index| list_timely_validators(&fixture).contains(index)));
+}
+
+#[test]
+fn withholding_builder_gives_relays_no_shards() {
+    let assignments = ["protocol.availability=sampling", "protocol.shard_message_limit=6"];
+    let mut fixture =
+        Fixture::with_options("{ kind = 'withhold-payload', slots = '3', recipients = '2-4' }", &assignments, true);
+    fixture.run_slots(5);
+    let pushes = fixture.select_messages(|sent| match &sent.message {
+        Message::Shard(shard) | Message::ShardRange(shard) if sent.from == SLOT_3_BUILDER => {
+            (shard.payload.slot == Slot(3) && sent.time < SLOT_3_START + 50 * MILLISECOND)
+                .then_some((sent.to.0, shard.index))
+        }
+        _ => None,
+    });
+    assert_eq!(pushes, [(2, 2), (3, 3), (4, 4)]);
+    assert_eq!(list_timely_validators(&fixture), [2, 3, 4]);
+
+    let mut fixture = Fixture::with_options("{ kind = 'withhold-payload', slots = '3' }", &assignments, true);
+    assert_eq!(fixture.run_slots(5), "PPNPP");
+    assert!(list_payload_offsets(&fixture).is_empty());
 }
 
 #[test]

@@ -48,6 +48,7 @@ impl Settings {
             random.choose_item(if is_demanding { &["full", "sampling"] } else { &["full", "full", "sampling"] });
         let sample_count = random.draw_integer(1..=(validator_count - 1).min(6));
         let relay_count = random.choose_item(&[1, 1, 2, 3]);
+        let shard_message_limit = random.fork("shard relays").choose_item(&[6, 1024]);
         let max_kb = override_value(random.choose_item(&[1, 20, 70, 200]), &[2000, 600]);
         let size = match override_value(random.draw_integer(1..=3), &[1]) {
             1 => format!("\"{max_kb}kB\""),
@@ -100,6 +101,7 @@ observations = "{observations}"
 availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}
+shard_message_limit = {shard_message_limit}
 {retention}
 [payload]
 size = {size}

@@ -69,7 +69,7 @@ impl Transport {
         let is_chunk = matches!(&message, Message::Gossip(gossip) if gossip.is_bulk())
             || matches!(message, Message::PayloadChunk(_));
         let is_repair_shard = matches!(message, Message::Repair(RepairMessage::Shard(_)));
-        let is_control = !is_repair_shard && !matches!(message, Message::Shard(_));
+        let is_control = !is_repair_shard && !matches!(message, Message::Shard(_) | Message::ShardRange(_));
         let frame = self.codec.encode_frame(to, stamp, message);
         let address = self.addresses[to.as_usize()];
         if is_chunk || frame.get_length() > MAX_DATAGRAM_BYTES {
