@@ -5,6 +5,7 @@ use crate::demand::{self, RequestedSlots};
 use crate::payloads::{Payloads, Requester};
 use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
+use slotsim_spec::recovery;
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, NodeId, ReadPurpose, ReadResult, Slot, StatementKind, Status,
     StoredState, Timer,
@@ -52,7 +53,7 @@ impl Follower {
     }
 
     fn compute_restart_slot(&self, context: &Context) -> Slot {
-        self.stored_lease_slot.max(context.get_slot() + 1)
+        recovery::compute_restart_slot(context.get_slot(), self.stored_lease_slot)
     }
 
     /// Returns the lowest slot whose shard a validator must hold and repair (C4).
@@ -74,9 +75,9 @@ impl Follower {
         }
     }
 
-    /// R3: the node is caught up once it shows the records of a vote certificate above r.
     pub fn update_readiness(&mut self) {
-        self.restart_slot.take_if(|restart_slot| self.chain.get_visible_tip_slot() > *restart_slot);
+        self.restart_slot
+            .take_if(|restart_slot| recovery::is_caught_up(*restart_slot, self.chain.get_visible_tip_slot()));
     }
 
     /// Does the work of every observation deadline that does not depend on the role.

@@ -1,5 +1,5 @@
 //! The validator and the builder, as state machines without I/O. `docs/protocol.md` specifies the rules that comments
-//! here cite by id (B1, V2, ...).
+//! here cite by id (B1, V2, ...), and `slotsim-spec` has the functions that decide them.
 //!
 //! Both roles contain a `Follower`, which tracks the chain and the payloads. The validator adds voting, proposing,
 //! aggregation and custody; the builder adds execution, bidding and proving.
@@ -18,9 +18,9 @@ mod state_download;
 pub mod testing;
 mod uploads;
 mod validator;
-pub mod voting;
 
 pub use protocol::Protocol;
+pub use slotsim_spec::voting;
 
 use slotsim_types::{Node, NodeId};
 use std::sync::Arc;

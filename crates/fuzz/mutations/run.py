@@ -9,13 +9,17 @@ import subprocess
 import sys
 import tempfile
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 MUTATIONS_FILE = Path(__file__).resolve().with_name("mutations.toml")
 WORKSPACE = MUTATIONS_FILE.parents[3]
 TEST_COMMAND = ["test", "-p", "slotsim-core", "--test", "protocol", "--", "--exact"]
-# Every mutant needs a build and its tests are short, so they are not optimized.
+MODEL_COMMAND = [
+    *["test", "--config", "profile.dev.package.slotsim-spec.opt-level=1"],
+    *["-p", "slotsim-spec", "--test", "model", "--", "--exact"],
+]
+# Every mutant needs a build and its tests are short, so only the model check is optimized.
 TEST_PROFILE = {"CARGO_PROFILE_DEV_OPT_LEVEL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
 
 
@@ -27,7 +31,8 @@ class Mutation:
     file: str
     original: str
     replacement: str
-    tests: list[str]
+    tests: list[str] = field(default_factory=list)
+    model_tests: list[str] = field(default_factory=list)
 
 
 def run_cargo(workspace: Path, arguments: list[str]) -> str:
@@ -44,6 +49,12 @@ def run_cargo(workspace: Path, arguments: list[str]) -> str:
     if not result.stdout:
         sys.exit(f"cargo {' '.join(arguments)} failed:\n{result.stderr}")
     return result.stdout
+
+
+def run_tests(workspace: Path, tests: list[str], model_tests: list[str]) -> str:
+    """Returns the output of the test harnesses for `tests` and `model_tests`."""
+    suites = [(TEST_COMMAND, tests), (MODEL_COMMAND, model_tests)]
+    return "".join(run_cargo(workspace, command + names) for command, names in suites if names)
 
 
 def list_unexpected_tests(output: str, tests: list[str], verdict: str) -> list[str]:
@@ -67,8 +78,8 @@ def check_mutation(workspace: Path, mutation: Mutation, seed_count: int) -> bool
         print(f"{mutation.name}: {match_count} matches in {mutation.file}, expected 1")
         return False
     path.write_text(source.replace(mutation.original, mutation.replacement))
-    output = run_cargo(workspace, TEST_COMMAND + mutation.tests)
-    survived = list_unexpected_tests(output, mutation.tests, "FAILED")
+    output = run_tests(workspace, mutation.tests, mutation.model_tests)
+    survived = list_unexpected_tests(output, mutation.tests + mutation.model_tests, "FAILED")
     messages = "; ".join(re.findall(r"panicked at .*\n(.*)", output))
     verdict = f"SURVIVED {', '.join(survived)}" if survived else f"caught ({messages})"
     if seed_count > 0:
@@ -94,7 +105,9 @@ def main() -> int:
         ignore = shutil.ignore_patterns(".*", "target", "runs")
         shutil.copytree(WORKSPACE, workspace, ignore=ignore, copy_function=shutil.copy)
         tests = sorted({test for mutation in selected for test in mutation.tests})
-        output = run_cargo(workspace, TEST_COMMAND + tests)
+        model_tests = sorted({test for mutation in selected for test in mutation.model_tests})
+        output = run_tests(workspace, tests, model_tests)
+        tests += model_tests
         if failed := list_unexpected_tests(output, tests, "ok"):
             sys.exit(f"control: not passed without a mutation: {', '.join(failed)}")
         print(f"control: {len(tests)} tests passed", flush=True)

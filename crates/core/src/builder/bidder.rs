@@ -174,9 +174,11 @@ impl Bidder {
             };
             (proof.filter(|_| may_prove), !is_conclusive || late.is_some())
         } else {
-            let is_timely = head.was_complete_at(config.get_observation_deadline(parent.slot));
+            let arrivals = head.get_arrivals();
+            let is_timely = rule.is_timely(config, arrivals);
             // If `late` validators accept a proof, then every validator does, so any proof is the safe choice.
-            let ballot = Ballot { claimed_view: View::Timely, own_view: View::Late, is_next_slot: true };
+            let ballot =
+                Ballot { config, arrivals, claimed_view: View::Timely, own_view: View::Late, is_next_slot: true };
             (proof.filter(|_| is_timely || rule.accepts_outcome(ballot)), false)
         };
         let noop = (needs_noop || proof.is_none()).then_some(Decision { parent, proof: None, evidence: late });

@@ -1,7 +1,7 @@
 //! A builder's part in coded snapshots: supplying them to validators (C2), and recovering its state from one (C6).
 
-use crate::chain::validation::verify_snapshot_certificate;
 use crate::follower::Follower;
+use slotsim_spec::blocks::validate_snapshot_certificate;
 use slotsim_types::{
     Config, Context, Digest, ExecutionState, MAX_SNAPSHOT_PAGE_COUNT, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId,
     PayloadId, SNAPSHOT_BYTES, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
@@ -115,7 +115,7 @@ impl SnapshotSearch {
         if self.sources.contains(&from)
             && index < MAX_CANDIDATES
             && !self.candidates.contains(&certificate.snapshot)
-            && verify_snapshot_certificate(context, certificate)
+            && validate_snapshot_certificate(context, certificate).is_ok()
         {
             self.candidates.insert(index, certificate.snapshot);
             self.candidates.truncate(MAX_CANDIDATES);

@@ -1,6 +1,7 @@
 //! Import of blocks, certificates and proofs from peers.
 
-use super::{Chain, ChainChange, Entry, Orphan, validation};
+use super::{Chain, ChainChange, Entry, Orphan};
+use slotsim_spec::{blocks, signing};
 use slotsim_types::{
     Aggregate, Bid, Block, ChainSegment, Context, Event, Nanos, NodeId, Proof, Slot, Statement, StatementKind,
     VerificationHint,
@@ -26,7 +27,7 @@ impl Chain {
             && self.orphans.iter().all(|orphan| orphan.block != block)
             && block.get_parent().slot > self.get_tip_slot()
             && let Some(signer) =
-                validation::find_signer(context, &block, context.config.iter_proposer_candidates(block.slot))
+                blocks::find_signer(context, &block, context.config.iter_proposer_candidates(block.slot))
             && self.has_orphan_capacity(block.slot, signer)
         {
             self.orphans.push(Orphan { block: block.clone(), signer, received_at });
@@ -64,7 +65,7 @@ impl Chain {
         self.tree.find_entry(&certificate.statement.block).is_some_and(|parent| {
             parent.certificate.as_ref() == Some(certificate)
                 || (certificate.statement.kind == StatementKind::Prevote
-                    && validation::verify_certificate(context, certificate))
+                    && blocks::validate_certificate(context, certificate, None).is_ok())
         })
     }
 
@@ -79,7 +80,7 @@ impl Chain {
     ) -> bool {
         let Some(parent) = self.tree.find_entry(&block.get_parent()) else { return false };
         let proposer =
-            validation::validate_block(context, &block, &parent.block, parent.get_proof().map(|proof| &**proof));
+            blocks::validate_block(context, &block, &parent.block, parent.get_proof().map(|proof| &**proof)).ok();
         if proposer.is_none_or(|proposer| self.tree.count_proposed_blocks(block.slot, proposer) >= block_limit) {
             return false;
         }
@@ -107,7 +108,7 @@ impl Chain {
         if statement.kind != kind
             || !self.is_missing(&statement)
             || self.synchronizer.has_statement(&statement)
-            || !validation::verify_hinted_certificate(context, &certificate, hint)
+            || blocks::validate_certificate(context, &certificate, hint).is_err()
         {
             return;
         }
@@ -126,12 +127,14 @@ impl Chain {
 
     /// Applies a verified certificate of a block above the tip. Returns false if it has to wait for that block.
     pub fn apply_certificate(&mut self, context: &mut Context, certificate: &Arc<Aggregate>) -> bool {
-        match (self.tree.find_entry_mut(&certificate.statement.block), certificate.statement.kind) {
+        let Statement { kind, block, .. } = certificate.statement;
+        match (self.tree.find_entry_mut(&block), kind) {
             (Some(entry), StatementKind::Prevote) => _ = entry.certificate.get_or_insert_with(|| certificate.clone()),
-            (Some(entry), StatementKind::Vote) if entry.certificate.is_some() => {
-                self.commit(context, certificate.clone())
-            }
+            (Some(entry), StatementKind::Vote) if entry.certificate.is_some() => {}
             _ => return false,
+        }
+        if signing::saves_ancestors(kind) {
+            self.commit(context, certificate.clone());
         }
         true
     }
@@ -164,7 +167,7 @@ impl Chain {
             return false;
         }
         if self.is_missing(&certificate.statement) {
-            if !validation::verify_certificate(context, certificate) {
+            if blocks::validate_certificate(context, certificate, None).is_err() {
                 return false;
             }
             for block in &segment.blocks {
@@ -178,7 +181,7 @@ impl Chain {
         if let Some(certificate) = &segment.vote_certificate
             && certificate.statement.kind == StatementKind::Vote
             && self.is_missing(&certificate.statement)
-            && validation::verify_certificate(context, certificate)
+            && blocks::validate_certificate(context, certificate, None).is_ok()
         {
             self.apply_certificate(context, certificate);
         }
@@ -190,7 +193,7 @@ impl Chain {
         let block = proof.claim.block;
         match self.tree.find_entry_mut(&block) {
             Some(entry) if entry.proof.is_some() => {}
-            Some(entry) if validation::verify_proof(context, &proof, &entry.block) => {
+            Some(entry) if blocks::validate_proof(context, &proof, &entry.block).is_ok() => {
                 entry.proof = Some((proof, received_at));
                 if context.config.is_validator(context.node)
                     && received_at > context.config.get_observation_deadline(block.slot)

@@ -4,11 +4,11 @@ mod import;
 mod serve;
 mod sync;
 mod tree;
-pub mod validation;
 
 pub use tree::{BlockTree, Entry};
 
 use crate::uploads::UploadQueue;
+use slotsim_spec::{recovery, signing};
 use slotsim_types::{
     Aggregate, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof,
     Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
@@ -106,9 +106,9 @@ impl Chain {
             }
         }
         for proof in &stored.timely_views {
-            // R4: a view whose shard is lost becomes `late`.
+            let has_shard = |payload| stored.shards.iter().any(|shard| shard.payload == payload);
             if let Some(entry) = self.tree.find_entry_mut(&proof.claim.block)
-                && stored.shards.iter().any(|shard| shard.payload == entry.block.get_payload_id())
+                && recovery::restore_view(has_shard(entry.block.get_payload_id())) == View::Timely
             {
                 (entry.view, entry.proof) = (View::Timely, Some((proof.clone(), Nanos::MAX)));
             }
@@ -130,7 +130,7 @@ impl Chain {
     /// O5: returns whether the tip is the block of `slot`, and the node has its proof and its payload.
     pub fn is_slot_complete(&self, slot: Slot) -> bool {
         let tip = self.tree.get_tip();
-        tip.reference.slot == slot && tip.was_complete_at(Nanos::MAX)
+        tip.reference.slot == slot && tip.get_arrivals().is_complete_at(Nanos::MAX)
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -236,12 +236,10 @@ impl Chain {
         let segment =
             ChainSegment { blocks: blocks.to_vec(), prevote_certificate, vote_certificate: Some(vote_certificate) };
         context.write(Write::Commit(segment));
-        // V5: the flush of the vote has made everything durable but this certificate. The locks of its signers fix the
-        // same records, and a node that loses it is not caught up until it has a later one (R1).
-        if self.voted_block == Some(tip) && blocks.len() == 1 && !self.is_flushing() {
-            self.save_records(context, blocks);
-        } else {
+        if signing::needs_commit_flush(self.voted_block, tip, blocks.len()) || self.is_flushing() {
             self.flush(context, [FlushAction::Save(blocks)]);
+        } else {
+            self.save_records(context, blocks);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
 use crate::proofs::Forwarding;
+use slotsim_spec::views::Arrivals;
 use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
 use std::sync::Arc;
 
@@ -46,11 +47,13 @@ impl Entry {
         self.proof.as_ref().map(|(proof, _)| proof)
     }
 
-    /// Returns whether the block, a valid proof and the payload had all arrived by `deadline`.
-    pub fn was_complete_at(&self, deadline: Nanos) -> bool {
-        self.received_at <= deadline
-            && self.proof.as_ref().is_some_and(|&(_, received_at)| received_at <= deadline)
-            && self.payload_received_at.is_some_and(|received_at| received_at <= deadline)
+    pub fn get_arrivals(&self) -> Arrivals {
+        Arrivals {
+            slot: self.reference.slot,
+            block: self.received_at,
+            payload: self.payload_received_at,
+            proof: self.proof.as_ref().map(|&(_, received_at)| received_at),
+        }
     }
 }
 

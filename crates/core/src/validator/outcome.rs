@@ -1,7 +1,8 @@
-//! V2: whether a validator accepts the outcome that a block gives its parent.
+//! Buffers and verifies the evidence that V2 may need.
 
 use crate::chain::Entry;
-use crate::voting::{Ballot, VotingRule};
+use slotsim_spec::signing::PrevoteRejection;
+use slotsim_spec::voting::{self, Ballot, VotingRule};
 use slotsim_types::{Aggregate, BlockRef, Context, Evidence, Slot};
 use std::sync::Arc;
 
@@ -25,8 +26,25 @@ impl OutcomeCheck {
         }
     }
 
-    /// Returns whether the voting rule accepts the outcome, or valid evidence for it is in the block or attached to it.
-    pub fn accepts_outcome(
+    pub fn check_outcome(
+        &mut self,
+        context: &mut Context,
+        rule: &'static dyn VotingRule,
+        entry: &Entry,
+        parent: &Entry,
+    ) -> Result<(), PrevoteRejection> {
+        let ballot = Ballot {
+            config: context.config,
+            arrivals: parent.get_arrivals(),
+            claimed_view: entry.block.get_claimed_view(),
+            own_view: parent.view,
+            is_next_slot: parent.reference.slot + 1 == entry.reference.slot,
+        };
+        voting::check_outcome(rule, ballot, || self.has_valid_evidence(context, rule, entry, parent))
+    }
+
+    /// Returns whether valid evidence for the outcome is in the block or attached to it.
+    fn has_valid_evidence(
         &mut self,
         context: &mut Context,
         rule: &'static dyn VotingRule,
@@ -34,11 +52,6 @@ impl OutcomeCheck {
         parent: &Entry,
     ) -> bool {
         let (block, claimed_view) = (entry.reference, entry.block.get_claimed_view());
-        let ballot =
-            Ballot { claimed_view, own_view: parent.view, is_next_slot: parent.reference.slot + 1 == block.slot };
-        if rule.accepts_outcome(ballot) {
-            return true;
-        }
         let mut verify_evidence = |parts: &[Arc<Aggregate>]| {
             rule.is_evidence(context.config, parts, parent.reference, claimed_view)
                 && parts.iter().all(|part| context.verify_aggregate(part))

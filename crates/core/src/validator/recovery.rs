@@ -1,6 +1,7 @@
-//! R2: what a restarted validator waits for before it signs prevotes, votes and blocks again.
+//! Collects and verifies the observations that a restarted validator waits for (R2).
 
 use crate::follower::Follower;
+use slotsim_spec::recovery;
 use slotsim_types::{Aggregate, Bitmap, Context, Slot, StatementKind};
 use std::sync::Arc;
 
@@ -36,13 +37,18 @@ impl Recovery {
     /// Returns the slot t once the head is at least as high as any lock that the validator may have lost.
     pub fn find_recovery_slot(&mut self, context: &mut Context, follower: &Follower) -> Option<Slot> {
         let tip_slot = follower.chain.get_tip_slot();
-        let Some(restart_slot) = follower.get_restart_slot().filter(|&restart_slot| tip_slot <= restart_slot) else {
-            return Some(tip_slot);
-        };
-        // The lock rises to the head, whose certificate is verified, so any block up to the head's slot may be named.
-        let head_slot = follower.chain.tree.get_head().reference.slot;
+        let Some(restart_slot) = follower.get_restart_slot() else { return Some(tip_slot) };
+        // Observations are verified only if the tip does not suffice.
+        recovery::find_recovery_slot(context.config, restart_slot, tip_slot, []).or_else(|| {
+            self.verify_pending(context, restart_slot, follower.chain.tree.get_head().reference.slot);
+            let observer_counts = self.observers.iter().map(|(slot, observers)| (*slot, observers.len()));
+            recovery::find_recovery_slot(context.config, restart_slot, tip_slot, observer_counts)
+        })
+    }
+
+    fn verify_pending(&mut self, context: &mut Context, restart_slot: Slot, head_slot: Slot) {
         let is_countable = |aggregate: &mut Arc<Aggregate>| {
-            aggregate.statement.slot > restart_slot && aggregate.statement.block.slot <= head_slot
+            recovery::counts_toward_recovery(&aggregate.statement, restart_slot, head_slot)
         };
         for aggregate in self.pending.extract_if(.., is_countable) {
             if context.verify_aggregate(&aggregate) {
@@ -52,9 +58,5 @@ impl Recovery {
                 }
             }
         }
-        self.observers
-            .iter()
-            .find(|(_, observers)| observers.len() >= context.config.get_quorum())
-            .map(|&(slot, _)| slot)
     }
 }

@@ -3,10 +3,10 @@
 //! No step is on the slot path, and no step requests a flush: a write is durable once a later commit is.
 
 use crate::aggregation::Collector;
-use crate::chain::validation::verify_snapshot_certificate;
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
+use slotsim_spec::blocks::validate_snapshot_certificate;
 use slotsim_types::{
     Aggregate, Attestation, Bitmap, Block, Context, Event, Fragment, Message, NodeId, Output, PayloadId, PayloadPart,
     Read, ReadPurpose, RepairMessage, ShardPart, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage,
@@ -269,7 +269,7 @@ impl SnapshotCustodian {
                 self.query.iter_mut().for_each(|query| _ = query.responders.insert(from));
                 if let Some(certificate) = certificate
                     && certificate.snapshot.slot > follower.certified_snapshot_slot
-                    && verify_snapshot_certificate(context, &certificate)
+                    && validate_snapshot_certificate(context, &certificate).is_ok()
                 {
                     self.set_certificate(context, follower, certificate);
                 }

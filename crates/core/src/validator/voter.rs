@@ -1,28 +1,23 @@
-//! The rules that decide what a validator signs: prevotes (V1 to V3, V6, V7), votes (V4) and views (O1, O2, O4, O5).
+//! Applies the rules for prevotes, votes and views to the block tree, and orders the flushes and the signatures.
 //!
 //! A statement is signed only once what it relies on is durable. Without faults that takes one flush, before the vote.
 
 use super::{custody::Custody, outcome::OutcomeCheck, recovery::Recovery};
-use crate::chain::{Entry, FlushAction};
+use crate::chain::FlushAction;
 use crate::follower::Follower;
+use slotsim_spec::signing::{Proposal, SigningState};
+use slotsim_spec::{recovery, views};
 use slotsim_types::{
-    Aggregate, BlockRef, Context, Event, FrozenView, ObservationMode, PrevoteRefusal, SafetyState, Slot, Statement,
-    StatementKind, View, WorkingSet, Write,
+    Aggregate, BlockRef, Context, Event, FrozenView, PrevoteRefusal, Slot, Statement, StatementKind, View, WorkingSet,
+    Write,
 };
 use std::sync::Arc;
 
 #[derive(Default)]
 pub struct Voter {
-    safety: SafetyState,
-    /// After a restart only its slot is set, to the end of the lease.
-    prevoted_block: BlockRef,
-    voted_slot: Slot,
-    /// The views of blocks up to this slot can no longer become `timely`, even if the clock steps back.
-    frozen_slot: Slot,
+    state: SigningState,
     /// O5: the observation of the latest deadline, if it is not signed.
     omitted_observation: Option<Statement>,
-    /// The first slot in which the validator may sign prevotes, votes and blocks.
-    first_slot: Slot,
     recovery: Option<Box<Recovery>>,
     /// The latest reason for not prevoting each block of the current slot.
     refusals: Vec<(BlockRef, PrevoteRefusal)>,
@@ -31,23 +26,18 @@ pub struct Voter {
 
 impl Voter {
     pub fn restore(&mut self, stored: &WorkingSet) {
-        self.safety = stored.safety;
-        self.prevoted_block.slot = stored.safety.lease_slot;
-        let view_slots = stored.timely_views.iter().map(|proof| proof.claim.block.slot);
-        self.frozen_slot = view_slots.fold(stored.safety.lock.slot, Slot::max);
-        self.first_slot = Slot(u64::MAX);
+        self.state =
+            SigningState::restore(stored.safety, stored.timely_views.iter().map(|proof| proof.claim.block.slot));
         self.recovery = Some(Box::default());
     }
 
     pub fn get_first_slot(&self) -> Slot {
-        self.first_slot
+        self.state.first_slot
     }
 
-    /// Clocks that were ahead have put t too high. As for r, a correct clock at any later time gives a valid bound (R1).
     pub fn correct_first_slot(&mut self, context: &mut Context) {
-        if self.recovery.is_none() && self.first_slot > context.get_slot() + 2 {
-            self.first_slot = context.get_slot() + 2;
-            context.report(Event::Recovered { first_slot: self.first_slot });
+        if self.recovery.is_none() && self.state.correct_first_slot(context.get_slot()) {
+            context.report(Event::Recovered { first_slot: self.state.first_slot });
         }
     }
 
@@ -65,31 +55,25 @@ impl Voter {
         custody: &mut Custody,
     ) -> Option<Statement> {
         if let Some(slot) = self.recovery.as_mut().and_then(|recovery| recovery.find_recovery_slot(context, follower)) {
-            self.raise_lock(follower.chain.tree.get_head().reference);
-            (self.recovery, self.first_slot) = (None, slot + 1);
-            context.report(Event::Recovered { first_slot: self.first_slot });
+            self.state.finish_recovery(slot, follower.chain.tree.get_head().reference);
+            self.recovery = None;
+            context.report(Event::Recovered { first_slot: self.state.first_slot });
         }
         let slot = context.get_slot();
         // The refusals of a slot are reported at its observation deadline, and none may be added afterwards.
-        let is_open = slot > self.prevoted_block.slot && context.now < context.config.get_observation_deadline(slot);
+        let is_open =
+            self.state.check_prevote_order(slot).is_ok() && context.now < context.config.get_observation_deadline(slot);
         let prevote = if is_open { self.try_prevote(context, follower, custody, slot) } else { None };
-        if slot > self.voted_slot {
+        if self.state.check_vote(context.config, context.now, slot).is_ok() {
             self.try_vote(context, follower, custody, slot);
         }
         let is_requested = |observation: &mut Statement| {
-            observation.block == self.safety.lock && follower.requested_observations.contains(observation.slot)
+            observation.block == self.state.safety.lock && follower.requested_observations.contains(observation.slot)
         };
         if let Some(observation) = self.omitted_observation.take_if(is_requested) {
             self.flush_decision(context, follower, custody, [FlushAction::Attest(observation)]);
         }
         prevote
-    }
-
-    /// O2: a lock never decreases.
-    fn raise_lock(&mut self, block: BlockRef) {
-        if block.slot >= self.safety.lock.slot {
-            self.safety.lock = block;
-        }
     }
 
     /// Makes the blocks, the certificates, the shards and the safety state durable, then carries out `actions`.
@@ -102,7 +86,7 @@ impl Voter {
     ) {
         custody.handle_flush_start();
         follower.chain.tree.write_entries(context);
-        context.write(Write::Safety(self.safety));
+        context.write(Write::Safety(self.state.safety));
         follower.chain.flush(context, actions);
     }
 
@@ -114,17 +98,32 @@ impl Voter {
         slot: Slot,
     ) -> Option<Statement> {
         for index in 0..follower.chain.tree.get_slot_entries(slot).len() {
-            let entry = &follower.chain.tree.get_slot_entries(slot)[index];
-            let (block, parent) = (entry.reference, entry.block.get_parent());
-            let Err(refusal) = self.check_prevote(context, follower, custody, entry) else {
-                self.prevoted_block = block;
-                self.frozen_slot = self.frozen_slot.max(parent.slot);
+            let (tree, rule) = (&follower.chain.tree, follower.protocol.voting_rule);
+            let entry = &tree.get_slot_entries(slot)[index];
+            let (block, parent) = (entry.reference, tree.find_entry(&entry.block.get_parent()));
+            let parent_payload = parent.map(|parent| parent.block.get_payload_id());
+            let proposal = Proposal {
+                block,
+                parent_slot: entry.block.get_parent().slot,
+                claimed_view: entry.block.get_claimed_view(),
+                has_shard: parent_payload.is_some_and(|payload| custody.has_shard(&payload)),
+                has_proof: parent.is_some_and(|parent| parent.proof.is_some()),
+            };
+            let tip_slot = follower.chain.get_tip_slot();
+            let verdict = self.state.check_prevote(context.config, context.now, tip_slot, &proposal, || {
+                let parent = parent.expect("only the tip has no parent in the tree");
+                self.outcome_check.check_outcome(context, rule, entry, parent)
+            });
+            let Err(refusal) = verdict.map_err(PrevoteRefusal::from) else {
+                self.state.record_prevote(&proposal);
                 self.refusals.clear();
                 let prevote = Statement::new_prevote(block);
-                if !self.needs_prevote_flush(follower, custody, entry) {
+                let is_shard_unflushed = parent_payload.is_some_and(|payload| custody.is_shard_unflushed(&payload));
+                // An outstanding flush may hold the lease or the shard.
+                if !follower.chain.is_flushing() && !self.state.needs_prevote_flush(&proposal, is_shard_unflushed) {
                     return Some(prevote);
                 }
-                self.extend_lease(slot);
+                self.state.extend_lease(slot);
                 self.flush_decision(context, follower, custody, [FlushAction::Attest(prevote)]);
                 return None;
             };
@@ -142,68 +141,12 @@ impl Voter {
         None
     }
 
-    /// Returns whether the lease (V7) or the parent's shard (V3) may not be durable for a prevote of `entry`.
-    fn needs_prevote_flush(&self, follower: &Follower, custody: &Custody, entry: &Entry) -> bool {
-        let parent = follower.chain.tree.find_entry(&entry.block.get_parent()).expect("V1 found the parent");
-        follower.chain.is_flushing()
-            || entry.reference.slot > self.safety.lease_slot
-            || (entry.block.parent_proof.is_some() && custody.is_shard_unflushed(&parent.block.get_payload_id()))
-    }
-
-    fn extend_lease(&mut self, slot: Slot) {
-        self.safety.lease_slot = self.safety.lease_slot.max(slot);
-    }
-
-    fn check_prevote(
-        &mut self,
-        context: &mut Context,
-        follower: &Follower,
-        custody: &Custody,
-        entry: &Entry,
-    ) -> Result<(), PrevoteRefusal> {
-        let block = &entry.block;
-        if block.slot < self.first_slot {
-            return Err(PrevoteRefusal::Recovering);
-        }
-        if context.now > context.config.get_prevote_deadline(block.slot) {
-            return Err(PrevoteRefusal::DeadlinePassed);
-        }
-        // V1. The parent of the tip is no longer in the tree; it is below a block that a quorum has locked.
-        let parent = follower.chain.tree.find_entry(&block.get_parent()).ok_or(PrevoteRefusal::BelowLock)?;
-        if parent.reference.slot < self.safety.lock.slot {
-            return Err(PrevoteRefusal::BelowLock);
-        }
-        // V2.
-        if !self.outcome_check.accepts_outcome(context, follower.protocol.voting_rule, entry, parent) {
-            return Err(PrevoteRefusal::OutcomeRejected);
-        }
-        // V3. The shard was written when it arrived, and is flushed before the prevote.
-        if block.parent_proof.is_some() && !custody.has_shard(&parent.block.get_payload_id()) {
-            return Err(PrevoteRefusal::ShardMissing);
-        }
-        // V6. A small proof has arrived inside the block.
-        if block.parent_proof.is_some() && !context.config.has_small_proofs() && parent.proof.is_none() {
-            return Err(PrevoteRefusal::ProofMissing);
-        }
-        Ok(())
-    }
-
-    /// V4.
+    /// Votes for the certified block of `slot`, if there is one.
     fn try_vote(&mut self, context: &mut Context, follower: &mut Follower, custody: &mut Custody, slot: Slot) {
-        let Some(entry) = follower.chain.tree.get_slot_entries(slot).iter().find(|entry| entry.certificate.is_some())
-        else {
-            return;
-        };
-        let block = entry.reference;
-        if slot >= self.first_slot
-            && slot >= self.prevoted_block.slot
-            && slot >= self.safety.lock.slot
-            && context.now <= context.config.get_observation_deadline(slot)
+        if let Some(entry) = follower.chain.tree.get_slot_entries(slot).iter().find(|entry| entry.certificate.is_some())
         {
-            self.voted_slot = slot;
-            self.raise_lock(block);
-            // V7. R1 keeps a validator that restarts in this slot silent in the next anyway.
-            self.extend_lease(slot + 1);
+            let block = entry.reference;
+            self.state.record_vote(block);
             self.flush_decision(context, follower, custody, [FlushAction::Attest(Statement::new_vote(block))]);
         }
     }
@@ -214,49 +157,37 @@ impl Voter {
             context.report(Event::PrevoteWithheld { block, reason });
         }
         self.outcome_check.prune(slot);
-        // R1.
-        if follower.get_restart_slot().is_some_and(|restart_slot| slot <= restart_slot) {
+        if !recovery::may_observe(follower.get_restart_slot(), slot) {
             return;
         }
-        let views =
-            if slot > self.frozen_slot { self.freeze_views(context, follower, custody, slot) } else { Vec::new() };
-        self.raise_lock(follower.chain.tree.get_head().reference);
-        let lock = self.safety.lock;
-        self.frozen_slot = self.frozen_slot.max(lock.slot.min(slot));
-        let view = follower.chain.tree.find_entry(&lock).map_or(View::Late, |entry| entry.view);
-        let observation = Statement { kind: StatementKind::Observation(view), slot, block: lock };
-        let is_omitted =
-            (lock.slot, view) == (slot, View::Timely) && follower.can_omit_observations(context.config, slot);
+        let frozen_views =
+            if self.state.is_frozen(slot) { Vec::new() } else { self.freeze_views(context, follower, custody, slot) };
+        let (config, rule, tree) = (context.config, follower.protocol.voting_rule, &follower.chain.tree);
+        let get_view = |block: &BlockRef| tree.find_entry(block).map_or(View::Late, |entry| entry.view);
+        let observation = self.state.observe_head(slot, tree.get_head().reference, get_view);
+        let is_omitted = views::is_omissible(&observation) && follower.can_omit_observations(config, slot);
         self.omitted_observation = is_omitted.then_some(observation);
-        if is_omitted
-            && context.config.observation_mode == ObservationMode::OnDemandVolatile
-            && !follower.chain.is_flushing()
-        {
-            return views.into_iter().for_each(|view| context.report(Event::ViewFrozen(view)));
+        if is_omitted && !views::needs_omitted_view_flush(config) && !follower.chain.is_flushing() {
+            return frozen_views.into_iter().for_each(|view| context.report(Event::ViewFrozen(view)));
         }
-        let mut actions: Vec<_> = views.into_iter().map(FlushAction::ReportView).collect();
-        // While blocks are being saved, only evidence needs observations; otherwise recovery (R2) needs them all.
-        let is_needed = follower.chain.get_tip_slot() < slot
-            || follower.protocol.voting_rule.is_observer(context.config, slot, context.node);
-        if lock.slot <= slot && is_needed && !is_omitted {
+        let mut actions: Vec<_> = frozen_views.into_iter().map(FlushAction::ReportView).collect();
+        let tip_slot = follower.chain.get_tip_slot();
+        if !is_omitted && views::is_observation_needed(config, rule, context.node, &observation, tip_slot) {
             actions.push(FlushAction::Attest(observation));
         }
-        if lock.slot < slot {
-            actions.extend(self.create_uncertified_view(context, follower, slot).map(FlushAction::Attest));
+        if views::needs_uncertified_view(config, rule, context.node, &observation) {
+            actions.extend(self.create_uncertified_view(follower, slot).map(FlushAction::Attest));
         }
         if !actions.is_empty() {
             self.flush_decision(context, follower, custody, actions);
         }
     }
 
-    /// O4: the block's certificate may still appear, and its successor then needs evidence. Of an equivocating
-    /// proposer's blocks, the one that this validator prevoted is the likeliest to be certified.
-    fn create_uncertified_view(&self, context: &Context, follower: &Follower, slot: Slot) -> Option<Statement> {
-        let (config, rule) = (context.config, follower.protocol.voting_rule);
+    /// O4. Of an equivocating proposer's blocks, the one that this validator prevoted is the likeliest to be certified.
+    fn create_uncertified_view(&self, follower: &Follower, slot: Slot) -> Option<Statement> {
         let entries = follower.chain.tree.get_slot_entries(slot);
-        let entry = entries.iter().find(|entry| entry.reference == self.prevoted_block).or(entries.first())?;
-        let statement = Statement { kind: StatementKind::UncertifiedView(entry.view), slot, block: entry.reference };
-        (rule.has_evidence(config) && rule.is_observer(config, slot, context.node)).then_some(statement)
+        let entry = entries.iter().find(|entry| entry.reference == self.state.prevoted_block).or(entries.first())?;
+        Some(Statement { kind: StatementKind::UncertifiedView(entry.view), slot, block: entry.reference })
     }
 
     fn freeze_views(
@@ -266,12 +197,12 @@ impl Voter {
         custody: &mut Custody,
         slot: Slot,
     ) -> Vec<FrozenView> {
-        let deadline = context.config.get_observation_deadline(slot);
+        let rule = follower.protocol.voting_rule;
         let mut views = Vec::new();
         for entry in follower.chain.tree.get_slot_entries_mut(slot) {
-            self.frozen_slot = slot;
-            let payload = entry.block.get_payload_id();
-            if entry.was_complete_at(deadline)
+            self.state.freeze_views(slot);
+            let (payload, arrivals) = (entry.block.get_payload_id(), entry.get_arrivals());
+            if rule.is_timely(context.config, arrivals)
                 && custody.ensure_shard(context, &mut follower.payloads, &payload)
                 && let Some(proof) = entry.get_proof()
             {
@@ -281,9 +212,9 @@ impl Voter {
             views.push(FrozenView {
                 block: entry.reference,
                 view: entry.view,
-                block_received_at: entry.received_at,
-                payload_received_at: entry.payload_received_at,
-                proof_received_at: entry.proof.as_ref().map(|&(_, received_at)| received_at),
+                block_received_at: arrivals.block,
+                payload_received_at: arrivals.payload,
+                proof_received_at: arrivals.proof,
                 has_invalid_proof: entry.has_invalid_proof,
             });
         }

@@ -1,9 +1,10 @@
 //! A2: the proposer's choice among the bids.
 
 use super::support::{AuctionInputs, Prospect, Support};
-use crate::chain::{Entry, validation};
+use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::payloads::Requester;
+use slotsim_spec::blocks;
 use slotsim_types::{
     Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, NodeId, PayloadPart, Slot, StatementKind, View,
 };
@@ -86,7 +87,7 @@ impl Auction {
             let (_, index, parent) = ranked_offers.min_by_key(|&(rank, ..)| Reverse(rank))?;
             let Offer { bid, has_valid_evidence } = &self.offers[index];
             if follower.chain.has_valid_parent_certificate(context, bid)
-                && validation::validate_bid(context, bid, &parent.block, parent.get_proof().map(|proof| &**proof))
+                && blocks::validate_bid(context, bid, &parent.block, parent.get_proof().map(|proof| &**proof)).is_ok()
             {
                 return Some((bid.clone(), *has_valid_evidence));
             }

@@ -156,7 +156,7 @@ impl Requester {
         if self.round_slot == Some(slot) {
             return;
         }
-        let is_complete = tip.reference.slot == slot && tip.was_complete_at(context.now);
+        let is_complete = tip.reference.slot == slot && tip.get_arrivals().is_complete_at(context.now);
         let is_idle = context.now >= get_idle_time(context, slot) && !is_vote_outstanding(follower, slot);
         if (is_complete && follower.get_restart_slot().is_none()) || (is_idle && !follower.chain.is_syncing()) {
             if self.is_window_full {

@@ -7,6 +7,7 @@ mod frozen_only;
 mod view_merge;
 mod view_merge_unsigned;
 
+use crate::{require, signing::PrevoteRejection, views::Arrivals};
 use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, View};
 use std::sync::Arc;
 
@@ -19,7 +20,10 @@ const RULES: &[(&str, &dyn VotingRule)] = &[
 
 /// What a validator knows when it judges the outcome that a block gives its parent.
 #[derive(Clone, Copy, Debug)]
-pub struct Ballot {
+pub struct Ballot<'a> {
+    pub config: &'a Config,
+    /// When the parts of the parent reached the validator.
+    pub arrivals: Arrivals,
     /// The view that the outcome stands for: `Timely` for `proven` and `Late` for `noop`.
     pub claimed_view: View,
     /// The validator's frozen view of the parent.
@@ -28,9 +32,28 @@ pub struct Ballot {
     pub is_next_slot: bool,
 }
 
+/// V2: `rule` accepts the outcome, or the block has valid evidence for it.
+pub fn check_outcome(
+    rule: &dyn VotingRule,
+    ballot: Ballot,
+    has_valid_evidence: impl FnOnce() -> bool,
+) -> Result<(), PrevoteRejection> {
+    require!(
+        rule.accepts_outcome(ballot) || has_valid_evidence(),
+        PrevoteRejection::OutcomeRejected { claimed_view: ballot.claimed_view, own_view: ballot.own_view }
+    );
+    Ok(())
+}
+
 pub trait VotingRule: Send + Sync {
     /// Returns whether a validator accepts the outcome without evidence. It always accepts it with valid evidence.
     fn accepts_outcome(&self, ballot: Ballot) -> bool;
+
+    /// O1: returns whether `arrivals` give a `timely` view at the observation deadline. A validator that lacks the proof
+    /// or its shard at that time is `late` under every rule.
+    fn is_timely(&self, config: &Config, arrivals: Arrivals) -> bool {
+        arrivals.is_complete_at(config.get_observation_deadline(arrivals.slot))
+    }
 
     /// Returns how many observations of `view` are evidence; `None` if the rule has no evidence.
     fn get_evidence_threshold(&self, _config: &Config, _view: View) -> Option<usize> {
@@ -59,17 +82,17 @@ pub trait VotingRule: Send + Sync {
 }
 
 impl dyn VotingRule {
-    pub(crate) fn has_evidence(&self, config: &Config) -> bool {
+    pub fn has_evidence(&self, config: &Config) -> bool {
         self.get_evidence_threshold(config, View::Late).is_some()
     }
 
     /// O5: returns whether nodes demand the observations from which they may need evidence.
-    pub(crate) fn has_demands(&self, config: &Config) -> bool {
+    pub fn has_demands(&self, config: &Config) -> bool {
         self.observes_on_demand(config) && self.has_evidence(config)
     }
 
     /// Returns whether `parts` are evidence (O3, O4) of `view` for `block`, provided that their signatures verify.
-    pub(crate) fn is_evidence(&self, config: &Config, parts: &[Arc<Aggregate>], block: BlockRef, view: View) -> bool {
+    pub fn is_evidence(&self, config: &Config, parts: &[Arc<Aggregate>], block: BlockRef, view: View) -> bool {
         let is_relevant = |part: &Arc<Aggregate>| {
             part.statement.kind.get_view() == Some(view)
                 && part.statement.block == block
@@ -87,13 +110,13 @@ impl dyn VotingRule {
     }
 
     /// Returns whether the signers of `observations` are enough for evidence of `view`.
-    pub(crate) fn meets_threshold(&self, config: &Config, observations: &Aggregate, view: View) -> bool {
+    pub fn meets_threshold(&self, config: &Config, observations: &Aggregate, view: View) -> bool {
         self.get_evidence_threshold(config, view)
             .is_some_and(|threshold| self.count_observers(config, observations) >= threshold)
     }
 
     /// Returns whether the signers of `timely_observations` rule out `late` evidence.
-    pub(crate) fn is_conclusive(&self, config: &Config, timely_observations: &Aggregate) -> bool {
+    pub fn is_conclusive(&self, config: &Config, timely_observations: &Aggregate) -> bool {
         self.get_conclusive_threshold(config)
             .is_some_and(|threshold| self.count_observers(config, timely_observations) >= threshold)
     }
@@ -107,7 +130,7 @@ pub fn list_rule_names() -> Vec<&'static str> {
     RULES.iter().map(|&(name, _)| name).collect()
 }
 
-pub(crate) fn find_rule(name: &str) -> Result<&'static dyn VotingRule, UnknownVotingRule> {
+pub fn find_rule(name: &str) -> Result<&'static dyn VotingRule, UnknownVotingRule> {
     let rule = RULES.iter().find(|(rule_name, _)| *rule_name == name);
     rule.map(|&(_, rule)| rule).ok_or_else(|| UnknownVotingRule(name.into()))
 }
@@ -119,6 +142,7 @@ mod tests {
 
     #[test]
     fn rules_differ_only_when_the_outcome_contradicts_the_view() {
+        let (config, arrivals) = (&Config::new_uniform(4, 1), Arrivals::default());
         // Columns: (claimed view, own view, is_next_slot).
         let conflicts = [(Timely, Late, true), (Late, Timely, true), (Timely, Late, false), (Late, Timely, false)];
         for (name, expected) in [
@@ -129,7 +153,7 @@ mod tests {
         ] {
             let rule = find_rule(name).unwrap();
             let accepts = |(claimed_view, own_view, is_next_slot)| {
-                rule.accepts_outcome(Ballot { claimed_view, own_view, is_next_slot })
+                rule.accepts_outcome(Ballot { config, arrivals, claimed_view, own_view, is_next_slot })
             };
             assert_eq!(conflicts.map(accepts), expected, "{name}");
             assert!(accepts((Timely, Timely, true)) && accepts((Late, Late, true)), "{name}");

@@ -1,0 +1,72 @@
+//! R1 to R4: what a node waits for after a start, because its disk may be stale or empty.
+
+use crate::signing::SigningState;
+use slotsim_types::{BlockRef, Config, SafetyState, Slot, Statement, View};
+
+/// R1: returns r, the last slot in which the node may have signed. The extra slot allows for a clock that lags.
+pub fn compute_restart_slot(clock_slot: Slot, stored_lease_slot: Slot) -> Slot {
+    stored_lease_slot.max(clock_slot + 1)
+}
+
+/// R1: a node observes only slots above r. `restart_slot` is `None` once it is caught up.
+pub fn may_observe(restart_slot: Option<Slot>, slot: Slot) -> bool {
+    restart_slot.is_none_or(|restart_slot| slot > restart_slot)
+}
+
+/// R2: returns whether `observation` counts toward the quorum. The lock rises to the head, whose certificate is
+/// verified, so any block up to `head_slot` may be named.
+pub fn counts_toward_recovery(observation: &Statement, restart_slot: Slot, head_slot: Slot) -> bool {
+    observation.slot > restart_slot && observation.block.slot <= head_slot
+}
+
+/// R2: returns t once the head is at least as high as any lock that the validator may have lost. `observer_counts` has
+/// the number of validators in each slot for whose observations [`counts_toward_recovery`] holds.
+pub fn find_recovery_slot(
+    config: &Config,
+    restart_slot: Slot,
+    tip_slot: Slot,
+    observer_counts: impl IntoIterator<Item = (Slot, usize)>,
+) -> Option<Slot> {
+    if tip_slot > restart_slot {
+        return Some(tip_slot);
+    }
+    observer_counts.into_iter().find(|&(_, count)| count >= config.get_quorum()).map(|(slot, _)| slot)
+}
+
+/// R3: a node is caught up once it shows the records of a vote certificate above r.
+pub fn is_caught_up(restart_slot: Slot, visible_tip_slot: Slot) -> bool {
+    visible_tip_slot > restart_slot
+}
+
+/// R4: returns the view of a block that was stored as `timely`, together with its proof.
+pub fn restore_view(has_shard: bool) -> View {
+    if has_shard { View::Timely } else { View::Late }
+}
+
+impl SigningState {
+    /// R1: returns the state after a start, which allows no prevote, vote or block. `timely_slots` has the slots of
+    /// the stored `timely` views.
+    pub fn restore(safety: SafetyState, timely_slots: impl IntoIterator<Item = Slot>) -> SigningState {
+        SigningState {
+            safety,
+            prevoted_block: BlockRef { slot: safety.lease_slot, ..BlockRef::default() },
+            voted_slot: Slot::GENESIS,
+            frozen_slot: timely_slots.into_iter().fold(safety.lock.slot, Slot::max),
+            first_slot: Slot(u64::MAX),
+        }
+    }
+
+    /// R2, R3: raises the lock to `head`, and takes part from slot t + 1.
+    pub fn finish_recovery(&mut self, recovery_slot: Slot, head: BlockRef) {
+        self.raise_lock(head);
+        self.first_slot = recovery_slot + 1;
+    }
+
+    /// R3, after the recovery: clocks that were ahead have put t too high. As for r, a correct clock at any later time
+    /// gives a valid bound. Returns whether `first_slot` has changed.
+    pub fn correct_first_slot(&mut self, clock_slot: Slot) -> bool {
+        let previous_slot = self.first_slot;
+        self.first_slot = previous_slot.min(clock_slot + 2);
+        self.first_slot != previous_slot
+    }
+}
