@@ -87,6 +87,8 @@ pub struct Host {
     incarnation: u32,
     unflushed_writes: Vec<Write>,
     pub flush_count: usize,
+    /// The timers that were delivered. As in the live engine, obsolete ones are not.
+    pub timer_count: usize,
     pub disk: Disk,
     pub clock_offset: Nanos,
     pub events: Vec<Event>,
@@ -230,6 +232,11 @@ impl Cluster {
     pub fn deliver_input(&mut self, node: NodeId, input: Input) {
         let host = &mut self.hosts[node.as_usize()];
         let Some(running) = &mut host.node else { return };
+        match input {
+            Input::Timer(timer) if running.is_timer_obsolete(timer) => return,
+            Input::Timer(_) => host.timer_count += 1,
+            _ => {}
+        }
         let (mut outputs, now) = (Vec::new(), self.now + host.clock_offset);
         running.handle_input(
             &mut Context { now, node, config: &self.protocol.config, backend: &*self.backend, outputs: &mut outputs },

@@ -79,3 +79,14 @@ fn proposer_adds_evidence_to_a_block_whose_prevotes_stall() {
         "PPPPP"
     );
 }
+
+#[test]
+fn only_the_deadline_wakes_a_validator_that_does_not_propose() {
+    let mut cluster = create_cluster(36, 3);
+    cluster.run_until_slot(3);
+    cluster.hosts.iter_mut().for_each(|host| host.timer_count = 0);
+    cluster.run_until_slot(8);
+    for node in list_non_proposers(&cluster, 2..=8) {
+        assert_eq!(cluster.hosts[node.as_usize()].timer_count, 5, "validator {node}");
+    }
+}
