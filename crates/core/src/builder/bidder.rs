@@ -2,7 +2,7 @@
 
 use super::{executor::Executor, mempool::Mempool};
 use crate::follower::{Follower, set_periodic_timer};
-use crate::voting::Ballot;
+use slotsim_spec::bidding::{self, BidOutcomes, HeadStatus};
 use slotsim_types::{
     Aggregate, Bid, BlockRef, Context, EncodedPayload, Hashed, Header, Message, PayloadId, Proof, SigningDomain, Slot,
     StatementKind, Timer, View, Work, derive_index,
@@ -154,35 +154,23 @@ impl Bidder {
         let (rule, head) = (follower.protocol.voting_rule, follower.chain.tree.get_head());
         let (config, parent) = (context.config, head.reference);
         let [timely, late] = [View::Timely, View::Late].map(|view| self.find_evidence(&parent, view).cloned());
-        let proof = head.get_proof().filter(|proof| executor.find_state(&proof.claim.post_state).is_some()).cloned();
-        let (proof, needs_noop) = if rule.has_evidence(config) {
-            // The evidence may reach the proposer too late for a bid to answer it, so an open outcome gets both bids.
-            let is_conclusive = timely.as_ref().is_some_and(|timely| rule.is_conclusive(config, timely))
-                || (parent.slot + 1 == self.bid_slot && follower.can_omit_observations(config, parent.slot));
-            // `timely` evidence can follow `late` evidence if the proof was on time.
-            let is_on_time =
-                head.proof.as_ref().is_some_and(|&(_, time)| time <= config.get_observation_deadline(parent.slot));
-            // A2 reads this bid as an offer of shards, and the post-state can be known without the payload.
-            let has_payload = || {
-                head.payload_received_at.is_some()
-                    || follower.payloads.get_payload(&head.block.get_payload_id()).is_some()
-            };
-            let may_prove = match (&timely, &late) {
-                (Some(_), None) => true,
-                (None, Some(_)) => is_on_time && has_payload(),
-                _ => has_payload(),
-            };
-            (proof.filter(|_| may_prove), !is_conclusive || late.is_some())
-        } else {
-            let arrivals = head.get_arrivals();
-            let is_timely = rule.is_timely(config, arrivals);
-            // If `late` validators accept a proof, then every validator does, so any proof is the safe choice.
-            let ballot =
-                Ballot { config, arrivals, claimed_view: View::Timely, own_view: View::Late, is_next_slot: true };
-            (proof.filter(|_| is_timely || rule.accepts_outcome(ballot)), false)
+        let status = HeadStatus {
+            arrivals: head.get_arrivals(),
+            can_extend_proof: head
+                .get_proof()
+                .is_some_and(|proof| executor.find_state(&proof.claim.post_state).is_some()),
+            has_payload: head.payload_received_at.is_some()
+                || follower.payloads.get_payload(&head.block.get_payload_id()).is_some(),
+            has_timely_evidence: timely.is_some(),
+            has_late_evidence: late.is_some(),
+            is_conclusive: timely.as_ref().is_some_and(|timely| rule.is_conclusive(config, timely))
+                || (parent.slot + 1 == self.bid_slot && follower.can_omit_observations(config, parent.slot)),
         };
-        let noop = (needs_noop || proof.is_none()).then_some(Decision { parent, proof: None, evidence: late });
-        [proof.is_some().then_some(Decision { parent, proof, evidence: timely }), noop]
+        let BidOutcomes { bids_proven, bids_noop } = bidding::choose_outcomes(config, rule, &status);
+        [
+            bids_proven.then(|| Decision { parent, proof: head.get_proof().cloned(), evidence: timely }),
+            bids_noop.then_some(Decision { parent, proof: None, evidence: late }),
+        ]
     }
 
     /// Returns false if the builder lacks the state to build on.

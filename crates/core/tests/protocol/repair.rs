@@ -126,7 +126,7 @@ fn most_endangered_payloads_are_repaired_first() {
 fn lost_payloads_block_neither_repair_nor_readiness() {
     let mut cluster = create_cluster(7, 1);
     cluster.run_until_slot(1300);
-    // N - W is 4. The first loss spans two surveys, and the second shares its batch with payloads that W still hold.
+    // N - W is 4. The first loss spans two scans, and the second shares its batch with payloads that W still hold.
     lose_shards(&mut cluster, 0..5, 1..1100);
     lose_shards(&mut cluster, 0..5, 1203..1204);
     lose_shards(&mut cluster, 0..4, 1200..1290);
@@ -199,8 +199,8 @@ fn loss_needs_fresh_answers_of_distinct_validators_and_is_revoked_by_a_shard() {
         deliver(&mut cluster, from, RepairMessage::Status { slot: Slot(1), status: RebuildStatus::Lost })
     });
     cluster.run_until(cluster.now + 1);
-    let query = latest_query.borrow().expect("a reported loss starts a survey");
-    // With its own answer, 4 validators deny their shards. Repeats, builders and other surveys add nothing.
+    let query = latest_query.borrow().expect("a reported loss starts a scan");
+    // With its own answer, 4 validators deny their shards. Repeats, builders and other scans add nothing.
     [1, 2, 3, 3, 7].into_iter().for_each(|from| deliver(&mut cluster, from, deny(query)));
     deliver(&mut cluster, 4, deny(InventoryQuery { id: query.id + 1, ..query }));
     assert!(!cluster.get_status(NodeId(0)).is_ready);

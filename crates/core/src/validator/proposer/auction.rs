@@ -1,9 +1,10 @@
 //! A2: the proposer's choice among the bids.
 
-use super::support::{AuctionInputs, Prospect, Support};
+use super::support::{AuctionInputs, BidAssessment};
 use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::payloads::Requester;
+use slotsim_spec::auction::{Support, get_rank};
 use slotsim_spec::blocks;
 use slotsim_types::{
     Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, NodeId, PayloadPart, Slot, StatementKind, View,
@@ -80,9 +81,7 @@ impl Auction {
                 let header = &offer.bid.header;
                 let parent = follower.chain.tree.find_entry(&header.get_parent())?;
                 let support = offer.find_support(context, inputs, self, parent)?;
-                let is_proven = header.parent_proof.is_some();
-                let rank = (parent.reference.slot, support, header.bid_value, is_proven, header.builder);
-                Some((rank, index, parent))
+                Some((get_rank(header, support), index, parent))
             });
             let (_, index, parent) = ranked_offers.min_by_key(|&(rank, ..)| Reverse(rank))?;
             let Offer { bid, has_valid_evidence } = &self.offers[index];
@@ -106,11 +105,11 @@ impl Offer {
         parent: &Entry,
     ) -> Option<Support> {
         let (config, header) = (context.config, &self.bid.header);
-        let prospect = Prospect::new(inputs, auction, parent, header, self.has_valid_evidence);
-        let support = prospect.get_support(context);
+        let assessment = BidAssessment::new(inputs, auction, parent, header, self.has_valid_evidence);
+        let support = assessment.get_support(context);
         let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
-            && context.now >= config.get_slot_start(header.slot) + prospect.get_waiting_time(context, support)
-            && !prospect.lacks_proof(config);
+            && context.now >= config.get_slot_start(header.slot) + assessment.get_waiting_time(context, support)
+            && !assessment.lacks_proof(config);
         is_acceptable.then_some(support)
     }
 }

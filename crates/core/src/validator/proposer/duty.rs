@@ -5,19 +5,16 @@ use super::{
     observations::{ObservationCollection, Publication},
     proof_supply::ProofSupply,
     supply,
-    support::{AuctionInputs, Prospect, list_timeouts},
+    support::{AuctionInputs, BidAssessment},
 };
 use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
+use slotsim_spec::auction::{list_timeouts, may_propose};
 use slotsim_types::{
     Aggregate, Announcement, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId,
     SigningDomain, Slot, Statement, StatementKind, Timer, View,
 };
 use std::sync::Arc;
-
-/// After this many slots without a certified block, a proposer waits until a quorum of validators is reachable.
-/// Otherwise every slot of a partition would add a block, a view and a shard that no node may drop (P3).
-const MAX_SLOTS_WITHOUT_QUORUM: u64 = 16;
 
 /// The broadcast ids of a slot start at the slot number times this.
 const BROADCAST_IDS_PER_SLOT: u64 = 16;
@@ -99,8 +96,7 @@ impl Duty {
     /// did. R1 keeps a restart from causing a second block, so nothing is written first.
     pub fn try_propose(&mut self, context: &mut Context, follower: &Follower) -> bool {
         let (config, head_slot) = (context.config, follower.chain.tree.get_head().reference.slot);
-        if !(config.get_slot_start(self.slot)..config.get_prevote_deadline(self.slot)).contains(&context.now)
-            || (self.slot > head_slot + MAX_SLOTS_WITHOUT_QUORUM && !self.observations.has_quorum(context, head_slot))
+        if !may_propose(config, context.now, self.slot, head_slot, || self.observations.has_quorum(context, head_slot))
         {
             return false;
         }
@@ -129,19 +125,19 @@ impl Duty {
         context.send(block.builder, Message::Announcement(Announcement::Block(block.clone())));
         let parent = follower.chain.tree.find_entry(&block.get_parent()).expect("the bid was validated");
         let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
-        let prospect = Prospect::new(inputs, &self.auction, parent, &bid.header, has_valid_evidence);
+        let assessment = BidAssessment::new(inputs, &self.auction, parent, &bid.header, has_valid_evidence);
         let mut needed_proof = None;
         if block.parent_proof.is_some() {
-            supply::supply_shards(context, &prospect);
-            needed_proof = supply::find_needed_proof(context, &prospect, self.slot);
-            if prospect.is_presumed_timely(context.config)
+            supply::supply_shards(context, &assessment);
+            needed_proof = supply::find_needed_proof(context, &assessment, self.slot);
+            if assessment.is_presumed_timely(context.config)
                 && !has_valid_evidence
-                && prospect.find_attachment().is_none()
+                && assessment.find_attachment().is_none()
             {
                 self.block_without_evidence = Some(block.clone());
             }
         }
-        let announcement = match prospect.find_attachment() {
+        let announcement = match assessment.find_attachment() {
             Some(evidence) => Announcement::BlockWithEvidence(block, evidence.clone()),
             None => Announcement::Block(block),
         };

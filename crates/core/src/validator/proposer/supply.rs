@@ -1,25 +1,29 @@
 //! A5: what a proposer sends beside a `proven` block, so that `late` validators can prevote it without a request. A
 //! request and its response would add two hops to the block's two.
 
-use super::support::{Prospect, list_timeouts};
+use super::support::BidAssessment;
 use crate::chain::Entry;
+use slotsim_spec::auction::list_timeouts;
 use slotsim_types::{Announcement, Bitmap, Config, Context, Message, Slot, View};
 use std::sync::Arc;
 
 /// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
 /// all but one may withhold, and that one may still be rebuilding the payload.
-pub fn supply_shards(context: &mut Context, prospect: &Prospect) {
-    let validators = Arc::new(prospect.get_viewers(View::Late));
-    if validators.is_empty() || prospect.is_conclusive(context.config) || prospect.has_payload_spread(context.config) {
+pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
+    let validators = Arc::new(assessment.get_viewers(View::Late));
+    if validators.is_empty()
+        || assessment.is_conclusive(context.config)
+        || assessment.has_payload_spread(context.config)
+    {
         return;
     }
-    let payload = prospect.parent.block.get_payload_id();
+    let payload = assessment.parent.block.get_payload_id();
     for builder in context.config.iter_builders() {
         context.send(builder, Message::ShardPushRequest { payload, validators: validators.clone() });
     }
     // The shards are up to twice the payload, so the proposer's own uplink is the last resort.
-    if prospect.get_other_bidders(View::Timely).is_empty()
-        && let Some(payload) = prospect.follower.payloads.get_payload(&payload)
+    if assessment.get_other_bidders(View::Timely).is_empty()
+        && let Some(payload) = assessment.follower.payloads.get_payload(&payload)
         && let Some(encoded) = context.encode_payload(&payload)
     {
         validators.iter().for_each(|validator| context.send(validator, Message::Shard(encoded.get_shard(validator))));
@@ -43,10 +47,10 @@ pub fn can_send_shards(context: &Context, parent: &Entry, shard_count: usize) ->
 
 /// Returns the parent's large proof and the validators that have it, if the quorum of `slot` may need others. After a
 /// slot without a certified block that is assumed, because faulty validators may have claimed to be `timely`.
-pub fn find_needed_proof(context: &Context, prospect: &Prospect, slot: Slot) -> Option<(Announcement, Bitmap)> {
-    let (config, parent) = (context.config, prospect.parent);
+pub fn find_needed_proof(context: &Context, assessment: &BidAssessment, slot: Slot) -> Option<(Announcement, Bitmap)> {
+    let (config, parent) = (context.config, assessment.parent);
     let proof = parent.get_proof().filter(|_| !config.has_small_proofs())?;
     let is_needed = parent.reference.slot + 1 < slot
-        || !(prospect.get_viewers(View::Late).is_empty() || prospect.is_conclusive(config));
-    is_needed.then(|| (Announcement::Proof(proof.clone()), prospect.get_viewers(View::Timely)))
+        || !(assessment.get_viewers(View::Late).is_empty() || assessment.is_conclusive(config));
+    is_needed.then(|| (Announcement::Proof(proof.clone()), assessment.get_viewers(View::Timely)))
 }

@@ -4,23 +4,11 @@ use super::supply::{self, is_payload_early};
 use super::{auction::Auction, observations::ObservationCollection, proof_supply::ProofSupply};
 use crate::chain::Entry;
 use crate::follower::Follower;
+use slotsim_spec::auction::{self, OutcomeStatus, Support, list_timeouts};
 use slotsim_types::{
     Aggregate, Availability, Bitmap, BlsSignature, Config, Context, Evidence, Header, Nanos, Slot, Statement,
     StatementKind, View,
 };
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Support {
-    /// No evidence, and the proposer's own view differs.
-    None,
-    /// No evidence, but the proposer's own view agrees, or the voting rule has no evidence.
-    OwnView,
-    /// `timely` evidence, but the quorum needs `late` validators that may lack their shard or a large proof (A5).
-    EvidenceWithoutData,
-    LateEvidence,
-    /// `timely` evidence, and a quorum can have the data by the prevote deadline. Or no validator needs either (O6).
-    EvidenceWithData,
-}
 
 /// What a proposer knows besides the bids.
 #[derive(Clone, Copy)]
@@ -31,7 +19,7 @@ pub struct AuctionInputs<'a> {
 }
 
 /// One outcome of one parent, with what a proposer knows about it.
-pub struct Prospect<'a> {
+pub struct BidAssessment<'a> {
     pub follower: &'a Follower,
     observations: &'a ObservationCollection,
     proof_supply: &'a ProofSupply,
@@ -43,17 +31,17 @@ pub struct Prospect<'a> {
     bid_evidence: Option<&'a Aggregate>,
 }
 
-impl<'a> Prospect<'a> {
+impl<'a> BidAssessment<'a> {
     pub fn new(
         inputs: AuctionInputs<'a>,
         auction: &'a Auction,
         parent: &'a Entry,
         header: &'a Header,
         has_valid_evidence: bool,
-    ) -> Prospect<'a> {
+    ) -> BidAssessment<'a> {
         let bid_evidence = header.evidence.as_deref().filter(|_| has_valid_evidence);
         let AuctionInputs { follower, observations, proof_supply } = inputs;
-        Prospect {
+        BidAssessment {
             follower,
             observations,
             proof_supply,
@@ -67,20 +55,19 @@ impl<'a> Prospect<'a> {
 
     pub fn get_support(&self, context: &Context) -> Support {
         let (config, parent) = (context.config, self.parent.reference);
-        let has_evidence = self.bid_evidence.is_some() || self.observations.find_evidence(parent, self.view).is_some();
-        match self.view {
-            _ if !self.follower.protocol.voting_rule.has_evidence(config) => Support::OwnView,
-            View::Timely if self.is_presumed_timely(config) => Support::EvidenceWithData,
-            // B3: genesis has one outcome.
-            View::Late if has_evidence || parent.slot == Slot::GENESIS => Support::LateEvidence,
-            View::Timely if has_evidence => {
-                let has_data = (self.is_conclusive(config) && !self.has_late_evidence())
-                    || (self.can_quorum_have_shards(context) && self.can_quorum_have_proof(config));
-                if has_data { Support::EvidenceWithData } else { Support::EvidenceWithoutData }
-            }
-            view if view == self.parent.view => Support::OwnView,
-            _ => Support::None,
-        }
+        let status = OutcomeStatus {
+            parent_slot: parent.slot,
+            claimed_view: self.view,
+            own_view: self.parent.view,
+            has_bid_evidence: self.bid_evidence.is_some(),
+            has_timely_evidence: self.observations.find_evidence(parent, View::Timely).is_some(),
+            has_late_evidence: self.has_late_evidence(),
+            is_presumed_timely: self.is_presumed_timely(config),
+        };
+        auction::get_support(config, self.follower.protocol.voting_rule, status, || {
+            (self.is_conclusive(config) && !status.has_late_evidence)
+                || (self.can_quorum_have_shards(context) && self.can_quorum_have_proof(config))
+        })
     }
 
     pub fn is_presumed_timely(&self, config: &Config) -> bool {
@@ -200,10 +187,4 @@ impl<'a> Prospect<'a> {
             _ => evidence_timeout,
         }
     }
-}
-
-/// Returns how long a proposer waits for evidence, and for a bid that agrees with its evidence. After the first, a
-/// block still has three quarters of the prevote round for its two hops. Builders stop bidding at the second.
-pub fn list_timeouts(config: &Config) -> [Nanos; 2] {
-    [config.timing.prevote_deadline / 4, config.timing.prevote_deadline / 2]
 }

@@ -60,7 +60,7 @@ pub struct Collection {
     /// The respondents that hold a shard, nearest first, with a bit for each slot of the batch that they hold.
     holders: Vec<(NodeId, u8)>,
     /// Every validator has had time to answer, so the recipients are known.
-    is_surveyed: bool,
+    is_scan_complete: bool,
     has_progressed: bool,
     timeout_count: u32,
     failure: Option<RebuildStatus>,
@@ -87,7 +87,7 @@ impl Collection {
             visit_count: 0,
             respondents: Bitmap::default(),
             holders: Vec::new(),
-            is_surveyed: false,
+            is_scan_complete: false,
             has_progressed: false,
             timeout_count: 0,
             failure: None,
@@ -145,7 +145,7 @@ impl Collection {
         }
         self.holders.extend((held_slots != 0).then_some((from, held_slots)));
         self.has_progressed = true;
-        self.is_surveyed |= self.respondents.len() == context.config.validator_count as usize;
+        self.is_scan_complete |= self.respondents.len() == context.config.validator_count as usize;
         self.fail_items(RebuildStatus::Lost, |item| is_loss(context, item.lacking_count));
     }
 
@@ -169,7 +169,7 @@ impl Collection {
         if self.visit_count < config.validator_count {
             self.send_queries(context);
         } else if has_progressed {
-            (self.is_surveyed, self.timeout_count) = (true, 0);
+            (self.is_scan_complete, self.timeout_count) = (true, 0);
         } else {
             self.handle_timeout(context);
         }
@@ -185,7 +185,7 @@ impl Collection {
     /// Gives up on the outstanding answers, and asks again.
     fn handle_timeout(&mut self, context: &mut Context) {
         let (threshold, timeout_count) = (context.config.get_witness_threshold(), self.timeout_count + 1);
-        (self.is_surveyed, self.timeout_count) = (true, timeout_count);
+        (self.is_scan_complete, self.timeout_count) = (true, timeout_count);
         self.fail_items(RebuildStatus::Unavailable, |item| {
             timeout_count >= if item.holder_count < threshold { MAX_QUERY_TIMEOUTS } else { MAX_SHARD_TIMEOUTS }
         });
@@ -226,7 +226,7 @@ impl Collection {
     /// Asks the next holders, each for all of its needed shards at once.
     fn request_shards(&mut self, context: &mut Context) {
         let threshold = context.config.get_witness_threshold();
-        while self.is_surveyed
+        while self.is_scan_complete
             && let Some(index) =
                 self.items.iter().filter(|item| item.needs_request(threshold)).map(|item| item.holder_index).min()
             && let Some(&(holder, held_slots)) = self.holders.get(index)

@@ -3,14 +3,14 @@
 use super::{Batch, backlog::MAX_SEGMENT_COUNT, is_loss, send_message};
 use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, Slot};
 
-/// Every validator may run a survey at once, so each asks only this many others in a slot.
+/// Every validator may run a scan at once, so each asks only this many others in a slot.
 const WAVE_SIZE: u32 = 256;
-/// How often a silent validator is asked. Answers never outlive their survey: a validator may repair its shard
+/// How often a silent validator is asked. Answers never outlive their scan: a validator may repair its shard
 /// afterwards, and old answers would add up to a loss that never existed.
 const PASS_COUNT: u32 = 3;
 
 /// The inventories of all validators, for [`MAX_SEGMENT_COUNT`] single slots.
-pub struct LossSurvey {
+pub struct LossScan {
     query: InventoryQuery,
     /// Validators visited so far, over all passes.
     visit_count: u32,
@@ -19,9 +19,9 @@ pub struct LossSurvey {
     lacking_counts: Vec<u32>,
 }
 
-impl LossSurvey {
-    /// Starts a survey of slots that include `batch`.
-    pub fn start(context: &mut Context, batch: Batch) -> LossSurvey {
+impl LossScan {
+    /// Starts a scan of slots that include `batch`.
+    pub fn start(context: &mut Context, batch: Batch) -> LossScan {
         let slot = batch.get_slots().start;
         let query = InventoryQuery {
             id: context.config.get_time_counter(context.now),
@@ -30,12 +30,12 @@ impl LossSurvey {
             segment_count: MAX_SEGMENT_COUNT,
         };
         let lacking_counts = vec![0; MAX_SEGMENT_COUNT as usize];
-        let mut survey = LossSurvey { query, visit_count: 0, respondents: Bitmap::default(), lacking_counts };
-        survey.send_wave(context);
-        survey
+        let mut scan = LossScan { query, visit_count: 0, respondents: Bitmap::default(), lacking_counts };
+        scan.send_wave(context);
+        scan
     }
 
-    /// Asks the next validators. Returns false if the survey has ended.
+    /// Asks the next validators. Returns false if the scan has ended.
     pub fn send_wave(&mut self, context: &mut Context) -> bool {
         let validator_count = context.config.validator_count;
         if self.visit_count >= PASS_COUNT * validator_count || self.respondents.len() == validator_count as usize {

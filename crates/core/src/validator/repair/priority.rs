@@ -9,7 +9,7 @@ const SEGMENT_COUNT: u64 = 64;
 
 /// The inventories of a sample of validators. All requesters use the same sample in a slot, so that they choose the same
 /// batches and share the rebuilds.
-pub struct PrioritySurvey {
+pub struct PriorityScan {
     query: InventoryQuery,
     /// The sampled validators that have answered.
     respondents: Bitmap,
@@ -17,8 +17,8 @@ pub struct PrioritySurvey {
     lacking_counts: [u8; SEGMENT_COUNT as usize],
 }
 
-impl PrioritySurvey {
-    pub fn start(context: &mut Context, batches: RangeInclusive<Batch>) -> PrioritySurvey {
+impl PriorityScan {
+    pub fn start(context: &mut Context, batches: RangeInclusive<Batch>) -> PriorityScan {
         let (first_batch, last_batch) = (batches.start().0, batches.end().0);
         // A power of two keeps the segments of requesters with slightly different backlogs equal.
         let segment_batch_count = (last_batch - first_batch + 1).div_ceil(SEGMENT_COUNT - 1).next_power_of_two();
@@ -31,7 +31,7 @@ impl PrioritySurvey {
         for validator in draw_sample(context, query.id).iter() {
             send_message(context, validator, RepairMessage::InventoryRequest(query));
         }
-        PrioritySurvey { query, respondents: Bitmap::default(), lacking_counts: [0; _] }
+        PriorityScan { query, respondents: Bitmap::default(), lacking_counts: [0; _] }
     }
 
     pub fn add_inventory(
@@ -48,7 +48,7 @@ impl PrioritySurvey {
         }
     }
 
-    /// Iterates over those of `batches` that the survey covers, the most endangered first.
+    /// Iterates over those of `batches` that the scan covers, the most endangered first.
     pub fn iter_by_priority<'a>(&self, batches: &'a BTreeSet<Batch>) -> impl Iterator<Item = Batch> + use<'a> {
         let mut indices: Vec<_> = (0..SEGMENT_COUNT).collect();
         indices.sort_by_key(|&index| Reverse(self.lacking_counts[index as usize]));

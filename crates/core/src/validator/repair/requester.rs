@@ -4,8 +4,8 @@
 //! rebuilder for the same batch at about the same time. The cluster's load is then that of one requester's window.
 
 use super::backlog::Backlog;
-use super::loss::LossSurvey;
-use super::priority::PrioritySurvey;
+use super::loss::LossScan;
+use super::priority::PriorityScan;
 use super::window::{Latency, MAX_WINDOW_BYTES, MIN_WINDOW_SIZE, Window, compute_cost};
 use super::{Batch, send_message};
 use crate::follower::Follower;
@@ -49,8 +49,8 @@ pub struct Requester {
     /// Whether the latest round filled the window.
     is_window_full: bool,
     round_slot: Option<Slot>,
-    priority_survey: Option<PrioritySurvey>,
-    loss_survey: Option<LossSurvey>,
+    priority_scan: Option<PriorityScan>,
+    loss_scan: Option<LossScan>,
 }
 
 impl Requester {
@@ -125,8 +125,8 @@ impl Requester {
             (Some(_), _) => self.retry_request(context, batch, ATTEMPTS_PER_FAILURE),
             (None, _) => {}
         }
-        if status == RebuildStatus::Lost && self.deferred.contains(&batch) && self.loss_survey.is_none() {
-            self.loss_survey = Some(LossSurvey::start(context, batch));
+        if status == RebuildStatus::Lost && self.deferred.contains(&batch) && self.loss_scan.is_none() {
+            self.loss_scan = Some(LossScan::start(context, batch));
         }
     }
 
@@ -137,10 +137,10 @@ impl Requester {
         query: &InventoryQuery,
         segments: &[SegmentState],
     ) {
-        if let Some(survey) = &mut self.priority_survey {
-            survey.add_inventory(context, from, query, segments);
+        if let Some(scan) = &mut self.priority_scan {
+            scan.add_inventory(context, from, query, segments);
         }
-        let lost_slots = self.loss_survey.as_mut().map(|survey| survey.add_inventory(context, from, query, segments));
+        let lost_slots = self.loss_scan.as_mut().map(|scan| scan.add_inventory(context, from, query, segments));
         for slot in lost_slots.into_iter().flatten() {
             if self.backlog.mark_lost(slot) {
                 self.remove_batch_if_complete(Batch::from_slot(slot));
@@ -180,9 +180,9 @@ impl Requester {
             self.start_round(context, follower, MIN_WINDOW_SIZE);
         }
         self.backlog.store_shards(context, follower.chain.get_durable_tip().slot);
-        self.loss_survey.take_if(|survey| !survey.send_wave(context));
+        self.loss_scan.take_if(|scan| !scan.send_wave(context));
         let batches = self.queue.first().zip(self.queue.last());
-        self.priority_survey = batches.map(|(&first, &last)| PrioritySurvey::start(context, first..=last));
+        self.priority_scan = batches.map(|(&first, &last)| PriorityScan::start(context, first..=last));
         context.set_timer(get_idle_time(context, slot + 1), Timer::Repair);
     }
 
@@ -208,7 +208,7 @@ impl Requester {
     /// Returns the cost of all outstanding requests.
     fn request_batches(&mut self, context: &mut Context, max_cost: usize) -> usize {
         let mut cost: usize = self.requests.values().map(|request| request.cost).sum();
-        let prioritized = self.priority_survey.iter().flat_map(|survey| survey.iter_by_priority(&self.queue));
+        let prioritized = self.priority_scan.iter().flat_map(|scan| scan.iter_by_priority(&self.queue));
         let batches: Vec<_> = prioritized.chain(self.queue.iter().copied()).take(2 * max_cost).collect();
         for batch in batches {
             if cost >= max_cost || self.backlog.get_unstored_bytes() >= MAX_WINDOW_BYTES {
