@@ -50,8 +50,9 @@ struct NodeRow {
 
 #[derive(Clone, Copy, Default)]
 struct TimeSum {
-    total: Nanos,
-    count: i64,
+    /// In nanoseconds. One time can be near `Nanos::MAX`.
+    total: i128,
+    count: i128,
 }
 
 /// Sums what each node did. Counts come from the evidence and the rows, which a resumed run supplies again. Arrival
@@ -88,7 +89,7 @@ impl NodeTable {
             let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
             for arrival in arrivals {
                 let sum = &mut self.arrival_times[arrival.validator.as_usize()][kind_index];
-                *sum = TimeSum { total: sum.total + scale.get_time(arrival.bin), count: sum.count + 1 };
+                *sum = TimeSum { total: sum.total + i128::from(scale.get_time(arrival.bin)), count: sum.count + 1 };
             }
         }
     }
@@ -128,8 +129,8 @@ impl NodeTable {
             let builder_index = node.0.checked_sub(config.validator_count);
             let account = summary.slots.builders.iter().find(|result| Some(result.builder) == builder_index);
             let fault_names: Vec<&str> = self.fault_kinds[node.as_usize()].iter().map(|&kind| kind.into()).collect();
-            let [block_mean_ms, payload_mean_ms, proof_mean_ms] =
-                self.arrival_times[node.as_usize()].map(|sum| sum.total.checked_div(sum.count).map(to_milliseconds));
+            let [block_mean_ms, payload_mean_ms, proof_mean_ms] = self.arrival_times[node.as_usize()]
+                .map(|sum| sum.total.checked_div(sum.count).map(|mean| to_milliseconds(mean as Nanos)));
             let row = NodeRow {
                 node: node.0,
                 role: if builder_index.is_some() { "builder" } else { "validator" },
