@@ -3,7 +3,7 @@
 //! A response copies its buffer in parts and does not pin it, so the pool can move the least recently read buffer from
 //! memory to a file, and evict it from there, without waiting for any client (journal/downloads.md).
 
-use crate::spill::SpillFile;
+use crate::spill::{PART_BYTES, SpillFile};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -16,8 +16,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Payloads that are being retrieved or written to a file.
 const MAX_RETRIEVALS: usize = 8;
 const MAX_MEMORY_BUFFERS: usize = 8;
-/// What a stalled response holds besides the shared buffer.
-pub(crate) const PART_BYTES: usize = 32_768;
 
 enum Contents {
     Memory(Bytes),

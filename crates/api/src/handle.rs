@@ -2,12 +2,12 @@
 
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
-    metrics::Counters,
-    payloads::PayloadCache,
-    transactions::Ledger,
+    ledger::Ledger,
+    payload_cache::PayloadCache,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use slotsim_backend::PublicKeys;
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Backend, Config, Input, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status};
@@ -37,6 +37,19 @@ pub struct ApiOptions {
     pub submit_input: Box<dyn Fn(Input) -> bool + Send + Sync>,
 }
 
+/// Totals since the start of the process. The node increments the public ones.
+#[derive(Clone, Debug, Default)]
+pub struct Counters {
+    pub sent_bytes: Counter,
+    pub received_bytes: Counter,
+    pub sent_messages: Counter,
+    pub received_messages: Counter,
+    pub dropped_messages: Counter,
+    pub flushes: Counter,
+    pub(crate) payload_retrievals: Counter,
+    pub(crate) rejected_connections: Counter,
+}
+
 /// The node's latest status and the slot of its clock.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Progress {
@@ -58,7 +71,7 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(options: ApiOptions) -> Shared {
         Shared {
-            payloads: PayloadCache::new(&options),
+            payloads: PayloadCache::new(options.spill_directory.clone(), options.config.max_payload_bytes),
             options,
             progress: watch::Sender::default(),
             ledger: Mutex::default(),

@@ -7,8 +7,10 @@ mod buffers;
 mod error;
 mod events;
 mod handle;
+mod ledger;
 mod metrics;
 mod origin;
+mod payload_cache;
 mod payloads;
 mod proofs;
 mod records;
@@ -18,6 +20,5 @@ mod spill;
 mod timeout;
 mod transactions;
 
-pub use handle::{ApiHandle, ApiOptions};
-pub use metrics::Counters;
+pub use handle::{ApiHandle, ApiOptions, Counters};
 pub use server::start_server;

@@ -2,27 +2,10 @@
 
 use crate::handle::Shared;
 use axum::{extract::State, http::header, response::IntoResponse};
-use prometheus_client::{
-    encoding::text::encode,
-    metrics::{counter::Counter, gauge::ConstGauge},
-    registry::Registry,
-};
+use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
 use std::sync::{Arc, atomic::Ordering};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-/// Totals since the start of the process. The node increments the public ones.
-#[derive(Clone, Debug, Default)]
-pub struct Counters {
-    pub sent_bytes: Counter,
-    pub received_bytes: Counter,
-    pub sent_messages: Counter,
-    pub received_messages: Counter,
-    pub dropped_messages: Counter,
-    pub flushes: Counter,
-    pub(crate) payload_retrievals: Counter,
-    pub(crate) rejected_connections: Counter,
-}
 
 /// Returns the node's metrics in the OpenMetrics text format.
 #[utoipa::path(get, path = "/metrics", responses(

@@ -1,10 +1,11 @@
-//! Payload downloads. All requests for one payload share one retrieval and one buffer.
+//! Payload downloads.
 
 use crate::{
-    buffers::{Buffer, BufferPool, PART_BYTES},
+    buffers::Buffer,
     error::{ApiError, ApiResult, ErrorCode, Path},
-    handle::{ApiOptions, Shared},
-    spill,
+    handle::Shared,
+    payload_cache::Retrieval,
+    spill::PART_BYTES,
     timeout::wait_while_progressing,
 };
 use axum::{
@@ -14,81 +15,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::stream;
-use parking_lot::Mutex;
 use slotsim_store::is_custody_expired;
-use slotsim_types::{Input, Outcome, Payload, PayloadId, Slot};
+use slotsim_types::{Input, Outcome, PayloadId, Slot};
 use std::{
-    collections::{HashMap, VecDeque},
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
-use tokio::sync::{OnceCell, oneshot};
 
-/// Payloads that stay buffered after their last response.
-const CACHED_BUFFERS: usize = 2;
 /// The timeout of a request is this many slots or [`MIN_TIMEOUT`], whichever is longer.
 const TIMEOUT_SLOTS: u32 = 8;
 const MIN_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// It lives while a request, a response or the cache refers to it.
-#[derive(Default)]
-struct Retrieval {
-    result: OnceCell<ApiResult<Arc<Buffer>>>,
-    /// [`PayloadCache::success_count`] when the node was asked; `None` while the retrieval waits for a permit.
-    initial_success_count: Mutex<Option<u64>>,
-}
-
-pub(crate) struct PayloadCache {
-    retrievals: Mutex<HashMap<PayloadId, Weak<Retrieval>>>,
-    /// The most recently used first.
-    cached: Mutex<VecDeque<Arc<Retrieval>>>,
-    /// Requests that the node has yet to answer.
-    pending: Mutex<HashMap<PayloadId, oneshot::Sender<Option<Payload>>>>,
-    success_count: AtomicU64,
-    pub buffers: BufferPool,
-}
-
-impl PayloadCache {
-    pub fn new(options: &ApiOptions) -> PayloadCache {
-        let max_file_count = spill::get_max_file_count(options.config.max_payload_bytes);
-        PayloadCache {
-            retrievals: Mutex::default(),
-            cached: Mutex::default(),
-            pending: Mutex::default(),
-            success_count: AtomicU64::default(),
-            buffers: BufferPool::new(options.spill_directory.clone(), max_file_count),
-        }
-    }
-
-    pub fn complete_retrieval(&self, id: PayloadId, payload: Option<Payload>) {
-        if let Some(sender) = self.pending.lock().remove(&id) {
-            // It fails only if every client has left.
-            let _ = sender.send(payload);
-        }
-    }
-
-    fn join_retrieval(&self, id: PayloadId) -> Arc<Retrieval> {
-        let mut retrievals = self.retrievals.lock();
-        let existing = retrievals.get(&id).and_then(Weak::upgrade);
-        let is_usable = |result: &ApiResult<Arc<Buffer>>| result.as_ref().is_ok_and(|buffer| !buffer.is_evicted());
-        existing.filter(|retrieval| retrieval.result.get().is_none_or(is_usable)).unwrap_or_else(|| {
-            let retrieval = Arc::default();
-            retrievals.retain(|_, retrieval| retrieval.strong_count() > 0);
-            retrievals.insert(id, Arc::downgrade(&retrieval));
-            retrieval
-        })
-    }
-
-    fn mark_used(&self, retrieval: &Arc<Retrieval>) {
-        let mut cached = self.cached.lock();
-        cached.retain(|other| !Arc::ptr_eq(other, retrieval));
-        cached.truncate(CACHED_BUFFERS - 1);
-        cached.push_front(retrieval.clone());
-    }
-}
 
 /// Returns the payload of a proven slot, rebuilt from the shards of running validators if necessary.
 #[utoipa::path(get, path = "/v1/slots/{slot}/payload", params(("slot" = u64, Path)), responses(
@@ -174,12 +110,7 @@ async fn retrieve_payload(shared: &Shared, retrieval: &Retrieval, id: PayloadId)
     *retrieval.initial_success_count.lock() = None;
     let permit = shared.payloads.buffers.acquire_permit().await;
     *retrieval.initial_success_count.lock() = Some(shared.payloads.success_count.load(Ordering::Relaxed));
-    let (sender, receiver) = oneshot::channel();
-    {
-        let mut pending = shared.payloads.pending.lock();
-        pending.retain(|_, sender| !sender.is_closed());
-        pending.insert(id, sender);
-    }
+    let receiver = shared.payloads.register_request(id);
     shared.submit_input(Input::PayloadRequested(id))?;
     shared.counters.payload_retrievals.inc();
     let payload = receiver.await.ok().flatten();

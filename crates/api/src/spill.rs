@@ -1,11 +1,12 @@
 //! Temporary files for the payloads of downloads that do not fit in memory.
 
-use crate::buffers::PART_BYTES;
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
 use std::{fs::File, io::Write, os::unix::fs::FileExt, path::Path};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// What a stalled response holds besides the shared buffer.
+pub(crate) const PART_BYTES: usize = 32_768;
 const MAX_FILES: u64 = 512;
 const MAX_TOTAL_BYTES: u64 = 1 << 30;
 /// No file is written to a disk with less free space, so that clients cannot make the node's store fail.

@@ -14,9 +14,8 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use slotsim_backend::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, MAX_RECEIPT_COUNT};
-use slotsim_types::{Account, Digest, Input, Slot, Snapshot, Status, Transfer};
+use slotsim_types::{Account, Digest, Input, Slot, Snapshot, Transfer};
 use std::{
-    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -24,53 +23,6 @@ use utoipa::ToSchema;
 
 const MAX_BODY_BYTES: usize = 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_TRANSFERS_PER_SECOND: usize = 500;
-/// Submitted transfers that a builder remembers, to report them as pending.
-const MAX_REMEMBERED_TRANSFERS: usize = 4096;
-
-/// The state that clients may see, and the recently submitted transfers.
-#[derive(Default)]
-pub(crate) struct Ledger {
-    status: Status,
-    /// The tip when the node caught up. An older state may precede one that clients saw before a restart (R3).
-    min_state_slot: Slot,
-    saved_state: Option<Snapshot>,
-    /// A state that includes a slot which is not saved yet.
-    next_state: Option<Snapshot>,
-    /// The most recent first.
-    submissions: VecDeque<(Instant, Transfer, Digest)>,
-}
-
-impl Ledger {
-    pub fn update_status(&mut self, status: Status) {
-        if !self.status.is_caught_up {
-            self.min_state_slot =
-                if status.saved_slot == Slot::GENESIS { Slot::GENESIS } else { status.saved_slot + 1 };
-        }
-        self.status = status;
-        self.promote_state();
-    }
-
-    pub fn update_state(&mut self, snapshot: Snapshot) {
-        self.next_state = Some(snapshot);
-        self.promote_state();
-    }
-
-    fn promote_state(&mut self) {
-        if let Some(snapshot) = self.next_state.take_if(|snapshot| snapshot.slot - 1 <= self.status.saved_slot) {
-            self.saved_state = Some(snapshot);
-        }
-    }
-
-    fn check_rate(&self, now: Instant) -> ApiResult<()> {
-        let oldest_in_window = self.submissions.get(MAX_TRANSFERS_PER_SECOND - 1);
-        if oldest_in_window.is_some_and(|(submitted_at, ..)| now - *submitted_at < Duration::from_secs(1)) {
-            let message = format!("a builder accepts at most {MAX_TRANSFERS_PER_SECOND} transfers a second");
-            return Err(ApiError::new(ErrorCode::RateLimited, message));
-        }
-        Ok(())
-    }
-}
 
 /// A transfer. It executes once, when `nonce` equals the sender's nonce.
 #[derive(Deserialize, ToSchema)]
@@ -123,9 +75,7 @@ fn get_saved_state(shared: &Shared) -> ApiResult<Snapshot> {
         let message = format!("validator {node} holds no accounts; ask a builder listed in endpoints.json");
         return Err(ApiError::new(ErrorCode::NotABuilder, message));
     }
-    let ledger = shared.ledger.lock();
-    let is_current = |snapshot: &Snapshot| ledger.status.is_caught_up && snapshot.slot >= ledger.min_state_slot;
-    ledger.saved_state.clone().filter(is_current).ok_or_else(|| create_not_ready_error("the latest state"))
+    shared.ledger.lock().get_saved_state().ok_or_else(|| create_not_ready_error("the latest state"))
 }
 
 fn find_account(snapshot: &Snapshot, account: u32, code: ErrorCode) -> ApiResult<Account> {
@@ -195,9 +145,7 @@ pub(crate) async fn submit_transfer(
     }
     shared.ledger.lock().check_rate(Instant::now())?;
     shared.submit_input(Input::TransferSubmitted(transfer))?;
-    let submissions = &mut shared.ledger.lock().submissions;
-    submissions.truncate(MAX_REMEMBERED_TRANSFERS - 1);
-    submissions.push_front((Instant::now(), transfer, id));
+    shared.ledger.lock().add_submission(Instant::now(), transfer, id);
     Ok((StatusCode::ACCEPTED, ReceiptBody::new(id, None)))
 }
 
@@ -220,8 +168,7 @@ pub(crate) async fn get_transfer(
     if let Some(slot) = snapshot.state.get_execution_slot(&id) {
         return Ok(ReceiptBody::new(id, Some(slot)));
     }
-    let submission = shared.ledger.lock().submissions.iter().find(|(.., other_id)| *other_id == id).copied();
-    let Some((_, transfer, _)) = submission else {
+    let Some(transfer) = shared.ledger.lock().find_submission(id) else {
         let message = format!("transfer {id} is neither pending here nor among the last {MAX_RECEIPT_COUNT} executed");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     };
@@ -242,25 +189,4 @@ pub(crate) async fn get_account(
     let snapshot = get_saved_state(&shared)?;
     let Account { balance, nonce } = find_account(&snapshot, id, ErrorCode::NotFound)?;
     Ok(Json(AccountBody { id, balance, nonce, slot: (snapshot.slot - 1).0 }))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use axum::response::IntoResponse;
-
-    #[test]
-    fn rate_limit_accepts_500_transfers_in_any_second() {
-        let (mut ledger, start) = (Ledger::default(), Instant::now());
-        let mut submit_at = |milliseconds| {
-            let (now, transfer) =
-                (start + Duration::from_millis(milliseconds), Transfer { from: 1, to: 2, amount: 5, nonce: 0 });
-            ledger.check_rate(now).map_err(|error| error.into_response().status())?;
-            ledger.submissions.push_front((now, transfer, transfer.get_id()));
-            Ok(())
-        };
-        (0..500).for_each(|milliseconds| assert_eq!(submit_at(milliseconds), Ok(())));
-        let rejected = Err(StatusCode::TOO_MANY_REQUESTS);
-        assert_eq!([499, 999, 1000, 1000, 1001].map(submit_at), [rejected, rejected, Ok(()), rejected, Ok(())]);
-    }
 }

@@ -1,0 +1,91 @@
+//! What a builder's API knows of accounts and transfers.
+
+use crate::error::{ApiError, ApiResult, ErrorCode};
+use slotsim_types::{Digest, Slot, Snapshot, Status, Transfer};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+const MAX_TRANSFERS_PER_SECOND: usize = 500;
+/// Submitted transfers that a builder remembers, to report them as pending.
+const MAX_REMEMBERED_TRANSFERS: usize = 4096;
+
+/// The state that clients may see, and the recently submitted transfers.
+#[derive(Default)]
+pub(crate) struct Ledger {
+    status: Status,
+    /// The tip when the node caught up. An older state may precede one that clients saw before a restart (R3).
+    min_state_slot: Slot,
+    saved_state: Option<Snapshot>,
+    /// A state that includes a slot which is not saved yet.
+    next_state: Option<Snapshot>,
+    /// The most recent first.
+    submissions: VecDeque<(Instant, Transfer, Digest)>,
+}
+
+impl Ledger {
+    pub fn update_status(&mut self, status: Status) {
+        if !self.status.is_caught_up {
+            self.min_state_slot =
+                if status.saved_slot == Slot::GENESIS { Slot::GENESIS } else { status.saved_slot + 1 };
+        }
+        self.status = status;
+        self.promote_state();
+    }
+
+    pub fn update_state(&mut self, snapshot: Snapshot) {
+        self.next_state = Some(snapshot);
+        self.promote_state();
+    }
+
+    fn promote_state(&mut self) {
+        if let Some(snapshot) = self.next_state.take_if(|snapshot| snapshot.slot - 1 <= self.status.saved_slot) {
+            self.saved_state = Some(snapshot);
+        }
+    }
+
+    /// Returns `None` while the node or its state is behind.
+    pub fn get_saved_state(&self) -> Option<Snapshot> {
+        self.saved_state.clone().filter(|snapshot| self.status.is_caught_up && snapshot.slot >= self.min_state_slot)
+    }
+
+    pub fn add_submission(&mut self, now: Instant, transfer: Transfer, id: Digest) {
+        self.submissions.truncate(MAX_REMEMBERED_TRANSFERS - 1);
+        self.submissions.push_front((now, transfer, id));
+    }
+
+    pub fn find_submission(&self, id: Digest) -> Option<Transfer> {
+        self.submissions.iter().find(|(.., other_id)| *other_id == id).map(|&(_, transfer, _)| transfer)
+    }
+
+    pub fn check_rate(&self, now: Instant) -> ApiResult<()> {
+        let oldest_in_window = self.submissions.get(MAX_TRANSFERS_PER_SECOND - 1);
+        if oldest_in_window.is_some_and(|(submitted_at, ..)| now - *submitted_at < Duration::from_secs(1)) {
+            let message = format!("a builder accepts at most {MAX_TRANSFERS_PER_SECOND} transfers a second");
+            return Err(ApiError::new(ErrorCode::RateLimited, message));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::{http::StatusCode, response::IntoResponse};
+
+    #[test]
+    fn rate_limit_accepts_500_transfers_in_any_second() {
+        let (mut ledger, start) = (Ledger::default(), Instant::now());
+        let mut submit_at = |milliseconds| {
+            let (now, transfer) =
+                (start + Duration::from_millis(milliseconds), Transfer { from: 1, to: 2, amount: 5, nonce: 0 });
+            ledger.check_rate(now).map_err(|error| error.into_response().status())?;
+            ledger.add_submission(now, transfer, transfer.get_id());
+            Ok(())
+        };
+        (0..500).for_each(|milliseconds| assert_eq!(submit_at(milliseconds), Ok(())));
+        let rejected = Err(StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!([499, 999, 1000, 1000, 1001].map(submit_at), [rejected, rejected, Ok(()), rejected, Ok(())]);
+    }
+}
