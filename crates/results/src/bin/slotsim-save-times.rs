@@ -1,5 +1,8 @@
 //! Prints the time-to-save histogram of each slot of a run, as a JSON object keyed by slot.
 
+#[macro_use]
+extern crate slotsim_console;
+
 use slotsim_results::{RunDirectory, read_save_times};
 use std::{path::Path, process::ExitCode};
 

@@ -5,7 +5,7 @@ use parquet::file::reader::SerializedFileReader;
 use slotsim_results::*;
 use slotsim_types::Slot;
 use slotsim_types::*;
-use std::fs;
+use std::{fs, io, process::Command};
 use tempfile::TempDir;
 
 fn create_run() -> Run {
@@ -59,6 +59,16 @@ fn files_hold_the_results_and_check_reproduces_them() {
         events.iter().all(|event| event["node"] == 1 && (2400.0..3600.0).contains(&event["time_ms"].as_f64().unwrap()))
     );
     assert_eq!(events.iter().filter(|event| event["event"] == "attested").count(), 3);
+}
+
+#[test]
+fn save_times_command_succeeds_with_a_closed_pipe() {
+    let (_parent, directory, _) = record_run(create_run(), 1);
+    let (reader, writer) = io::pipe().unwrap();
+    drop(reader);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_slotsim-save-times"));
+    let output = command.arg(directory.get_path()).stdout(writer).output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
 }
 
 #[test]
