@@ -1,32 +1,32 @@
-//! The Linux system calls that the standard library, `rustix` and `socket2` do not wrap. All `unsafe` code is here.
+//! Linux system calls. It calls `libc` only where neither `nix` nor `rustix` has a safe wrapper.
 
-use rustix::event::{EventfdFlags, eventfd};
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg, recvmsg, sendmmsg, setsockopt,
+    sockopt,
+};
+use nix::{
+    cmsg_space,
+    sys::time::{TimeSpec, TimeValLike},
+};
+use rustix::event::{EventfdFlags, PollFd, eventfd, poll};
+use rustix::io::Errno;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 use slotsim_types::{Nanos, SECOND};
-use socket2::SockAddr;
 use std::fs::File;
-use std::io::{self, IoSlice, Read, Write};
-use std::mem::{MaybeUninit, zeroed};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
-use std::{array, ptr};
 
 /// The most datagrams that one call receives.
 pub const RECEIVE_BATCH_SIZE: usize = 16;
 
-/// Space for one `SCM_TIMESTAMPNS` control message, aligned for its header.
-type ControlBuffer = [u64; 4];
-
 /// Returns `CLOCK_REALTIME`, the clock of kernel receive timestamps and the one that hosts have in common.
 pub fn get_unix_time() -> Nanos {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_nanos() as Nanos)
-}
-
-fn check_status(status: impl TryInto<usize>) -> io::Result<usize> {
-    status.try_into().map_err(|_| io::Error::last_os_error())
 }
 
 /// Makes the allocator keep freed memory, so that the chunks of each slot reuse the pages of earlier slots without
@@ -93,13 +93,12 @@ pub fn get_resume_time() -> Nanos {
     RESUME_TIME.load(Ordering::Relaxed)
 }
 
-/// Waits until a descriptor is ready, or returns at once unless `should_block`. A signal ends the wait.
-pub fn poll_descriptors(descriptors: &mut [libc::pollfd], should_block: bool) -> io::Result<()> {
-    // SAFETY: the pointer and the count describe `descriptors`.
-    let status = unsafe { libc::poll(descriptors.as_mut_ptr(), descriptors.len() as _, -i32::from(should_block)) };
-    match check_status(status) {
-        Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
-        _ => Ok(()),
+/// Waits until a descriptor is ready, or returns at once unless `should_block`. A signal ends the wait. Returns whether
+/// each descriptor is ready.
+pub fn poll_descriptors(descriptors: &mut [PollFd], should_block: bool) -> io::Result<Vec<bool>> {
+    match poll(descriptors, (!should_block).then_some(&Timespec::default())) {
+        Ok(_) | Err(Errno::INTR) => Ok(descriptors.iter().map(|descriptor| !descriptor.revents().is_empty()).collect()),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -123,9 +122,9 @@ impl WakeTimer {
     }
 }
 
-impl AsRawFd for WakeTimer {
-    fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+impl AsFd for WakeTimer {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 
@@ -155,45 +154,15 @@ impl AsFd for Notifier {
 }
 
 /// Makes the kernel record when each packet arrives. Accepted sockets inherit the option from their listener.
-pub fn enable_receive_timestamps(socket: &impl AsRawFd) -> io::Result<()> {
-    let is_enabled: libc::c_int = 1;
-    let (value, length) = ((&raw const is_enabled).cast(), size_of_val(&is_enabled) as libc::socklen_t);
-    // SAFETY: `value` and `length` describe `is_enabled`.
-    check_status(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, value, length) })
-        .map(drop)
+pub fn enable_receive_timestamps(socket: &impl AsFd) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
 }
 
-fn create_header(vectors: *mut libc::iovec, vector_count: usize) -> libc::msghdr {
-    // SAFETY: all zeros is a valid `msghdr`.
-    let mut header: libc::msghdr = unsafe { zeroed() };
-    (header.msg_iov, header.msg_iovlen) = (vectors, vector_count as _);
-    header
-}
-
-fn create_receive_header(vectors: &mut [libc::iovec], control: &mut ControlBuffer) -> libc::msghdr {
-    let mut header = create_header(vectors.as_mut_ptr(), vectors.len());
-    (header.msg_control, header.msg_controllen) = (control.as_mut_ptr().cast(), size_of::<ControlBuffer>() as _);
-    header
-}
-
-fn create_vector<T>(buffer: &mut [T]) -> libc::iovec {
-    libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: size_of_val(buffer) }
-}
-
-/// Returns the timestamp that the kernel attached, or else the current time.
-///
-/// # Safety
-/// The kernel must have filled in `header`, and its control buffer must be alive.
-unsafe fn get_receipt_time(header: &libc::msghdr) -> Nanos {
-    // SAFETY: the caller guarantees a valid control buffer, and the type tells that it holds a `timespec`.
-    unsafe {
-        match libc::CMSG_FIRSTHDR(header).as_ref() {
-            Some(control) if control.cmsg_level == libc::SOL_SOCKET && control.cmsg_type == libc::SCM_TIMESTAMPNS => {
-                let time = libc::CMSG_DATA(libc::CMSG_FIRSTHDR(header)).cast::<libc::timespec>().read_unaligned();
-                time.tv_sec * SECOND + time.tv_nsec
-            }
-            _ => get_unix_time(),
-        }
+/// Returns the timestamp that the kernel attached to `message`, or else the current time.
+fn get_receipt_time(message: &RecvMsg<()>) -> Nanos {
+    match message.cmsgs().ok().and_then(|mut controls| controls.next()) {
+        Some(ControlMessageOwned::ScmTimestampns(time)) => time.num_nanoseconds(),
+        _ => get_unix_time(),
     }
 }
 
@@ -201,62 +170,67 @@ unsafe fn get_receipt_time(header: &libc::msghdr) -> Nanos {
 /// to `on_datagram`. A longer datagram is truncated. Returns their number.
 pub fn receive_datagrams(
     socket: &impl AsRawFd,
-    buffer: &mut [MaybeUninit<u8>],
+    buffer: &mut [u8],
     mut on_datagram: impl FnMut(&[u8], Nanos),
 ) -> io::Result<usize> {
-    let mut parts = buffer.chunks_exact_mut(buffer.len() / RECEIVE_BATCH_SIZE);
-    let mut vectors: [_; RECEIVE_BATCH_SIZE] =
-        array::from_fn(|_| [create_vector(parts.next().expect("the buffer has a part for each datagram"))]);
-    let mut controls = [ControlBuffer::default(); RECEIVE_BATCH_SIZE];
-    let mut headers: [_; RECEIVE_BATCH_SIZE] = array::from_fn(|index| libc::mmsghdr {
-        msg_hdr: create_receive_header(&mut vectors[index], &mut controls[index]),
-        msg_len: 0,
-    });
-    // SAFETY: every header points to live, writable buffers of the stated sizes.
-    let count = check_status(unsafe {
-        libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0, ptr::null_mut())
-    })?;
-    for (header, [vector]) in headers.iter().zip(&vectors).take(count) {
-        // SAFETY: the kernel filled in `header` and the first `msg_len` bytes of its buffer.
-        let (datagram, receipt_time) = unsafe {
-            let datagram = std::slice::from_raw_parts(vector.iov_base.cast(), header.msg_len as usize);
-            (datagram, get_receipt_time(&header.msg_hdr))
-        };
-        on_datagram(datagram, receipt_time);
+    let mut parts: Vec<_> =
+        buffer.chunks_exact_mut(buffer.len() / RECEIVE_BATCH_SIZE).map(|part| [IoSliceMut::new(part)]).collect();
+    // The headers are not reused, because the kernel overwrites the lengths of their control buffers.
+    let mut headers = MultiHeaders::preallocate(RECEIVE_BATCH_SIZE, Some(cmsg_space!(TimeSpec)));
+    let mut datagram_count = 0;
+    for message in recvmmsg(socket.as_raw_fd(), &mut headers, &mut parts, MsgFlags::empty(), None)? {
+        on_datagram(message.iovs().next().unwrap_or_default(), get_receipt_time(&message));
+        datagram_count += 1;
     }
-    Ok(count)
+    Ok(datagram_count)
 }
 
 /// Sends each group of slices as one datagram to its address, and returns how many were sent. An error concerns the
 /// first datagram.
-pub fn send_datagrams(socket: &impl AsRawFd, datagrams: &[(SockAddr, [IoSlice; 3])]) -> io::Result<usize> {
-    let mut headers: Vec<libc::mmsghdr> = datagrams
-        .iter()
-        .map(|(address, slices)| {
-            let mut header = create_header(slices.as_ptr().cast_mut().cast(), slices.len());
-            (header.msg_name, header.msg_namelen) = (address.as_ptr().cast_mut().cast(), address.len());
-            libc::mmsghdr { msg_hdr: header, msg_len: 0 }
-        })
-        .collect();
-    // SAFETY: `IoSlice` has the layout of `iovec`, and the kernel only reads the addresses and slices, which are alive.
-    check_status(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0) })
+pub fn send_datagrams<'a>(
+    socket: &impl AsRawFd,
+    datagrams: impl Iterator<Item = (SocketAddr, [IoSlice<'a>; 3])>,
+) -> io::Result<usize> {
+    let (addresses, slices): (Vec<_>, Vec<_>) =
+        datagrams.map(|(address, slices)| (Some(SockaddrStorage::from(address)), slices)).unzip();
+    let mut headers = MultiHeaders::preallocate(slices.len(), None);
+    Ok(sendmmsg(socket.as_raw_fd(), &mut headers, &slices, &addresses, [], MsgFlags::empty())?.count())
 }
 
-/// Appends up to `body_remainder` bytes of a stream to `body`, which must have that much spare capacity, and reads
-/// the following bytes into `overflow`. Returns the total number of bytes, and the receipt time of the last.
-pub fn receive_stream(
-    socket: &impl AsRawFd,
-    body: &mut Vec<u8>,
-    body_remainder: usize,
-    overflow: &mut [u8],
-) -> io::Result<(usize, Nanos)> {
-    let mut vectors = [create_vector(&mut body.spare_capacity_mut()[..body_remainder]), create_vector(overflow)];
-    let mut control = ControlBuffer::default();
-    let mut header = create_receive_header(&mut vectors, &mut control);
-    // SAFETY: `header` points to live, writable buffers of the stated sizes, which the kernel fills in order.
-    unsafe {
-        let byte_count = check_status(libc::recvmsg(socket.as_raw_fd(), &mut header, 0))?;
-        body.set_len(body.len() + byte_count.min(body_remainder));
-        Ok((byte_count, get_receipt_time(&header)))
+/// Reads from a stream into `buffers`, in order. Returns the number of bytes, and the receipt time of the last.
+pub fn receive_stream(socket: &impl AsRawFd, buffers: [&mut [u8]; 2]) -> io::Result<(usize, Nanos)> {
+    let (mut slices, mut control) = (buffers.map(IoSliceMut::new), cmsg_space!(TimeSpec));
+    let message = recvmsg(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
+    Ok((message.bytes, get_receipt_time(&message)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::{TcpListener, TcpStream, UdpSocket};
+    use std::time::{Duration, Instant};
+
+    #[test]
+    fn receipt_times_precede_the_read() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        enable_receive_timestamps(&socket).unwrap();
+        enable_receive_timestamps(&listener).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (receiver, _) = listener.accept().unwrap();
+        // The kernel enables timestamps asynchronously, so the first packets may lack them.
+        let deadline = Instant::now() + Duration::from_secs(10);
+        loop {
+            socket.send_to(&[1], socket.local_addr().unwrap()).unwrap();
+            sender.write_all(&[1]).unwrap();
+            let read_time = get_unix_time();
+            let mut receipt_times = [Nanos::MAX, receive_stream(&receiver, [&mut [], &mut [0]]).unwrap().1];
+            let _ = receive_datagrams(&socket, &mut [0; RECEIVE_BATCH_SIZE], |_, time| receipt_times[0] = time);
+            if receipt_times.iter().all(|time| (read_time - SECOND..read_time).contains(time)) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{receipt_times:?} are not shortly before {read_time}");
+        }
     }
 }

@@ -4,7 +4,7 @@ use crate::Command;
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
 /// Reads commands from standard input.
 pub struct ControlPipe(BufReader<File>);
@@ -14,8 +14,8 @@ impl ControlPipe {
         Ok(ControlPipe(BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into())))
     }
 
-    pub fn get_descriptor(&self) -> RawFd {
-        self.0.get_ref().as_raw_fd()
+    pub fn get_descriptor(&self) -> BorrowedFd<'_> {
+        self.0.get_ref().as_fd()
     }
 
     /// Returns whether a command has been read from the pipe already, so that the descriptor does not show it.

@@ -12,11 +12,11 @@ use crate::event_loop::{EventLoop, LoopExit, MAX_BATCH_DURATION};
 use crate::sys::{self, WakeTimer};
 use crate::{Command, NodeAddress, NodeError, TransportKey, clock};
 use anyhow::{Context, Result};
-use libc::{POLLIN, pollfd};
+use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, StoredState};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::{io, sync::mpsc, thread::sleep, time::Duration};
 
 /// Indices of the descriptors that the loop waits for. The first is the timer.
@@ -30,7 +30,6 @@ pub struct WallLoop {
     timer: WakeTimer,
     /// A Unix time.
     timer_expiry: Nanos,
-    descriptors: Vec<pollfd>,
     received: Vec<Received>,
 }
 
@@ -54,13 +53,13 @@ impl EventLoop for WallLoop {
             start_disk_tasks(driver, &mut threads).context("cannot start a disk thread")?;
             // The sockets are read after this time, so every message that precedes it is queued before a deadline (O1).
             let gate = driver.clock.get_time();
-            self.wait_for_work(driver, gate).context("cannot poll the sockets")?;
+            let readiness = self.wait_for_work(driver, gate).context("cannot poll the sockets")?;
             let horizon = driver.clock.get_time();
-            if self.descriptors[CONTROL_INDEX].revents != 0 || self.control.has_buffered_command() {
+            if readiness[CONTROL_INDEX] || self.control.has_buffered_command() {
                 let Some(command) = self.control.read_command()? else { return Ok(LoopExit::InputClosed) };
                 driver.process.apply_command(command)?;
             }
-            if self.descriptors[NOTIFIER_INDEX].revents != 0 {
+            if readiness[NOTIFIER_INDEX] {
                 driver.process.notifier.clear_readable();
                 results
                     .try_iter()
@@ -93,7 +92,6 @@ impl WallLoop {
             control: ControlPipe::open()?,
             timer: WakeTimer::new().context("cannot create a timer")?,
             timer_expiry: 0,
-            descriptors: Vec::new(),
             received: Vec::new(),
         })
     }
@@ -109,8 +107,8 @@ impl WallLoop {
         Ok(())
     }
 
-    /// Sleeps until an item is due or a descriptor is ready, and reads the sockets.
-    fn wait_for_work(&mut self, driver: &mut Driver, now: Nanos) -> io::Result<()> {
+    /// Sleeps until an item is due or a descriptor is ready, and reads the sockets. Returns whether each descriptor is ready.
+    fn wait_for_work(&mut self, driver: &mut Driver, now: Nanos) -> io::Result<Vec<bool>> {
         let send_time = self.transport.get_pacing_delay().map_or(Nanos::MAX, |delay| now + delay);
         let wake_time = driver.queue.get_wake_time().min(send_time);
         let should_block = wake_time > now && !self.control.has_buffered_command();
@@ -121,20 +119,20 @@ impl WallLoop {
         }
         // Stream data can wait in the kernel, which timestamps it, for a wake-up that is due soon in any case.
         let should_watch_streams = !should_block || wake_time.saturating_sub(now) > 2 * driver.process.get_bulk_slack();
-        let notifier = driver.process.notifier.as_fd().as_raw_fd();
-        let own_descriptors = [self.timer.as_raw_fd(), notifier, self.control.get_descriptor()];
-        self.descriptors.clear();
-        self.descriptors.extend(own_descriptors.map(|fd| pollfd { fd, events: POLLIN, revents: 0 }));
-        self.transport.append_descriptors(&mut self.descriptors, should_watch_streams);
-        sys::poll_descriptors(&mut self.descriptors, should_block)?;
+        let own_descriptors = [self.timer.as_fd(), driver.process.notifier.as_fd(), self.control.get_descriptor()];
+        let mut descriptors =
+            Vec::from(own_descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN)));
+        self.transport.append_descriptors(&mut descriptors, should_watch_streams);
+        let readiness = sys::poll_descriptors(&mut descriptors, should_block)?;
         self.transport.receive_messages(
-            &self.descriptors[TRANSPORT_INDEX..],
+            &readiness[TRANSPORT_INDEX..],
+            should_watch_streams,
             driver.clock.get_time(),
             &mut self.received,
         )?;
         driver.resume_time = clock::convert_from_unix(sys::get_resume_time());
         self.queue_received_messages(driver);
-        Ok(())
+        Ok(readiness)
     }
 
     fn queue_received_messages(&mut self, driver: &mut Driver) {

@@ -93,9 +93,11 @@ pub struct Inbound {
     pub is_closing: bool,
     /// When the connection was accepted, or last completed a frame.
     pub active_at: Nanos,
-    /// The prefix and the body length of the frame whose body is being read.
-    current_frame: Option<([u8; PREFIX_BYTES], usize)>,
+    /// The prefix of the frame whose body is being read.
+    current_prefix: Option<[u8; PREFIX_BYTES]>,
     body: Vec<u8>,
+    /// How many bytes of `body` have been read.
+    body_offset: usize,
     next_prefix: [u8; PREFIX_BYTES],
     next_prefix_length: usize,
 }
@@ -107,8 +109,9 @@ impl Inbound {
             is_authenticated: false,
             is_closing: false,
             active_at: now,
-            current_frame: None,
+            current_prefix: None,
             body: Vec::new(),
+            body_offset: 0,
             next_prefix: [0; PREFIX_BYTES],
             next_prefix_length: 0,
         }
@@ -118,17 +121,19 @@ impl Inbound {
     /// rest of a body into its final buffer, and the next prefix with it. After an error the connection is unusable.
     pub fn read_frames(&mut self, codec: &Codec, now: Nanos, received: &mut Vec<Received>) -> io::Result<()> {
         loop {
-            let body_remainder = self.current_frame.map_or(0, |(_, length)| length - self.body.len());
+            let body_remainder = self.body.len() - self.body_offset;
             let overflow = &mut self.next_prefix[self.next_prefix_length..];
             let capacity = body_remainder + overflow.len();
             let (byte_count, unix_time) =
-                match sys::receive_stream(&self.stream, &mut self.body, body_remainder, overflow) {
+                match sys::receive_stream(&self.stream, [&mut self.body[self.body_offset..], overflow]) {
                     Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                     result => result?,
                 };
             self.next_prefix_length += byte_count.saturating_sub(body_remainder);
-            if let Some((prefix, _)) = self.current_frame.take_if(|(_, length)| *length == self.body.len()) {
+            self.body_offset += byte_count.min(body_remainder);
+            if let Some(prefix) = self.current_prefix.take_if(|_| self.body_offset == self.body.len()) {
+                self.body_offset = 0;
                 let body = Bytes::from(mem::take(&mut self.body));
                 let envelope = codec.decode_frame(&prefix, &body, |range| body.slice(range));
                 received.push(Received {
@@ -154,8 +159,8 @@ impl Inbound {
             return self.is_authenticated.then_some(());
         }
         let length = codec.get_body_length(&self.next_prefix)?;
-        self.body = Vec::with_capacity(length);
-        self.current_frame = Some((self.next_prefix, length));
+        self.body = vec![0; length];
+        self.current_prefix = Some(self.next_prefix);
         Some(())
     }
 }

@@ -4,12 +4,11 @@ use super::frame::{Codec, Frame};
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use slotsim_types::Nanos;
-use socket2::{Domain, SockAddr, Socket, Type};
+use socket2::{Domain, Socket, Type};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
 /// Longer frames use a stream. A shard of 2 MB fits from 400 validators up.
 pub const MAX_DATAGRAM_BYTES: usize = 16 * 1024;
@@ -38,7 +37,7 @@ pub struct DatagramSockets {
     /// Control frames, and shards. The second queue waits for the first, so that a builder's proof does not wait for
     /// its paced shards (`journal/multi-host.md`).
     send_queues: [VecDeque<(SocketAddr, Frame)>; 2],
-    receive_buffer: Box<[MaybeUninit<u8>]>,
+    receive_buffer: Vec<u8>,
     /// 0 on loopback.
     pacing_interval: Nanos,
     /// When the datagrams sent so far would have left at the paced rate.
@@ -60,7 +59,7 @@ impl DatagramSockets {
             buffer_bytes += socket.recv_buffer_size()?;
             sockets.push(socket);
         }
-        let receive_buffer = Box::new_uninit_slice(sys::RECEIVE_BATCH_SIZE * MAX_DATAGRAM_BYTES);
+        let receive_buffer = vec![0; sys::RECEIVE_BATCH_SIZE * MAX_DATAGRAM_BYTES];
         let pacing_interval = if address.ip().is_loopback() { 0 } else { PACING_INTERVAL };
         let send_queues = Default::default();
         Ok(DatagramSockets {
@@ -74,8 +73,8 @@ impl DatagramSockets {
     }
 
     /// Iterates over the sockets' descriptors. The first socket is the one that sends.
-    pub fn iter_descriptors(&self) -> impl Iterator<Item = RawFd> {
-        self.sockets.iter().map(Socket::as_raw_fd)
+    pub fn iter_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.sockets.iter().map(Socket::as_fd)
     }
 
     /// Returns false if the queue is full.
@@ -110,10 +109,9 @@ impl DatagramSockets {
             if self.is_throttled {
                 return;
             }
-            let batch: Vec<_> = (queue.iter().take(SEND_BATCH_SIZE))
-                .map(|(address, frame)| (SockAddr::from(*address), frame.0.each_ref().map(|part| IoSlice::new(part))))
-                .collect();
-            let finished_count = match sys::send_datagrams(&self.sockets[0], &batch) {
+            let batch = (queue.iter().take(SEND_BATCH_SIZE))
+                .map(|(address, frame)| (*address, frame.0.each_ref().map(|part| IoSlice::new(part))));
+            let finished_count = match sys::send_datagrams(&self.sockets[0], batch) {
                 Ok(sent_count) => sent_count,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 // The first recipient is unreachable, which is the same as a lost datagram.

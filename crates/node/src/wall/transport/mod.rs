@@ -14,7 +14,7 @@ use crate::TransportKey;
 use crate::network::{Envelope, Outgoing};
 use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES};
 use frame::Codec;
-use libc::{POLLIN, POLLOUT, pollfd};
+use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
 use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage};
 use std::{io, mem, net::SocketAddr};
@@ -92,29 +92,33 @@ impl Transport {
     }
 
     /// Appends the descriptors to wait for. Unless `should_watch_streams`, stream data does not end the wait.
-    pub fn append_descriptors(&self, descriptors: &mut Vec<pollfd>, should_watch_streams: bool) {
-        let stream_descriptor = if should_watch_streams { self.streams.get_descriptor() } else { -1 };
-        descriptors.push(pollfd { fd: stream_descriptor, events: POLLIN, revents: 0 });
-        descriptors.extend(self.datagrams.iter_descriptors().enumerate().map(|(index, fd)| {
+    pub fn append_descriptors<'a>(&'a self, descriptors: &mut Vec<PollFd<'a>>, should_watch_streams: bool) {
+        let stream_flags = if should_watch_streams { PollFlags::IN } else { PollFlags::empty() };
+        descriptors.push(PollFd::from_borrowed_fd(self.streams.get_descriptor(), stream_flags));
+        descriptors.extend(self.datagrams.iter_descriptors().enumerate().map(|(index, descriptor)| {
             let is_sending = index == 0 && self.datagrams.is_blocked();
-            pollfd { fd, events: if is_sending { POLLIN | POLLOUT } else { POLLIN }, revents: 0 }
+            PollFd::from_borrowed_fd(
+                descriptor,
+                if is_sending { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN },
+            )
         }));
     }
 
-    /// Reads the sockets that are ready or were not watched. `descriptors` are those that
-    /// [`Transport::append_descriptors`] appended, after the wait.
+    /// Reads the sockets that are ready or were not watched. `readiness` is the result of polling the descriptors that
+    /// [`Transport::append_descriptors`] appended.
     pub fn receive_messages(
         &mut self,
-        descriptors: &[pollfd],
+        readiness: &[bool],
+        were_streams_watched: bool,
         now: Nanos,
         received: &mut Vec<Received>,
     ) -> io::Result<()> {
-        for (socket_index, descriptor) in descriptors[1..].iter().enumerate() {
-            if descriptor.revents != 0 {
+        for (socket_index, &is_ready) in readiness[1..].iter().enumerate() {
+            if is_ready {
                 self.datagrams.receive_frames(socket_index, &self.codec, received);
             }
         }
-        if descriptors[0].fd < 0 || descriptors[0].revents != 0 {
+        if !were_streams_watched || readiness[0] {
             self.streams.handle_events(&self.codec, now, received)?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use mio::{Events, Interest, Poll, Token, net::TcpListener};
 use slotsim_types::{Nanos, NodeId, SECOND};
 use socket2::{Domain, Socket, Type};
 use std::collections::HashMap;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::{
     io, mem,
     net::{Shutdown, SocketAddr},
@@ -78,8 +78,8 @@ impl Streams {
     }
 
     /// Returns a descriptor that is readable when [`Streams::handle_events`] has work.
-    pub fn get_descriptor(&self) -> RawFd {
-        self.poll.as_raw_fd()
+    pub fn get_descriptor(&self) -> BorrowedFd<'_> {
+        self.poll.registry().as_fd()
     }
 
     /// Returns false if the peer's queue is full or no connection can be opened. A background frame has a queue of its

@@ -120,8 +120,8 @@ fn bind_transport(ports: &PortReservation, node: NodeId, key: TransportKey) -> T
 fn poll_transport(transport: &mut Transport, received: &mut Vec<Received>) {
     let mut descriptors = Vec::new();
     transport.append_descriptors(&mut descriptors, true);
-    sys::poll_descriptors(&mut descriptors, false).unwrap();
-    transport.receive_messages(&descriptors, sys::get_unix_time(), received).unwrap();
+    let readiness = sys::poll_descriptors(&mut descriptors, false).unwrap();
+    transport.receive_messages(&readiness, true, sys::get_unix_time(), received).unwrap();
 }
 
 #[test]
