@@ -1,4 +1,4 @@
-//! `check` passes on intact results, and fails on missing or doctored ones.
+//! `check` passes on intact results, and fails on missing or tampered ones.
 
 use std::fs;
 use std::process::Output;

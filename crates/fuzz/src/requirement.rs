@@ -14,7 +14,7 @@ pub struct Requirement {
     pub excluded: Vec<u32>,
     /// This many slots of other proposers may be lost at the start. Every later one must be proven.
     pub grace_slots: usize,
-    /// All builders but one misbehave. Blocks may then be no-ops, and `grace_slots` in a row may be lost anywhere.
+    /// All builders but one are Byzantine. Blocks may then be no-ops, and `grace_slots` in a row may be lost anywhere.
     #[serde(default)]
     pub has_faulty_builders: bool,
     /// An honest block must be proven if, without the attacks, its data reaches every validator this far into the slot.

@@ -1,4 +1,4 @@
-//! Verifies responses that a node of a 7-validator run gave for its first proven slot, and doctored copies of them.
+//! Verifies responses that a node of a 7-validator run gave for its first proven slot, and tampered copies of them.
 
 use crate::{
     certificate::Verifier,
@@ -45,7 +45,7 @@ fn payload_gives_the_commitment_and_post_state_of_its_record_unless_it_is_altere
 }
 
 #[test]
-fn rejects_doctored_certificates() {
+fn rejects_tampered_certificates() {
     for (body, expected_message) in [
         (edit_body(CERTIFICATE, "/record/outcome", |_| json!("noop")), "the blocks give"),
         (edit_body(CERTIFICATE, "/record/post_state", |text| flip_bit(text, 0)), "the blocks give"),
@@ -61,7 +61,7 @@ fn rejects_doctored_certificates() {
 }
 
 #[test]
-fn rejects_doctored_proofs() {
+fn rejects_tampered_proofs() {
     // With one word of signers, the claim starts at byte 118 of the header and its signature at byte 294.
     for (byte_index, expected_message) in [(293, "does not bind"), (294, "signature")] {
         let body = edit_body(PROOF, "/successor/header_bytes", |text| flip_bit(text, byte_index));

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
 use slotsim_results::{
-    EVIDENCE_FILE, Findings, FrameFollower, LIVE_ENGINE_NAME, Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
+    EVIDENCE_FILE, Findings, FrameReader, LIVE_ENGINE_NAME, Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
     SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
@@ -76,13 +76,13 @@ struct Parameters {
 
 impl RunData {
     pub fn read(directory: &RunDirectory) -> Result<RunData> {
-        RunData::read_update(directory, &mut FrameFollower::default(), None)
+        RunData::read_update(directory, &mut FrameReader::default(), None)
     }
 
-    /// `follower` keeps the frames of earlier calls. `progress` is `None` unless the run is in progress in this process.
+    /// `frame_reader` keeps the frames of earlier calls. `progress` is `None` unless the run is in progress in this process.
     pub fn read_update(
         directory: &RunDirectory,
-        follower: &mut FrameFollower,
+        frame_reader: &mut FrameReader,
         progress: Option<LiveProgress>,
     ) -> Result<RunData> {
         let path = directory.get_path();
@@ -113,13 +113,13 @@ impl RunData {
             None => (Verdict::NotStarted, Vec::new()),
         };
         if has_table && path.join(EVIDENCE_FILE).exists() {
-            follower.read_frames(directory)?;
+            frame_reader.read_frames(directory)?;
         }
-        let fault_labels = follower.get_fault_labels();
+        let fault_labels = frame_reader.get_fault_labels();
         let pending_faults = fault_labels.iter().take(MAX_ROW_COUNT.min(scenario.get_slot_count() as usize) + 1);
         let mut columns = transpose_rows(&rows[..rows.len().min(MAX_ROW_COUNT)])?;
         if !fault_labels.is_empty() {
-            replace_save_times(&mut columns, follower);
+            replace_save_times(&mut columns, frame_reader);
         }
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
@@ -165,8 +165,8 @@ fn replay_evidence(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> 
 }
 
 /// The evidence also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.
-fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, follower: &FrameFollower) {
-    let save_times: Vec<_> = (1..=columns["slot"].len() as u64).map(|slot| follower.get_save_times(slot)).collect();
+fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, frame_reader: &FrameReader) {
+    let save_times: Vec<_> = (1..=columns["slot"].len() as u64).map(|slot| frame_reader.get_save_times(slot)).collect();
     let mut set_column = |name, get_value: fn(SaveTimes) -> Value| {
         columns.insert(name, save_times.iter().map(|times| times.map_or(Value::Null, get_value)).collect());
     };

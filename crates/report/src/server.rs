@@ -19,7 +19,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::get,
 };
-use slotsim_results::{Findings, FrameFollower, RunDirectory};
+use slotsim_results::{Findings, FrameReader, RunDirectory};
 use slotsim_types::Slot;
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
@@ -53,7 +53,7 @@ struct ServerState {
 
 #[derive(Default)]
 struct Cache {
-    follower: FrameFollower,
+    frame_reader: FrameReader,
     data: Option<CachedData>,
 }
 
@@ -128,7 +128,7 @@ impl ServerState {
         }
         let progress = lock_mutex(&self.progress).clone();
         let is_final = progress.is_none();
-        let data = RunData::read_update(&self.directory, &mut cache.follower, progress)?;
+        let data = RunData::read_update(&self.directory, &mut cache.frame_reader, progress)?;
         let encoded = Bytes::from(page::encode_data(&data)?);
         let expires_at = requested_at + requested_at.elapsed() * CACHE_LIFETIME_FACTOR;
         cache.data = Some(CachedData { encoded: encoded.clone(), is_final, expires_at, served_at: Instant::now() });

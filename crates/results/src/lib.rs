@@ -52,7 +52,7 @@ pub use node_table::NODES_CSV_FILE;
 pub use recheck::{check_run, replay_evidence};
 pub use recorder::{Recorder, RecorderOptions};
 pub use row::*;
-pub use save_times::{FrameFollower, SaveTimes, read_save_times};
+pub use save_times::{FrameReader, SaveTimes, read_save_times};
 pub use schedule::{DISRUPTED_RETRIEVAL_COUNT, is_disrupted};
 pub use slotsim_scenario::TraceFilter;
 pub use statistics::compute_percentiles;

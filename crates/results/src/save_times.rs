@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 /// Follows the frames of a run, which may be in progress.
 #[derive(Default)]
-pub struct FrameFollower {
+pub struct FrameReader {
     /// The offset in the evidence that follows the last frame read.
     offset: Option<u64>,
     slot_duration: Nanos,
@@ -27,7 +27,7 @@ pub struct SaveTimes {
     pub next_slot_count: u64,
 }
 
-impl FrameFollower {
+impl FrameReader {
     /// Reads the frames that were appended since the last call.
     pub fn read_frames(&mut self, directory: &RunDirectory) -> Result<()> {
         let (mut reader, header) = EvidenceReader::open(&directory.get_path().join(EVIDENCE_FILE))?;
@@ -69,7 +69,11 @@ impl FrameFollower {
 ///
 /// The histograms add up to `histograms.time_to_save_ms` of `summary.json`.
 pub fn read_save_times(directory: &RunDirectory) -> Result<BTreeMap<u64, Vec<(f64, u32)>>> {
-    let mut follower = FrameFollower::default();
-    follower.read_frames(directory)?;
-    Ok(follower.save_times.iter().map(|(&slot, histogram)| (slot, follower.iter_bins(histogram).collect())).collect())
+    let mut frame_reader = FrameReader::default();
+    frame_reader.read_frames(directory)?;
+    Ok(frame_reader
+        .save_times
+        .iter()
+        .map(|(&slot, histogram)| (slot, frame_reader.iter_bins(histogram).collect()))
+        .collect())
 }

@@ -26,7 +26,7 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// Only `byzantine` validators misbehave, and only `faulty` ones lose disk contents.
+    /// Only `byzantine` validators break the rules, and only `faulty` ones lose disk contents.
     pub fn draw(
         random: &mut Random,
         settings: &Settings,
@@ -81,7 +81,7 @@ pub fn draw_builder_attack(
 }
 
 /// Returns up to three builder faults of `kinds` in `percent` of `slots`, aimed for `hop_delay` thousandths of a slot on
-/// every hop. Every builder may misbehave with its own block, and all but one with its bid.
+/// every hop. Every builder may break the rules with its own block, and all but one with its bid.
 pub fn draw_successor_attacks(
     random: &mut Random,
     settings: &Settings,

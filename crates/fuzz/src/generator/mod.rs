@@ -111,7 +111,7 @@ impl Schedule<'_> {
         hop_delay
     }
 
-    /// Only builders misbehave, every hop is delayed within the bound, and no slot may be lost.
+    /// Only builders are Byzantine, every hop is delayed within the bound, and no slot may be lost.
     fn add_successor_attacks(&mut self) {
         let slot_count = self.random.draw_integer(20..=60);
         let slots = self.append_slots(slot_count);

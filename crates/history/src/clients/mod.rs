@@ -2,7 +2,7 @@
 
 pub mod auditor;
 mod burst;
-mod misbehaving;
+mod faulty;
 mod readers;
 mod sender;
 
@@ -23,7 +23,7 @@ impl Client {
         Client { id, session, random: fastrand::Rng::with_seed(seed.rotate_left(32) ^ u64::from(id)) }
     }
 
-    /// Of every 20 clients, 7 subscribe, 7 poll, 2 fetch payloads, 2 verify, 1 sends transfers and 1 misbehaves.
+    /// Of every 20 clients, 7 subscribe, 7 poll, 2 fetch payloads, 2 verify, 1 sends transfers and 1 is faulty.
     pub async fn run(self) {
         match self.id % 20 {
             0 | 6..=11 => self.follow_events().await,
@@ -31,7 +31,7 @@ impl Client {
             2 | 18 => self.fetch_payloads().await,
             3 | 19 => self.fetch_certificates().await,
             4 => self.send_transfers().await,
-            _ => self.misbehave().await,
+            _ => self.send_faulty_requests().await,
         }
     }
 

@@ -1,4 +1,4 @@
-//! Each check passes a consistent history and fails a doctored one.
+//! Each check passes a consistent history and fails a tampered one.
 
 use slotsim_history::{Property::*, *};
 

@@ -47,7 +47,7 @@ fn list_malformed_requests() -> Vec<(&'static str, String, &'static [u16])> {
 }
 
 impl Client {
-    pub(super) async fn misbehave(mut self) {
+    pub(super) async fn send_faulty_requests(mut self) {
         let malformed_requests = list_malformed_requests();
         // Only one client in 1,000 sends bursts and stalls downloads: a burst of 2 MB payloads is 600 MB.
         let is_heavy = self.id % 1000 < 20;
