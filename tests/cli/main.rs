@@ -22,6 +22,7 @@ mod repair;
 mod retention;
 mod run;
 mod search;
+mod stale_state;
 mod sweep;
 mod terminal;
 mod unplanned;

@@ -11,7 +11,7 @@ use slotsim_results::{Audit, DiskTime, find_chain_end};
 use slotsim_store::Reader;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
-use crate::layout::{Durability, Layout, iter_nodes, write_json};
+use crate::layout::{Durability, Layout, iter_nodes, read_json, write_json};
 
 /// Where a store is searched for a shard.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,9 @@ pub trait Stores: Send + Sync {
 
     /// See [`Audit::release_shards`].
     fn release_shards(&self, audited_slot: Slot) -> std::io::Result<()>;
+
+    /// See [`Audit::get_released_slot`].
+    fn get_released_slot(&self) -> Slot;
 
     /// Allows reads to use every core of this machine. It is off while nodes run there.
     fn set_parallel(&self, is_parallel: bool);
@@ -102,11 +105,16 @@ impl Stores for LocalStores {
     }
 
     fn release_shards(&self, audited_slot: Slot) -> std::io::Result<()> {
-        let write_file = |path: &PathBuf| write_json(path, &audited_slot.0, Durability::Unsynced);
+        let slot = audited_slot.max(self.get_released_slot());
+        let write_file = |path: &PathBuf| write_json(path, &slot.0, Durability::Unsynced);
         self.audited_slot_paths
             .iter()
             .try_for_each(write_file)
             .map_err(|error| std::io::Error::other(format!("{error:#}")))
+    }
+
+    fn get_released_slot(&self) -> Slot {
+        Slot(self.audited_slot_paths.iter().filter_map(|path| read_json(path).ok()?).max().unwrap_or(0))
     }
 
     fn set_parallel(&self, is_parallel: bool) {
@@ -184,6 +192,10 @@ impl Audit for StoreAudit {
 
     fn release_shards(&mut self, audited_slot: Slot) -> std::io::Result<()> {
         self.stores.release_shards(audited_slot)
+    }
+
+    fn get_released_slot(&mut self) -> Slot {
+        self.stores.get_released_slot()
     }
 
     fn list_snapshots(&mut self) -> Vec<PayloadId> {

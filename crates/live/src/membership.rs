@@ -44,6 +44,7 @@ pub struct NodeMove {
 /// A host's answer to a proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Acceptance {
+    pub epoch: u64,
     pub proposal_id: u64,
     /// A time that no node of any host has reached, as far as this host knows.
     pub time: Nanos,
@@ -66,6 +67,12 @@ impl Membership {
     pub fn apply_moves(&self, mut hosts: Vec<usize>) -> Vec<usize> {
         self.moves.iter().for_each(|node_move| hosts[node_move.node.as_usize()] = node_move.to_host);
         hosts
+    }
+
+    /// Iterates over the nodes whose move has not started before `time`, so that no host may have reported them as unrepaired.
+    pub fn iter_moving_nodes(&self, time: Nanos) -> impl Iterator<Item = NodeId> {
+        let is_recent = move |it: &&NodeMove| self.lost_hosts[&it.from_host].is_none_or(|moved_at| moved_at >= time);
+        self.moves.iter().filter(is_recent).map(|node_move| node_move.node)
     }
 
     /// Returns the lost host from which `node` moved at `time`, if it did.
@@ -104,7 +111,7 @@ mod tests {
 
     #[test]
     fn start_time_is_that_of_a_running_host_or_else_of_the_latest_disk() {
-        let create_acceptance = |(time, is_running)| Acceptance { proposal_id: 0, time, is_running };
+        let create_acceptance = |(time, is_running)| Acceptance { epoch: 0, proposal_id: 0, time, is_running };
         let acceptances = [(0, false), (900, false), (700, true), (500, true)].map(create_acceptance);
         assert_eq!(select_start_time(&acceptances, 400), 500);
         assert_eq!(select_start_time(&acceptances[..2], 400), 900);

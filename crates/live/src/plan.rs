@@ -122,6 +122,12 @@ impl Plan {
         (self.attempt, self.membership.epoch, self.revision)
     }
 
+    /// Returns a key by which the copy that `resume` must continue from is the greatest. Of two proposals for one epoch,
+    /// that is the one which has started.
+    pub fn get_precedence(&self) -> impl Ord + use<> {
+        (self.attempt, self.membership.epoch, self.membership.start.is_some(), self.revision)
+    }
+
     /// Updates a host's copy from `source`, unless that is older or is a second proposal for the same epoch.
     pub fn adopt_plan(&mut self, source: Plan) {
         let (own, other) = (&self.membership, &source.membership);

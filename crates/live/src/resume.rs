@@ -13,7 +13,7 @@ use slotsim_types::SECOND;
 
 use crate::checking::StreamingCheck;
 use crate::coordinator::Coordinator;
-use crate::host::{read_time_bound, reset_endpoints, write_endpoints};
+use crate::host::{read_time_bound, record_log_ends, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes, sync_path};
 use crate::migration::restore_builder_states;
 use crate::plan::{HostPhase, HostState, Plan, Restart};
@@ -99,7 +99,9 @@ struct InterruptedRun<'a, 'b> {
 impl InterruptedRun<'_, '_> {
     fn resume_locally(mut self) -> Result<Summary> {
         restore_builder_states(self.directory, &self.layout, &self.genesis)?;
-        let (config, (faults, mut check)) = (self.genesis.config.clone(), self.open_check(None)?);
+        let config = self.genesis.config.clone();
+        record_log_ends(&self.layout, &config, &Vec::from_iter(iter_nodes(&config)))?;
+        let (faults, mut check) = self.open_check(None)?;
         let ports = match PortReservation::reclaim(&self.genesis.addresses) {
             Some(ports) => ports,
             None => {
@@ -144,7 +146,7 @@ impl InterruptedRun<'_, '_> {
         let launcher = Launcher::select(&self.layout, changes);
         if let Some(running_plan) = find_running_plan(&bundle.cluster) {
             // The run directory may be a copy that is older than the hosts' plan.
-            if running_plan.get_version() > self.plan.get_version() {
+            if running_plan.get_precedence() > self.plan.get_precedence() {
                 self.plan = running_plan;
                 changes.update_plan(&mut self.plan);
                 self.plan.write_clock(&self.layout)?;

@@ -18,8 +18,10 @@ use slotsim_clock::ClockTable;
 use slotsim_results::Measurement;
 use slotsim_store::{Reader, Store};
 use slotsim_types::{Availability, Backend, Config, Input, Nanos, NodeId, Slot, Status};
+use std::fs;
 use std::io::{self, Write};
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, mpsc};
 
 /// Client requests that may wait for the event loop. The API refuses further ones.
@@ -43,6 +45,8 @@ pub struct Process {
     pub client_inputs: mpsc::Receiver<Input>,
     pub notifier: Arc<Notifier>,
     pub log: EventLogWriter,
+    /// The next start must log [`Measurement::DiskReplaced`].
+    pub is_store_replaced: bool,
 }
 
 /// Runs a node in this process until its standard input ends. [`crate::launch`] describes the sequence.
@@ -82,6 +86,8 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     let mut process = Process::create(arguments, (genesis, secrets), listener, store.get_reader(), &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
     let Some(mut is_restart) = process.wait_for_start(&mut *event_loop)? else { return Ok(()) };
+    process.is_store_replaced =
+        update_store_fingerprint(arguments).context("cannot record the fingerprint of the store")?;
 
     loop {
         let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
@@ -101,6 +107,16 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         (store, recovered) = open_store()?;
         is_restart = true;
     }
+}
+
+/// Keeps the inode and the change time of the store's `identity` file beside the event log. No copy of the file has both.
+/// Returns whether they differ from those of the previous start.
+fn update_store_fingerprint(arguments: &NodeArguments) -> io::Result<bool> {
+    let metadata = fs::metadata(arguments.data_directory.join("identity"))?;
+    let fingerprint = format!("{} {}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+    let path = arguments.event_log.with_extension("store");
+    let is_replaced = path.exists() && fs::read(&path)? != fingerprint.as_bytes();
+    fs::write(path, fingerprint).map(|()| is_replaced)
 }
 
 impl Process {
@@ -144,6 +160,7 @@ impl Process {
             api,
             client_inputs,
             notifier,
+            is_store_replaced: false,
         })
     }
 

@@ -1,8 +1,21 @@
 // Unplanned failures and marked slots.
 
 import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { getReportUrl, inspectPage, listLanes, readText, runSlotsim, stopRun, writeScenario } from "./support.mjs";
+import { setTimeout } from "node:timers/promises";
+import {
+  directory,
+  getReportUrl,
+  inspectPage,
+  inspectProcess,
+  listLanes,
+  readText,
+  runSlotsim,
+  stopRun,
+  writeScenario,
+} from "./support.mjs";
 
 test("the report of a resumed run names the failure, and its shares leave out the marked slots", async () => {
   writeScenario("resumed.toml", "slots = 60", 'prover.cost = "8ms"', 'payload.size = "1kB"');
@@ -17,5 +30,21 @@ test("the report of a resumed run names the failure, and its shares leave out th
     assert.ok((await listLanes(page)).includes("marked: unplanned failure"));
     const emptyCard = await page.locator(".card", { hasText: /^Empty/ }).innerText();
     assert.match(emptyCard, new RegExp(`\\b0 of ${60 - markedCount} slots`));
+  });
+});
+
+test("the report names a validator that was killed", async () => {
+  writeScenario("kill.toml", "slots = 40", 'timing.slot = "120ms"', 'prover.cost = "1ms"', 'payload.size = "1kB"');
+  await inspectProcess("run kill.toml --output kill", async (child, exit) => {
+    while (!existsSync(join(directory, "kill/slots.csv")) || !readText("kill/slots.csv").includes(",proven,")) {
+      assert.equal(child.exitCode, null);
+      await setTimeout(10);
+    }
+    process.kill(JSON.parse(readText("kill/endpoints.json"))[3].pid, "SIGKILL");
+    assert.deepEqual(await exit, [3, null]);
+  });
+  await inspectPage(getReportUrl("kill"), async (page) => {
+    assert.match(await page.innerText(".verdict"), /Unplanned failures: .*1 node-exit/);
+    assert.match(await page.innerText("#unplanned-failures"), /node-exit\s+validator 3\s/);
   });
 });

@@ -147,6 +147,7 @@ impl Collector {
         let frame_index = match measurement {
             Measurement::NodeDown(node)
             | Measurement::DiskLost(node)
+            | Measurement::DiskReplaced(node)
             | Measurement::NodeUnobserved(node)
             | Measurement::CaughtUp { node, .. }
             | Measurement::SkippedStart(node) => self.find_node_frame(node, time),
@@ -208,6 +209,7 @@ impl Collector {
                 }
             }
             Measurement::NodeDown(node) => frame.add_action(node, Action::Down, 0),
+            Measurement::DiskReplaced(node) => frame.add_action(node, Action::DiskReplaced, 0),
             Measurement::DiskLost(node) => frame.add_action(node, Action::DiskLost, 0),
             Measurement::NodeUnobserved(node) => frame.add_action(node, Action::Unobserved, 0),
         }

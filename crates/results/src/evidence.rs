@@ -164,6 +164,7 @@ pub(crate) enum Action {
         slot: Slot,
         is_replayed: bool,
     },
+    DiskReplaced,
 }
 
 impl Action {
@@ -174,6 +175,7 @@ impl Action {
             Action::ExecutionLag { .. }
             | Action::Down
             | Action::DiskLost
+            | Action::DiskReplaced
             | Action::Unobserved
             | Action::QueueFull
             | Action::Unreachable => Slot::GENESIS,

@@ -54,6 +54,9 @@ pub enum Measurement {
     /// Whether the disk of `validator` had its shard of `slot` when a retrieval failed. With these, the checker does not
     /// read the disks, which may have changed since. No event log holds this variant.
     ShardAtFailure { validator: NodeId, slot: Slot, is_held: bool },
+    /// The files of the node's store are not those of its previous start, so they may be an old copy. It precedes the
+    /// `Event::Started` that shows whether they are.
+    DiskReplaced(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -117,6 +120,11 @@ pub trait Audit {
     /// Lets the disks delete their expired shards up to `audited_slot`, which not even a resumed audit reads again.
     fn release_shards(&mut self, _audited_slot: Slot) -> std::io::Result<()> {
         Ok(())
+    }
+
+    /// Returns the highest slot that [`Audit::release_shards`] was given, also from another copy of the run directory.
+    fn get_released_slot(&mut self) -> Slot {
+        Slot::GENESIS
     }
 
     /// Fails once a read was abandoned, so that its result says nothing about the disks.

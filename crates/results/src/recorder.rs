@@ -263,7 +263,12 @@ impl Recorder {
         self.audit_chain(audit)?;
         while let Some(payload) = self.auditor.audit_next_payload(&self.checker, audit) {
             // After a `resume`, the payloads since the checkpoint are only executed again: their recorded audits stand.
-            if payload.slot > self.checker.audited_slot {
+            // An old copy of the run directory lacks audits of shards that have since been deleted, which stay missing.
+            let is_released = |audit: &mut dyn Audit| {
+                !(payload.is_rebuilt && self.checker.tolerates_any_third(&payload.holders))
+                    && payload.slot <= audit.get_released_slot()
+            };
+            if payload.slot > self.checker.audited_slot && !is_released(audit) {
                 self.custody_auditor.add_payload(&payload);
                 self.add_audit_entry(Entry::Payload(payload), audit)?;
             }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_node::Genesis;
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, NodeId};
 
 use crate::layout::{Layout, get_host_root, sync_path};
 use crate::plan::{HostState, Plan};
@@ -48,6 +48,13 @@ impl<'a> HostDirectory<'a> {
         if !plan.has_started() && stored_plan.as_ref().is_some_and(Plan::has_started) {
             bail!("the run has started in {}, and the coordinator's directory predates that", root.display());
         }
+        let has_more_faults =
+            stored_plan.as_ref().is_some_and(|it| it.fault_commands.len() > plan.fault_commands.len());
+        ensure!(
+            !has_more_faults || plan.genesis_unix_nanos.is_some(),
+            "the run directory predates a `slotsim fault` command; copy {} into it, and resume again",
+            Layout::new(&root)?.get_plan_path().display()
+        );
         // Once the clock runs, a host may rejoin with an empty disk.
         if plan.get_pending_restart().is_none_or(|restart| restart.lost_hosts.contains(&index)) {
             return Ok(());
@@ -57,7 +64,9 @@ impl<'a> HostDirectory<'a> {
         );
         ensure!(stored_plan.is_some(), "the host's data is absent from {}; {remedy}", root.display());
         let (layout, config) = (Layout::new(&root)?, &self.bundle.genesis.config);
-        for node in plan.list_host_nodes(config, index) {
+        // A node that has moved here has no files until its first start, and counts as having lost its disk without them.
+        let is_original = |node: &NodeId| plan.membership.moves.iter().all(|node_move| node_move.node != *node);
+        for node in plan.list_host_nodes(config, index).into_iter().filter(is_original) {
             let arguments = layout.get_node_arguments(config, node);
             for path in [arguments.secrets, arguments.event_log, arguments.data_directory] {
                 ensure!(path.exists(), "{} is absent; {remedy}", path.display());

@@ -7,13 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rayon::prelude::*;
-use slotsim_node::EventLogWriter;
 
 use super::Host;
 use super::agent::AgentEvent;
 use super::directory::HostDirectory;
-use super::interruption::Interruption;
+use super::interruption::{Interruption, record_log_ends};
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
 use crate::preflight::{self, Preflight};
@@ -94,14 +92,12 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     shared_plan.lock().clock_table.clone_from(&plan.clock_table);
     directory.unpack_bundle(&layout, &plan)?;
     write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
-    // Both truncate the event logs that a power loss has torn, before the service reads them.
-    if plan.genesis_unix_nanos.is_some() {
-        let open_log = |&node| EventLogWriter::open(&layout.get_node_arguments(config, node).event_log).map(drop);
-        nodes.par_iter().try_for_each(open_log)?;
-    }
-    let interruption =
-        plan.get_pending_restart().map(|_| Interruption::read(&host.context, &nodes, &host.state)).transpose()?;
-
+    // This truncates the event logs that a power loss has torn, so it precedes the service that reads them.
+    let log_end_time = if plan.has_started() { record_log_ends(&layout, config, &nodes)? } else { 0 };
+    let interruption = plan
+        .get_pending_restart()
+        .map(|_| Interruption::read(&layout, nodes, &host.state, log_end_time))
+        .transpose()?;
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),
         state: host.state.clone(),

@@ -32,6 +32,7 @@ use slotsim_types::NodeId;
 
 use self::agent::{Agent, AgentEvent};
 use self::clock::ProtocolClock;
+pub use self::interruption::record_log_ends;
 use self::jobs::JobContext;
 pub use self::member::run_cluster_host;
 use self::reporter::Reporter;

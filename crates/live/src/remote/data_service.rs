@@ -124,6 +124,7 @@ impl DataService {
             Request::Snapshots { validators } => borsh::to_vec(&self.stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&self.stores.read_shards(&validators, payload))?,
             Request::ReleaseShards { audited_slot } => borsh::to_vec(&self.stores.release_shards(audited_slot)?)?,
+            Request::ReleasedSlot => borsh::to_vec(&self.stores.get_released_slot())?,
             Request::Failure { .. } => bail!("only the coordinator accepts a host's failure"),
             Request::Release => {
                 let mut plan = self.plan.lock();

@@ -243,6 +243,13 @@ impl Stores for Fleet {
         Ok(())
     }
 
+    fn get_released_slot(&self) -> Slot {
+        let request_slot = |index| self.request_from_store::<Slot>(index, &Request::ReleasedSlot);
+        self.pool
+            .install(|| (0..self.get_host_count()).into_par_iter().filter_map(request_slot).max())
+            .unwrap_or_default()
+    }
+
     fn set_parallel(&self, _is_parallel: bool) {}
 
     fn check_access(&self) -> io::Result<()> {

@@ -34,6 +34,8 @@ pub enum Request {
     Snapshots { validators: Bitmap },
     /// Lets the host's validators delete their expired shards up to `audited_slot`. Returns `()`.
     ReleaseShards { audited_slot: Slot },
+    /// Returns the highest such `Slot`.
+    ReleasedSlot,
 }
 
 /// How far the protocol clock may run before it waits for the checker.

@@ -41,7 +41,7 @@ fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Option<Pla
 
 /// Returns the newest plan of the hosts that answer; `None` if none does.
 pub fn find_running_plan(cluster: &ClusterSettings) -> Option<Plan> {
-    request_plans(cluster, &Request::Plan).into_iter().flatten().max_by_key(Plan::get_version)
+    request_plans(cluster, &Request::Plan).into_iter().flatten().max_by_key(Plan::get_precedence)
 }
 
 /// Makes the hosts that still run exit, and waits until none answers.

@@ -16,7 +16,7 @@ use super::{Reaction, Supervisor};
 use crate::Notification;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
-use crate::membership::{EpochStart, select_start_time};
+use crate::membership::{EpochStart, Membership, select_start_time};
 use crate::plan::{HostPhase, HostState, Plan};
 use crate::stopwatch::{ChangeTimer, Stopwatch};
 
@@ -64,6 +64,12 @@ impl Supervisor for ProtocolSupervisor {
             anyhow::ensure!(!self.has_proposed, "another coordinator has taken over the run");
             return shared_plan.adopt_membership(membership).map(|()| Vec::new());
         }
+        let Membership { epoch, proposal_id, .. } = plan.membership;
+        let mut acceptances = plan.iter_remaining_hosts().filter_map(|index| states[index].acceptance);
+        anyhow::ensure!(
+            !(self.has_proposed && acceptances.any(|it| it.epoch == epoch && it.proposal_id != proposal_id)),
+            "another coordinator has also proposed epoch {epoch}; if it ends too, resume the run from one directory"
+        );
         self.update_healths(hosts, states, &plan, now);
         let time = plan.get_time().unwrap_or(0);
         let wait_duration = self.clock_timer.measure_age(time, now);
@@ -137,8 +143,13 @@ impl ProtocolSupervisor {
         }
         let moved = lost_hosts.iter().flat_map(|&index| plan.list_host_nodes(&self.config, index));
         let unrepaired = plan.iter_remaining_hosts().flat_map(|index| states[index].unrepaired_nodes.iter().copied());
-        let validators = moved.chain(unrepaired).filter(|&node| self.config.is_validator(node)).collect();
-        check_fault_model(&self.config, &self.faults.load(), validators, plan.get_time().unwrap_or(0))
+        let time = plan.get_time().unwrap_or(0);
+        let validators = moved
+            .chain(unrepaired)
+            .chain(plan.membership.iter_moving_nodes(time))
+            .filter(|&node| self.config.is_validator(node))
+            .collect();
+        check_fault_model(&self.config, &self.faults.load(), validators, time)
     }
 
     fn propose_epoch(

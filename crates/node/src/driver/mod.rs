@@ -121,6 +121,10 @@ impl<'process> Driver<'process> {
 
     pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: Nanos) -> Result<(), NodeError> {
         self.start_slot = self.process.config.get_slot_at(time);
+        if std::mem::take(&mut self.process.is_store_replaced) {
+            let item = LogItem::Measurement(Measurement::DiskReplaced(self.process.id));
+            self.process.log.append_entry(&LogEntry { time, item });
+        }
         self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })
     }
 

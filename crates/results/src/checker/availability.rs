@@ -87,7 +87,7 @@ impl Checker {
     }
 
     /// Returns whether W honest `holders` remain with any third of the validators down.
-    pub(super) fn tolerates_any_third(&self, holders: &Bitmap) -> bool {
+    pub fn tolerates_any_third(&self, holders: &Bitmap) -> bool {
         self.count_honest(holders) >= self.witness_threshold + self.config.validator_count as usize / 3
     }
 

@@ -307,6 +307,10 @@ impl Checker {
         if let Some(index) = frame.actions.iter().position(|action| *action == Action::Unobserved) {
             self.unobserved.union_with(&reporters[index]);
         }
+        // A power loss can erase every report of a quorum's votes. Their certificate is verified in any case.
+        if self.unobserved.iter().filter(|&node| self.config.is_validator(node)).count() >= self.quorum {
+            self.quorum_vote_slot = self.quorum_vote_slot.max(frame.slot);
+        }
         let arrivals = std::mem::take(&mut self.next_arrivals);
         self.add_activity(frame, &reporters);
         self.add_arrivals(&arrivals);

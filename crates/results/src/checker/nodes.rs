@@ -28,6 +28,8 @@ pub(super) struct NodeState {
     pub is_lagging: bool,
     /// The disk lost data since the node last started.
     has_pending_disk_loss: bool,
+    /// The store was replaced by a copy since then.
+    is_disk_replaced: bool,
     pub restart_slot: Option<Slot>,
     /// The last slot in which the validator's clock was behind by more than `clock_skew`.
     pub slow_clock_slot: Option<Slot>,
@@ -50,6 +52,12 @@ pub(super) struct NodeState {
 }
 
 impl NodeState {
+    fn record_disk_loss(&mut self, slot: Slot, has_clock_offset: bool) {
+        self.has_pending_disk_loss = true;
+        (self.disk_loss_slot, self.first_absent_slot) = (Some(slot), None);
+        self.signing.apply_disk_loss(has_clock_offset);
+    }
+
     /// Follows which records a restart may lose. Only the first block record after a vote can precede its flush.
     fn update_unflushed_slots(&mut self, record: &Record) {
         if record.outcome != Outcome::Empty || record.slot == Slot(1) {
@@ -207,11 +215,8 @@ impl Checker {
             Action::ExecutionLag { is_lagging } => state.is_lagging = is_lagging,
             Action::Down => state.is_down = true,
             Action::Unobserved => (state.is_down, state.is_unobserved) = (true, true),
-            Action::DiskLost => {
-                state.has_pending_disk_loss = true;
-                (state.disk_loss_slot, state.first_absent_slot) = (Some(self.current_slot), None);
-                state.signing.apply_disk_loss(self.clock_offset.contains(node));
-            }
+            Action::DiskLost => state.record_disk_loss(self.current_slot, self.clock_offset.contains(node)),
+            Action::DiskReplaced => state.is_disk_replaced = true,
             Action::Started { saved_slot, is_restart } => {
                 // A higher slot is no gap: a crash can fall between a record's flush and its report.
                 let reported_slot = std::mem::replace(&mut state.saved_slot, saved_slot);
@@ -219,11 +224,15 @@ impl Checker {
                 let unflushed_slots = std::mem::take(&mut state.unflushed_slots);
                 let is_unflushed = unflushed_slots.start == saved_slot + 1 && unflushed_slots.contains(&reported_slot);
                 state.voted_slot = None;
+                let has_lost_records = saved_slot < reported_slot && !is_unflushed;
+                if std::mem::take(&mut state.is_disk_replaced) && has_lost_records {
+                    state.record_disk_loss(self.current_slot, self.clock_offset.contains(node));
+                }
                 if std::mem::take(&mut state.has_pending_disk_loss) {
                     state.disk_loss_slot = Some(self.current_slot);
                     // A chain that is not empty ends with the block that follows `saved_slot`.
                     state.first_absent_slot = Some(saved_slot + 1 + u64::from(saved_slot > Slot::GENESIS));
-                } else if saved_slot < reported_slot && is_honest && !is_unflushed {
+                } else if has_lost_records && is_honest {
                     let name = describe_node(&self.config, node);
                     let message = format!(
                         "rollback: {name} had reported slot {reported_slot} and restarted at slot {saved_slot} with an intact disk"

@@ -63,7 +63,7 @@ impl Checker {
         false
     }
 
-    /// Checks a proven slot, and returns whether its proof was on time.
+    /// Checks a proven slot, and returns false if its proof was late.
     pub(super) fn check_proven_slot(
         &mut self,
         record: &Record,
@@ -73,7 +73,11 @@ impl Checker {
         let reference = BlockRef { slot: record.slot, id: block.id };
         let is_on_time =
             !self.list_timely_validators(reference, block).is_empty() || self.has_restored_view(record.slot, block);
-        if !is_on_time {
+        let is_undecided = !is_on_time && self.has_lost_view(record.slot, block);
+        if is_undecided {
+            let message = "the events that could show a timely view of the proof were lost";
+            self.promises.validity.add_missing_data(record.slot, message.into());
+        } else if !is_on_time {
             self.add_late_proof(record.slot, block);
         }
         match activity.audit.as_ref().and_then(|audit| audit.post_state) {
@@ -83,7 +87,19 @@ impl Checker {
                 self.promises.validity.add_missing_data(record.slot, message.into());
             }
         }
-        is_on_time
+        is_on_time || is_undecided
+    }
+
+    /// Returns whether the lost events of an honest validator may have held a `timely` view of `block`.
+    fn has_lost_view(&self, slot: Slot, block: &BlockActivity) -> bool {
+        let lost_count = self.count_validators(|node, state| {
+            state.was_unobserved_since(slot) && !state.was_byzantine_since(slot) && !block.viewers.contains(node)
+        });
+        lost_count > 0 && !self.is_released_late(slot, block)
+    }
+
+    fn is_released_late(&self, slot: Slot, block: &BlockActivity) -> bool {
+        block.get_milestone_time(MilestoneKind::ProofPublished) > Some(self.config.get_observation_deadline(slot))
     }
 
     /// Returns the validators that froze a `timely` view with arrival times to match, on their clocks and in true time.
@@ -139,8 +155,7 @@ impl Checker {
     /// A crash can fall between a view's write and its report. The view then shows only in later observations, without
     /// arrival times, so that of a slow clock counts only if the proof was released by the deadline.
     fn has_restored_view(&self, slot: Slot, block: &BlockActivity) -> bool {
-        let is_released_late =
-            block.get_milestone_time(MilestoneKind::ProofPublished) > Some(self.config.get_observation_deadline(slot));
+        let is_released_late = self.is_released_late(slot, block);
         block.timely_observers.iter().any(|node| {
             let state = &self.nodes[node.as_usize()];
             let is_trusted = !(is_released_late && state.slow_clock_slot >= Some(slot));

@@ -117,3 +117,28 @@ fn intact_disk_may_lack_only_the_records_that_followed_its_latest_flush_and_vote
         assert_eq!(order.violation_count, expected_count, "{saved_slot}, {has_voted}, {has_observed}");
     }
 }
+
+#[test]
+fn replaced_store_explains_lost_records_only_at_the_next_start() {
+    for (replacement_slot, expected_count) in [(15, 0), (5, 1)] {
+        let mut run = Run::new(&"p".repeat(20));
+        run.restart_node(NODE.0, 5, 5, 3, false);
+        run.restart_node(NODE.0, 15, 15, 9, false);
+        run.add_measurement(get_time(replacement_slot, 1), NODE.0, Measurement::DiskReplaced(NODE));
+        assert_eq!(run.check().0.promises.order.violation_count, expected_count, "slot {replacement_slot}");
+    }
+}
+
+#[test]
+fn proof_without_a_timely_view_is_undecided_only_if_a_view_is_among_the_lost_events() {
+    for (unobserved_slot, expected) in [(10, PromiseStatus::Incomplete), (11, PromiseStatus::Violated)] {
+        let mut run = create_run(unobserved_slot);
+        run.alter_events(|slot, _, event| {
+            if let (10, Event::ViewFrozen(frozen)) = (slot, event) {
+                frozen.view = View::Late;
+            }
+            true
+        });
+        assert_eq!(run.check().0.promises.validity.status, expected, "unobserved from slot {unobserved_slot}");
+    }
+}

@@ -34,8 +34,12 @@ impl Agent {
             let (time, is_running) = (clock.switch.end_epoch(), self.epoch_number.is_some());
             let stored_time = if self.is_late && !is_running { read_time_bound(&self.context.layout)? + 1 } else { 0 };
             clock.connect_members(membership, host_index);
-            let acceptance =
-                Acceptance { proposal_id: membership.proposal_id, time: time.max(stored_time), is_running };
+            let acceptance = Acceptance {
+                epoch: membership.epoch,
+                proposal_id: membership.proposal_id,
+                time: time.max(stored_time),
+                is_running,
+            };
             (self.state.acceptance, self.is_report_due) = (Some(acceptance), true);
         }
         let Some(start) = membership.start.filter(|_| self.epoch_number != Some(membership.epoch)) else {

@@ -1,0 +1,134 @@
+//! Runs that continue from an old store, cut event logs or a copy of the run directory, or from an unfinished failover.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use slotsim_results::PromiseStatus;
+
+use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+
+const SHORT_SLOTS: &str = "--set timing.slot=120ms --set prover.cost=1ms";
+
+fn copy_directory(workspace: &Workspace, source: &str, target: &str) {
+    let [source, target] = [source, target].map(|name| workspace.get_path(name));
+    if target.exists() {
+        fs::remove_dir_all(&target).unwrap();
+    }
+    assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+}
+
+fn copy_run_directory(workspace: &Workspace, run: &Process) {
+    run.send_signal(Signal::SIGSTOP);
+    copy_directory(workspace, "out", "copy");
+    run.send_signal(Signal::SIGCONT);
+}
+
+fn interrupt_run(workspace: &Workspace, run: Process, slot: u64) {
+    workspace.wait_for_saved_slot(0, slot);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+}
+
+#[test]
+fn store_that_is_restored_from_an_old_copy_counts_as_a_lost_disk() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
+    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
+    copy_directory(&workspace, "out/nodes/validator-1/data", "copy");
+    interrupt_run(&workspace, workspace.spawn("resume out"), 25);
+    copy_directory(&workspace, "copy", "out/nodes/validator-1/data");
+    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+}
+
+#[test]
+fn power_loss_that_erases_the_events_of_several_slots_leaves_only_their_timeliness_unchecked() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
+    let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 5);
+    let logs = fs::read_dir(workspace.get_path("out/nodes")).unwrap().map(|it| it.unwrap().path().join("events.log"));
+    let paths = logs.chain([workspace.get_path("out/evidence.bin")]);
+    let lengths: Vec<_> = paths.map(|path| (path.metadata().unwrap().len(), path)).collect();
+    workspace.wait_for_saved_slot(0, 30);
+    kill_process(run);
+    for (length, path) in lengths {
+        File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+    }
+    assert_output(&workspace.execute("resume out"), 3, "a timely view of the proof were lost");
+    for (name, promise) in workspace.open_run().read_summary().unwrap().promises.iter() {
+        assert_eq!(
+            (promise.status == PromiseStatus::Holds, promise.violation_count),
+            (name != "validity", 0),
+            "{name}"
+        );
+    }
+    assert!(workspace.open_run().read_rows().unwrap()[24..30].iter().all(|row| row.is_marked()));
+}
+
+#[test]
+fn old_run_directory_reports_no_expired_payload_as_lost() {
+    let (workspace, (options, _ports)) =
+        (Workspace::new(80, "protocol.custody_retention_slots = 8"), create_host_options());
+    let payload_options = "--set payload.size=200kB --set payload.max_size=200kB";
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} {payload_options}"));
+    workspace.wait_for_saved_slot(0, 3);
+    copy_run_directory(&workspace, &run);
+    workspace.wait_for_saved_slot(0, 60);
+    kill_process(run);
+    assert_output(&workspace.execute("resume copy"), 3, "the payload was not audited");
+}
+
+#[test]
+fn old_run_directory_that_lacks_an_injected_fault_needs_the_plan_of_a_host() {
+    let (workspace, (options, _ports)) = (Workspace::new(70, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 3);
+    copy_run_directory(&workspace, &run);
+    assert_output(&workspace.execute("fault out withhold-proof --slots 60"), 0, "accepted");
+    interrupt_run(&workspace, run, 30);
+    hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+    copy_directory(&workspace, "copy", "out");
+    let resume_run = || {
+        let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+        workspace.execute("resume out")
+    };
+    assert_output(&resume_run(), 2, "predates a `slotsim fault` command");
+    fs::copy(workspace.get_path("disks/host-0/plan.json"), workspace.get_path("out/plan.json")).unwrap();
+    assert_eq!(workspace.assert_promises_hold_after_outage(&resume_run())[59].fault, "withhold-proof");
+}
+
+#[test]
+fn two_coordinators_that_resume_at_once_do_not_wait_for_each_other() {
+    let (workspace, (options, _ports)) = (Workspace::new(40, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 3);
+    kill_process(run);
+    copy_directory(&workspace, "out", "copy");
+    let outputs = ["resume out", "resume copy"].map(|command| workspace.spawn(command)).map(Process::wait_for_output);
+    let (mut finished, refused): (Vec<_>, Vec<_>) = outputs.into_iter().partition(|output| output.status.success());
+    let texts: Vec<_> = refused.iter().map(get_text).collect();
+    assert!(!texts.is_empty() && texts.iter().all(|text| text.contains("another coordinator")), "{texts:?}");
+    assert_output(&finished.pop().unwrap_or_else(|| workspace.execute("resume out")), 0, "40 proven");
+}
+
+#[test]
+fn host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes() {
+    // Of 10 validators, each host has two, and the fault model allows three.
+    let (workspace, (options, _ports)) = (Workspace::new(40, ""), create_host_options());
+    let settings = "--set validators.count=10 --failover-timeout 3s --host-timeout 14s";
+    let (run, [hosts @ .., second_host, first_host]) =
+        spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} {settings}"));
+    workspace.wait_for_saved_slot(0, 3);
+    // Opening a FIFO that has no reader blocks, so host 3 cannot accept the move of host 4's nodes.
+    let fifo_path = workspace.get_path("disks/host-3/plan.json.tmp");
+    wait_until("the FIFO exists", || nix::unistd::mkfifo(&fifo_path, nix::sys::stat::Mode::S_IRWXU).is_ok());
+    kill_process(first_host);
+    let read_plan = || fs::read_to_string(workspace.get_path("out/plan.json")).unwrap();
+    wait_until("the move is proposed", || read_plan().contains("from_host"));
+    kill_process(second_host);
+    assert_output(&run.wait_for_output(), 3, "no nodes were moved, because 4 validators");
+    hosts.into_iter().for_each(kill_process);
+    fs::remove_file(fifo_path).unwrap();
+    let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
+    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+}
