@@ -131,6 +131,20 @@ fn host_that_outlives_the_others_and_loses_its_disk_does_not_sign_twice() {
 }
 
 #[test]
+fn host_that_restarts_while_the_clock_waits_for_the_checker_does_not_hold_the_checker() {
+    let (_workspace, mut trial) = start_trial(60, "", "--hosts 3");
+    let restart_both = |cluster: &mut Cluster| {
+        cluster.kill_coordinator();
+        sleep(Duration::from_secs(3));
+        cluster.kill_hosts(&[1])?;
+        cluster.start_host(1)?;
+        cluster.resume_run().map(|()| Reaction::Restart)
+    };
+    trial.inject_failure("restarts", 20, restart_both).unwrap();
+    assert_trial_passes(trial);
+}
+
+#[test]
 fn killed_validators_restart_and_are_named_in_the_results() {
     let (_workspace, mut trial) = start_trial(610, "extra_slots=300 validators.count=7", "--clock fast");
     let kill_validators = |cluster: &mut Cluster| {
