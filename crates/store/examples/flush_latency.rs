@@ -1,4 +1,4 @@
-//! Compares ways to make a validator's four batches a slot durable, with many writers flushing at the same instant.
+//! Compares ways to make batches of a validator's writes durable, with many writers flushing at the same instant.
 //!
 //! Usage: `flush_latency DIRECTORY WRITER_COUNT SLOT_COUNT MODE...`, where a mode is `append`, `fallocate`, `zeroed`,
 //! `direct`, `redb` or `store`. The mode `reopen` instead times opening one store of `SLOT_COUNT` slots.

@@ -1,6 +1,6 @@
 //! Applies the rules for prevotes, votes and views to the block tree, and orders the flushes and the signatures.
 //!
-//! A statement is signed only once what it relies on is durable. Without faults that takes one flush, before the vote.
+//! A statement is signed only once what it relies on is durable. A prevote usually needs no flush of its own.
 
 use super::{custody::Custody, outcome::OutcomeCheck, recovery::Recovery};
 use crate::chain::FlushAction;
