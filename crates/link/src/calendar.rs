@@ -1,11 +1,18 @@
 //! The times at which an uplink is reserved.
 
 use slotsim_types::Nanos;
+use std::cell::Cell;
+
+/// Up to `MAX_SCANNED_COUNT` intervals are searched in two scans: of the last one in each block, and of one block.
+const MAX_SCANNED_COUNT: usize = 256;
+const BLOCK_LENGTH: usize = 8;
 
 /// Disjoint intervals in order of time. A connection that waits for its window leaves gaps, which later messages fill.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Calendar {
     intervals: Vec<Interval>,
+    /// The index that [`Calendar::find_start`] found last, which the next reservation mostly needs.
+    found_index: Cell<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,14 +44,20 @@ impl Calendar {
     /// Returns the first free time at or after `ready_at`.
     #[inline]
     pub fn find_start(&self, ready_at: Nanos) -> Nanos {
-        let interval = self.intervals.get(self.find_index(ready_at));
+        self.found_index.set(self.find_index(ready_at));
+        let interval = self.intervals.get(self.found_index.get());
         interval.filter(|interval| interval.start <= ready_at).map_or(ready_at, |interval| interval.end)
     }
 
     /// Reserves the first `duration` of free time from `ready_at`, in as many gaps as that takes, and returns its end.
     #[inline]
     pub fn reserve_time(&mut self, ready_at: Nanos, duration: Nanos) -> Nanos {
-        let first_index = self.find_index(ready_at - 1);
+        let first_index = match self.intervals.split_at_checked(self.found_index.get()) {
+            Some(([.., previous], [next, ..])) if previous.end < ready_at && ready_at <= next.end => {
+                self.found_index.get()
+            }
+            _ => self.find_index(ready_at - 1),
+        };
         let (mut merged, mut end_index) = (Interval { start: ready_at, end: ready_at + duration }, first_index);
         let mut finish = merged.end;
         while let Some(next) = self.intervals.get(end_index).filter(|next| next.start <= merged.end) {
@@ -70,11 +83,18 @@ impl Calendar {
     /// Returns the index of the first interval that ends after `time`.
     #[inline]
     fn find_index(&self, time: Nanos) -> usize {
+        let is_earlier = |interval: &&Interval| interval.end <= time;
         match self.intervals[..] {
             // A sender with a backlog asks for the first interval, and one without for the end.
             [first, ..] if first.end > time => 0,
             [.., last] if last.end <= time => self.intervals.len(),
-            _ => self.intervals.partition_point(|interval| interval.end <= time),
+            _ if self.intervals.len() > MAX_SCANNED_COUNT => self.intervals.partition_point(|it| is_earlier(&it)),
+            // Unlike those of a binary search, these loads do not wait for each other.
+            _ => {
+                let block_ends = self.intervals.as_chunks::<BLOCK_LENGTH>().0.iter().map(|[.., last]| last);
+                let start = BLOCK_LENGTH * block_ends.filter(is_earlier).count();
+                start + self.intervals[start..].iter().take(BLOCK_LENGTH - 1).filter(is_earlier).count()
+            }
         }
     }
 }
@@ -83,6 +103,15 @@ impl Calendar {
 mod tests {
     use super::*;
     use slotsim_types::derive_index;
+
+    #[test]
+    fn finds_each_interval_of_short_and_long_calendars() {
+        let mut calendar = Calendar::default();
+        for count in 1..=MAX_SCANNED_COUNT as Nanos + 2 {
+            calendar.reserve_time(2 * count - 2, 1);
+            assert!((0..2 * count).all(|time| calendar.find_start(time) == time | 1), "{count} intervals");
+        }
+    }
 
     #[test]
     fn reservations_equal_those_of_a_bitmap() {
