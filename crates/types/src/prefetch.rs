@@ -33,7 +33,16 @@ pub fn prefetch_bytes<T: ?Sized>(address: *const T, byte_count: usize) {
 
 #[inline(always)]
 pub fn prefetch_value<T>(value: &T) {
-    prefetch_bytes(value, size_of::<T>());
+    prefetch_pointee(value);
+}
+
+/// Starts loading the `T` at `address`, which need not be valid.
+#[inline(always)]
+pub fn prefetch_pointee<T>(address: *const T) {
+    if align_of::<T>() < CACHE_LINE_BYTES {
+        return prefetch_bytes(address, size_of::<T>());
+    }
+    (0..size_of::<T>()).step_by(CACHE_LINE_BYTES).for_each(|offset| prefetch_line(address.wrapping_byte_add(offset)));
 }
 
 /// Starts loading the last elements of `vector` and the one that would be pushed next.

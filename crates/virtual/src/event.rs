@@ -101,8 +101,8 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(start_time: Nanos) -> Schedule {
-        Schedule { queue: EventQueue::new(start_time), slab: EventSlab::new() }
+    pub fn new(queue: EventQueue) -> Schedule {
+        Schedule { queue, slab: EventSlab::new() }
     }
 
     /// Adds an event, and returns its `input` for the caller to fill with [`fill_input`].

@@ -1,4 +1,4 @@
-//! How the workers of a parallel run trade messages and agree on the next window.
+//! How the workers of a parallel run trade messages and agree on the next round.
 //!
 //! Workers proceed in rounds. In each round a worker publishes its outgoing messages and a lower bound of the time of
 //! every event that it still holds or has just sent, then reads the same from every other worker. That is the only
@@ -27,7 +27,7 @@ struct Bulletin {
 /// What a worker publishes in a round, and what all workers together have published.
 #[derive(Clone, Copy)]
 pub struct Notice {
-    /// No pending event is earlier.
+    /// The window of no pending event starts earlier.
     pub next_time: Nanos,
     /// Every worker returns after this round.
     pub requests_stop: bool,

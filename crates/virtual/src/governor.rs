@@ -1,6 +1,6 @@
 //! Adapts the number of worker threads to the cores that other programs leave free.
 //!
-//! Every window waits for the slowest worker, so a single descheduled one makes a run many times slower than one
+//! Every round waits for the slowest worker, so a single descheduled one makes a run many times slower than one
 //! thread would be. The results do not depend on the thread count.
 
 use cpu_time::ThreadTime;

@@ -25,6 +25,7 @@ mod resume;
 mod setup;
 mod simulation;
 mod slab;
+mod wheel;
 
 pub use error::{Error, Result};
 pub use partition::Observer;

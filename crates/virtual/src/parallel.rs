@@ -1,7 +1,7 @@
-//! Runs partitions on several threads in conservative time windows, with the checker on the calling thread.
+//! Runs partitions on several threads in conservative rounds, with the checker on the calling thread.
 //!
-//! No message between partitions is faster than the lookahead. So if the earliest pending event of the run is at `t`,
-//! every partition can handle its events before `t + lookahead` without hearing from the others.
+//! No message between partitions is faster than the lookahead. A round is a window no longer than that, so every
+//! partition can handle the nodes' windows that start in it without hearing from the others. Rounds without events are skipped.
 
 use crate::{
     audit::PartitionImage,
@@ -9,6 +9,7 @@ use crate::{
     exchange::{Exchange, Notice},
     governor::{ContentionMonitor, ThreadGovernor},
     partition::Partition,
+    queue::WindowLength,
     setup::Setup,
     simulation::Supervisor,
 };
@@ -111,14 +112,14 @@ fn run_worker(
         round += 1;
         let requests_stop = monitor.poll_epoch_end();
         for lane in lanes.iter_mut() {
-            let notice = Notice { next_time: lane.partition.take_next_time(), requests_stop };
+            let notice = Notice { next_time: lane.partition.get_next_window_start(), requests_stop };
             exchange.publish(lane.index, round, notice, &mut lane.partition.outboxes);
         }
         for lane in lanes.iter_mut() {
             let notice = exchange.collect(lane.index, round, |outbox| lane.partition.receive_outbox(outbox))?;
             is_stopping = notice.requests_stop;
             let slot_end = setup.config.get_slot_start(lane.slot + 1);
-            let horizon = notice.next_time.saturating_add(lookahead).min(slot_end);
+            let horizon = WindowLength::from_latency(lookahead).get_end(notice.next_time).min(slot_end);
             lane.partition.run_until(horizon);
             if horizon == slot_end {
                 let mut batch = monitor.run_blocking(|| lane.spare_batches.recv()).ok()?;

@@ -13,7 +13,7 @@ use crate::{
     event::{EventKind, Outbox, Schedule, fill_input},
     machine::{Machine, ProverJob},
     placement::{Location, Placement},
-    queue::EventKey,
+    queue::{EventKey, EventQueue, WindowLength},
     replicas::Replicas,
     setup::Setup,
 };
@@ -30,16 +30,15 @@ pub type Observer<'a> = &'a mut (dyn FnMut(NodeId, Nanos, &Event) + Send);
 pub struct Partition<'a> {
     setup: &'a Setup,
     locations: &'a [Location],
+    window_lengths: &'a [Vec<WindowLength>],
     index: u32,
     machines: Vec<Machine>,
     schedule: Schedule,
-    /// The time of the event being handled.
+    /// The time of the event being handled. It may decrease between nodes.
     now: Nanos,
     outputs: Vec<Output>,
     /// Messages for other partitions, indexed by partition.
     pub outboxes: Vec<Outbox>,
-    /// The lowest time in `outboxes`.
-    outbox_time: Nanos,
     node_actions: NodeActionCursor,
     /// The machines have their fault actions up to this time.
     fault_horizon: Nanos,
@@ -49,8 +48,6 @@ pub struct Partition<'a> {
     client_requests: Vec<client::ClientRequest>,
     pub collector: Collector,
     observer: Option<Observer<'a>>,
-    /// For each stage of prefetching, the value that `event_count` has at the last event that the stage has loaded.
-    prefetch_ends: [u64; prefetch::STAGE_COUNT],
     event_count: u64,
     /// The bytes and the messages that each machine has sent during the slot.
     sent_counts: Vec<(u64, u64)>,
@@ -67,13 +64,16 @@ impl<'a> Partition<'a> {
         let mut partition = Partition {
             setup,
             locations: &placement.locations,
+            window_lengths: &placement.window_lengths,
             index: index as u32,
             machines: placement.partitions[index].iter().map(|&node| Machine::new(setup, node)).collect(),
-            schedule: Schedule::new(0),
+            schedule: Schedule::new(EventQueue::new(
+                placement.window_lengths[index].clone(),
+                0..setup.config.timing.slot_duration,
+            )),
             now: 0,
             outputs: Vec::new(),
             outboxes: placement.partitions.iter().map(|_| Outbox::default()).collect(),
-            outbox_time: Nanos::MAX,
             node_actions: NodeActionCursor::new(setup.faults.clone()),
             fault_horizon: 0,
             network_conditions: IntervalCache::default(),
@@ -82,7 +82,6 @@ impl<'a> Partition<'a> {
             client_requests: Vec::new(),
             collector,
             observer,
-            prefetch_ends: Default::default(),
             event_count: 0,
             sent_counts: vec![(0, 0); placement.partitions[index].len()],
         };
@@ -90,20 +89,24 @@ impl<'a> Partition<'a> {
         partition
     }
 
-    /// Handles every event before `horizon`.
+    /// Handles the current slot's events in every window that starts before `horizon`, which is within the slot or its end.
     pub fn run_until(&mut self, horizon: Nanos) {
-        while let Some(key) = self.schedule.queue.pop_before(horizon) {
-            debug_assert!(key.time >= self.now, "event at {} ns precedes the time {} ns", key.time, self.now);
-            self.now = key.time;
-            self.event_count += 1;
-            self.prefetch_events();
-            self.handle_event(key);
+        while self.schedule.queue.start_visit(horizon) {
+            self.prefetch_visits();
+            while let Some(key) = self.schedule.queue.pop_key() {
+                self.now = key.time;
+                self.event_count += 1;
+                self.handle_event(key);
+            }
         }
     }
 
-    /// Returns the lowest time of the events that this partition holds or has put in `outboxes` since the last call.
-    pub fn take_next_time(&mut self) -> Nanos {
-        self.schedule.queue.get_next_time().min(std::mem::replace(&mut self.outbox_time, Nanos::MAX))
+    /// Returns the lowest start of a window among the events that this partition holds or has put in `outboxes`.
+    pub fn get_next_window_start(&self) -> Nanos {
+        let starts = self.outboxes.iter().zip(self.window_lengths).flat_map(|(outbox, window_lengths)| {
+            outbox.keys.iter().map(|key| window_lengths[key.node_index as usize].get_start(key.time))
+        });
+        starts.fold(self.schedule.queue.get_next_window_start(), Nanos::min)
     }
 
     pub fn receive_outbox(&mut self, outbox: &mut Outbox) {
@@ -121,6 +124,7 @@ impl<'a> Partition<'a> {
             let (byte_count, message_count) = std::mem::take(counts);
             self.collector.record_traffic(machine.id, slot_start, byte_count, message_count);
         }
+        self.schedule.queue.start_interval(self.setup.config.get_slot_start(slot + 2));
         self.load_fault_actions(self.setup.config.get_slot_start(slot + 1));
         self.expire_client_requests(slot);
         self.schedule_client_requests(slot + 1);
@@ -225,9 +229,7 @@ impl<'a> Partition<'a> {
             outputs: &mut self.outputs,
         };
         process.handle_input(&mut context, take_input(&mut self.schedule));
-        if !self.outputs.is_empty() {
-            self.apply_outputs(node_index);
-        }
+        self.apply_outputs(node_index);
     }
 }
 

@@ -1,11 +1,11 @@
 //! Assigns nodes to partitions so that messages between partitions are slow and the partitions are equally large.
 
-use crate::exchange::MAX_WORKER_COUNT;
+use crate::{exchange::MAX_WORKER_COUNT, queue::WindowLength};
 use slotsim_link::Topology;
 use slotsim_types::{Nanos, NodeId};
 use std::cmp::Reverse;
 
-/// Larger clusters give a longer lookahead, but their nodes are busy at the same times, which unbalances the windows.
+/// Larger clusters give a longer lookahead, but their nodes are busy at the same times, which unbalances the rounds.
 const MIN_CLUSTERS_PER_PARTITION: usize = 2;
 
 /// Clusters must multiply the lookahead by this much to make up for that imbalance.
@@ -37,6 +37,8 @@ pub struct Placement {
     pub partitions: Vec<Vec<NodeId>>,
     /// Indexed by [`NodeId`].
     pub locations: Vec<Location>,
+    /// Indexed like `partitions`.
+    pub window_lengths: Vec<Vec<WindowLength>>,
     /// No message between two partitions takes less. It is positive.
     pub lookahead: Nanos,
 }
@@ -49,7 +51,7 @@ impl Placement {
         let node_count = topology.get_node_count();
         let nodes = (0..node_count as u32).map(NodeId);
         if partition_count <= 1 {
-            return Placement::from_partitions(vec![nodes.collect()], Nanos::MAX);
+            return Placement::from_partitions(topology, vec![nodes.collect()], Nanos::MAX);
         }
         let max_cluster_size = node_count.div_ceil(partition_count * MIN_CLUSTERS_PER_PARTITION);
         // The spanning tree takes quadratic time, so it starts with only the nodes that have the lowest latencies.
@@ -75,17 +77,19 @@ impl Placement {
             partitions.iter_mut().min_by_key(|nodes| nodes.len()).expect("partition_count > 1").extend(cluster);
         }
         partitions.retain(|nodes| !nodes.is_empty());
-        Placement::from_partitions(partitions, lookahead)
+        Placement::from_partitions(topology, partitions, lookahead)
     }
 
-    fn from_partitions(partitions: Vec<Vec<NodeId>>, lookahead: Nanos) -> Placement {
+    fn from_partitions(topology: &Topology, partitions: Vec<Vec<NodeId>>, lookahead: Nanos) -> Placement {
         let mut locations = vec![Location::default(); partitions.iter().map(Vec::len).sum()];
         for (nodes, partition) in partitions.iter().zip(0..) {
             for (node, node_index) in nodes.iter().zip(0..) {
                 locations[node.as_usize()] = Location::new(partition, node_index);
             }
         }
-        Placement { partitions, locations, lookahead }
+        let get_length = |&node: &NodeId| WindowLength::from_latency(topology.get_min_node_latency(node));
+        let window_lengths = partitions.iter().map(|nodes| nodes.iter().map(get_length).collect()).collect();
+        Placement { partitions, locations, window_lengths, lookahead }
     }
 }
 

@@ -1,26 +1,40 @@
-//! The event queue of one partition: a two-level timing wheel of small keys.
+//! The event queue of one partition, which returns a node's events of one window together.
+//!
+//! Each node divides time into *windows* that are no longer than its lowest latency. No message that is sent during one
+//! of its windows arrives in it, so the node can handle that window's events at its start, in one *visit*. The nodes'
+//! states do not fit in the cache together, and a visit loads one only once (`journal/virtual-engine-windows.md`).
 
+use crate::wheel::{BUCKET_COUNT, Wheel};
 use slotsim_types::Nanos;
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
-/// A fine bucket spans 2^15 ns = 33 us, a coarse bucket 8.4 ms, and the coarse wheel 2.1 s.
-const FINE_SHIFT: u32 = 15;
-const COARSE_SHIFT: u32 = FINE_SHIFT + BUCKET_COUNT.ilog2();
-const BUCKET_COUNT: usize = 256;
+/// A coarse bucket spans all fine buckets.
+const COARSE_SHIFT: u32 = BUCKET_COUNT.ilog2();
 
-/// A fine bucket with at least `MIN_DISTRIBUTED_KEY_COUNT` keys is distributed into `BIN_COUNT` bins and then sorted by
-/// insertion, unless a bin has more than `MAX_BIN_LENGTH` keys.
-const MIN_DISTRIBUTED_KEY_COUNT: usize = 24;
-const BIN_COUNT: usize = 256;
-const MAX_BIN_LENGTH: u32 = 32;
+/// The length of a window: a power of two of nanoseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WindowLength {
+    shift: u8,
+}
 
-/// The queue sorts further buckets until it has this many keys in order, so that their events can be prefetched.
-const MIN_SORTED_KEY_COUNT: usize = 32;
+impl WindowLength {
+    /// Returns the longest length that does not exceed the positive `latency`.
+    pub fn from_latency(latency: Nanos) -> WindowLength {
+        WindowLength { shift: latency.ilog2() as u8 }
+    }
 
-/// It stops this far ahead of the lowest key, because a push among the sorted keys moves the later ones.
-const MAX_SORTED_DURATION: Nanos = 6 << FINE_SHIFT;
+    /// Returns the start of the window that contains `time`.
+    #[inline(always)]
+    pub fn get_start(self, time: Nanos) -> Nanos {
+        time >> self.shift << self.shift
+    }
 
-/// Orders events by `time`, then by `order`, which is unique and does not depend on the partitioning.
+    pub fn get_end(self, time: Nanos) -> Nanos {
+        self.get_start(time).saturating_add(1 << self.shift)
+    }
+}
+
+/// Orders the events of one node by `time`, then by `order`, which is unique and does not depend on the partitioning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EventKey {
     pub time: Nanos,
@@ -39,271 +53,294 @@ impl EventKey {
     }
 }
 
-/// A ring of unsorted buckets, addressed by absolute bucket number.
-struct Wheel {
-    buckets: Box<[Vec<EventKey>; BUCKET_COUNT]>,
-    occupancy: [u64; BUCKET_COUNT / 64],
-    /// The allocations of emptied buckets. The latest is reused first, while it is still in the cache.
-    spare_buckets: Vec<Vec<EventKey>>,
-}
-
-impl Wheel {
-    fn new() -> Wheel {
-        Wheel {
-            buckets: Box::new([const { Vec::new() }; BUCKET_COUNT]),
-            occupancy: [0; BUCKET_COUNT / 64],
-            spare_buckets: Vec::new(),
-        }
-    }
-
-    #[inline]
-    fn push(&mut self, number: i64, key: EventKey) {
-        let index = number as usize % BUCKET_COUNT;
-        let bucket = &mut self.buckets[index];
-        if bucket.is_empty() {
-            *bucket = self.spare_buckets.pop().unwrap_or_default();
-            self.occupancy[index / 64] |= 1 << (index % 64);
-        }
-        bucket.push(key);
-        slotsim_types::prefetch_line(bucket.as_ptr().wrapping_add(bucket.len() + 2));
-    }
-
-    /// Returns the first number at or above `first_number` whose bucket is occupied.
-    #[inline]
-    fn find_occupied(&self, first_number: i64) -> Option<i64> {
-        let mut number = first_number;
-        for _ in 0..=self.occupancy.len() {
-            let index = number as usize % BUCKET_COUNT;
-            let word = self.occupancy[index / 64] >> (index % 64);
-            if word != 0 {
-                return Some(number + i64::from(word.trailing_zeros()));
-            }
-            number = (number | 63) + 1;
-        }
-        None
-    }
-
-    /// Moves the keys of bucket `number` to the end of `keys`.
-    #[inline]
-    fn take_bucket(&mut self, number: i64, keys: &mut Vec<EventKey>) {
-        let index = number as usize % BUCKET_COUNT;
-        if !self.buckets[index].is_empty() {
-            keys.append(&mut self.buckets[index]);
-            self.spare_buckets.push(std::mem::take(&mut self.buckets[index]));
-        }
-        self.occupancy[index / 64] &= !(1 << (index % 64));
-    }
-}
-
-/// A priority queue for keys that are mostly pushed shortly ahead of the last key popped.
+/// A two-level timing wheel. A fine bucket is as long as the shortest window, and holds the windows that start with it.
 pub struct EventQueue {
-    /// The keys of all fine buckets up to `fine_number`, in increasing order. The first `popped_count` are removed.
-    current: Vec<EventKey>,
-    popped_count: usize,
+    /// Indexed by node.
+    window_lengths: Vec<WindowLength>,
+    bucket_shift: u8,
+    /// Windows are cut at both ends of this interval.
+    interval: Range<Nanos>,
+    /// Keys after `interval` whose windows started in it.
+    postponed_keys: Vec<EventKey>,
+    /// The keys that remain of the current visit, lowest last.
+    visit_keys: Vec<EventKey>,
+    /// The visits of fine bucket `fine_number`.
+    visits: Visits,
     fine_number: i64,
     /// Keys less than `BUCKET_COUNT` fine buckets ahead of `fine_number`.
-    fine: Wheel,
+    fine: Wheel<EventKey>,
     /// Later keys, less than `BUCKET_COUNT` coarse buckets ahead.
-    coarse: Wheel,
-    overflow: BinaryHeap<Reverse<EventKey>>,
-    /// The lowest time in `coarse` and `overflow`.
-    distant_time: Nanos,
+    coarse: Wheel<EventKey>,
+    /// The remaining keys, with the numbers of their fine buckets.
+    overflow: BinaryHeap<Reverse<(i64, EventKey)>>,
+    /// The lowest number of a fine bucket in `coarse` and `overflow`.
+    distant_number: i64,
     scratch: Vec<EventKey>,
 }
 
 impl EventQueue {
-    pub fn new(start_time: Nanos) -> EventQueue {
+    pub fn new(window_lengths: Vec<WindowLength>, interval: Range<Nanos>) -> EventQueue {
+        let bucket_shift = window_lengths.iter().min().expect("a partition has a node").shift;
         EventQueue {
-            current: Vec::new(),
-            popped_count: 0,
-            fine_number: start_time >> FINE_SHIFT,
+            visits: Visits::new(window_lengths.len()),
+            fine_number: (interval.start >> bucket_shift) - 1,
+            window_lengths,
+            bucket_shift,
+            interval,
+            postponed_keys: Vec::new(),
+            visit_keys: Vec::new(),
             fine: Wheel::new(),
             coarse: Wheel::new(),
             overflow: BinaryHeap::new(),
-            distant_time: Nanos::MAX,
+            distant_number: i64::MAX,
             scratch: Vec::new(),
         }
     }
 
+    /// Starts the next interval, which lasts until `end_time`. Every key of the current one must have been popped.
+    pub fn start_interval(&mut self, end_time: Nanos) {
+        self.interval = self.interval.end..end_time;
+        self.fine_number = (self.interval.start >> self.bucket_shift) - 1;
+        std::mem::take(&mut self.postponed_keys).into_iter().for_each(|key| self.push(key));
+    }
+
+    /// Adds `key`. Its window must not have started, unless it is that of the current visit or `key` is after the interval.
     #[inline(always)]
     pub fn push(&mut self, key: EventKey) {
-        let number = key.time >> FINE_SHIFT;
+        let number = self.get_bucket_number(&key);
         if (1..BUCKET_COUNT as i64).contains(&(number - self.fine_number)) {
             self.fine.push(number, key)
         } else {
-            self.push_outside_fine_wheel(key.time, key.order, key.node_index, key.event_index)
+            self.push_outside_fine_wheel(number, key.time, key.order, key.node_index, key.event_index)
         }
     }
 
     /// Takes the fields, so that the caller's key stays in registers. Copying it from the stack stalls on the stores.
     #[inline(never)]
-    fn push_outside_fine_wheel(&mut self, time: Nanos, order: u64, node_index: u32, event_index: u32) {
+    fn push_outside_fine_wheel(&mut self, number: i64, time: Nanos, order: u64, node_index: u32, event_index: u32) {
         let key = EventKey { time, order, node_index, event_index };
-        if key.time >> FINE_SHIFT <= self.fine_number {
-            let index = self.peek_keys().partition_point(|other| other.get_rank() < key.get_rank());
-            self.current.insert(self.popped_count + index, key);
-        } else {
-            self.distant_time = self.distant_time.min(key.time);
-            if (key.time >> COARSE_SHIFT) - self.get_coarse_number() < BUCKET_COUNT as i64 {
-                self.coarse.push(key.time >> COARSE_SHIFT, key);
+        if number > self.fine_number {
+            self.distant_number = self.distant_number.min(number);
+            if (number >> COARSE_SHIFT) - (self.fine_number >> COARSE_SHIFT) < BUCKET_COUNT as i64 {
+                self.coarse.push(number >> COARSE_SHIFT, key);
             } else {
-                self.overflow.push(Reverse(key));
+                self.overflow.push(Reverse((number, key)));
+            }
+        } else if time >= self.interval.end {
+            self.postponed_keys.push(key);
+        } else {
+            assert!(node_index == self.visits.get_current_node_index(), "the window of {time} ns has started");
+            let later_index = self.visit_keys.iter().rposition(|other| other.get_rank() > key.get_rank());
+            self.visit_keys.insert(later_index.map_or(0, |index| index + 1), key);
+        }
+    }
+
+    /// Starts the next visit whose window starts before `horizon`, which must not exceed the end of the interval. Returns
+    /// false if there is none.
+    #[inline]
+    pub fn start_visit(&mut self, horizon: Nanos) -> bool {
+        if self.visits.get_remaining_count() == 0 && !self.load_bucket(horizon) {
+            return false;
+        }
+        match self.visits.pop_keys() {
+            &[key] => self.visit_keys.push(key),
+            keys => {
+                self.visit_keys.extend(keys.iter().rev());
+                self.visit_keys.sort_unstable_by_key(|key| Reverse(key.get_rank()));
             }
         }
+        true
     }
 
-    /// Removes and returns the lowest key if its time is below `horizon`.
+    /// Removes and returns the lowest key of the current visit.
     #[inline]
-    pub fn pop_before(&mut self, horizon: Nanos) -> Option<EventKey> {
-        while self.current.len() - self.popped_count < MIN_SORTED_KEY_COUNT
-            && let Some(number) = self.find_next_bucket(horizon)
-        {
-            self.sort_bucket(number);
+    pub fn pop_key(&mut self) -> Option<EventKey> {
+        if self.visit_keys.last()?.time >= self.interval.end {
+            self.postponed_keys.append(&mut self.visit_keys);
         }
-        let key = *self.current.get(self.popped_count).filter(|key| key.time < horizon)?;
-        self.popped_count += 1;
-        Some(key)
+        self.visit_keys.pop()
     }
 
-    /// Returns keys that are likely to be popped next, in that order.
+    /// Returns the visits that follow the current one at once.
     #[inline]
-    pub fn peek_keys(&self) -> &[EventKey] {
-        &self.current[self.popped_count..]
+    pub fn get_visits(&self) -> &Visits {
+        &self.visits
     }
 
-    /// Returns the lowest time in the queue, or `Nanos::MAX` if it is empty.
-    pub fn get_next_time(&self) -> Nanos {
-        if let Some(key) = self.peek_keys().first() {
-            return key.time;
+    /// Returns the start of the next window with a key, or `Nanos::MAX`. No visit may remain.
+    pub fn get_next_window_start(&self) -> Nanos {
+        self.find_next_bucket().saturating_mul(1 << self.bucket_shift)
+    }
+
+    #[inline(always)]
+    fn get_bucket_number(&self, key: &EventKey) -> i64 {
+        self.window_lengths[key.node_index as usize].get_start(key.time).max(self.interval.start) >> self.bucket_shift
+    }
+
+    fn find_next_bucket(&self) -> i64 {
+        self.fine.find_occupied(self.fine_number + 1).unwrap_or(i64::MAX).min(self.distant_number)
+    }
+
+    /// Moves the next occupied fine bucket to `visits`. Returns false if it does not start before `horizon`.
+    #[inline(never)]
+    fn load_bucket(&mut self, horizon: Nanos) -> bool {
+        let number = self.find_next_bucket();
+        if number > (horizon - 1) >> self.bucket_shift {
+            return false;
         }
-        let fine_keys = self.fine.find_occupied(self.fine_number + 1).into_iter();
-        let fine_keys = fine_keys.flat_map(|number| &self.fine.buckets[number as usize % BUCKET_COUNT]);
-        fine_keys.fold(self.distant_time, |time, key| time.min(key.time))
-    }
-
-    #[inline]
-    fn get_coarse_number(&self) -> i64 {
-        self.fine_number >> (COARSE_SHIFT - FINE_SHIFT)
-    }
-
-    /// Returns the next occupied fine bucket, unless it starts at or after `horizon` or too far after the lowest key.
-    #[inline]
-    fn find_next_bucket(&self, horizon: Nanos) -> Option<i64> {
-        let limit =
-            self.peek_keys().first().map_or(horizon, |key| horizon.min(key.time.saturating_add(MAX_SORTED_DURATION)));
-        if (self.fine_number + 1) << FINE_SHIFT >= limit {
-            return None;
-        }
-        let distant_number = if self.distant_time == Nanos::MAX { i64::MAX } else { self.distant_time >> FINE_SHIFT };
-        let number = self.fine.find_occupied(self.fine_number + 1).unwrap_or(i64::MAX).min(distant_number);
-        (number <= (limit - 1) >> FINE_SHIFT).then_some(number)
-    }
-
-    /// Appends the keys of the next occupied fine bucket, `number`, to `current`.
-    fn sort_bucket(&mut self, number: i64) {
-        if self.popped_count >= 4 * MIN_SORTED_KEY_COUNT {
-            self.current.drain(..std::mem::take(&mut self.popped_count));
-        }
-        let start = self.current.len();
         self.fine_number = number;
-        self.fine.take_bucket(number, &mut self.current);
-        if number == self.distant_time >> FINE_SHIFT {
+        if number == self.distant_number {
             self.cascade();
         }
-        sort_keys(&mut self.current[start..], &mut self.scratch);
+        self.fine.take_bucket(number, &mut self.scratch);
+        self.visits.replace_keys(&self.scratch);
+        self.scratch.clear();
+        true
     }
 
     /// Moves the distant keys of the current coarse bucket to the fine wheel.
     fn cascade(&mut self) {
-        let coarse_number = self.get_coarse_number();
-        let mut keys = std::mem::take(&mut self.scratch);
-        self.coarse.take_bucket(coarse_number, &mut keys);
-        while let Some(&Reverse(key)) = self.overflow.peek().filter(|key| key.0.time >> COARSE_SHIFT == coarse_number) {
+        let coarse_number = self.fine_number >> COARSE_SHIFT;
+        self.coarse.take_bucket(coarse_number, &mut self.scratch);
+        for key in &self.scratch {
+            self.fine.push(self.get_bucket_number(key), *key);
+        }
+        self.scratch.clear();
+        while let Some(&Reverse((number, key))) = self.overflow.peek()
+            && number >> COARSE_SHIFT == coarse_number
+        {
             self.overflow.pop();
-            keys.push(key);
+            self.fine.push(number, key);
         }
-        for key in keys.drain(..) {
-            match key.time >> FINE_SHIFT {
-                number if number == self.fine_number => self.current.push(key),
-                number => self.fine.push(number, key),
-            }
-        }
-        self.scratch = keys;
-        let coarse_keys = self.coarse.find_occupied(coarse_number + 1).into_iter();
-        let coarse_keys = coarse_keys.flat_map(|number| &self.coarse.buckets[number as usize % BUCKET_COUNT]);
-        let overflow_time = self.overflow.peek().map_or(Nanos::MAX, |key| key.0.time);
-        self.distant_time = coarse_keys.fold(overflow_time, |time, key| time.min(key.time));
+        let coarse_keys = self.coarse.find_occupied(coarse_number + 1).map_or(&[][..], |it| self.coarse.get_bucket(it));
+        let overflow_number = self.overflow.peek().map_or(i64::MAX, |entry| entry.0.0);
+        self.distant_number = coarse_keys.iter().map(|key| self.get_bucket_number(key)).fold(overflow_number, i64::min);
     }
 }
 
-/// Sorts the keys of one fine bucket. Many keys are first distributed by time, which takes linear time.
-fn sort_keys(keys: &mut [EventKey], scratch: &mut Vec<EventKey>) {
-    if keys.len() >= MIN_DISTRIBUTED_KEY_COUNT {
-        let get_bin = |key: &EventKey| (key.time >> (FINE_SHIFT - BIN_COUNT.ilog2())) as usize % BIN_COUNT;
-        let (mut offsets, mut total, mut max_bin_length) = ([0u32; BIN_COUNT], 0, 0);
-        keys.iter().for_each(|key| offsets[get_bin(key)] += 1);
-        for offset in &mut offsets {
-            max_bin_length = max_bin_length.max(*offset);
-            total += std::mem::replace(offset, total);
+/// The keys of one bucket, grouped by node. The nodes are in order of index, and so mostly of address.
+pub struct Visits {
+    keys: Vec<EventKey>,
+    /// Visit `i` has the keys from `offsets[i]` to `offsets[i + 1]`.
+    offsets: Vec<u32>,
+    started_count: usize,
+    /// Indexed by node, and zero between calls: a count or an offset, and a bit for each node that has a key.
+    node_counters: Vec<u32>,
+    node_words: Vec<u64>,
+}
+
+impl Visits {
+    fn new(node_count: usize) -> Visits {
+        let (node_counters, node_words) = (vec![0; node_count], vec![0; node_count.div_ceil(64)]);
+        Visits { keys: Vec::new(), offsets: vec![0], started_count: 0, node_counters, node_words }
+    }
+
+    /// Groups `keys` with a counting sort.
+    fn replace_keys(&mut self, keys: &[EventKey]) {
+        for key in keys {
+            self.node_counters[key.node_index as usize] += 1;
+            self.node_words[key.node_index as usize / 64] |= 1 << (key.node_index % 64);
         }
-        if max_bin_length > MAX_BIN_LENGTH {
-            return keys.sort_unstable_by_key(EventKey::get_rank);
+        self.offsets.truncate(1);
+        self.started_count = 0;
+        let mut offset = 0;
+        for (word_index, word) in self.node_words.iter_mut().enumerate() {
+            while *word != 0 {
+                offset += std::mem::replace(
+                    &mut self.node_counters[64 * word_index + word.trailing_zeros() as usize],
+                    offset,
+                );
+                self.offsets.push(offset);
+                *word &= *word - 1;
+            }
         }
-        scratch.extend_from_slice(keys);
-        for key in scratch.drain(..) {
-            let offset = &mut offsets[get_bin(&key)];
-            keys[*offset as usize] = key;
+        self.keys.resize(self.keys.len().max(keys.len()), keys[0]);
+        for key in keys {
+            let offset = &mut self.node_counters[key.node_index as usize];
+            self.keys[*offset as usize] = *key;
             *offset += 1;
         }
+        keys.iter().for_each(|key| self.node_counters[key.node_index as usize] = 0);
     }
-    for end in 1..keys.len() {
-        let (key, mut index) = (keys[end], end);
-        while index > 0 && keys[index - 1].get_rank() > key.get_rank() {
-            keys[index] = keys[index - 1];
-            index -= 1;
-        }
-        keys[index] = key;
+
+    #[inline]
+    pub fn get_started_count(&self) -> usize {
+        self.started_count
+    }
+
+    #[inline]
+    fn get_remaining_count(&self) -> usize {
+        self.offsets.len() - 1 - self.started_count
+    }
+
+    /// Returns the keys of the visits at `indices`, as far as those exist.
+    #[inline]
+    pub fn get_keys(&self, indices: Range<usize>) -> &[EventKey] {
+        let get_offset = |index: usize| self.offsets[index.min(self.offsets.len() - 1)] as usize;
+        &self.keys[get_offset(indices.start)..get_offset(indices.end)]
+    }
+
+    #[inline]
+    fn pop_keys(&mut self) -> &[EventKey] {
+        self.started_count += 1;
+        &self.keys[self.offsets[self.started_count - 1] as usize..self.offsets[self.started_count] as usize]
+    }
+
+    #[inline]
+    fn get_current_node_index(&self) -> u32 {
+        self.keys[self.offsets[self.started_count - 1] as usize].node_index
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::{SECOND, derive_index};
+    use slotsim_types::derive_index;
 
-    #[test]
-    fn sorts_long_buckets_with_spread_and_with_equal_times() {
-        for time_count in [1, 300, 4 << FINE_SHIFT] {
-            let create_key = |order| {
-                let time = SECOND + derive_index(1, "time", &[order], time_count) as Nanos;
-                EventKey { time, order, node_index: 0, event_index: 0 }
-            };
-            let (mut queue, mut expected) = (EventQueue::new(0), Vec::from_iter((0..3000).map(create_key)));
-            expected.iter().for_each(|&key| queue.push(key));
-            expected.sort();
-            assert!(std::iter::from_fn(|| queue.pop_before(2 * SECOND)).eq(expected), "{time_count} times");
-        }
+    const NODE_COUNT: usize = 70;
+
+    /// Returns the event that `key` causes: one of its own node, or a message that takes at least the recipient's latency.
+    fn derive_successor(seed: u64, latencies: &[Nanos], key: EventKey) -> EventKey {
+        let draw = |stream, bound| derive_index(seed, stream, &[key.order], bound);
+        let delay = draw("delay", 1 << draw("magnitude", 32)) as Nanos;
+        let recipient = draw("recipient", 2 * NODE_COUNT);
+        let (node_index, latency) = latencies.get(recipient).map_or((key.node_index, 0), |&it| (recipient as u32, it));
+        EventKey { time: key.time + latency + delay, order: draw("order", usize::MAX) as u64, node_index, ..key }
     }
 
     #[test]
-    fn pops_the_same_keys_as_a_binary_heap() {
-        for seed in 0..20 {
-            let mut now = -SECOND;
-            let (mut queue, mut reference) = (EventQueue::new(now), BinaryHeap::new());
-            for step in 0..20_000 {
-                let draw = |stream, bound| derive_index(seed, stream, &[step], bound);
-                let delay = draw("delay", 1 << draw("magnitude", 35)) as Nanos;
-                if draw("operation", 5) < 2 {
-                    let key = EventKey { time: now + delay, order: step ^ 0x5555, node_index: 0, event_index: 0 };
-                    queue.push(key);
-                    reference.push(Reverse(key));
-                } else {
-                    let horizon = now + delay;
-                    let expected = reference.peek().map(|key| key.0).filter(|key| key.time < horizon);
-                    assert_eq!(queue.pop_before(horizon), expected, "seed {seed}, step {step}");
-                    now = expected.map_or(horizon, |_| reference.pop().unwrap().0.time);
+    fn each_node_gets_the_keys_of_each_interval_in_the_order_of_a_binary_heap() {
+        for seed in 0..24 {
+            let draw_latency = |node| (1000 << (seed % 16)) << derive_index(seed, "latency", &[node], 6);
+            let latencies: Vec<Nanos> = (0..NODE_COUNT as u64).map(draw_latency).collect();
+            let interval_length = 1_000_000 << (seed % 9);
+            let lengths = latencies.iter().map(|&latency| WindowLength::from_latency(latency)).collect();
+            let (mut queue, mut heap) = (EventQueue::new(lengths, 0..interval_length), BinaryHeap::new());
+            for order in 0..200 {
+                let key = EventKey { time: 0, order, node_index: order as u32 % 7, event_index: 0 };
+                queue.push(key);
+                heap.push(Reverse(key));
+            }
+            for end_time in (1..=50).map(|count| count * interval_length) {
+                let (mut keys, mut expected) = (Vec::new(), Vec::new());
+                while queue.get_next_window_start() < end_time {
+                    let horizon = queue.get_next_window_start() + 1;
+                    while queue.start_visit(horizon) {
+                        while let Some(key) = queue.pop_key() {
+                            keys.push(key);
+                            queue.push(derive_successor(seed, &latencies, key));
+                        }
+                    }
                 }
-                assert_eq!(queue.get_next_time(), reference.peek().map_or(Nanos::MAX, |key| key.0.time));
+                while let Some(&Reverse(key)) = heap.peek().filter(|key| key.0.time < end_time) {
+                    heap.pop();
+                    expected.push(key);
+                    heap.push(Reverse(derive_successor(seed, &latencies, key)));
+                }
+                keys.sort_by_key(|key| key.node_index);
+                expected.sort_by_key(|key| key.node_index);
+                assert_eq!(keys, expected, "seed {seed}, until {end_time} ns");
+                queue.start_interval(end_time + interval_length);
             }
         }
     }

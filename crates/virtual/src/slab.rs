@@ -4,7 +4,7 @@
 //! when it is read (`journal/virtual-engine-scale.md`).
 
 use crate::event::{EventKind, NO_INPUT, PendingEvent};
-use slotsim_types::{Nanos, prefetch_bytes};
+use slotsim_types::{Nanos, prefetch_pointee};
 
 /// 32 events of 128 bytes fill 4 KiB.
 const PAGE_LENGTH: u32 = 32;
@@ -44,7 +44,7 @@ impl EventSlab {
         }
         self.next_indices[interval_index] = index + 1;
         self.pages[(index / PAGE_LENGTH) as usize].live_count += 1;
-        prefetch_bytes(self.events.as_ptr().wrapping_add(index as usize + 1), size_of::<PendingEvent>());
+        prefetch_pointee(self.events.as_ptr().wrapping_add(index as usize + 2));
         index
     }
 

@@ -7,20 +7,40 @@ use crate::{
 };
 use slotsim_link::DropCause;
 use slotsim_scenario::FaultSchedule;
-use slotsim_types::{BackgroundJob, BroadcastId, Input, Message, Nanos, NodeId, Output};
+use slotsim_types::{BackgroundJob, Input, Message, Nanos, NodeId, Output};
 
 /// Takes the place of a message that was sent. It owns no memory.
-const NO_MESSAGE: Message = Message::RelayAcknowledgement(BroadcastId(0));
+const NO_MESSAGE: Message = Message::SnapshotCertificateRequest;
+
+/// With fewer nodes, the tables that a send reads stay in the cache.
+const MIN_PREFETCHED_NODE_COUNT: usize = 4096;
 
 impl Partition<'_> {
+    #[inline(always)]
     pub(super) fn apply_outputs(&mut self, node_index: u32) {
+        let machine = &mut self.machines[node_index as usize];
+        match self.outputs[..] {
+            [] => {}
+            // Most handlers only verify a chunk.
+            [Output::Work(work)] if machine.busy_until < machine.crash_time.min(self.fault_horizon) => {
+                machine.busy_until += self.setup.get_work_duration(work);
+                std::mem::forget(self.outputs.pop());
+            }
+            _ => self.apply_each_output(node_index),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_each_output(&mut self, node_index: u32) {
         let mut outputs = std::mem::take(&mut self.outputs);
-        for output in &outputs {
+        for output in outputs.iter().take_while(|_| self.locations.len() >= MIN_PREFETCHED_NODE_COUNT) {
             if let Output::Send { to, .. } = output {
                 self.setup.topology.prefetch_link(*to);
                 slotsim_types::prefetch_line(self.locations.as_ptr().wrapping_add(to.as_usize()));
             }
         }
+        // Counts the frequent outputs that own no memory afterwards. If all are such, dropping them can be skipped.
+        let mut trivial_count = 0;
         // The frequent outputs are read in place: moving one out of the buffer stalls on the handler's recent stores.
         for output in &mut outputs {
             let time = self.machines[node_index as usize].busy_until;
@@ -33,8 +53,14 @@ impl Partition<'_> {
                 break;
             }
             match output {
-                Output::Work(work) => machine.busy_until += self.setup.get_work_duration(*work),
-                Output::Send { to, message } => self.send_message(node_index, *to, message),
+                Output::Work(work) => {
+                    machine.busy_until += self.setup.get_work_duration(*work);
+                    trivial_count += 1;
+                }
+                Output::Send { to, message } => {
+                    self.send_message(node_index, *to, message);
+                    trivial_count += usize::from(matches!(*message, NO_MESSAGE));
+                }
                 Output::Report(event) => {
                     self.collector.record_event(machine.id, time, event);
                     if let Some(observer) = &mut self.observer {
@@ -76,6 +102,9 @@ impl Partition<'_> {
                 Output::PayloadRetrieved { id, payload } => self.record_retrieval(node_index, *id, payload.take()),
             }
         }
+        if trivial_count == outputs.len() {
+            outputs.drain(..).for_each(std::mem::forget);
+        }
         outputs.clear();
         self.outputs = outputs;
     }
@@ -112,7 +141,6 @@ impl Partition<'_> {
         let input = if location.get_partition() == self.index {
             self.schedule.push(time, order, location.get_node_index(), kind)
         } else {
-            self.outbox_time = self.outbox_time.min(time);
             self.outboxes[location.get_partition() as usize].push(time, order, location.get_node_index(), kind)
         };
         fill_input(input, Input::Message { from, received_at: 0, message: std::mem::replace(message, NO_MESSAGE) });

@@ -1,64 +1,65 @@
-//! Hides cache misses by loading the state of the next events in stages, each of which reads what the one before loaded.
+//! Hides cache misses by loading the state of the next visits in stages, each of which reads what the one before loaded.
 
 use super::Partition;
 use crate::queue::EventKey;
-use slotsim_types::{Input, Message, PrefetchStage, prefetch_value};
+use slotsim_types::{Announcement, Input, Message, PrefetchStage, Timer, prefetch_value};
 
-/// The events that each stage loads together. A prefetch that misses the TLB stalls the processor, and the page walks
+/// The visits that each stage loads together. A prefetch that misses the TLB stalls the processor, and the page walks
 /// of a batch overlap.
-const BATCH_LENGTH: usize = 8;
-
-/// The events between the last stage and the handler, at least.
-const MIN_DISTANCE: usize = 1;
+const BATCH_LENGTH: usize = 4;
 
 /// A node takes about 5 kB, so fewer nodes stay in a core's own cache, and prefetching them only costs time.
 const MIN_NODE_COUNT: usize = 160;
 
-pub(super) const STAGE_COUNT: usize = 3;
-
 impl Partition<'_> {
-    /// Call after popping and counting an event.
+    /// Call at the start of each visit.
     #[inline(always)]
-    pub(super) fn prefetch_events(&mut self) {
-        if self.machines.len() >= MIN_NODE_COUNT && self.prefetch_ends[0] <= self.event_count + MIN_DISTANCE as u64 {
-            self.prefetch_batches();
+    pub(super) fn prefetch_visits(&self) {
+        let visit_index = self.schedule.queue.get_visits().get_started_count() - 1;
+        if visit_index.is_multiple_of(BATCH_LENGTH) && self.machines.len() >= MIN_NODE_COUNT {
+            self.prefetch_batches(visit_index);
         }
     }
 
     #[inline(never)]
-    fn prefetch_batches(&mut self) {
-        let keys = self.schedule.queue.peek_keys();
-        let batches: [_; STAGE_COUNT] = std::array::from_fn(|index| {
-            let end = keys.len().min(MIN_DISTANCE + (index + 1) * BATCH_LENGTH);
-            let previous_end = std::mem::replace(&mut self.prefetch_ends[index], self.event_count + end as u64);
-            &keys[end.min(previous_end.saturating_sub(self.event_count) as usize)..end]
-        });
-        batches[2].iter().for_each(|key| self.prefetch_event(key));
-        batches[1].iter().for_each(|key| self.prefetch_node(key, PrefetchStage::Fields));
-        batches[0].iter().for_each(|key| self.prefetch_node(key, PrefetchStage::Buffers));
+    fn prefetch_batches(&self, visit_index: usize) {
+        // The first visit of a bucket also loads the batches that no earlier one could.
+        let get_keys = |batch_distance: usize| {
+            let start = visit_index + batch_distance * BATCH_LENGTH;
+            self.schedule.queue.get_visits().get_keys(if visit_index == 0 { 0 } else { start }..start + BATCH_LENGTH)
+        };
+        for key in get_keys(3) {
+            prefetch_value(&self.machines[key.node_index as usize]);
+            prefetch_value(self.schedule.peek_event(key));
+        }
+        self.prefetch_nodes(get_keys(2), PrefetchStage::Fields);
+        self.prefetch_nodes(get_keys(1), PrefetchStage::Buffers);
     }
 
     #[inline(always)]
-    fn prefetch_event(&self, key: &EventKey) {
-        prefetch_value(&self.machines[key.node_index as usize]);
-        prefetch_value(self.schedule.peek_event(key));
-    }
-
-    #[inline(always)]
-    fn prefetch_node(&self, key: &EventKey, stage: PrefetchStage) {
-        let (machine, input) = (&self.machines[key.node_index as usize], &self.schedule.peek_event(key).input);
-        let Some(process) = &machine.process else { return };
-        if stage == PrefetchStage::Fields {
-            self.setup.topology.prefetch_link(machine.id);
+    fn prefetch_nodes(&self, keys: &[EventKey], stage: PrefetchStage) {
+        let mut gossip_node_index = u32::MAX;
+        for key in keys {
+            let (machine, input) = (&self.machines[key.node_index as usize], &self.schedule.peek_event(key).input);
+            match input {
+                Input::Message { message: Message::Attestation(_), .. } => continue,
+                Input::Message { message: Message::Gossip(_), .. } | Input::Timer(Timer::Gossip(_)) => {
+                    if std::mem::replace(&mut gossip_node_index, key.node_index) == key.node_index {
+                        continue;
+                    }
+                }
+                // The flush that a deadline or a prevote certificate starts mostly completes in the same visit.
+                Input::Flushed
+                | Input::Timer(Timer::Deadline(_))
+                | Input::Message { message: Message::Announcement(Announcement::PrevoteCertificate(..)), .. } => {
+                    machine.disk.prefetch_state(stage, true);
+                    self.collector.prefetch_node(machine.id);
+                }
+                _ => machine.disk.prefetch_state(stage, false),
+            }
+            if let Some(process) = &machine.process {
+                process.prefetch_state(input, stage);
+            }
         }
-        match input {
-            Input::Message { message: Message::Attestation(_), .. } => return,
-            Input::Message { message: Message::Gossip(_), .. } | Input::Timer(slotsim_types::Timer::Gossip(_)) => {}
-            _ => machine.disk.prefetch_state(stage, matches!(input, Input::Flushed)),
-        }
-        if stage == PrefetchStage::Fields && matches!(input, Input::Flushed) {
-            self.collector.prefetch_node(machine.id);
-        }
-        process.prefetch_state(input, stage);
     }
 }
