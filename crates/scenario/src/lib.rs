@@ -26,6 +26,7 @@ mod latency_matrix;
 mod load;
 mod network;
 mod protocol;
+mod rule_parameters;
 mod scenario;
 mod selection;
 pub mod settings;

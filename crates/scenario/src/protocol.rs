@@ -1,6 +1,7 @@
 //! Validates the protocol parameters of a scenario and resolves them to a [`Config`].
 
 use crate::error::{SettingError, SettingResult, check_range, find_name};
+use crate::rule_parameters::resolve_rule_parameters;
 use crate::settings::{
     AvailabilityMode, GossipName, LibraryName, NetworkSettings, ObservationModeName, ProposerSelectionName, Settings,
     TimingSettings, TransportName,
@@ -42,6 +43,8 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     rule.committee_size = check_range("protocol.committee_size", committee_size, 1..=validator_count)?;
     let threshold = protocol.committee_threshold.unwrap_or(committee_size / 2 + 1);
     rule.committee_threshold = check_range("protocol.committee_threshold", threshold, 1..=committee_size)?;
+    let parameters = slotsim_spec::voting::find_rule(&rule.name).map(|rule| rule.list_parameters()).unwrap_or_default();
+    config.voting_rule.parameters = resolve_rule_parameters(&config, parameters, &protocol.rule_parameters)?;
 
     config.proposer_selection = match protocol.proposer_selection {
         None | Some(ProposerSelectionName::Scheduled) => ProposerSelection::Scheduled,

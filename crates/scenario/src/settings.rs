@@ -5,7 +5,7 @@ use crate::{DataFile, Distribution, FaultSettings, IndexRanges, NodeSelection, R
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
 pub const FORMAT_VERSION: u32 = 3;
@@ -105,8 +105,11 @@ define_table! {
 
 define_table! {
     ProtocolSettings {
-        /// `view-merge`, `view-merge-unsigned`, `frozen-only`, `committee`, or a rule added to the core.
+        /// `view-merge`, `view-merge-unsigned`, `frozen-only`, `committee`, or a rule added to `slotsim-spec`.
         voting_rule: String = "view-merge".into(),
+        /// Values for the parameters that an added voting rule declares: times, or shares of the validators.
+        #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+        rule_parameters: BTreeMap<String, SlotTime> = BTreeMap::new(),
         /// Default: `scheduled`.
         proposer_selection: Option<ProposerSelectionName> = None,
         /// When `timely` validators sign their observations. Default: `on-demand`.

@@ -2,6 +2,7 @@
 
 use crate::{Digest, Nanos, NodeId, ProposerSelection, Slot, TransportModel};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The protocol parameters of a run. A scenario resolves to one `Config`, which the genesis file holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +76,9 @@ pub struct VotingRuleConfig {
     pub committee_size: u32,
     /// The number of `timely` committee members that makes a block `proven`.
     pub committee_threshold: u32,
+    /// The rule's own parameters that the scenario sets. None are serialized by default, so files keep their hashes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub parameters: BTreeMap<String, i64>,
 }
 
 /// When a `timely` validator signs its observation of a slot that has a vote certificate (O5).
@@ -291,6 +295,7 @@ impl Config {
                 name: "view-merge".into(),
                 committee_size: validator_count.min(512),
                 committee_threshold: validator_count.min(512) / 2 + 1,
+                parameters: BTreeMap::new(),
             },
             proposer_selection: ProposerSelection::Scheduled,
             observation_mode: ObservationMode::default(),

@@ -4,8 +4,11 @@
 
 mod committee;
 mod frozen_only;
+mod parameter;
 mod view_merge;
 mod view_merge_unsigned;
+
+pub use parameter::{Parameter, Unit};
 
 use crate::{require, signing::PrevoteRejection, views::Arrivals};
 use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, View};
@@ -48,6 +51,11 @@ pub fn check_outcome(
 pub trait VotingRule: Send + Sync {
     /// Returns whether a validator accepts the outcome without evidence. It always accepts it with valid evidence.
     fn accepts_outcome(&self, ballot: Ballot) -> bool;
+
+    /// Returns the keys that a scenario may set in `protocol.rule_parameters`.
+    fn list_parameters(&self) -> &[Parameter] {
+        &[]
+    }
 
     /// O1: returns whether `arrivals` give a `timely` view at the observation deadline. A validator that lacks the proof
     /// or its shard at that time is `late` under every rule.

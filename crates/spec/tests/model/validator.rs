@@ -5,8 +5,8 @@
 
 use crate::{SAFETY, find_violation};
 use slotsim_spec::signing::{self, Proposal, SigningState};
-use slotsim_spec::{recovery, views};
-use slotsim_types::{BlockRef, Config, SafetyState, Slot, View};
+use slotsim_spec::{recovery, views, voting};
+use slotsim_types::{BlockRef, Config, NodeId, SafetyState, Slot, View};
 use stateright::{Model, Property};
 
 const SLOT_COUNT: u64 = 4;
@@ -31,6 +31,9 @@ struct History {
     prevoted_slot: Slot,
     /// Since the last wipe. The cluster model checks that R2 restores the locks from before it.
     voted_slot: Slot,
+    observed_slot: Slot,
+    /// `observed_slot` at the last wipe, which erased the views that those observations report.
+    erased_slot: Slot,
     tip_slot: Slot,
 }
 
@@ -39,6 +42,7 @@ enum Violation {
     PrevoteOutOfOrder,
     PrevoteBelowVote,
     VoteBelowPrevote,
+    ErasedObservationRepeated,
     ProvenWithoutDurableShard,
     ProvenWithoutProof,
     RecordWithoutDurableBlock,
@@ -78,6 +82,7 @@ enum Action {
         has_proof: bool,
     },
     Vote,
+    Observe,
     /// Freezes a `timely` view whose observation nobody demands.
     FreezeView,
     Commit {
@@ -122,8 +127,6 @@ impl State {
         self.check_condition(is_noop || shard == Shard::Durable, Violation::ProvenWithoutDurableShard);
         self.check_condition(is_noop || proposal.has_proof, Violation::ProvenWithoutProof);
         self.history.prevoted_slot = slot;
-        // No action reads this field, and resetting it merges states.
-        self.signing.frozen_slot = Slot::GENESIS;
         Some(())
     }
 
@@ -135,6 +138,18 @@ impl State {
         self.flush_disk();
         self.check_condition(slot >= self.history.prevoted_slot, Violation::VoteBelowPrevote);
         self.history.voted_slot = self.history.voted_slot.max(slot);
+        Some(())
+    }
+
+    fn sign_observation(&mut self, config: &Config) -> Option<()> {
+        let (slot, tip_slot) = (self.clock_slot, self.memory.tip_slot);
+        let rule = voting::find_rule(&config.voting_rule.name).unwrap();
+        recovery::may_observe(self.restart_slot, slot).then_some(())?;
+        let observation = self.signing.observe_head(slot, create_block(tip_slot), |_| View::Late);
+        views::is_observation_needed(config, rule, NodeId(0), &observation, tip_slot).then_some(())?;
+        self.flush_disk();
+        self.check_condition(slot > self.history.erased_slot, Violation::ErasedObservationRepeated);
+        self.history.observed_slot = self.history.observed_slot.max(slot);
         Some(())
     }
 
@@ -201,7 +216,7 @@ impl Model for Validator {
         let tip_slots = (state.memory.tip_slot.0 + 1..=state.latest_slot.0).map(Slot);
         actions.extend(tip_slots.map(|tip_slot| Action::Commit { tip_slot }));
         actions.extend([false, true].map(|has_shard| Action::Restart { has_shard }));
-        actions.extend([Action::Vote, Action::FreezeView]);
+        actions.extend([Action::Vote, Action::Observe, Action::FreezeView]);
         actions.extend(self.has_wipes.then_some(Action::Wipe));
         actions.push(if state.is_recovering { Action::Recover } else { Action::CorrectFirstSlot });
     }
@@ -216,6 +231,7 @@ impl Model for Validator {
                 state.sign_prevote(&self.config, &proposal, shard)?
             }
             Action::Vote => state.sign_vote(&self.config)?,
+            Action::Observe => state.sign_observation(&self.config)?,
             Action::FreezeView => {
                 state.memory.has_timely_view = true;
                 if views::needs_omitted_view_flush(&self.config) {
@@ -226,11 +242,14 @@ impl Model for Validator {
             Action::Restart { has_shard } => state.restart_process(has_shard),
             Action::Wipe => {
                 (state.disk, state.history.voted_slot) = Default::default();
+                state.history.erased_slot = state.history.observed_slot;
                 state.restart_process(false);
             }
             Action::Recover => state.finish_recovery(&self.config)?,
             Action::CorrectFirstSlot => _ = state.signing.correct_first_slot(state.clock_slot),
         }
+        // No action reads this field, and resetting it merges states.
+        state.signing.frozen_slot = Slot::GENESIS;
         let tip_slot = state.memory.tip_slot;
         state.restart_slot.take_if(|restart_slot| recovery::is_caught_up(*restart_slot, tip_slot));
         if state.restart_slot.is_none() {

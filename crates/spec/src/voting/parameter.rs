@@ -1,0 +1,71 @@
+//! The settings that a voting rule declares for itself.
+
+use slotsim_types::Config;
+
+/// A key of a scenario's table `protocol.rule_parameters`.
+///
+/// This rule gives the payload an earlier deadline than the proof:
+///
+/// ```
+/// use slotsim_spec::views::Arrivals;
+/// use slotsim_spec::voting::{Ballot, Parameter, Unit, VotingRule};
+/// use slotsim_types::{Config, MILLISECOND};
+///
+/// const PAYLOAD_DEADLINE: Parameter = Parameter { name: "payload_deadline", unit: Unit::Time, default_percent: 50 };
+///
+/// struct TwoDeadlines;
+///
+/// impl VotingRule for TwoDeadlines {
+///     fn list_parameters(&self) -> &[Parameter] {
+///         &[PAYLOAD_DEADLINE]
+///     }
+///
+///     fn is_timely(&self, config: &Config, arrivals: Arrivals) -> bool {
+///         let payload_deadline = config.get_slot_start(arrivals.slot) + PAYLOAD_DEADLINE.get_value(config);
+///         arrivals.is_complete_at(config.get_observation_deadline(arrivals.slot))
+///             && arrivals.payload.is_some_and(|time| time <= payload_deadline)
+///     }
+///
+///     fn accepts_outcome(&self, ballot: Ballot) -> bool {
+///         !ballot.is_next_slot || ballot.claimed_view == ballot.own_view
+///     }
+/// }
+///
+/// let mut config = Config::new_uniform(4, 1);
+/// let arrivals = Arrivals { payload: Some(700 * MILLISECOND), proof: Some(800 * MILLISECOND), ..Arrivals::default() };
+/// assert!(!TwoDeadlines.is_timely(&config, arrivals));
+/// config.voting_rule.parameters.insert("payload_deadline".into(), 700 * MILLISECOND);
+/// assert!(TwoDeadlines.is_timely(&config, arrivals));
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Parameter {
+    pub name: &'static str,
+    pub unit: Unit,
+    /// The default, in percent of [`Unit::get_maximum`].
+    pub default_percent: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unit {
+    /// Nanoseconds, up to the slot length.
+    Time,
+    /// A number of validators, up to all.
+    Validators,
+}
+
+impl Unit {
+    pub fn get_maximum(self, config: &Config) -> i64 {
+        match self {
+            Unit::Time => config.timing.slot_duration,
+            Unit::Validators => config.validator_count.into(),
+        }
+    }
+}
+
+impl Parameter {
+    /// Returns the scenario's value or the default, in `unit`. A share is rounded down.
+    pub fn get_value(&self, config: &Config) -> i64 {
+        let default = self.unit.get_maximum(config) * i64::from(self.default_percent) / 100;
+        config.voting_rule.parameters.get(self.name).copied().unwrap_or(default)
+    }
+}
