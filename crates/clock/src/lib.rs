@@ -5,6 +5,7 @@
 //! gets a [`Grant`] to run. Other processes read the clock, and limit it, through the [`ClockTable`]. Only that table
 //! involves I/O. `docs/clock.md` is the manual.
 
+mod inbox;
 mod minimum_tree;
 mod rounds;
 mod scheduler;

@@ -1,10 +1,11 @@
 //! Decides which of a host's nodes may run, and how far.
 
+use crate::inbox::Inbox;
 use crate::minimum_tree::{Keys, MinimumTree};
 use crate::window::{Impact, Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Nanos, NodeId};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// The permission for a node to run once. The node answers with its [`NodeTimes`].
@@ -72,9 +73,7 @@ struct Entry<M> {
     activity: Activity,
     times: NodeTimes,
     resume_time: Nanos,
-    /// The messages with their hold times, keyed by arrival and sequence number.
-    inbox: BTreeMap<(Nanos, u64), (Nanos, M)>,
-    inbox_hold_times: BTreeSet<(Nanos, u64)>,
+    inbox: Inbox<M>,
     /// Increases whenever the node shows that it is not stuck.
     answer_count: u64,
 }
@@ -89,7 +88,6 @@ pub struct Scheduler<M> {
     promised_time: Nanos,
     start_time: Nanos,
     woken_nodes: VecDeque<NodeId>,
-    message_count: u64,
     running_count: usize,
     blocked_count: usize,
     max_running_count: usize,
@@ -103,8 +101,7 @@ impl<M> Scheduler<M> {
             activity: Activity::Idle,
             times: NodeTimes::NONE,
             resume_time: 0,
-            inbox: BTreeMap::new(),
-            inbox_hold_times: BTreeSet::new(),
+            inbox: Inbox::new(),
             answer_count: 0,
         };
         Scheduler {
@@ -115,7 +112,6 @@ impl<M> Scheduler<M> {
             promised_time: -1,
             start_time: 0,
             woken_nodes: VecDeque::new(),
-            message_count: 0,
             running_count: 0,
             blocked_count: 0,
             max_running_count,
@@ -168,7 +164,7 @@ impl<M> Scheduler<M> {
             if entry.attachment != Attachment::Starting {
                 (entry.attachment, entry.resume_time) = (Attachment::Starting, time);
                 entry.times = NodeTimes::NONE.with_input(time);
-                entry.take_messages_before(time);
+                entry.inbox.take_messages_before(time);
             }
             entry.resume_time
         })
@@ -196,16 +192,13 @@ impl<M> Scheduler<M> {
     }
 
     pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, impact: Impact, message: M) {
-        let hold_time = impact.get_hold_time(arrival, self.window.get_tolerance());
-        self.message_count += 1;
-        let (key, watermark) = ((arrival, self.message_count), self.position.watermark);
+        let (tolerance, watermark) = (self.window.get_tolerance(), self.position.watermark);
         self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
-                entry.take_messages_before(watermark);
+                entry.inbox.take_messages_before(watermark);
             }
             if entry.attachment != Attachment::Starting || arrival >= entry.resume_time {
-                entry.inbox.insert(key, (hold_time, message));
-                entry.inbox_hold_times.insert((hold_time, key.1));
+                entry.inbox.insert_message(arrival, impact, tolerance, message);
             }
         });
     }
@@ -253,7 +246,7 @@ impl<M> Scheduler<M> {
             (
                 node,
                 Grant { horizon, gate, input_time, resume_time: entry.resume_time, tolerance },
-                entry.take_messages_before(horizon + 1),
+                entry.inbox.take_messages_before(horizon + 1),
             )
         }))
     }
@@ -293,18 +286,10 @@ impl<M> Scheduler<M> {
 }
 
 impl<M> Entry<M> {
-    fn take_messages_before(&mut self, time: Nanos) -> Vec<M> {
-        let take_message = |((_, sequence), (hold_time, message))| {
-            self.inbox_hold_times.remove(&(hold_time, sequence));
-            message
-        };
-        self.inbox.extract_if(..(time, 0), |_, _| true).map(take_message).collect()
-    }
-
     /// Returns the node's own times, merged with those of its inbox.
     fn get_times(&self) -> NodeTimes {
-        let times = self.inbox.first_key_value().map_or(self.times, |(key, _)| self.times.with_input(key.0));
-        let hold_time = self.inbox_hold_times.first().map_or(Nanos::MAX, |key| key.0).min(self.times.hold_time);
+        let times = self.inbox.get_first_arrival().map_or(self.times, |arrival| self.times.with_input(arrival));
+        let hold_time = self.inbox.get_hold_time().min(self.times.hold_time);
         let [next_time, hold_time, active_time] =
             [times.next_time, hold_time, times.active_time].map(|time| time.max(self.resume_time));
         NodeTimes { next_time, hold_time, active_time, ..times }
