@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, thread};
 
 /// A proof gets no further thread that would have less than this to burn.
-const MIN_THREAD_CPU_TIME: Nanos = 20 * MILLISECOND;
+const MIN_THREAD_CPU_TIME: Nanos = 5 * MILLISECOND;
 
 /// Dropping it cancels its proofs.
 pub struct Prover {
