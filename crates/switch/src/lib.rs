@@ -27,4 +27,4 @@ pub use forwarding::DeliveredBodies;
 pub use frame::{FrameReader, FrameWriter};
 pub use memory_file::MAX_MEMORY_FILE_COUNT;
 pub use packet::{Body, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
-pub use switch::{Switch, SwitchFigures, SwitchSettings};
+pub use switch::{Switch, SwitchFigures, SwitchSettings, count_workers};

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// The most descriptors that a switch uses for such files.
-pub const MAX_MEMORY_FILE_COUNT: usize = 128;
+pub const MAX_MEMORY_FILE_COUNT: usize = 192;
 
 /// Shorter data is not worth a system call of its own.
 const MIN_DATA_BYTES: usize = 16 << 10;

@@ -23,6 +23,11 @@ use std::{io, thread};
 const RUNNING_NODES_PER_CORE: usize = 2;
 const CORES_PER_WORKER: usize = 4;
 
+/// Returns the number of threads that serve the nodes' sockets.
+pub fn count_workers(core_count: usize) -> usize {
+    core_count.div_ceil(CORES_PER_WORKER)
+}
+
 pub struct SwitchSettings {
     pub window: Arc<Window>,
     pub slot_duration: Nanos,
@@ -98,7 +103,7 @@ impl Switch {
             poller,
             waker,
         });
-        for index in 0..core_count.div_ceil(CORES_PER_WORKER) {
+        for index in 0..count_workers(core_count) {
             let switch = switch.clone();
             thread::Builder::new().name("switch".into()).spawn(move || run_worker(&switch, index == 0))?;
         }

@@ -4,6 +4,7 @@ use std::io;
 
 use slotsim_clock::ClockMode;
 use slotsim_scenario::Scenario;
+use slotsim_switch::{MAX_MEMORY_FILE_COUNT, count_workers};
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
 
 use super::Limit;
@@ -20,10 +21,12 @@ const EVENT_LOG_BYTES_PER_SLOT: f64 = 270.0;
 /// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
 const THREADS_PER_NODE: f64 = 3.05;
 const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
-/// The threads of the coordinator and the host agent, besides a pool of one thread a core in each.
+/// The threads of the coordinator and the host agent, besides the switch and a pool of one thread a core in each.
 const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
-const DESCRIPTORS_PER_NODE: f64 = 100.0;
-/// Descriptors that a process needs besides one for each node, which the host agent and a builder may hold.
+/// On the protocol clock a node has up to 18 descriptors besides those for clients, and one in the switch.
+const DESCRIPTORS_PER_NODE: f64 = 24.0;
+const WALL_CLOCK_DESCRIPTORS_PER_NODE: f64 = 100.0;
+/// Descriptors that a process needs besides those that carry messages.
 const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;
 const SAMPLED_SLOT_COUNT: u64 = 2000;
 
@@ -90,19 +93,28 @@ impl HostWorkload {
 
         let estimate_store =
             |node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32) as f64;
-        let threads_per_node = if clock == ClockMode::Wall { WALL_CLOCK_THREADS_PER_NODE } else { THREADS_PER_NODE };
+        let (threads_per_node, descriptors_per_node) = match clock {
+            ClockMode::Wall => (WALL_CLOCK_THREADS_PER_NODE, WALL_CLOCK_DESCRIPTORS_PER_NODE),
+            _ => (THREADS_PER_NODE, DESCRIPTORS_PER_NODE),
+        };
+        // Without a switch, a builder connects to the nodes of every host.
+        let (worker_count, transport_descriptor_count) = match clock {
+            ClockMode::Wall => (0, config.get_node_count() as f64),
+            _ => (count_workers(pool_thread_count as usize), node_count + MAX_MEMORY_FILE_COUNT as f64),
+        };
+        let supervisor_thread_count = SUPERVISOR_THREAD_COUNT + worker_count as f64;
         let memory = MemoryEstimate::new(scenario, &config);
         UsageEstimate {
             cores,
             memory_bytes: memory.get_total_bytes(validator_count, builder_count),
             address_space_bytes: memory
-                .get_address_space_bytes(node_count, SUPERVISOR_THREAD_COUNT + pool_thread_count),
+                .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
             disk_bytes: validator_count * estimate_store(NodeId(0))
                 + builder_count * estimate_store(config.get_builder_id(0))
                 + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT,
-            descriptors_per_process: config.get_node_count() as f64 + SPARE_DESCRIPTOR_COUNT,
-            descriptor_count: node_count * DESCRIPTORS_PER_NODE,
-            thread_count: node_count * threads_per_node + SUPERVISOR_THREAD_COUNT + 2.0 * pool_thread_count,
+            descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
+            descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
+            thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,
             proving_ratio: proving_seconds * SECOND as f64 / config.timing.slot_duration as f64,
         }
     }
