@@ -13,8 +13,9 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Payloads that are being retrieved or written to a file.
-const MAX_RETRIEVALS: usize = 8;
+/// Payloads that are being retrieved or written to a file. A link of 1 Gbit/s takes about this many of 2 MB in the time of
+/// one retrieval (journal/one-machine.md).
+const MAX_RETRIEVALS: usize = 32;
 const MAX_MEMORY_BUFFERS: usize = 8;
 
 enum Contents {

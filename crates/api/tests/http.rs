@@ -359,13 +359,15 @@ fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
         let time = time.clone();
         options.get_time = Box::new(move || time.load(Ordering::Relaxed));
     });
-    node.publish_status(true, 30);
-    let mut clients: Vec<_> = (node.large_payloads[..8].iter())
+    node.publish_status(true, 70);
+    let unanswered_payloads: Vec<_> =
+        node.chain[30..61].iter().map(|block| Payload { id: block.get_payload_id(), chunks: Vec::new() }).collect();
+    let mut clients: Vec<_> = (node.large_payloads[..1].iter().chain(&unanswered_payloads))
         .map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()).0)
         .collect();
     let queued_client = node.request_payload(&node.large_payloads[8]);
     // The request is queued once a later connection has been answered.
-    assert_eq!(node.read_metric("payload_retrievals_total"), 8);
+    assert_eq!(node.read_metric("payload_retrievals_total"), 32);
     // The timeout of 10 s passes on the wall clock only.
     time.store(9_900 * MILLISECOND, Ordering::Relaxed);
     std::thread::sleep(Duration::from_millis(10_500));

@@ -21,6 +21,8 @@ use std::{collections::VecDeque, sync::Arc};
 const MAX_RETRIEVALS: usize = 16;
 /// The part of that bound that peers' requests may use.
 const MAX_RETRIEVALS_FOR_PEERS: usize = 8;
+/// Retrievals that clients have started have their own bound, so that they cannot displace the others.
+const MAX_CLIENT_RETRIEVALS: usize = 40;
 
 /// Who waits for a retrieval.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,7 +134,7 @@ impl Payloads {
         let requester = Requester::Local(PayloadPart::Shard);
         if self.find_retrieval_index(&payload).is_some()
             || self.cache.get_encoded(&payload).is_some()
-            || self.retrievals.len() >= MAX_RETRIEVALS
+            || !self.can_start_retrieval(requester)
         {
             self.retrieve(context, payload, requester, &[]);
         } else {
@@ -154,10 +156,9 @@ impl Payloads {
 
     /// Obtains `payload` for `requester`, asking the nodes in `sources` first.
     pub fn retrieve(&mut self, context: &mut Context, payload: PayloadId, requester: Requester, sources: &[NodeId]) {
-        let is_peer = matches!(requester, Requester::Peer(..));
         let is_held = self.get_payload(&payload).is_some();
         let Some(index) = self.find_retrieval_index(&payload) else {
-            if is_held || self.retrievals.len() >= if is_peer { MAX_RETRIEVALS_FOR_PEERS } else { MAX_RETRIEVALS } {
+            if is_held || !self.can_start_retrieval(requester) {
                 return self.answer_requester(context, payload, requester);
             }
             return self.start_retrieval(context, payload, requester, sources);
@@ -180,6 +181,15 @@ impl Payloads {
             Requester::Local(PayloadPart::Shard) => {}
             _ if download.part == PayloadPart::Shard => *download = Download::new(PayloadPart::Whole, sources),
             _ => {}
+        }
+    }
+
+    fn can_start_retrieval(&self, requester: Requester) -> bool {
+        let client_count = self.retrievals.iter().filter(|other| other.requesters[0] == Requester::Client).count();
+        match requester {
+            Requester::Client => client_count < MAX_CLIENT_RETRIEVALS,
+            Requester::Local(_) => self.retrievals.len() - client_count < MAX_RETRIEVALS,
+            Requester::Peer(..) => self.retrievals.len() - client_count < MAX_RETRIEVALS_FOR_PEERS,
         }
     }
 

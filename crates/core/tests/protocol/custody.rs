@@ -25,6 +25,17 @@ fn any_node_retrieves_every_payload_with_a_third_and_the_builders_down() {
 }
 
 #[test]
+fn node_retrieves_40_payloads_at_once_for_clients_and_refuses_further_ones() {
+    let mut cluster = create_cluster(30, 2);
+    cluster.run_until_slot(50);
+    let payloads: Vec<_> = cluster.hosts[8].disk.shards.keys().copied().filter(|id| id.slot.0 <= 42).collect();
+    payloads.iter().for_each(|&payload| cluster.deliver_input(NodeId(0), Input::PayloadRequested(payload)));
+    cluster.run_until_slot(54);
+    let retrieved = &cluster.hosts[0].retrieved_payloads;
+    assert_eq!((retrieved.iter().filter(|(_, payload)| payload.is_some()).count(), retrieved.len()), (40, 42));
+}
+
+#[test]
 fn wiped_validators_repair_their_shards_from_one_rebuild_each() {
     let mut cluster = create_cluster(30, 2);
     cluster.run_until_slot(20);
