@@ -38,6 +38,8 @@ With its faults, `standard` formed evidence in 14 of 280 slots; 7 of the 280 wer
 [flushes.md](flushes.md) has the live runs. The virtual engine took 19 to 26 ms of CPU time a slot in every mode on a loaded machine, so no gain
 was measurable there. It delivers obsolete timers, and the demand's timer replaces the event that the observation was.
 
+The `successors` grid at 1,000 validators lost no slot in 3,627 attacks with up to 100 ms a hop.
+
 ## Obsolete timers
 
 Timers cannot be cancelled, and the gossip's repair timer woke every node in every slot. The live engine now asks the node whether its next
