@@ -143,9 +143,9 @@ fn slow_clocks_of_w_validators_may_cause_a_late_proof_and_nothing_else() {
 
 #[test]
 fn lost_slot_is_exempt_only_under_whole_gossip_with_a_delay_above_the_bound() {
-    let check_lost_slot = |gossip, availability, delay| {
+    let check_lost_slot = |gossip, availability, delay, keys| {
         check_case(&format!(
-            "#fuzz {{ first_slot = 11, last_slot = 11, excluded = [], grace_slots = 0, has_faulty_builders = true }}
+            "#fuzz {{ first_slot = 11, last_slot = 11, excluded = [], grace_slots = 0, has_faulty_builders = true{keys} }}
              network.gossip = '{gossip}'\nprotocol = {{ availability = '{availability}', sample_count = 1 }}
              faults = [
                  {{ kind = 'delay', slots = '10', offset = '5%', duration = '50%', amount = '{delay}' }},
@@ -153,11 +153,13 @@ fn lost_slot_is_exempt_only_under_whole_gossip_with_a_delay_above_the_bound() {
              ]\n{SMALL_CLUSTER}"
         ))
     };
-    check_lost_slot("whole", "full", "320ms").unwrap();
+    let loaded_keys = ", early_arrival_ms = 600";
+    check_lost_slot("whole", "full", "320ms", loaded_keys).unwrap();
+    assert!(matches!(check_lost_slot("whole", "full", "320ms", ""), Err(Failure::Stall { slot: 11, .. })));
     for (gossip, availability, delay) in
         [("whole", "full", "20ms"), ("whole", "sampling", "320ms"), ("segmented", "full", "320ms")]
     {
-        let result = check_lost_slot(gossip, availability, delay).map(drop);
+        let result = check_lost_slot(gossip, availability, delay, loaded_keys).map(drop);
         assert!(matches!(result, Err(Failure::Stall { slot: 11, .. })), "{gossip}, {availability}: {result:?}");
     }
 }
