@@ -82,3 +82,19 @@ fn all_hosts_restart_beside_a_running_coordinator_without_repeating_a_slot() {
     assert_eq!((rows[59].outcome, rows[59].timely_count), (RowOutcome::Proven, 7));
     assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["restarts"], 9);
 }
+
+#[test]
+fn time_in_which_a_host_is_stopped_does_not_count_toward_its_linger_time() {
+    let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_host_options());
+    let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 5s"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
+    let host = workspace.spawn("host out/bundle.json --index 4 --directory disks --linger 4s");
+    workspace.wait_for_saved_slot(0, 2);
+    host.send_signal(Signal::SIGSTOP);
+    kill_process(run);
+    sleep(Duration::from_secs(5));
+    host.send_signal(Signal::SIGCONT);
+    sleep(Duration::from_millis(500));
+    assert_output(&workspace.execute("resume out"), 0, "12 proven");
+}

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::thread::sleep;
+use std::sync::mpsc::Sender;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,7 @@ use crate::plan::Plan;
 use crate::preflight::{self, Preflight};
 use crate::remote::{Bundle, DataService, Follower, HostReport, report_failure};
 use crate::setup::parse_scenario;
+use crate::stopwatch::{ChangeTimer, Stopwatch};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -57,6 +59,17 @@ fn wait_unless_stopped(plan: &Mutex<Plan>, is_met: impl Fn(&Plan) -> bool) -> bo
         sleep(POLL_INTERVAL);
     }
     true
+}
+
+/// Starts a thread that stops the agent once no coordinator has asked `service` for events during `linger_time`.
+fn stop_when_abandoned(service: Arc<DataService>, linger_time: Duration, events: Sender<AgentEvent>) {
+    thread::spawn(move || {
+        let (mut stopwatch, mut timer) = (Stopwatch::start(), ChangeTimer::default());
+        while timer.measure_age(service.get_last_request_time(), stopwatch.read_time()) <= linger_time {
+            sleep(POLL_INTERVAL);
+        }
+        let _ = events.send(AgentEvent::StopRequested);
+    });
 }
 
 fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
@@ -113,14 +126,12 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         host.context.clock.as_ref().and_then(|clock| Some(clock.mesh.as_ref()?.0.clone())),
     )
     .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
-    let (event_sender, watched_service, needs_coordinator) =
-        (host.event_sender.clone(), service.clone(), plan.clock_table.is_some());
-    follower.start_following(layout.clone(), move |figures| {
-        let is_abandoned = needs_coordinator && watched_service.get_last_request_time().elapsed() > linger_time;
-        event_sender
-            .send(if is_abandoned { AgentEvent::StopRequested } else { AgentEvent::ClockMeasured(figures) })
-            .is_ok()
-    });
+    if plan.clock_table.is_some() {
+        stop_when_abandoned(service.clone(), linger_time, host.event_sender.clone());
+    }
+    let event_sender = host.event_sender.clone();
+    follower
+        .start_following(layout.clone(), move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
     if let Some((interruption, restart)) = interruption.zip(plan.get_pending_restart()) {
         let is_pending =
             |plan: &Plan| plan.restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending);
