@@ -126,19 +126,22 @@ impl Checker {
         // `clock_skew` alone lets a validator sign for the next slot.
         let get_last_slot = |node| slot + u64::from(!self.clock_offset.contains(node));
         let slow_clocks = &self.conditions.slow_clocks;
+        let are_clocks_behind = slow_clocks.contains(proposer) || blocks_quorum(slow_clocks.len());
+        // On clocks that are behind, the bids and the block of this slot can follow after its end.
+        let lacks_block = block.is_none() && !are_clocks_behind;
         if blocks_quorum(self.count_validators(|node, state| state.signed_slot > get_last_slot(node))) {
             StallCause::ClocksAhead
         } else if blocks_quorum(self.count_validators(|node, _| is_absent(node))) {
             StallCause::ValidatorsDown
-        } else if block.is_none() && self.config.iter_builders().all(is_absent) {
+        } else if lacks_block && self.config.iter_builders().all(is_absent) {
             StallCause::BuildersDown
-        } else if block.is_none() && self.config.iter_builders().all(cannot_bid) {
+        } else if lacks_block && self.config.iter_builders().all(cannot_bid) {
             StallCause::BuildersWithoutState
         } else if block.is_some_and(|block| blocks_quorum(block.list_refusers(is_rule).len())) {
             StallCause::BlocksRefused
         } else if frame.faults.iter_kinds().any(|kind| kind == "partition") {
             StallCause::Partition
-        } else if slow_clocks.contains(proposer) || blocks_quorum(slow_clocks.len()) {
+        } else if are_clocks_behind {
             StallCause::ClocksBehind
         } else if frame.get_queue_drop_count() > Some(0) {
             StallCause::Overload
