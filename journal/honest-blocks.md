@@ -92,14 +92,47 @@ decides, and runs only when an honest block is a no-op.
 
 On 0.3.0, 72 of 3,000 seeds failed: 6 by a cancelled proof, 62 by a veto, 3 by a lost successor and 1 by a delayed payload. Independent
 draws never reached the last kind in 4,000 seeds, so some seeds now take the heaviest settings together. Examples of each kind are
-`crates/fuzz/regressions/bounded-*.toml`.
+in `crates/fuzz/regressions/`.
 
 Later seeds found two more lost successors. In one, builders knew a post-state without holding its payload, so their `proven` bids promised
 shards that they lacked. Such a bid now needs the payload, unless only `timely` evidence exists. In the other, a liar completed `timely`
 evidence before the `late` evidence arrived. A proposer without any source of shards now waits (A4).
 
-Three of seeds 0 to 8,999 still lose a slot: 4456, 6697 and 7986. Each has 10 validators, 40 builders and mesh gossip. Version 0.3.0 loses the last
-two as well. The first is new, and passes without the validators' own shard requests, whose answers share a queue with observations under `whole`.
+## Forty builders on a few validators
+
+About one seed in 3,000 still lost a slot. Nearly all had 40 builders, at most 16 validators and a withheld payload, but their roots differed.
+
+| Seeds | Root | Fix |
+|---|---|---|
+| 4456, 56493, 57800 | Under `sampling`, a validator wrote its shard to 39 builders at once: 20 MB, or 310 ms of a home uplink. Under `whole`, its observation or block waited behind them. A5's new request only changed which validator did so. | Answers to builders are paced (A6). |
+| 6697 | Seven validators have 84 mesh links, so 4 of 39 builders had none, and `announced` had no IHAVE. | Validators send IHAVE to builders outside the mesh. |
+| 67425 | A validator pulled four stripes from the sole holder in four round trips. | A peer that has served a stripe gets the others at once. |
+| 51646 | The label `payload-late` was true of the view. Two blocks named one payload, and the first left the tree before the second arrived. | A new block asks the gossip whether its payload is complete. |
+| 64798 | An equivocating proposer made both builders withhold, and the fault also withheld the other builder's shards. | `withhold-payload` applies to the builder's own payloads only. |
+| 7986 | Under `whole` and `full`, validators forward a payload that is released near the deadline to 12 peers each. Evidence took 19.8 ms against a bound of 15. | None: the fuzzer exempts a slot whose measured delays exceed the bound in that mode. |
+
+Of 1,064 further seeds with 40 builders and a mesh mode, 9 failed after the IHAVE fix and 5 after pacing. Those 5 were of the last kind. Giving
+control messages their own queue would remove it, but sharing the queue is what `whole` models.
+
+For 67425 we first let a busy validator start no further copy for a builder. That did not help, because the round trips were the limit and not the queue.
+
+That seed without its retention still fails a retrieval. Two running validators must send a withheld 2 MB payload to 39 builders, whose gossip requests,
+downloads and rebuilds overflow both uplinks for longer than a retrieval retries. No data is lost. A fix needs builders to serve each other, and was not built.
+
+The exemption first compared a block's delay with the whole bound. Seeds 103731 and 307112 then failed with one hop of about a bound, so it now
+allows a block its two hops' share.
+
+## The two remaining vetoes
+
+**No second `proven` bid under `sampling`.** Observations cannot tell an honest builder beside W - 1 liars from a withholder that served only W - 1 honest
+validators and is backed by the same liars. Holding the payload can. The proposer now rebuilds it when `late` evidence forms although its samples
+were early, and sends the shards itself. That takes two more hops, and needs an uplink that carries about one payload in a third of the prevote
+round. Rebuilding in every slot would save the hops, but would cost the download that `sampling` exists to avoid. It was not built.
+
+**The slow validator is the next proposer.** No rule closes this. `late` evidence has N - Q + 1 signers, so every quorum contains one of them, and
+the proposer is the only honest one. If the liars abstain, `proven` needs the proposer's own prevote, and so its shard and the proof (V3, V6). Its links are outside
+the bound, so nothing that it knows shows that data which it lacks will arrive by the prevote deadline. A rule that chose `proven` would lose the slot in
+the run in which it does not, whereas `noop` always gets a quorum. Dropping V3 or V6 would give up availability or validity.
 
 ## The model
 

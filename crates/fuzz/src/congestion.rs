@@ -16,8 +16,8 @@ pub fn list_congested_slots(text: &str, summary: &Summary, rows: &[SlotRow]) -> 
         return Ok(Vec::new());
     }
     let exceeds_bound = |row: &&SlotRow| {
-        // A4: a proposer waits until half of the prevote deadline at most.
-        let block_delay_ms = row.block_p99_ms.map(|time| time - summary.prevote_deadline_ms / 2.0);
+        // A4: a proposer waits until half of the prevote deadline at most. Its block then has two of the bound's three hops.
+        let block_delay_ms = row.block_p99_ms.map(|time| (time - summary.prevote_deadline_ms / 2.0) * 3.0 / 2.0);
         let delays = [block_delay_ms, row.payload_delay_ms, row.proof_delay_ms, row.evidence_delay_ms];
         delays.into_iter().flatten().any(|delay| delay > summary.slots.delay_bound.bound_ms)
     };

@@ -8,7 +8,12 @@ use crate::generator::BLOCK_FAULT_KINDS;
 use crate::requirement::Requirement;
 use slotsim_results::{RowOutcome, SlotRow};
 
-pub fn check_honest_blocks(text: &str, requirement: &Requirement, rows: &[SlotRow]) -> Result<(), Failure> {
+pub fn check_honest_blocks(
+    text: &str,
+    requirement: &Requirement,
+    rows: &[SlotRow],
+    congested_slots: &[u64],
+) -> Result<(), Failure> {
     let Some(early_arrival_ms) = requirement.early_arrival_ms else { return Ok(()) };
     let blocks: Vec<_> = rows.iter().filter(|row| row.block_id.is_some()).collect();
     // The successor's proposer chooses the outcome, so it must be honest and within the bound too.
@@ -16,6 +21,7 @@ pub fn check_honest_blocks(text: &str, requirement: &Requirement, rows: &[SlotRo
     let honest_noops: Vec<_> = (decided_blocks.map(|pair| pair[0]))
         .filter(|row| (requirement.first_slot..=requirement.last_slot).contains(&row.slot))
         .filter(|row| row.outcome == RowOutcome::Noop && Some(row.proposer) != requirement.slow_validator)
+        .filter(|row| !congested_slots.contains(&row.slot))
         .filter(|row| !row.fault.split('+').any(|kind| BLOCK_FAULT_KINDS.contains(&kind)))
         .collect();
     if honest_noops.is_empty() {
