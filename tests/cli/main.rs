@@ -13,6 +13,7 @@ mod engine_agreement;
 mod faults;
 mod host_clock;
 mod host_interruption;
+mod host_network;
 mod hosts;
 mod input;
 mod inspect;

@@ -3,6 +3,7 @@
 use crate::chain::{Chain, ChainChange};
 use crate::demand::{self, RequestedSlots};
 use crate::payloads::{Payloads, Requester};
+use crate::proof_receiver::{ProofInput, ProofReceiver};
 use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
 use slotsim_spec::recovery;
@@ -16,6 +17,7 @@ pub struct Follower {
     pub protocol: Arc<Protocol>,
     pub chain: Chain,
     pub payloads: Payloads,
+    pub proof_receiver: ProofReceiver,
     /// The slot of the highest snapshot that a validator knows to be certified (C3).
     pub certified_snapshot_slot: Slot,
     /// R1: the slot r, until the node shows the records of a vote certificate above it.
@@ -33,6 +35,7 @@ impl Follower {
             protocol: protocol.clone(),
             chain: Chain::new(&protocol.genesis),
             payloads: Payloads::new(PayloadGossip::new(protocol.overlay.clone(), &protocol.config, node)),
+            proof_receiver: ProofReceiver::new(protocol, node),
             certified_snapshot_slot: Slot::GENESIS,
             restart_slot: None,
             stored_lease_slot: Slot::GENESIS,
@@ -49,6 +52,9 @@ impl Follower {
         }
         context.report(Event::Started { saved_slot: self.get_status().saved_slot, is_restart: stored.is_some() });
         self.payloads.gossip.start(context);
+        if let Some(gossip) = &mut self.proof_receiver.gossip {
+            gossip.start(context);
+        }
         self.schedule_next_deadline(context);
     }
 
@@ -86,6 +92,9 @@ impl Follower {
         self.restart_slot = self.restart_slot.map(|slot| slot.min(self.compute_restart_slot(context)));
         let slot = context.get_slot();
         self.chain.prune(slot);
+        if let Some(gossip) = &mut self.proof_receiver.gossip {
+            gossip.prune(context, slot - 1);
+        }
         self.payloads.prune(context, slot, &self.chain.tree.get_head().block.get_payload_id());
         self.schedule_next_deadline(context);
     }
@@ -136,6 +145,9 @@ impl Follower {
                 if self.payloads.gossip.get_payload(&payload).is_some() {
                     self.chain.tree.mark_payload_received(&payload, context.now);
                 }
+                if let Some(gossip) = &mut self.proof_receiver.gossip {
+                    gossip.expect_proof(context, block, builder);
+                }
                 if self.chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some()) {
                     proofs::schedule_forwarding(context, payload.slot);
                 }
@@ -172,14 +184,16 @@ impl Follower {
             Announcement::VoteCertificate(certificate, hint) => {
                 self.chain.import_certificate(context, from, certificate, hint.as_deref(), StatementKind::Vote)
             }
-            Announcement::Proof(proof) => {
-                proofs::receive_proof(context, &self.protocol.groups, &mut self.chain, from, proof, received_at)
-            }
+            Announcement::Proof(proof) => self.receive_proof(context, from, received_at, ProofInput::Forwarded(proof)),
             Announcement::Observations(aggregates) => {
                 aggregates.iter().for_each(|aggregate| self.chain.fetch_observed_block(context, from, aggregate))
             }
             Announcement::ObservationRequest(slot) => self.requested_observations.insert(context, slot),
         }
+    }
+
+    pub fn receive_proof(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, input: ProofInput) {
+        self.proof_receiver.receive_input(context, &self.protocol.groups, &mut self.chain, (from, received_at), input);
     }
 
     /// Handles the inputs that both roles treat alike, and ignores the rest.
@@ -190,7 +204,7 @@ impl Follower {
             Input::Timer(Timer::ObservationDemand(slot)) => demand::handle_timer(context, &self.chain, slot),
             Input::Timer(Timer::Sync(request_id)) => self.chain.handle_sync_timer(context, request_id),
             Input::Timer(Timer::Proof(timer, slot)) => {
-                proofs::handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)
+                self.proof_receiver.handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)
             }
             Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
             Input::Timer(Timer::Uploads) => self.chain.uploads.handle_timer(context),
@@ -212,6 +226,7 @@ impl Follower {
             Message::SyncResponse(segment) => self.chain.handle_sync_response(context, from, &segment, received_at),
             Message::ProofRequest(block) => self.chain.serve_proof_request(context, from, &block),
             Message::ProofQuery(block) => proofs::handle_query(context, &mut self.chain, from, &block),
+            Message::ProofGossip(gossip) => self.receive_proof(context, from, received_at, ProofInput::Gossip(gossip)),
             Message::ProofOffer(block) => {
                 proofs::handle_offer(context, &self.protocol.groups, &mut self.chain, from, &block)
             }

@@ -10,6 +10,7 @@ mod chain;
 mod demand;
 mod follower;
 mod payloads;
+mod proof_receiver;
 mod proofs;
 mod protocol;
 mod shard_relay;

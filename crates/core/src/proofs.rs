@@ -1,7 +1,8 @@
-//! F1 to F5: a valid proof that one honest node holds reaches every other.
+//! F1 to F6: a valid proof that one honest node holds reaches every other.
 //!
 //! Each group has two proof relays. They send the proof to their members and to the relays of a few other groups, so
-//! that it reaches every group within two further hops. Every other holder hands it to those relays.
+//! that it reaches every group within two further hops. Every other holder hands it to those relays. Where proofs are
+//! gossiped, the relays act only after the deadline, and only on a proof that gossip may not have delivered yet.
 
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
@@ -30,7 +31,7 @@ pub struct Forwarding {
     is_request_scheduled: bool,
 }
 
-/// F1: relays a proof for its builder. It is sent before it is verified, as it may precede its block.
+/// F1: relays a proof for its builder. It is sent before its signature is checked, as it may precede its block.
 pub fn relay_published_proof(
     context: &mut Context,
     groups: &Groups,
@@ -73,6 +74,15 @@ pub fn receive_proof(
         return;
     };
     answer_queries(context, &mut chain.uploads, entry);
+    if context.config.has_gossiped_proofs() {
+        // F6: the next proposer counts on a relay's copies (A2).
+        let deadline = context.config.get_observation_deadline(block.slot);
+        let is_recent = !was_held && received_at + context.config.get_delay_bound() > deadline;
+        if is_recent && find_relay_index(context, groups, chain, block.slot).is_some() {
+            context.set_timer(deadline.max(context.now), Timer::Proof(ProofTimer::Forward, block.slot));
+        }
+        return;
+    }
     let is_from_validator = from != context.node && context.config.is_validator(from);
     entry.forwarding.is_received_from_group |= is_from_validator && groups.are_in_one_group(from, context.node);
     let needs_timer = !was_held && !entry.forwarding.is_received_from_group;
@@ -264,6 +274,7 @@ pub fn handle_timer(context: &mut Context, groups: &Groups, chain: &mut Chain, t
             (ProofTimer::Forward, block) => forward_proof(context, groups, chain, &block),
             (ProofTimer::Query, _) => query_proof(context, entry),
             (ProofTimer::Request, _) => request_offered_proof(context, entry),
+            (ProofTimer::Verification | ProofTimer::GossipHeartbeat | ProofTimer::GossipRepair, _) => {}
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::aggregation::Groups;
 use crate::voting::{self, UnknownVotingRule, VotingRule};
-use slotsim_gossip::Overlay;
+use slotsim_gossip::{Overlay, ProofOverlay};
 use slotsim_types::{Backend, Block, Config, Workload};
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ pub struct Protocol {
     pub genesis: Arc<Block>,
     pub(crate) groups: Groups,
     pub(crate) overlay: Arc<Overlay>,
+    pub(crate) proof_overlay: Option<ProofOverlay>,
     pub(crate) voting_rule: &'static dyn VotingRule,
     pub workload: Arc<dyn Workload>,
 }
@@ -26,6 +27,7 @@ impl Protocol {
             genesis: Arc::new(Block::new_genesis(&config, backend.get_genesis_root())),
             groups: Groups::new(&config),
             overlay: Arc::new(Overlay::new(&config)),
+            proof_overlay: ProofOverlay::new(&config),
             voting_rule: voting::find_rule(&config.voting_rule.name)?,
             workload,
             config,

@@ -9,7 +9,7 @@ use std::fmt;
 use toml::{Table, Value};
 
 /// Groups of settings whose defaults the generator also draws, whatever the other settings are.
-const OPTIONAL_SETTINGS: [(&str, &[&str]); 13] = [
+const OPTIONAL_SETTINGS: [(&str, &[&str]); 14] = [
     ("builders", &["win_shares"]),
     ("protocol", &["proposer_selection"]),
     ("protocol", &["availability", "sample_count"]),
@@ -19,6 +19,7 @@ const OPTIONAL_SETTINGS: [(&str, &[&str]); 13] = [
     ("prover", &["proof_wire_size"]),
     ("network", &["profile"]),
     ("network", &["transport"]),
+    ("network", &["congestion_control"]),
     ("network", &["time_scale"]),
     ("network", &["gossip"]),
     ("network", &["mesh"]),

@@ -30,7 +30,10 @@ fn main() -> ExitCode {
             Network::GoLibp2p => {
                 ("rust-libp2p", run.simulate(SEED_COUNT, |config| config.gossip.library = GossipsubLibrary::Rust))
             }
-            _ => ("no flooding", run.simulate(SEED_COUNT, |config| config.gossip.has_flood_publishing = false)),
+            _ => (
+                "opposite flood_publish",
+                run.simulate(SEED_COUNT, |config| config.gossip.has_flood_publishing ^= true),
+            ),
         };
         for &(metric, published) in run.figures {
             let [value, variant_value] = [&report, &variant_report].map(|report| metric.compute_value(report));

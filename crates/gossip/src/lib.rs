@@ -3,15 +3,18 @@
 //! [`PayloadGossip`] delivers each payload that a valid block names to every member: all nodes, or only the builders
 //! with [`Availability::Sampling`](slotsim_types::Availability). The `segmented` mode pushes verified chunks along
 //! striped trees and repairs gaps by pulling. The `whole` mode models gossipsub with one large message, and
-//! `announced` models it with one message per chunk.
+//! `announced` models it with one message per chunk. [`ProofGossip`] spreads large proofs in those two modes.
 
 mod announced;
 mod assembly;
 mod members;
 mod mesh;
+mod proofs;
 mod router;
 mod segmented;
 mod whole;
+
+pub use proofs::{ProofGossip, ProofOverlay};
 
 use announced::Announced;
 use members::Members;
@@ -19,8 +22,8 @@ use mesh::Graph;
 use router::Router;
 use segmented::{Forest, Segmented};
 use slotsim_types::{
-    Config, Context, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, Nanos, NodeId, Payload,
-    PayloadId, PrefetchStage, Slot, prefetch_value,
+    Config, Context, Fragment, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, Nanos, NodeId,
+    Payload, PayloadId, PrefetchStage, Slot, prefetch_value,
 };
 use std::sync::Arc;
 use whole::Whole;
@@ -52,6 +55,28 @@ pub struct Completion {
     pub received_at: Nanos,
 }
 
+/// What a router's messages hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Topic {
+    Payloads,
+    Proofs,
+}
+
+impl Topic {
+    /// [`ProofGossip`] passes on only the chunks of authentic proofs.
+    #[inline]
+    fn verify_chunk(self, context: &mut Context, chunk: &Fragment) -> bool {
+        self == Topic::Proofs || context.verify_chunk(chunk)
+    }
+
+    fn get_max_length(self, config: &Config) -> u32 {
+        match self {
+            Topic::Payloads => config.max_payload_bytes,
+            Topic::Proofs => config.proof_wire_bytes,
+        }
+    }
+}
+
 /// The gossip state of one node. A node that is not a member ignores every call.
 pub struct PayloadGossip(Mode);
 
@@ -77,11 +102,17 @@ macro_rules! dispatch {
 
 impl PayloadGossip {
     pub fn new(overlay: Arc<Overlay>, config: &Config, node: NodeId) -> PayloadGossip {
+        match Members::new(config).contains(node) {
+            true => PayloadGossip::new_member(&overlay, node, Topic::Payloads),
+            false => PayloadGossip(Mode::NonMember),
+        }
+    }
+
+    fn new_member(overlay: &Overlay, node: NodeId, topic: Topic) -> PayloadGossip {
         PayloadGossip(match &overlay.0 {
-            _ if !Members::new(config).contains(node) => Mode::NonMember,
-            Tables::Segmented(forest) => Mode::Segmented(Router::new(Segmented::new(forest.clone(), node))),
-            Tables::Whole(graph) => Mode::Whole(Box::new(Router::new(Whole::new(graph, node)))),
-            Tables::Announced(graph) => Mode::Announced(Box::new(Router::new(Announced::new(graph, node)))),
+            Tables::Segmented(forest) => Mode::Segmented(Router::new(Segmented::new(forest.clone(), node), topic)),
+            Tables::Whole(graph) => Mode::Whole(Box::new(Router::new(Whole::new(graph, node), topic))),
+            Tables::Announced(graph) => Mode::Announced(Box::new(Router::new(Announced::new(graph, node), topic))),
         })
     }
 

@@ -1,6 +1,6 @@
 //! What all gossip modes share: admission and verification of chunks, buffering, completion and pruning.
 
-use crate::{Completion, assembly::Assembly};
+use crate::{Completion, Topic, assembly::Assembly};
 use slotsim_types::{Context, Event, Fragment, GossipMessage, GossipTimer, Nanos, NodeId, Payload, PayloadId, Slot};
 
 /// The most payloads that a node buffers before a block names them. Each sender may open one per slot.
@@ -65,14 +65,16 @@ pub(crate) struct Router<S: Strategy> {
     /// In order of creation. The last is nearly always the one that a message names.
     entries: Vec<Entry<S::State>>,
     pruned_below: Slot,
+    topic: Topic,
     strategy: S,
 }
 
 impl<S: Strategy> Router<S> {
-    pub fn new(strategy: S) -> Self {
+    pub fn new(strategy: S, topic: Topic) -> Self {
         Router {
             entries: Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             pruned_below: Slot::GENESIS,
+            topic,
             strategy,
         }
     }
@@ -142,7 +144,8 @@ impl<S: Strategy> Router<S> {
                     self.strategy.handle_chunk(context, entry, from, chunk.index, false);
                     return None;
                 }
-                (chunk.index < entry.assembly.chunk_count && context.verify_chunk(&chunk)).then_some(entry_index)?
+                (chunk.index < entry.assembly.chunk_count && self.topic.verify_chunk(context, &chunk))
+                    .then_some(entry_index)?
             }
             None => self.admit_unexpected(context, from, &chunk)?,
         };
@@ -161,7 +164,7 @@ impl<S: Strategy> Router<S> {
             && chunk.index < context.config.get_chunk_count(id.length)
             && unexpected.clone().count() < MAX_UNEXPECTED_PAYLOAD_COUNT
             && !unexpected.any(|entry| entry.first_sender == Some(from) && entry.assembly.id.slot == id.slot)
-            && context.verify_chunk(chunk);
+            && self.topic.verify_chunk(context, chunk);
         if is_admitted { self.insert_entry(context, id, Some(from)) } else { None }
     }
 
@@ -205,7 +208,8 @@ impl<S: Strategy> Router<S> {
     /// Appends an empty entry and returns its index, unless `id` is too long or its slot has been pruned.
     fn insert_entry(&mut self, context: &Context, id: PayloadId, first_sender: Option<NodeId>) -> Option<usize> {
         // A clock that has stepped back since the last `prune` must not keep the current slot's payload out.
-        if id.slot < self.pruned_below.min(context.get_slot()) || id.length > context.config.max_payload_bytes {
+        if id.slot < self.pruned_below.min(context.get_slot()) || id.length > self.topic.get_max_length(context.config)
+        {
             return None;
         }
         self.entries.push(Entry {

@@ -3,7 +3,7 @@
 //! `cargo run --release -p slotsim-link --example benchmark`
 
 use slotsim_link::{Downlink, NetworkConditions, Profile, Topology, TopologyOptions, Uplink};
-use slotsim_types::{NodeId, Priority, SECOND, TransportModel, derive_index};
+use slotsim_types::{CongestionControl, NodeId, Priority, SECOND, TransportModel, derive_index};
 use std::{hint::black_box, time::Instant};
 
 const PAIR_COUNT: u64 = 100_000;
@@ -21,6 +21,8 @@ fn main() {
             max_queue_delay: SECOND,
             has_priority_queues: true,
             transport: TransportModel::Tcp,
+            uplink_buffer: None,
+            congestion_control: CongestionControl::Reno,
             packet_loss: 0.0,
         };
         let topology = Topology::new(&profile, &profile.assign_nodes(1, node_count, 0), options);

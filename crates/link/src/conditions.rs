@@ -1,5 +1,6 @@
 //! Injected network faults, as they apply at one instant.
 
+use crate::DropCause;
 use slotsim_types::{Nanos, NodeId, mix_bits};
 use std::sync::Arc;
 
@@ -37,6 +38,14 @@ pub(crate) struct Impairment {
     pub is_partitioned: bool,
     pub is_lost: bool,
     pub delay: Nanos,
+}
+
+impl Impairment {
+    /// Returns the result of a message that would reach its recipient at `arrival` without faults.
+    #[inline]
+    pub fn apply_to(&self, arrival: Nanos) -> Result<Nanos, DropCause> {
+        (!self.is_lost).then_some(arrival + self.delay).ok_or(DropCause::Fault)
+    }
 }
 
 impl NetworkRule {

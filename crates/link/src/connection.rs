@@ -1,18 +1,16 @@
 //! The congestion window of one connection, advanced one round trip at a time.
 //!
-//! The rules are Reno's (RFC 5681), with Linux's initial window, minimum timeout and window validation (RFC 2861).
+//! It has Linux's initial window, minimum timeout and window validation (RFC 2861). A [`Controller`] resizes it.
 
-use crate::Topology;
+use crate::congestion::{Controller, Loss, Reno, Round, Window};
+use crate::{Topology, tcp::Transmission};
 use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES, mix_bits};
-
-/// The largest send buffer that Linux allots by default (`tcp_wmem`).
-const MAX_WINDOW_BYTES: u32 = 4 << 20;
 
 /// A segment that is lost this often in a row is delivered by its next retransmission.
 const MAX_BACKOFF_COUNT: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Connection {
+pub(crate) struct Connection<C = Reno> {
     pub round_trip_time: Nanos,
     /// When the last byte written so far leaves the uplink, or a retransmission timeout ends.
     pub sent_until: Nanos,
@@ -22,31 +20,32 @@ pub(crate) struct Connection {
     validated_at: Nanos,
     round_start: Nanos,
     round_bytes: u32,
-    window_bytes: u32,
-    slow_start_threshold: u32,
+    window: Window,
     was_window_full: bool,
     /// The worst loss of the current round.
     loss: Loss,
+    pub controller: C,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Loss {
-    None,
-    /// Acknowledgements of later segments, or of a tail loss probe, revealed it.
-    FastRetransmit,
-    Timeout,
+/// The part of a message that leaves at once.
+pub(crate) struct Flight {
+    start: Nanos,
+    pub byte_count: u32,
+    /// Includes retransmissions.
+    pub upload_time: Nanos,
+    recovery_delay: Nanos,
 }
 
 /// What packet loss adds to one flight.
 #[derive(Default)]
-pub(crate) struct Recovery {
-    pub retransmitted_bytes: u32,
+struct Recovery {
+    retransmitted_bytes: u32,
     /// The time by which the flight's last byte is delivered later.
-    pub delay: Nanos,
+    delay: Nanos,
 }
 
-impl Connection {
-    pub fn new(round_trip_time: Nanos, now: Nanos) -> Connection {
+impl<C: Controller> Connection<C> {
+    pub fn new(round_trip_time: Nanos, now: Nanos, window_bytes: u32, controller: C) -> Connection<C> {
         Connection {
             round_trip_time,
             sent_until: now,
@@ -54,10 +53,10 @@ impl Connection {
             validated_at: now,
             round_start: now - round_trip_time,
             round_bytes: 0,
-            window_bytes: INITIAL_WINDOW_BYTES,
-            slow_start_threshold: MAX_WINDOW_BYTES,
+            window: Window { bytes: window_bytes, ..Window::INITIAL },
             was_window_full: false,
             loss: Loss::None,
+            controller,
         }
     }
 
@@ -68,7 +67,7 @@ impl Connection {
 
     /// Returns whether a new connection would behave like this one, which has been advanced to `now`.
     pub fn is_like_new(&self, now: Nanos) -> bool {
-        self.is_idle(now) && self.window_bytes == INITIAL_WINDOW_BYTES && self.slow_start_threshold == MAX_WINDOW_BYTES
+        self.is_idle(now) && self.window == Window::INITIAL
     }
 
     /// Applies the acknowledgements that have arrived by `now`. Under `tcp`, it then halves the window for each
@@ -80,11 +79,11 @@ impl Connection {
         }
         self.finish_round(now);
         let (unused_time, timeout) = (now - self.validated_at, self.get_retransmission_timeout(topology));
-        if unused_time > timeout && topology.restarts_after_idle() {
+        if unused_time > timeout && topology.restarts_after_idle() && self.controller.restarts_after_idle() {
             let halving_count = unused_time / timeout;
-            self.slow_start_threshold = self.slow_start_threshold.max(self.window_bytes / 4 * 3);
-            let restart_bytes = self.window_bytes.min(INITIAL_WINDOW_BYTES);
-            self.window_bytes = (self.window_bytes >> halving_count.min(31)).max(restart_bytes);
+            self.window.slow_start_threshold = self.window.slow_start_threshold.max(self.window.bytes / 4 * 3);
+            let restart_bytes = self.window.bytes.min(INITIAL_WINDOW_BYTES);
+            self.window.bytes = (self.window.bytes >> halving_count.min(31)).max(restart_bytes);
             self.validated_at += halving_count * timeout;
             self.was_window_full = false;
         }
@@ -93,33 +92,59 @@ impl Connection {
     /// Returns when the window allows a byte that is written at `now` to leave.
     #[inline]
     pub fn get_ready_time(&self, now: Nanos) -> Nanos {
-        let is_window_full = self.round_bytes >= self.window_bytes;
+        let is_window_full = self.round_bytes >= self.window.bytes;
         now.max(self.sent_until).max(if is_window_full { self.round_start + self.round_trip_time } else { now })
     }
 
-    /// Starts a flight at `start`, which is at least the ready time, and returns how many of `byte_count` bytes it has.
+    /// Starts a flight with up to `max_bytes` that it removes from `message`. It is in a router's queue during `queueing`,
+    /// which starts no earlier than the ready time and is empty without a router.
     #[inline]
-    pub fn start_flight(&mut self, start: Nanos, byte_count: u32) -> u32 {
-        self.finish_round(start);
+    pub fn start_flight(
+        &mut self,
+        topology: &Topology,
+        queueing: std::ops::Range<Nanos>,
+        message: &mut Transmission,
+        max_bytes: u32,
+    ) -> Flight {
+        let start = queueing.end;
+        self.finish_round(queueing.start);
         if self.round_bytes == 0 {
             self.round_start = start;
         }
-        let flight_bytes = byte_count.min(self.window_bytes - self.round_bytes);
-        self.round_bytes += flight_bytes;
-        flight_bytes
+        let byte_count = message.byte_count.min(self.window.bytes - self.round_bytes).min(max_bytes);
+        self.round_bytes += byte_count;
+        message.byte_count -= byte_count;
+        let recovery = match topology.get_loss_threshold(message.from, message.to) {
+            0 => Recovery::default(),
+            threshold => {
+                self.draw_losses(topology, threshold, byte_count, message.byte_count == 0, &mut message.random_bits)
+            }
+        };
+        let upload_time = topology.get_upload_time(message.from, (byte_count + recovery.retransmitted_bytes) as usize);
+        Flight { start, byte_count, upload_time, recovery_delay: recovery.delay }
     }
 
-    /// Records that the flight's last byte leaves the uplink at `finish`.
+    /// Records that a router has dropped `flight`, whose bytes return to `message`. Later bytes wait for its retransmission.
+    pub fn drop_flight(&mut self, message: &mut Transmission, flight: &Flight) {
+        message.byte_count += flight.byte_count;
+        self.loss = self.loss.max(Loss::FastRetransmit);
+        self.last_arrival = self.last_arrival.max(flight.start + self.round_trip_time + message.latency);
+    }
+
+    /// Records that the last byte of `flight` leaves the uplink at `finish`, and sets `last_arrival` to its arrival.
     #[inline]
-    pub fn finish_flight(&mut self, finish: Nanos, recovery: &Recovery) {
-        self.sent_until = finish + if self.loss == Loss::Timeout { recovery.delay } else { 0 };
-        if 2 * self.round_bytes > self.window_bytes {
+    pub fn finish_flight(&mut self, topology: &Topology, message: &Transmission, flight: &Flight, finish: Nanos) {
+        self.sent_until = finish + if self.loss == Loss::Timeout { flight.recovery_delay } else { 0 };
+        if 2 * self.round_bytes > self.window.bytes {
             self.validated_at = self.sent_until;
         }
+        let download_time = topology.get_download_time(message.to, flight.byte_count as usize);
+        let arrival = finish.max(flight.start + download_time) + message.latency + flight.recovery_delay;
+        self.last_arrival = arrival.max(self.last_arrival + download_time);
     }
 
     /// Draws which segments of the current flight are lost. `is_tail` means that the flight ends its message.
-    pub fn draw_losses(
+    fn draw_losses(
         &mut self,
         topology: &Topology,
         loss_threshold: u64,
@@ -140,12 +165,12 @@ impl Connection {
                 continue;
             }
             let is_alone = self.round_bytes <= SEGMENT_BYTES;
-            let timeout_count = if is_alone { loss_count } else { loss_count - 1 };
-            let round_trip_count = match is_tail && segment_number == segment_count {
-                _ if is_alone => 0,
+            let (round_trip_count, timeout_count) = match is_tail && segment_number == segment_count {
+                _ if is_alone => (0, loss_count),
                 // Nothing follows it, so a tail loss probe resends it after two round trips (RFC 8985).
-                true => 2,
-                false => 1,
+                true => (2, loss_count - 1),
+                false if C::DETECTS_LOST_RETRANSMISSIONS => (loss_count.into(), 0),
+                false => (1, loss_count - 1),
             };
             let delay = round_trip_count * self.round_trip_time + ((1 << timeout_count) - 1) * timeout;
             recovery.delay = recovery.delay.max(delay);
@@ -162,21 +187,19 @@ impl Connection {
             return;
         }
         let round_bytes = std::mem::take(&mut self.round_bytes);
-        let is_window_full = round_bytes >= self.window_bytes;
+        let is_window_full = round_bytes >= self.window.bytes;
         let is_window_limited = std::mem::replace(&mut self.was_window_full, is_window_full) || is_window_full;
-        self.window_bytes = match std::mem::replace(&mut self.loss, Loss::None) {
-            // A sender that does not fill its window gets at most twice what it used.
-            Loss::None if self.window_bytes < self.slow_start_threshold => {
-                let base_bytes = if is_window_limited { self.window_bytes } else { round_bytes };
-                (base_bytes + round_bytes).clamp(self.window_bytes, self.slow_start_threshold)
-            }
-            Loss::None if is_window_full => (self.window_bytes + SEGMENT_BYTES).min(MAX_WINDOW_BYTES),
-            Loss::None => self.window_bytes,
-            loss => {
-                self.slow_start_threshold = (self.window_bytes / 2).max(2 * SEGMENT_BYTES);
-                if loss == Loss::Timeout { SEGMENT_BYTES } else { self.slow_start_threshold }
-            }
+        let round = Round {
+            bytes: round_bytes,
+            is_window_full,
+            is_window_limited,
+            loss: std::mem::replace(&mut self.loss, Loss::None),
+            round_trip_time: self.round_trip_time,
+            start: self.round_start,
+            send_duration: self.sent_until - self.round_start,
+            duration: time - self.round_start,
         };
+        self.controller.resize_window(&mut self.window, &round);
     }
 
     #[inline]

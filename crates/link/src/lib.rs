@@ -2,7 +2,8 @@
 //!
 //! A message passes two states, each owned by one node:
 //!
-//! 1. The sender calls [`Uplink::send_message`] and gets the time at which the last bit reaches the recipient.
+//! 1. The sender calls [`Uplink::send_message`] and gets the time at which the last bit reaches the recipient. If
+//!    [`Topology::uses_socket_queue`], it gets that time later, from its [`SocketQueues`].
 //! 2. At that time the recipient calls [`Downlink::receive_message`] and gets the delivery time, which is the same
 //!    unless the downlink is congested. If [`Topology::has_fair_downlinks`], it uses a [`FairQueue`] instead.
 //!
@@ -11,11 +12,13 @@
 
 mod calendar;
 mod conditions;
+mod congestion;
 mod connection;
 mod connection_table;
 mod fair_queue;
 mod profile;
 mod queue;
+mod sockets;
 mod tcp;
 mod topology;
 
@@ -23,5 +26,6 @@ pub use conditions::{NetworkConditions, NetworkEffect, NetworkRule};
 pub use fair_queue::FairQueue;
 pub use profile::{LinkClass, NodeAssignment, Profile, Region};
 pub use queue::{Downlink, DropCause, Uplink};
+pub use sockets::SocketQueues;
 pub use tcp::MAX_IDLE_CONNECTION_COUNT;
 pub use topology::{Topology, TopologyOptions};

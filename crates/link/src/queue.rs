@@ -2,9 +2,10 @@
 
 use crate::{
     NetworkConditions, Topology,
+    conditions::Impairment,
     tcp::{TcpSender, Transmission},
 };
-use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
+use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
 
 /// The number of priority levels. Level 0 is the highest.
 pub(crate) const LEVEL_COUNT: usize = 3;
@@ -22,8 +23,9 @@ pub enum DropCause {
 #[derive(Clone, Debug)]
 pub struct Uplink {
     node: NodeId,
-    /// The messages that need no connection: all under `ideal`, and otherwise those that always fit in a window.
-    backlog: Backlog,
+    /// The messages that need no connection: all under `ideal`, and otherwise those that always fit in a window. It
+    /// also has the flights of [`crate::SocketQueues`].
+    pub(crate) backlog: Backlog,
     /// The counter from which jitter and loss are drawn.
     message_count: u64,
     /// When the last byte in `tcp` leaves the uplink. After that, a control message does not touch `tcp`.
@@ -40,7 +42,7 @@ pub struct Downlink {
 
 /// For each priority, the time at which the link has transmitted all accepted bytes of that or a higher priority.
 #[derive(Clone, Debug)]
-struct Backlog([Nanos; LEVEL_COUNT]);
+pub(crate) struct Backlog([Nanos; LEVEL_COUNT]);
 
 impl Backlog {
     const EMPTY: Backlog = Backlog([Nanos::MIN / 2; LEVEL_COUNT]);
@@ -50,14 +52,24 @@ impl Backlog {
     #[inline]
     fn enqueue(&mut self, topology: &Topology, priority: Priority, ready_at: Nanos, duration: Nanos) -> Option<Nanos> {
         let level = get_level(topology, priority);
-        let start = self.0[level].max(ready_at);
+        let start = self.find_start(level, ready_at);
         if start - ready_at > topology.max_queue_delay {
             return None;
         }
+        self.reserve_time(level, ready_at, duration);
+        Some(start)
+    }
+
+    #[inline]
+    pub fn find_start(&self, level: usize, ready_at: Nanos) -> Nanos {
+        self.0[level].max(ready_at)
+    }
+
+    #[inline]
+    pub fn reserve_time(&mut self, level: usize, ready_at: Nanos, duration: Nanos) {
         for finish in &mut self.0[level..] {
             *finish = (*finish).max(ready_at) + duration;
         }
-        Some(start)
     }
 }
 
@@ -81,6 +93,16 @@ fn needs_connection(topology: &Topology, from: NodeId, to: NodeId, wire_size: us
             || topology.get_loss_threshold(from, to) > 0)
 }
 
+impl Topology {
+    /// Returns whether a message passes [`crate::SocketQueues`] instead of [`Uplink::send_message`].
+    #[inline]
+    pub fn uses_socket_queue(&self, from: NodeId, to: NodeId, wire_size: usize, priority: Priority) -> bool {
+        self.congestion_control != CongestionControl::Reno
+            && !self.is_host_network()
+            && needs_connection(self, from, to, wire_size, priority)
+    }
+}
+
 #[inline]
 fn is_sparse(wire_size: usize, priority: Priority) -> bool {
     priority == Priority::Control && wire_size <= INITIAL_WINDOW_BYTES as usize
@@ -102,7 +124,7 @@ impl Uplink {
     }
 
     /// Returns the time at which the last bit of a message sent at `now` reaches the downlink of `to`.
-    /// The result is at least `now + topology.get_latency(node, to)`.
+    /// The result is at least `now + topology.get_latency(node, to)`, unless [`Topology::is_host_network`].
     #[inline]
     pub fn send_message(
         &mut self,
@@ -113,18 +135,10 @@ impl Uplink {
         wire_size: usize,
         priority: Priority,
     ) -> Result<Nanos, DropCause> {
-        let random_bits = topology.derive_message_bits(self.node, self.message_count);
-        self.message_count += 1;
-        let impairment = conditions.get_impairment(self.node, to, random_bits);
-        if impairment.is_partitioned {
-            return Err(DropCause::Fault);
-        }
-        let latency = topology.draw_latency(self.node, to, random_bits);
-        let arrival = if needs_connection(topology, self.node, to, wire_size, priority) {
-            let (from, level, byte_count) = (self.node, get_level(topology, priority), wire_size as u32);
-            // The `loss` fault draws from `random_bits`, and packet loss must be independent of it.
-            let is_sparse = is_sparse(wire_size, priority);
-            let message = Transmission { from, to, level, byte_count, is_sparse, latency, random_bits: !random_bits };
+        let (message, impairment) = self.draw_transmission(topology, conditions, to, wire_size, priority)?;
+        let arrival = if topology.is_host_network() {
+            now
+        } else if needs_connection(topology, self.node, to, wire_size, priority) {
             let (arrival, finish) =
                 self.tcp.send_message(topology, now, self.backlog.0[0], message).ok_or(DropCause::QueueFull)?;
             self.tcp_finish = self.tcp_finish.max(finish);
@@ -136,9 +150,38 @@ impl Uplink {
                 start = self.tcp.reserve_control_time(now, start, upload_time).map_or(start, |end| end - upload_time);
                 self.tcp_finish = self.tcp_finish.max(start) + upload_time;
             }
-            start + upload_time.max(topology.get_download_time(to, wire_size)) + latency
+            start + upload_time.max(topology.get_download_time(to, wire_size)) + message.latency
         };
-        (!impairment.is_lost).then_some(arrival + impairment.delay).ok_or(DropCause::Fault)
+        impairment.apply_to(arrival)
+    }
+
+    /// Draws the latency and the faults of the next message. It fails if a partition drops the message.
+    #[inline(always)]
+    pub(crate) fn draw_transmission(
+        &mut self,
+        topology: &Topology,
+        conditions: &NetworkConditions,
+        to: NodeId,
+        wire_size: usize,
+        priority: Priority,
+    ) -> Result<(Transmission, Impairment), DropCause> {
+        let random_bits = topology.derive_message_bits(self.node, self.message_count);
+        self.message_count += 1;
+        let impairment = conditions.get_impairment(self.node, to, random_bits);
+        if impairment.is_partitioned {
+            return Err(DropCause::Fault);
+        }
+        let transmission = Transmission {
+            from: self.node,
+            to,
+            level: get_level(topology, priority),
+            byte_count: wire_size as u32,
+            is_sparse: is_sparse(wire_size, priority),
+            latency: topology.draw_latency(self.node, to, random_bits),
+            // The `loss` fault draws from `random_bits`, and packet loss must be independent of it.
+            random_bits: !random_bits,
+        };
+        Ok((transmission, impairment))
     }
 }
 

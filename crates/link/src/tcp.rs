@@ -1,14 +1,11 @@
-//! The TCP connections of one node, and how they share its uplink.
+//! The TCP connections of one node under Reno, whose arrivals are known when a message is written.
 //!
 //! A message leaves in *flights*: the parts that its connection's window allows at once. Each flight takes the first
 //! free time of the uplink, so bytes that were written earlier have precedence, and a connection that waits for
 //! acknowledgements delays no other.
 
 use crate::{
-    Topology,
-    calendar::Calendar,
-    connection::{Connection, Recovery},
-    connection_table::ConnectionTable,
+    Topology, calendar::Calendar, congestion::Reno, connection::Connection, connection_table::ConnectionTable,
     queue::LEVEL_COUNT,
 };
 use slotsim_types::{Nanos, NodeId, SEGMENT_BYTES};
@@ -62,13 +59,13 @@ impl TcpSender {
         control_finish: Nanos,
         mut message: Transmission,
     ) -> Option<(Nanos, Nanos)> {
-        let Transmission { from, to, level, latency, .. } = message;
+        let Transmission { from, to, level, .. } = message;
         self.update_calendar(level, now, control_finish);
         if self.connections.len() >= self.sweep_count {
             self.remove_idle_connections(topology, now);
         }
         let connection = self.connections.get_or_insert((to, level as u32), || {
-            Connection::new(topology.get_latency(from, to) + topology.get_latency(to, from), now)
+            Connection::new(topology.get_round_trip_time(from, to), now, topology.initial_window_bytes, Reno)
         });
         connection.advance_to(topology, now);
         let (calendar, lower_calendars) = self.calendars[level..].split_first_mut()?;
@@ -85,29 +82,15 @@ impl TcpSender {
             return None;
         }
         loop {
-            let flight_bytes = connection.start_flight(start, message.byte_count);
-            message.byte_count -= flight_bytes;
-            let recovery = match topology.get_loss_threshold(from, to) {
-                0 => Recovery::default(),
-                threshold => connection.draw_losses(
-                    topology,
-                    threshold,
-                    flight_bytes,
-                    message.byte_count == 0,
-                    &mut message.random_bits,
-                ),
-            };
-            let upload_time = topology.get_upload_time(from, (flight_bytes + recovery.retransmitted_bytes) as usize);
+            let flight = connection.start_flight(topology, start..start, &mut message, u32::MAX);
+            let upload_time = flight.upload_time;
             let mut finish = calendar.reserve_time(start, upload_time);
             if start >= latest_start {
                 finish = start + upload_time;
                 self.overtaking_finish = if start == latest_start { finish } else { self.overtaking_finish };
             }
             reserve_if_active(lower_calendars, now, start, upload_time);
-            connection.finish_flight(finish, &recovery);
-            let download_time = topology.get_download_time(to, flight_bytes as usize);
-            let arrival = finish.max(start + download_time) + latency + recovery.delay;
-            connection.last_arrival = arrival.max(connection.last_arrival + download_time);
+            connection.finish_flight(topology, &message, &flight, finish);
             if message.byte_count == 0 {
                 return Some((connection.last_arrival, finish));
             }

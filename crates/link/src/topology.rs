@@ -2,7 +2,8 @@
 
 use crate::{NodeAssignment, Profile};
 use slotsim_types::{
-    MICROSECOND, MILLISECOND, Nanos, NodeId, Placement, SECOND, SEGMENT_BYTES, TransportModel, derive_random, mix_bits,
+    CongestionControl, MICROSECOND, MILLISECOND, Nanos, NodeId, Placement, SECOND, SEGMENT_BYTES, TransportModel,
+    derive_random, mix_bits,
 };
 
 /// Fractional bits of a transmission time per byte.
@@ -37,8 +38,11 @@ pub struct TopologyOptions {
     /// If false, control and bulk messages share one FIFO queue. Background messages still wait for both.
     pub has_priority_queues: bool,
     pub transport: TransportModel,
+    pub congestion_control: CongestionControl,
     /// The probability that a TCP segment is lost and retransmitted, in `0.0..1.0`. `TransportModel::Ideal` ignores it.
     pub packet_loss: f64,
+    /// The real-world time for which an uplink's router queues packets before it drops them. Reno ignores it.
+    pub uplink_buffer: Option<Nanos>,
 }
 
 /// The links of all nodes. Its size is linear in the node count.
@@ -62,9 +66,12 @@ pub struct Topology {
     pub(crate) max_queue_delay: Nanos,
     pub(crate) has_priority_queues: bool,
     pub(crate) transport: TransportModel,
+    pub(crate) congestion_control: CongestionControl,
     /// The loss of every path, without that of its two links, as a fraction of 2^64.
     packet_loss_threshold: u64,
     has_lossy_link: bool,
+    pub(crate) uplink_buffer: Option<Nanos>,
+    pub(crate) initial_window_bytes: u32,
     pub(crate) min_retransmission_timeout: Nanos,
     region_names: Vec<String>,
     class_names: Vec<String>,
@@ -125,6 +132,8 @@ impl Topology {
                 .map(|region| links.iter().filter(|link| link.region == region).map(|link| link.access_latency).min())
                 .collect(),
             has_lossy_link: links.iter().any(|link| link.packet_loss_threshold > 0),
+            initial_window_bytes: slotsim_types::INITIAL_WINDOW_BYTES,
+            uplink_buffer: options.uplink_buffer.map(|time| count_ticks(time) * tick),
             links,
             link_indices,
             placements,
@@ -138,12 +147,18 @@ impl Topology {
             max_queue_delay: options.max_queue_delay,
             has_priority_queues: options.has_priority_queues,
             transport: options.transport,
+            congestion_control: options.congestion_control,
             packet_loss_threshold: convert_to_threshold(options.packet_loss),
             min_retransmission_timeout: count_ticks(MIN_RETRANSMISSION_TIMEOUT) * tick,
             region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
             class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
             assignments: assignments.into(),
         }
+    }
+
+    /// Returns these links with `segment_count` segments, instead of Linux's ten, in the window of a new connection.
+    pub fn with_initial_window(self, segment_count: u32) -> Topology {
+        Topology { initial_window_bytes: segment_count * SEGMENT_BYTES, ..self }
     }
 
     pub fn get_region_name(&self, node: NodeId) -> &str {
@@ -165,7 +180,13 @@ impl Topology {
     /// Returns whether the connections to a node take turns on its downlink. Otherwise the order is that of arrival.
     #[inline]
     pub fn has_fair_downlinks(&self) -> bool {
-        !self.has_priority_queues && !self.transport.is_ideal()
+        !self.has_priority_queues && matches!(self.transport, TransportModel::Tcp | TransportModel::TcpWarm)
+    }
+
+    /// Returns whether the links only describe a real network. They then delay no message, and only faults apply.
+    #[inline]
+    pub fn is_host_network(&self) -> bool {
+        self.transport == TransportModel::Host
     }
 
     /// Returns each node's region and uplink rate, indexed by [`NodeId`].
@@ -177,6 +198,19 @@ impl Topology {
     #[inline]
     pub fn get_latency(&self, from: NodeId, to: NodeId) -> Nanos {
         self.count_latency_ticks(from, to) * self.tick
+    }
+
+    pub(crate) fn get_round_trip_time(&self, from: NodeId, to: NodeId) -> Nanos {
+        self.get_latency(from, to) + self.get_latency(to, from)
+    }
+
+    /// Returns one real-world second, after scaling.
+    pub(crate) fn get_second(&self) -> Nanos {
+        SECOND / MIN_RETRANSMISSION_TIMEOUT * self.min_retransmission_timeout
+    }
+
+    pub(crate) fn round_to_tick(&self, duration: Nanos) -> Nanos {
+        duration / self.tick * self.tick
     }
 
     #[inline]

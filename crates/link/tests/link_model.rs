@@ -1,5 +1,5 @@
 use slotsim_link::*;
-use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, SECOND, TransportModel};
+use slotsim_types::{CongestionControl, MILLISECOND, Nanos, NodeId, Priority, SECOND, TransportModel};
 
 const LATENCY: Nanos = 50 * MILLISECOND;
 
@@ -15,6 +15,8 @@ const EXACT_OPTIONS: TopologyOptions = TopologyOptions {
     max_queue_delay: SECOND,
     has_priority_queues: true,
     transport: TransportModel::Ideal,
+    uplink_buffer: None,
+    congestion_control: CongestionControl::Reno,
     packet_loss: 0.0,
 };
 

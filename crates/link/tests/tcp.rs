@@ -1,6 +1,7 @@
 use slotsim_link::*;
 use slotsim_types::{
-    INITIAL_WINDOW_BYTES, MILLISECOND, Nanos, NodeId, Priority, SECOND, SEGMENT_BYTES, TransportModel,
+    CongestionControl, INITIAL_WINDOW_BYTES, MILLISECOND, Nanos, NodeId, Priority, SECOND, SEGMENT_BYTES,
+    TransportModel,
 };
 
 const ROUND_TRIP_TIME: Nanos = 100 * MILLISECOND;
@@ -15,6 +16,8 @@ const TCP_OPTIONS: TopologyOptions = TopologyOptions {
     max_queue_delay: 10_000 * SECOND,
     has_priority_queues: true,
     transport: TransportModel::Tcp,
+    uplink_buffer: None,
+    congestion_control: CongestionControl::Reno,
     packet_loss: 0.0,
 };
 

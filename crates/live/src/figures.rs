@@ -61,10 +61,11 @@ pub fn create_engine_report(config: &Config, clock: ClockMode, hosts: &[HostStat
     }
     let counter_figures = counter_figures.into_iter().map(|(name, value)| (name, json!(value)));
     let timed_parts = ["clock", "disk times"].into_iter().filter(|_| clock != ClockMode::Wall);
+    let links = (config.transport != slotsim_types::TransportModel::Host).then_some("network links");
     EngineReport {
         clock: Some(clock.to_string()),
         cpu_seconds_per_slot: per_slot.node_seconds + per_slot.supervisor_seconds,
-        modelled: timed_parts.chain(["network links", "proofs"]).map(String::from).collect(),
+        modelled: timed_parts.chain(links).chain(["proofs"]).map(String::from).collect(),
         failures: exits().filter(|exit| exit.is_failure).map(|exit| exit.description.clone()).collect(),
         figures: figures.into_iter().map(|(name, value)| (name.to_owned(), value)).chain(counter_figures).collect(),
         ..EngineReport::default()

@@ -177,6 +177,9 @@ pub struct PreparedRun {
 impl PreparedRun {
     /// `output_directory` need not exist. It selects the file system whose free space counts.
     pub fn new(scenario: Scenario, mut deployment: Deployment, output_directory: &Path) -> Result<PreparedRun> {
+        if deployment.clock != ClockMode::Wall {
+            scenario.require_link_model()?;
+        }
         // The protocol clock waits for a host with too few cores.
         deployment.is_overload_allowed |= deployment.clock != ClockMode::Wall;
         let (config, started_at) = (create_unkeyed_config(&scenario), Instant::now());

@@ -42,6 +42,10 @@ impl HostDelays {
         match (message, message.get_announcement()) {
             (_, Some(Proof(proof))) => self.record_proof(proof.claim.block, receipt),
             (Message::ProofSuffix(block), _) => self.record_proof(*block, receipt),
+            (Message::ProofGossip(gossip), _) => match &gossip.proof {
+                Some(proof) => self.record_proof(proof.claim.block, receipt),
+                None => return,
+            },
             (Message::Gossip(gossip), _) if gossip.is_bulk() => raise_delay(&mut self.max_payload_delay),
             (Message::Shard(shard) | Message::ShardRange(shard), _) if shard.payload.slot >= slot => {
                 raise_delay(&mut self.max_payload_delay)

@@ -2,11 +2,12 @@
 //!
 //! A sender runs its uplink, stamps the modelled arrival in the frame and sends it at once. The recipient holds the
 //! message until that arrival, runs its downlink, and delivers at the result. On the wall clock a
-//! later actual receipt delays that; the protocol clock waits for the receipt instead.
+//! later actual receipt delays that; the protocol clock waits for the receipt instead. Under the transport `host`, the
+//! stamp holds only the delay of faults, which the recipient adds to the time of receipt.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_api::ApiHandle;
-use slotsim_link::{Downlink, DropCause, FairQueue, NetworkConditions, Topology, Uplink};
+use slotsim_link::{Downlink, DropCause, FairQueue, NetworkConditions, SocketQueues, Topology, Uplink};
 use slotsim_results::Measurement;
 use slotsim_types::{Config, Message, Nanos, NodeId, SECOND, Slot};
 use std::{collections::BTreeMap, mem, sync::Arc};
@@ -67,6 +68,8 @@ pub struct Network {
     api: Arc<ApiHandle>,
     node: NodeId,
     uplink: Uplink,
+    /// Each message with its host delay.
+    sockets: SocketQueues<(Message, Nanos)>,
     downlink: Downlink,
     fair_queue: FairQueue<InFlight>,
     held_bytes: usize,
@@ -86,6 +89,7 @@ impl Network {
             api,
             node,
             uplink,
+            sockets: SocketQueues::default(),
             downlink,
             fair_queue: FairQueue::default(),
             held_bytes: 0,
@@ -109,18 +113,50 @@ impl Network {
         let counters = self.api.get_counters();
         counters.sent_bytes.inc_by(wire_size as u64);
         counters.sent_messages.inc_by(1);
+        if self.topology.uses_socket_queue(self.node, to, wire_size, priority) {
+            let (network, route) = ((&*self.topology, conditions), (to, wire_size, priority));
+            if self.sockets.push_message(network, &mut self.uplink, departure, route, (message, host_delay)).is_err() {
+                counters.dropped_messages.inc_by(1);
+            }
+            return self.pop_socket_queues(departure);
+        }
         let arrival = self.uplink.send_message(&self.topology, conditions, departure, to, wire_size, priority);
+        let stamp_origin = if self.topology.is_host_network() { departure } else { 0 };
+        self.finish_upload(to, (message, host_delay), arrival.map(|arrival| arrival - stamp_origin));
+    }
+
+    /// Adds the messages to the outbox whose last flight is ready by `now`.
+    pub fn pop_socket_queues(&mut self, now: Nanos) {
+        while let Some((to, message, arrival)) = self.sockets.pop_message(&self.topology, &mut self.uplink, now) {
+            self.finish_upload(to, message, arrival);
+        }
+    }
+
+    /// Returns a further time at which [`Network::pop_socket_queues`] must be called.
+    pub fn take_uplink_turn(&mut self) -> Option<Nanos> {
+        self.sockets.take_wake_time()
+    }
+
+    fn finish_upload(
+        &mut self,
+        to: NodeId,
+        (message, host_delay): (Message, Nanos),
+        arrival: Result<Nanos, DropCause>,
+    ) {
         if arrival == Err(DropCause::QueueFull) {
             *self.queue_drop_counts.entry(message.get_retrieval_slot()).or_default() += 1;
         }
         match arrival {
             Ok(arrival) => self.outbox.push(Outgoing { to, stamp: Stamp { arrival, host_delay }, message }),
-            Err(_) => _ = counters.dropped_messages.inc_by(1),
+            Err(_) => _ = self.api.get_counters().dropped_messages.inc_by(1),
         }
     }
 
     /// Counts `held_size` toward [`MAX_HELD_BYTES`] until the message leaves the downlink, or drops the message.
-    pub fn hold_message(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> Option<InFlight> {
+    pub fn hold_message(&mut self, mut envelope: Envelope, receipt_time: Nanos, held_size: usize) -> Option<InFlight> {
+        if self.topology.is_host_network() {
+            envelope.stamp.arrival = receipt_time.saturating_add(envelope.stamp.arrival.max(0));
+        }
         let wire_size = envelope.message.get_wire_size(&self.config);
         if self.held_bytes + held_size > MAX_HELD_BYTES || envelope.stamp.arrival.abs_diff(receipt_time) > MAX_HOLD_TIME
         {
@@ -135,7 +171,9 @@ impl Network {
     /// for [`Network::pop_fair_queue`].
     pub fn pass_downlink(&mut self, in_flight: InFlight) -> Option<Delivery> {
         let (Envelope { from, stamp, message }, wire_size) = (&in_flight.envelope, in_flight.wire_size);
-        let dropped = if self.topology.has_fair_downlinks() {
+        let dropped = if self.topology.is_host_network() {
+            return Some(self.deliver_message(stamp.arrival, in_flight));
+        } else if self.topology.has_fair_downlinks() {
             self.fair_queue.push_message(&self.topology, (*from, self.node), wire_size, in_flight).err()?
         } else {
             let priority = message.get_priority(&self.config);
@@ -171,9 +209,10 @@ impl Network {
         }
     }
 
-    /// Forgets the held messages. The caller has discarded those that it held.
+    /// Forgets the held and the unsent messages. The caller has discarded those that it held.
     pub fn reset_held_bytes(&mut self) {
         (self.held_bytes, self.fair_queue) = (0, FairQueue::default());
+        self.sockets = SocketQueues::default();
     }
 
     /// Returns what the node has sent, and what its full queues have dropped, since the previous call.

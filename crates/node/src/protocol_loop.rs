@@ -180,7 +180,7 @@ impl ProtocolLoop {
                 Message::Gossip(GossipMessage::Chunk(_)) if config.availability == Availability::Full => {
                     Sharing::Broadcast
                 }
-                Message::Gossip(_) | Message::PayloadChunk(_) => Sharing::OnDemand,
+                Message::Gossip(_) | Message::ProofGossip(_) | Message::PayloadChunk(_) => Sharing::OnDemand,
                 _ => padding.as_ref().map_or(Sharing::None, |_| Sharing::OnDemand),
             };
             let data = get_fragment_data(&mut message).map(|data| mem::take(data).0).or(padding).unwrap_or_default();

@@ -1,7 +1,7 @@
 //! When the event loop must wake for an input, and who waits for it.
 
 use slotsim_clock::Impact;
-use slotsim_types::{Announcement, Config, GossipMessage, Input, Message, Priority, Timer};
+use slotsim_types::{Announcement, Config, GossipMessage, Input, Message, Priority, ProofTimer, Timer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -22,6 +22,7 @@ impl Urgency {
         match input {
             Input::Message { message, .. } => Urgency::classify_message(message, config),
             Input::Timer(Deadline(_)) | Input::Flushed => Urgency::Passive,
+            Input::Timer(Proof(ProofTimer::Verification, _)) => Urgency::Prompt,
             Input::Timer(Gossip(_) | Proof(..) | Broadcast(_) | Sampling(_) | Sync(_) | Retrieval(_) | Prefetch(_)) => {
                 Urgency::Terminal
             }
@@ -34,6 +35,7 @@ impl Urgency {
             Message::Announcement(Announcement::VoteCertificate(..) | Announcement::Proof(_))
             | Message::RelayAcknowledgement(_)
             | Message::Gossip(GossipMessage::Subscribe(_) | GossipMessage::Unsubscribe(_)) => Urgency::Terminal,
+            Message::ProofGossip(_) => Urgency::Prompt,
             _ if message.get_priority(config) == Priority::Control || message.get_proof().is_some() => Urgency::Prompt,
             _ => Urgency::Deferrable,
         }

@@ -123,10 +123,22 @@ fn estimate_proof_delivery_time(config: &Config) -> Nanos {
         true => 0,
         false => config.proof_wire_bytes.div_ceil(INITIAL_WINDOW_BYTES).max(1).ilog2(),
     };
+    if config.has_gossiped_proofs() {
+        // At each hop through the mesh, a validator sends one copy to each mesh peer.
+        let (gossip, size) = (&config.gossip, config.proof_wire_bytes as usize);
+        let hop_count = 1 + config.validator_count.ilog(gossip.mesh_degree.max(2));
+        let upload_times =
+            config.iter_validators().map(|node| config.get_upload_time(node, gossip.mesh_degree as usize * size));
+        let hop_time = upload_times.sum::<Nanos>() / Nanos::from(config.validator_count)
+            + Nanos::from(slow_start_round_count) * gossip.round_trip_time
+            + config.proof_verification_time;
+        return config.timing.round_to_tick(hop_time) * Nanos::from(hop_count);
+    }
     // The builder sends two copies for each group, and a relay one for each member.
     let copy_count = 3 * config.validator_count.isqrt() as usize;
     let upload_time = config.get_upload_time(config.get_builder_id(0), copy_count * config.proof_wire_bytes as usize);
-    config.timing.relay_timeout + upload_time + 2 * Nanos::from(slow_start_round_count) * config.gossip.round_trip_time
+    let hop_time = Nanos::from(slow_start_round_count) * config.gossip.round_trip_time + config.proof_verification_time;
+    config.timing.relay_timeout + upload_time + 2 * hop_time
 }
 
 fn resolve_strategies(settings: &Settings, scope: SelectionScope) -> SettingResult<Vec<Strategy>> {

@@ -7,7 +7,7 @@ use crate::settings::{ClassSettings, GossipName, NodeOverride, ProfileName, Sett
 use crate::units::{Bandwidth, Duration, Proportion, Share};
 use crate::{NodeGroup, NodeSet};
 use slotsim_link::{LinkClass, NodeAssignment, Profile, Region, Topology, TopologyOptions};
-use slotsim_types::{Config, Placement, SECOND, derive_random};
+use slotsim_types::{Config, CongestionControl, MILLISECOND, Nanos, Placement, SECOND, TransportModel, derive_random};
 use std::ops::RangeInclusive;
 
 /// The most regions, and the most classes.
@@ -36,6 +36,9 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
         apply_override(&mut labels, node_override, config, seed)
             .map_err(|error| error.prefix_key(format!("overrides.{index}")))?;
     }
+    if config.transport == TransportModel::Host && settings.get_network_time_scale() != 1.0 {
+        return Err(SettingError::new("time_scale", "the transport `host` cannot scale a real network; expected 1"));
+    }
     let slot_duration = config.timing.slot_duration;
     let max_queue_delay = network.max_queue_delay.to_duration(slot_duration);
     let options = TopologyOptions {
@@ -48,7 +51,9 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
             .0,
         has_priority_queues: network.gossip != GossipName::Whole,
         transport: config.transport,
+        congestion_control: config.congestion_control,
         packet_loss: resolve_packet_loss(network.packet_loss, config)?,
+        uplink_buffer: network.uplink_buffer.map(|time| resolve_uplink_buffer(time, config)).transpose()?,
     };
     Ok((Topology::new(&profile, &labels.assignments, options), labels))
 }
@@ -59,6 +64,14 @@ fn resolve_packet_loss(packet_loss: Share, config: &Config) -> SettingResult<f64
         return Err(SettingError::new("packet_loss", message));
     }
     Ok(check_range("packet_loss", packet_loss, PACKET_LOSS_RANGE)?.as_f64())
+}
+
+fn resolve_uplink_buffer(time: Duration, config: &Config) -> SettingResult<Nanos> {
+    if config.transport.is_ideal() || config.congestion_control == CongestionControl::Reno {
+        let message = "it needs a TCP transport, with `network.congestion_control` set to `cubic` or `bbr`";
+        return Err(SettingError::new("uplink_buffer", message));
+    }
+    Ok(check_range("uplink_buffer", time, Duration(MILLISECOND)..=Duration(10 * SECOND))?.0)
 }
 
 pub(crate) fn create_base_profile(name: ProfileName) -> Profile {

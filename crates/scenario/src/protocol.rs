@@ -3,13 +3,14 @@
 use crate::error::{SettingError, SettingResult, check_range, find_name};
 use crate::rule_parameters::resolve_rule_parameters;
 use crate::settings::{
-    AvailabilityMode, GossipName, LibraryName, NetworkSettings, ObservationModeName, ProposerSelectionName, Settings,
-    TimingSettings, TransportName,
+    AvailabilityMode, CongestionControlName, GossipName, LibraryName, NetworkSettings, ObservationModeName,
+    ProposerSelectionName, Settings, TimingSettings, TransportName,
 };
 use crate::units::{Duration, Size, SlotTime};
 use slotsim_types::{
-    Availability, Config, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES, MAX_STRIPE_COUNT, MILLISECOND,
-    MIN_SHARD_MESSAGE_LIMIT, ObservationMode, ProposerSelection, SECOND, Timing, TransportModel,
+    Availability, Config, CongestionControl, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES,
+    MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, ObservationMode, ProposerSelection, SECOND, Timing,
+    TransportModel,
 };
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
@@ -33,6 +34,12 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
         TransportName::Tcp => TransportModel::Tcp,
         TransportName::TcpWarm => TransportModel::TcpWarm,
         TransportName::Ideal => TransportModel::Ideal,
+        TransportName::Host => TransportModel::Host,
+    };
+    config.congestion_control = match settings.get_congestion_control() {
+        CongestionControlName::Cubic => CongestionControl::Cubic,
+        CongestionControlName::Bbr => CongestionControl::Bbr,
+        CongestionControlName::Reno => CongestionControl::Reno,
     };
 
     let protocol = &settings.protocol;
@@ -75,6 +82,10 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
         check_range("payload.max_size", settings.payload.max_size, Size(1)..=MAX_PAYLOAD_SIZE)?.0 as u32;
     config.proof_wire_bytes =
         check_range("prover.proof_wire_size", settings.prover.proof_wire_size, Size(0)..=MAX_PROOF_SIZE)?.0 as u32;
+    let slot = config.timing.slot_duration;
+    let verification_time = settings.prover.verification_time.map_or(Duration(0), |time| time.to_duration(slot));
+    config.proof_verification_time =
+        check_range("prover.verification_time", verification_time, Duration(0)..=Duration(slot))?.0;
     Ok(config)
 }
 

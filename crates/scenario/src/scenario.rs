@@ -104,6 +104,16 @@ impl Scenario {
         Config { chain_id, ..Config::clone(&self.config) }
     }
 
+    /// Fails under the transport `host`. Call it before a run whose time is not the wall clock's.
+    pub fn require_link_model(&self) -> Result<(), ScenarioError> {
+        let message = "`host` measures a real network, so it needs the live engine with `--clock wall`; set `tcp` to \
+                       model that network";
+        match self.topology.is_host_network() {
+            true => Err(SettingError::new("network.transport", message).locate_at("scenario", None)),
+            false => Ok(()),
+        }
+    }
+
     pub fn get_topology(&self) -> &Arc<Topology> {
         &self.topology
     }

@@ -152,6 +152,8 @@ define_table! {
         }),
         /// The size of a proof on a link. Real proofs are about 300kB.
         proof_wire_size: Size = Size(256),
+        /// The time for which a node verifies a proof before it counts or forwards it. Default: none.
+        verification_time: Option<SlotTime> = None,
         /// Other costs for given slots. The last matching entry applies.
         #[serde(skip_serializing_if = "Vec::is_empty")]
         overrides: Vec<CostOverride> = Vec::new(),
@@ -191,13 +193,19 @@ define_table! {
     NetworkSettings {
         /// Supplies `regions`, `round_trip_times` and `classes` where they are not given.
         profile: ProfileName = ProfileName::Global,
-        /// Real-world latency is divided, and bandwidth multiplied, by this. Default: 12s divided by the slot.
+        /// Real-world latency is divided, and bandwidth multiplied, by this. Default: 12s divided by the slot, or 1
+        /// under the transport `host`.
         time_scale: Option<f64> = None,
         gossip: GossipName = GossipName::Segmented,
         /// Default: `tcp`, or `ideal` if `format_version` is 1.
         transport: Option<TransportName> = None,
+        /// The algorithm of every TCP connection. Default: `reno`.
+        congestion_control: Option<CongestionControlName> = None,
         /// The share of packets that are lost, and that TCP retransmits. The `loss` fault drops whole messages instead.
         packet_loss: Share = Share::ZERO,
+        /// The real-world time for which the router of each uplink queues packets before it drops them. It needs `cubic` or
+        /// `bbr`. Default: a busy uplink slows its senders without loss.
+        uplink_buffer: Option<Duration> = None,
         /// Each pair's latency differs from the matrix by up to this share, in either direction.
         pair_spread: Share = Share::from_percent(10),
         /// Each message's latency exceeds its pair's by up to this share.
@@ -405,13 +413,23 @@ pub enum LibraryName {
 }
 
 /// `tcp` has slow start on a new connection and after idle time; `tcp-warm` has it on a new connection only; `ideal` has
-/// no congestion window, packet headers or packet loss.
+/// no congestion window, packet headers or packet loss; `host` has no link model, and measures the hosts' real network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum TransportName {
     Tcp,
     TcpWarm,
     Ideal,
+    Host,
+}
+
+/// Linux's algorithms of these names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CongestionControlName {
+    Cubic,
+    Bbr,
+    Reno,
 }
 
 impl Settings {
@@ -424,9 +442,17 @@ impl Settings {
         })
     }
 
+    /// Returns `network.congestion_control`, or its default.
+    pub fn get_congestion_control(&self) -> CongestionControlName {
+        self.network.congestion_control.unwrap_or(CongestionControlName::Reno)
+    }
+
     /// Returns `network.time_scale`, or its default for the slot length.
     pub fn get_network_time_scale(&self) -> f64 {
-        self.network.time_scale.unwrap_or(REAL_WORLD_SLOT.0 as f64 / self.timing.slot.0 as f64)
+        self.network.time_scale.unwrap_or(match self.get_transport() {
+            TransportName::Host => 1.0,
+            _ => REAL_WORLD_SLOT.0 as f64 / self.timing.slot.0 as f64,
+        })
     }
 
     /// Returns `virtual.work_time_factor`, or its default for the slot length.

@@ -6,7 +6,7 @@ use crate::economics::Economics;
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::settings::{RowOrder, Settings, Strategy};
 use crate::units::{Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
-use crate::{BuilderFaults, Distribution, IndexRanges, RandomDistribution, SharedFaultSchedule};
+use crate::{BuilderFaults, Distribution, IndexRanges, InjectedCost, RandomDistribution, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
 use slotsim_types::{
     BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, SECOND, Slot, Workload, derive_index, derive_random,
@@ -191,7 +191,11 @@ impl Workload for ScenarioWorkload {
         BidPlan {
             value: self.get_bid_value(slot, builder),
             payload_bytes: self.get_payload_bytes(slot),
-            proving_cost: injected_cost.unwrap_or_else(|| self.draw_proving_cost(slot) as Nanos),
+            proving_cost: match injected_cost {
+                None => self.draw_proving_cost(slot) as Nanos,
+                Some(InjectedCost::Fixed(cost)) => cost,
+                Some(InjectedCost::DrawnTimes(factor)) => (factor * self.draw_proving_cost(slot)) as Nanos,
+            },
         }
     }
 

@@ -1,6 +1,6 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{Digest, Nanos, NodeId, ProposerSelection, Slot, TransportModel};
+use crate::{CongestionControl, Digest, Nanos, NodeId, ProposerSelection, Slot, TransportModel};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -29,12 +29,17 @@ pub struct Config {
     pub max_payload_bytes: u32,
     /// Bytes that a gossiped proof occupies on a link.
     pub proof_wire_bytes: u32,
+    /// F7: the time from the arrival of a proof until a node counts and forwards it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub proof_verification_time: Nanos,
     /// Saved slots for which validators keep their shards; `None` keeps every shard.
     pub custody_retention_slots: Option<u64>,
     pub gossip: GossipConfig,
     /// The default is not serialized, so that files of earlier versions keep their hashes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: TransportModel,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub congestion_control: CongestionControl,
     /// Indexed by [`NodeId`]. Overlays use it to prefer near and fast peers.
     pub placements: Vec<Placement>,
 }
@@ -304,6 +309,7 @@ impl Config {
             shard_message_limit: None,
             max_payload_bytes: 2_000_000,
             proof_wire_bytes: 256,
+            proof_verification_time: 0,
             custody_retention_slots: None,
             gossip: GossipConfig {
                 mode: GossipMode::Segmented,
@@ -321,6 +327,7 @@ impl Config {
                 round_trip_time: 0,
             },
             transport: TransportModel::Ideal,
+            congestion_control: CongestionControl::Reno,
             placements: vec![placement; (validator_count + builder_count) as usize],
         }
     }

@@ -1,7 +1,8 @@
 //! Messages and timers of payload gossip.
 
-use crate::{Config, Fragment, PayloadId, Slot};
+use crate::{Config, Fragment, PayloadId, Proof, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
 
 /// The largest [`crate::GossipConfig::stripe_count`].
 pub const MAX_STRIPE_COUNT: u32 = 16;
@@ -81,6 +82,14 @@ impl GossipMessage {
             | GossipMessage::Prune => 1,
         }
     }
+}
+
+/// A gossip message of the proof topic. Its [`PayloadId`] holds the slot and id of a block, and the size of a proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofGossipMessage {
+    pub message: GossipMessage,
+    /// The signed claim that authenticates a chunk; `None` in a control message.
+    pub proof: Option<Arc<Proof>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

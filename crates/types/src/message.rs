@@ -2,8 +2,8 @@
 
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, Header, NodeId, PayloadId, Proof, RepairMessage, Slot, SnapshotCertificate, SnapshotPage, Statement,
-    Transfer, VerificationHint,
+    GossipMessage, GossipMode, Header, NodeId, PayloadId, Proof, ProofGossipMessage, RepairMessage, Slot,
+    SnapshotCertificate, SnapshotPage, Statement, Transfer, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -124,6 +124,8 @@ pub enum Message {
     ShardRange(Fragment),
     /// O5: asks the next proposer to request the observations of this slot, because the sender may need evidence.
     ObservationDemand(Slot),
+    /// F6: gossip of a large proof.
+    ProofGossip(Box<ProofGossipMessage>),
 }
 
 /// The queue of a link that a message uses.
@@ -141,6 +143,11 @@ impl Config {
     /// Returns whether proofs travel inside bids and blocks. A larger proof is only named there, by its claim.
     pub fn has_small_proofs(&self) -> bool {
         self.proof_wire_bytes <= MAX_SMALL_PROOF_BYTES
+    }
+
+    /// F6: returns whether proofs travel through a gossipsub mesh, as payloads do, instead of through relays.
+    pub fn has_gossiped_proofs(&self) -> bool {
+        !self.has_small_proofs() && self.gossip.mode != GossipMode::Segmented
     }
 
     /// Returns the bytes by which the proof that travels inside `header`, if any, exceeds its encoding.
@@ -205,6 +212,9 @@ impl Message {
                 Message::ProofRequest(_) | Message::ProofQuery(_) | Message::ProofOffer(_) => size_of::<BlockRef>(),
                 Message::ProofPrefix(_) => (config.proof_wire_bytes as usize).saturating_sub(size_of::<BlockRef>()),
                 Message::ProofSuffix(_) => size_of::<BlockRef>(),
+                Message::ProofGossip(gossip) => {
+                    gossip.message.get_wire_size(config) + gossip.proof.as_ref().map_or(0, |_| Proof::WIRE_SIZE)
+                }
                 Message::SyncRequest { .. } => size_of::<Slot>() + size_of::<BlockRef>(),
                 Message::SyncResponse(segment) => {
                     let paddings = segment.blocks.iter().map(|block| config.get_proof_padding(block));
@@ -224,13 +234,23 @@ impl Message {
 
     pub fn get_priority(&self, config: &Config) -> Priority {
         match self {
-            Message::Gossip(message) if message.is_bulk() => Priority::Bulk,
+            _ if self.is_gossip_chunk() => Priority::Bulk,
             Message::Shard(_) | Message::ShardRange(_) => Priority::Bulk,
             Message::Repair(message) => message.get_priority(),
             Message::PayloadChunk(_) | Message::Snapshot(_) => Priority::Background,
             Message::SyncResponse(segment) if segment.blocks.len() > 8 => Priority::Background,
             _ if self.get_proof().is_some() && !config.has_small_proofs() => Priority::Bulk,
             _ => Priority::Control,
+        }
+    }
+
+    /// Returns whether this is a gossiped chunk of a payload or a proof.
+    #[inline]
+    pub fn is_gossip_chunk(&self) -> bool {
+        match self {
+            Message::Gossip(message) => message.is_bulk(),
+            Message::ProofGossip(gossip) => gossip.message.is_bulk(),
+            _ => false,
         }
     }
 

@@ -53,6 +53,10 @@ fn summarize_message(message: &Message) -> MessageSummary {
         Message::ProofPrefix(proof) => summarize_block("proof_prefix", proof.claim.block),
         // The suffix completes the proof.
         Message::ProofSuffix(block) => summarize_block("proof", *block),
+        Message::ProofGossip(gossip) => match &gossip.message {
+            GossipMessage::Chunk(chunk) => summarize_fragment("proof_chunk", chunk),
+            message => create_summary("proof_gossip_control", message.get_payload_id().map(|id| id.slot)),
+        },
         Message::SyncRequest { .. } => create_summary("sync_request", None),
         Message::SyncResponse(_) => create_summary("sync_response", None),
         Message::SnapshotRequest { .. }

@@ -175,6 +175,10 @@ pub enum ProofTimer {
     Forward,
     Query,
     Request,
+    /// The oldest pending verification has ended. This timer and the next have no slot.
+    Verification,
+    GossipHeartbeat,
+    GossipRepair,
 }
 
 /// CPU work whose duration the virtual engine models.

@@ -17,6 +17,29 @@ pub enum TransportModel {
     Tcp,
     /// Slow start on a new connection only, as Linux does with `tcp_slow_start_after_idle = 0`.
     TcpWarm,
+    /// No link model: the hosts' own network and kernel TCP decide every delay. Timeouts are those of `Tcp`.
+    Host,
+}
+
+/// The algorithm that sizes the congestion window of every connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CongestionControl {
+    /// Files that name no algorithm have this one.
+    #[default]
+    Reno,
+    Cubic,
+    Bbr,
+}
+
+impl CongestionControl {
+    /// Returns the value of Linux's `TCP_CONGESTION` socket option.
+    pub fn get_kernel_name(self) -> &'static str {
+        match self {
+            CongestionControl::Reno => "reno",
+            CongestionControl::Cubic => "cubic",
+            CongestionControl::Bbr => "bbr",
+        }
+    }
 }
 
 impl TransportModel {

@@ -28,6 +28,8 @@ pub enum EventKind {
     Delivery,
     /// A message leaves a fair downlink, on which the next connection's turn starts.
     FairDelivery,
+    /// A socket of the node can send its next flight.
+    UplinkTurn,
     /// A timer, flush, read or proof ends. It is discarded unless the node is still in the same `incarnation`.
     Completion { incarnation: u32 },
     /// The first start of the node.

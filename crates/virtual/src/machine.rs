@@ -1,9 +1,9 @@
 //! The simulated machine of one node: its process, clock, cores, link and disk.
 
 use crate::{disk::Disk, event::EventClass, queue::EventKey, setup::Setup};
-use slotsim_link::{Downlink, FairQueue, Uplink};
+use slotsim_link::{Downlink, FairQueue, SocketQueues, Uplink};
 use slotsim_scenario::TimedNodeAction;
-use slotsim_types::{BlockRef, Input, Nanos, Node, NodeId, derive_random, mix_bits};
+use slotsim_types::{BlockRef, Input, Message, Nanos, Node, NodeId, derive_random, mix_bits};
 use std::collections::VecDeque;
 
 /// A paused node keeps this many inputs and drops later messages, as full socket buffers would.
@@ -35,10 +35,11 @@ pub struct Machine {
     pub cold: Box<ColdState>,
 }
 
-/// The part of a machine that only faults, proving, repair and `whole` gossip use.
+/// The part of a machine that only faults, proving, repair, large messages and `whole` gossip use.
 #[derive(Default)]
 pub struct ColdState {
     pub fair_queue: FairQueue<EventKey>,
+    pub sockets: SocketQueues<Message>,
     pub prover_jobs: Vec<ProverJob>,
     /// When the latest background job finishes.
     pub background_finish_time: Nanos,

@@ -6,6 +6,7 @@ mod downlink;
 mod faults;
 mod outputs;
 mod prefetch;
+mod uplink;
 
 use crate::{
     archive::SharedChain,
@@ -183,6 +184,10 @@ impl<'a> Partition<'a> {
                 Input::ProofComputed(block) => self.finish_proof(key.node_index, block),
                 _ => true,
             },
+            EventKind::UplinkTurn => {
+                self.pop_socket_queues(key.node_index, key.time);
+                false
+            }
             EventKind::Start => {
                 self.start_node(key.node_index, false);
                 false

@@ -32,6 +32,7 @@ pub struct Setup {
 
 impl Setup {
     pub fn new(scenario: &Scenario, node_wrapper: Option<NodeWrapper>) -> Result<Setup> {
+        scenario.require_link_model()?;
         let settings = scenario.get_settings();
         // The chain id depends on nothing but the seed, so that runs which differ in one setting stay paired.
         let config = Arc::new(scenario.create_config(Digest::compute("slotsim/virtual/genesis", &settings.seed)));

@@ -79,6 +79,10 @@ impl Publisher {
         });
         let proof = Arc::new(Proof { signature: context.sign(SigningDomain::Proof, claim.get_digest()), claim });
         context.report(Event::ProofPublished(proof.clone()));
+        if let Some(gossip) = &mut follower.proof_receiver.gossip {
+            gossip.publish_proof(context, &proof);
+            return follower.chain.import_proof(context, proof, context.now);
+        }
         let announcement = Announcement::Proof(proof.clone());
         self.proof_broadcasts.retain(|&(slot, _)| slot == block.slot);
         self.proof_count += 1;

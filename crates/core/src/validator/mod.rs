@@ -14,6 +14,7 @@ use crate::aggregation::Round;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
+use crate::proof_receiver::ProofInput;
 use crate::{Protocol, proofs, shard_relay};
 use slotsim_types::{
     Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
@@ -60,8 +61,7 @@ impl Validator {
                 if context.config.is_builder(from) =>
             {
                 context.send(from, Message::RelayAcknowledgement(id));
-                let groups = &follower.protocol.groups;
-                proofs::relay_published_proof(context, groups, &mut follower.chain, proof, received_at);
+                follower.receive_proof(context, from, received_at, ProofInput::Published(proof));
             }
             Message::Relay { id, announcement, skipped } => {
                 if self.relay.forward_announcement(

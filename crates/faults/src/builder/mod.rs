@@ -60,6 +60,9 @@ fn classify_output(output: &Output) -> Option<Publication> {
     match output {
         Output::Report(Event::PayloadPublished(block)) => Some(Publication::Payload(block.slot, None)),
         Output::Report(Event::ProofPublished(proof)) => Some(Publication::Proof(proof.claim.block.slot)),
+        Output::Send { message: Message::ProofGossip(gossip), .. } => {
+            gossip.message.get_payload_id().map(|id| Publication::Proof(id.slot))
+        }
         Output::Send { message, .. } => get_published_payload(message)
             .map(|payload| Publication::Payload(payload.slot, Some(*payload)))
             .or_else(|| message.get_proof().map(|proof| Publication::Proof(proof.claim.block.slot))),

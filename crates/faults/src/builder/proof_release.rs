@@ -90,6 +90,9 @@ impl ProofRelease {
                     *announcement = Announcement::Proof(false_proof.clone());
                 }
             }
+            Output::Send { message: Message::ProofGossip(gossip), .. } => {
+                gossip.proof = gossip.proof.take().map(|proof| self.false_proof.clone().unwrap_or(proof));
+            }
             _ => {}
         }
         // Retries and responses before the release are dropped, because the delayed first broadcast covers every node.

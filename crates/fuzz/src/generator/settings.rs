@@ -63,6 +63,7 @@ impl Settings {
             &[8192, 8193, 60_000, 300_000, 300_000, 300_000],
         );
         let transport = random.fork("transport").choose_item(&["tcp", "tcp", "tcp-warm", "ideal"]);
+        let congestion_control = random.fork("congestion control").choose_item(&["cubic", "bbr", "reno"]);
         let profile = random.choose_item(if is_heaviest { &["global"] } else { &["global", "global", "lan"] });
         let time_scale =
             (10 * STANDARD_SLOT_MS * override_value(random.choose_item(&[1, 1, 3]), &[1])) as f64 / slot_ms as f64;
@@ -113,6 +114,7 @@ proof_wire_size = "{proof_size}B"
 [network]
 profile = "{profile}"
 transport = "{transport}"
+congestion_control = "{congestion_control}"
 time_scale = {time_scale:?}
 gossip = "{gossip}"
 mesh = {{ chunk_size = "{chunk_kib}KiB", stripe_count = {stripe_count} }}

@@ -55,6 +55,8 @@ pub(super) fn get_plain_options(config: &Config) -> TopologyOptions {
         // Gossipsub over TCP has no priorities: a control message waits behind payload data.
         has_priority_queues: config.gossip.mode != GossipMode::Whole,
         transport: config.transport,
+        uplink_buffer: None,
+        congestion_control: config.congestion_control,
         packet_loss: 0.0,
     }
 }

@@ -8,6 +8,10 @@ use slotsim_types::{Config, GossipMode, GossipsubLibrary, MILLISECOND, Nanos, SE
 /// The share by which a figure may differ from the published one.
 pub const TOLERANCE: f64 = 0.2;
 
+/// Shadow's TCP adds a segment to its initial ten for every acknowledged packet, however small. Before its first message,
+/// libp2p has sent at least five: protocol selection, Noise, yamux selection, the gossipsub stream and the subscription.
+const SHADOW_WINDOW_SEGMENT_COUNT: u32 = 15;
+
 /// The messages after which connections count as warm.
 const WARM_UP_SLOT_COUNT: u32 = 2;
 
@@ -84,7 +88,8 @@ impl PublishedRun {
     fn simulate_slot(&self, config: Config) -> SlotReport {
         let profile = self.network.create_profile();
         let assignments = profile.assign_nodes(config.seed, config.validator_count, 1);
-        let topology = Topology::new(&profile, &assignments, get_plain_options(&config));
+        let topology = Topology::new(&profile, &assignments, get_plain_options(&config))
+            .with_initial_window(SHADOW_WINDOW_SEGMENT_COUNT);
         let mut simulation = Simulation::new(config, topology);
         simulation.has_block_delay = false;
         for _ in 0..if self.is_cold { 0 } else { WARM_UP_SLOT_COUNT } {
@@ -120,7 +125,7 @@ impl Network {
         let gossip = &mut config.gossip;
         (gossip.mode, gossip.heartbeat, gossip.forward_timeout) = (GossipMode::Whole, 700 * MILLISECOND, SECOND);
         match self {
-            RustLibp2p => {}
+            RustLibp2p => gossip.has_flood_publishing = false,
             Waku => {
                 (gossip.mesh_degree, gossip.mesh_degree_low, gossip.peer_count, gossip.heartbeat) = (6, 4, 50, SECOND)
             }

@@ -32,6 +32,8 @@ pub enum Item {
     Arrival(InFlight),
     /// Due when a fair downlink is free for the next connection's turn.
     DownlinkTurn,
+    /// Due when a modelled socket can send its next flight.
+    UplinkTurn,
     Input(TimedInput),
 }
 
@@ -130,10 +132,11 @@ impl<'process> Driver<'process> {
 
     /// Queues a message for the modelled downlink. Returns false if [`crate::network::Network::hold_message`] dropped it.
     pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> bool {
-        let (arrival, urgency) =
-            (envelope.stamp.arrival, Urgency::classify_message(&envelope.message, &self.process.config));
+        let urgency = Urgency::classify_message(&envelope.message, &self.process.config);
         let in_flight = self.process.network.hold_message(envelope, receipt_time, held_size);
-        in_flight.map(|in_flight| self.queue.push(arrival, urgency, Item::Arrival(in_flight))).is_some()
+        in_flight
+            .map(|in_flight| self.queue.push(in_flight.envelope.stamp.arrival, urgency, Item::Arrival(in_flight)))
+            .is_some()
     }
 
     /// Queues what clients have submitted at `time`. A payload that the node has needs no protocol time.
@@ -202,10 +205,21 @@ impl<'process> Driver<'process> {
                 }
                 Ok(())
             }
+            Item::UplinkTurn => {
+                self.process.network.pop_socket_queues(due);
+                self.queue_uplink_turn();
+                Ok(())
+            }
             Item::DownlinkTurn => {
                 self.start_downlink_turn(due);
                 Ok(())
             }
+        }
+    }
+
+    fn queue_uplink_turn(&mut self) {
+        if let Some(time) = self.process.network.take_uplink_turn() {
+            self.queue.push(time, Urgency::Prompt, Item::UplinkTurn);
         }
     }
 
@@ -269,6 +283,7 @@ impl<'process> Driver<'process> {
         let timing = HandlerTiming { started_at: now, clock_offset, host_delay };
         outputs.drain(..).try_for_each(|output| self.handle_output(output, &timing))?;
         self.outputs = outputs;
+        self.queue_uplink_turn();
         Ok(())
     }
 }

@@ -3,6 +3,14 @@
 use crate::{NodeSet, VanishPoint};
 use slotsim_types::Nanos;
 
+/// The proving cost that a `prover-killer` declares.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum InjectedCost {
+    Fixed(Nanos),
+    /// Multiplies the cost that the workload draws for the slot.
+    DrawnTimes(f64),
+}
+
 /// The faults of one builder's block in one slot. The default is an honest builder. Where two entries of the schedule
 /// have the same kind, the later one applies.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -10,7 +18,7 @@ pub struct BuilderFaults {
     /// `slow-builder`: multiplies the CPU time of the proof, but not its declared cost.
     pub proving_time_factor: Option<f64>,
     /// `prover-killer`: the declared cost. [`crate::ScenarioWorkload`] applies it, so no wrapper needs to.
-    pub proving_cost: Option<Nanos>,
+    pub proving_cost: Option<InjectedCost>,
     pub vanish: Option<VanishPoint>,
     pub withhold_payload: Option<Withholding>,
     pub withhold_proof: Option<Withholding>,

@@ -2,7 +2,7 @@
 
 use super::node_actions::NodeFault;
 use super::timing::FaultTiming;
-use super::{DiskMode, FaultKind, FaultSettings, SplitView, VanishPoint, Withholding};
+use super::{CostBase, DiskMode, FaultKind, FaultSettings, SplitView, VanishPoint, Withholding};
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::selection::{NodeLabels, SelectionScope};
 use crate::units::{Amount, Duration, Share, SlotTime};
@@ -73,8 +73,15 @@ pub(super) enum Effect {
 
 #[derive(Clone, Debug)]
 pub(super) enum BuilderFault {
-    Slow { factor: f64 },
-    ProverKiller { cost: f64, spread: f64 },
+    Slow {
+        factor: f64,
+    },
+    /// If `is_factor`, then `cost` multiplies the drawn cost.
+    ProverKiller {
+        cost: f64,
+        spread: f64,
+        is_factor: bool,
+    },
     Vanish(VanishPoint),
     WithholdPayload(Withholding),
     WithholdProof(Withholding),
@@ -82,7 +89,9 @@ pub(super) enum BuilderFault {
     InvalidProof,
     ReplayProof,
     OmitProof,
-    WithholdSnapshot { recipients: NodeSet },
+    WithholdSnapshot {
+        recipients: NodeSet,
+    },
     FalseSnapshot,
 }
 
@@ -202,9 +211,13 @@ impl<'a> Resolver<'a> {
     }
 
     fn resolve_prover_killer(&self, median_cost: f64) -> SettingResult<BuilderFault> {
+        let is_factor = self.settings.cost_base == Some(CostBase::Drawn);
         let (cost, default_spread) = match (self.settings.cost, self.settings.cost_factor) {
             (Some(_), Some(_)) => {
                 return Err(SettingError::new("cost", "set either `cost` or `cost_factor`, not both"));
+            }
+            (Some(_), None) if self.settings.cost_base.is_some() => {
+                return Err(SettingError::new("cost_base", "has no effect with `cost`; set `cost_factor` instead"));
             }
             (Some(cost), None) => {
                 let cost = cost.to_duration(self.config.timing.slot_duration);
@@ -212,11 +225,11 @@ impl<'a> Resolver<'a> {
             }
             (None, factor) => {
                 let factor = check_range("cost_factor", factor.unwrap_or(DEFAULT_COST_FACTOR), FACTOR_RANGE)?;
-                (factor * median_cost, DEFAULT_COST_SPREAD)
+                (if is_factor { factor } else { factor * median_cost }, DEFAULT_COST_SPREAD)
             }
         };
         let spread = check_range("spread", self.settings.spread.unwrap_or(default_spread), Share::ZERO..=Share::ONE)?;
-        Ok(BuilderFault::ProverKiller { cost, spread: spread.as_f64() })
+        Ok(BuilderFault::ProverKiller { cost, spread: spread.as_f64(), is_factor })
     }
 
     fn resolve_withholding(&self) -> SettingResult<Withholding> {

@@ -16,10 +16,10 @@ mod slot_cache;
 mod targets;
 mod timing;
 
-pub use behavior::{BuilderFaults, SplitView, ValidatorFaults, Withholding};
+pub use behavior::{BuilderFaults, InjectedCost, SplitView, ValidatorFaults, Withholding};
 pub use command::{FaultChange, FaultCommand, SharedFaultSchedule};
 pub use disk_damage::{count_stale_slots, derive_disk_seed};
 pub use interval_cache::IntervalCache;
 pub use node_actions::{LocalFaults, NodeAction, NodeActionCursor, TimedNodeAction};
 pub use schedule::FaultSchedule;
-pub use settings::{DiskMode, FaultKind, FaultSettings, VanishPoint};
+pub use settings::{CostBase, DiskMode, FaultKind, FaultSettings, VanishPoint};

@@ -3,7 +3,9 @@
 use super::fault::{BuilderFault, Effect, Fault, FaultContext, Target};
 use super::node_actions::NodeFault;
 use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
-use super::{BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, LocalFaults, ValidatorFaults};
+use super::{
+    BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, InjectedCost, LocalFaults, ValidatorFaults,
+};
 use crate::distribution::convert_to_uniform;
 use crate::error::{SettingError, SettingResult};
 use crate::selection::NodeLabels;
@@ -110,9 +112,14 @@ impl FaultSchedule {
             }
             match fault {
                 BuilderFault::Slow { factor } => result.proving_time_factor = Some(*factor),
-                BuilderFault::ProverKiller { cost, spread } => {
+                BuilderFault::ProverKiller { cost, spread, is_factor } => {
                     let deviation = convert_to_uniform(derive_random(timing.seed, "cost", &[slot.0]));
-                    result.proving_cost = Some((cost * (1.0 + spread * deviation)) as Nanos);
+                    let cost = cost * (1.0 + spread * deviation);
+                    result.proving_cost = Some(if *is_factor {
+                        InjectedCost::DrawnTimes(cost)
+                    } else {
+                        InjectedCost::Fixed(cost as Nanos)
+                    });
                 }
                 BuilderFault::Vanish(point) => result.vanish = Some(*point),
                 BuilderFault::WithholdPayload(withholding) => result.withhold_payload = Some(withholding.clone()),

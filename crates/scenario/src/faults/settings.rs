@@ -63,6 +63,16 @@ pub enum DiskMode {
     Empty,
 }
 
+/// The cost that `cost_factor` multiplies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CostBase {
+    /// The median of the workload's costs.
+    Median,
+    /// The cost that the workload draws for the slot.
+    Drawn,
+}
+
 /// One fault. The kind decides which other keys apply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, expecting = "a table")]
@@ -86,8 +96,10 @@ pub struct FaultSettings {
     pub duration: Option<SlotTime>,
     /// `slow-builder`: multiplies the proving time. Default: 6.
     pub factor: Option<f64>,
-    /// `prover-killer`: the declared cost as a multiple of the median cost. Default: 5.
+    /// `prover-killer`: the declared cost as a multiple of `cost_base`. Default: 5.
     pub cost_factor: Option<f64>,
+    /// `prover-killer`: default `median`.
+    pub cost_base: Option<CostBase>,
     /// `prover-killer`: the declared cost, instead of `cost_factor`.
     pub cost: Option<SlotTime>,
     /// `prover-killer`: the cost rises by a uniform share up to this one. Default: 4%, or 0% with `cost`.
@@ -119,7 +131,7 @@ impl FaultKind {
         use FaultKind::*;
         match self {
             SlowBuilder => &["builders", "factor"],
-            ProverKiller => &["builders", "cost_factor", "cost", "spread"],
+            ProverKiller => &["builders", "cost_factor", "cost_base", "cost", "spread"],
             Vanish => &["builders", "after"],
             WithholdPayload | WithholdProof => &["builders", "release_at", "recipients"],
             WithholdSnapshot => &["builders", "recipients"],

@@ -85,6 +85,15 @@ fn prover_killer_costs_span_four_percent_above_five_medians() {
 }
 
 #[test]
+fn prover_killer_can_multiply_the_drawn_cost() {
+    let killer =
+        parse_scenario("faults = [{ kind = 'prover-killer', cost_base = 'drawn', cost_factor = 3, spread = 0 }]");
+    for (plan, honest_plan) in draw_plans(&killer, 50).iter().zip(draw_plans(&parse_scenario(""), 50)) {
+        assert_eq!(plan.proving_cost / 3, honest_plan.proving_cost);
+    }
+}
+
+#[test]
 fn speed_divides_proving_time() {
     let workload = create_workload(&parse_scenario("builders.speeds = [2, 0.5]"));
     assert_eq!([1000, 1001, 1002].map(|node| workload.get_proving_time(NodeId(node), 100)), [50, 200, 100]);

@@ -93,6 +93,7 @@ impl Partition<'_> {
         }
         machine.incarnation += 1;
         machine.uplink.close_connections();
+        machine.cold.sockets = Default::default();
         machine.busy_until = machine.busy_until.min(machine.crash_time).max(self.now);
         (machine.cold.prover_jobs, machine.cold.background_finish_time) = (Vec::new(), 0);
         machine.cold.held_inputs = Vec::new();

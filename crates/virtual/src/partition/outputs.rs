@@ -122,7 +122,9 @@ impl Partition<'_> {
     fn send_message(&mut self, node_index: u32, to: NodeId, message: &mut Message) {
         let (setup, machine) = (self.setup, &mut self.machines[node_index as usize]);
         let (from, send_time, order) = (machine.id, machine.busy_until, machine.draw_order(EventClass::Message));
-        let Some(&location) = self.locations.get(to.as_usize()) else { return };
+        if to.as_usize() >= self.locations.len() {
+            return;
+        }
         let (time, kind) = if to == from {
             (send_time, EventKind::Delivery)
         } else {
@@ -132,17 +134,30 @@ impl Partition<'_> {
             *message_count += 1;
             let conditions =
                 self.network_conditions.get_value(&setup.faults, send_time, FaultSchedule::get_network_conditions);
+            if setup.topology.uses_socket_queue(from, to, wire_size, priority) {
+                let (network, route) = ((&*setup.topology, conditions), (to, wire_size, priority));
+                let message = std::mem::replace(message, NO_MESSAGE);
+                _ = machine.cold.sockets.push_message(network, &mut machine.uplink, send_time, route, message);
+                return self.pop_socket_queues(node_index, send_time);
+            }
             match machine.uplink.send_message(&setup.topology, conditions, send_time, to, wire_size, priority) {
                 Ok(time) => (time, EventKind::Arrival { wire_size: wire_size as u32, priority }),
                 Err(DropCause::QueueFull) => return record_queue_drop(&mut self.collector, from, self.now, message),
                 Err(DropCause::Fault) => return,
             }
         };
-        let input = if location.get_partition() == self.index {
+        let input = self.schedule_message(to, time, order, kind);
+        fill_input(input, Input::Message { from, received_at: 0, message: std::mem::replace(message, NO_MESSAGE) });
+    }
+
+    /// Adds an event of `to`, in whichever partition, and returns its `input` for the caller to fill.
+    #[inline(always)]
+    pub(super) fn schedule_message(&mut self, to: NodeId, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
+        let location = self.locations[to.as_usize()];
+        if location.get_partition() == self.index {
             self.schedule.push(time, order, location.get_node_index(), kind)
         } else {
             self.outboxes[location.get_partition() as usize].push(time, order, location.get_node_index(), kind)
-        };
-        fill_input(input, Input::Message { from, received_at: 0, message: std::mem::replace(message, NO_MESSAGE) });
+        }
     }
 }

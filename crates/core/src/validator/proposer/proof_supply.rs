@@ -16,17 +16,19 @@ struct Query {
 }
 
 /// Returns when the uplink of `node` can start a large proof that is queued at `time`. Under `whole` gossip it first
-/// forwards the payload of `block` to its mesh. This node's arrival time of that payload stands for that of `node`.
+/// forwards the payload and the proof of `block` to its mesh. This node's arrival times stand for those of `node`.
 fn estimate_upload_start(config: &Config, follower: &Follower, block: BlockRef, node: NodeId, time: Nanos) -> Nanos {
-    match follower.chain.tree.find_entry(&block) {
-        Some(Entry { block, payload_received_at: Some(received_at), .. })
-            if config.gossip.mode == GossipMode::Whole =>
-        {
-            let byte_count = config.gossip.mesh_degree as usize * block.payload_length as usize;
-            time.max(received_at + config.get_upload_time(node, byte_count))
-        }
-        _ => time,
-    }
+    let Some(entry) = follower.chain.tree.find_entry(&block).filter(|_| config.gossip.mode == GossipMode::Whole) else {
+        return time;
+    };
+    let payload = entry.payload_received_at.map(|received_at| (received_at, entry.block.payload_length));
+    let proof = entry.proof.as_ref().map(|&(_, received_at)| (received_at, config.proof_wire_bytes));
+    // A restart loses the arrival time of a late proof.
+    let forwards = payload.into_iter().chain(proof).filter(|&(received_at, _)| received_at < Nanos::MAX);
+    let forwarded_at = forwards.fold(Nanos::MIN, |free_at, (received_at, length)| {
+        free_at.max(received_at) + config.get_upload_time(node, config.gossip.mesh_degree as usize * length as usize)
+    });
+    time.max(forwarded_at)
 }
 
 #[derive(Default)]
@@ -76,7 +78,8 @@ impl ProofSupply {
         block: BlockRef,
         observers: &Bitmap,
     ) -> Bitmap {
-        let (hop_delay, proof_bytes) = (config.get_delay_bound() / 3, config.proof_wire_bytes);
+        let (hop_delay, proof_bytes) =
+            (config.get_delay_bound() / 3 + config.proof_verification_time, config.proof_wire_bytes);
         let slow_start_time = config.get_slow_start_time(proof_bytes.into());
         let get_forwarding_time = |relay| match self.find_query(relay, block) {
             Some(query) => Some(query.sent_at? + query.queueing_delay + hop_delay + slow_start_time),

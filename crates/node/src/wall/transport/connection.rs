@@ -5,14 +5,23 @@ use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
-use slotsim_types::Nanos;
-use socket2::SockRef;
+use slotsim_types::{CongestionControl, Nanos};
+use socket2::{Domain, Socket, Type};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
 use std::{mem, net::SocketAddr};
 
 /// Slices in one vectored write.
 const MAX_SLICE_COUNT: usize = 128;
+
+/// Selects `algorithm` for `socket`. The error names the kernel setting that must allow it.
+pub fn set_congestion_control(socket: &Socket, algorithm: CongestionControl) -> io::Result<()> {
+    let name = algorithm.get_kernel_name();
+    socket.set_tcp_congestion(name.as_bytes()).map_err(|error| {
+        let advice = "the sysctl net.ipv4.tcp_allowed_congestion_control must list it";
+        io::Error::new(error.kind(), format!("cannot select network.congestion_control `{name}`: {error}; {advice}"))
+    })
+}
 
 /// The sending end.
 pub struct Outbound {
@@ -29,10 +38,23 @@ pub struct Outbound {
 
 impl Outbound {
     /// Starts to connect, without blocking.
-    pub fn connect(address: SocketAddr, now: Nanos) -> io::Result<Outbound> {
-        let stream = TcpStream::connect(address)?;
-        stream.set_nodelay(true)?;
-        SockRef::from(&stream).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    pub fn connect(
+        address: SocketAddr,
+        congestion_control: Option<CongestionControl>,
+        now: Nanos,
+    ) -> io::Result<Outbound> {
+        // The options precede the SYN: a socket that connects under BBR keeps its pacing under another algorithm.
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_tcp_nodelay(true)?;
+        match congestion_control {
+            Some(algorithm) => set_congestion_control(&socket, algorithm)?,
+            None => socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?,
+        }
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() == Some(libc::EINPROGRESS) => {}
+            result => result?,
+        }
+        let stream = TcpStream::from_std(socket.into());
         Ok(Outbound {
             stream,
             queue: VecDeque::new(),

@@ -16,7 +16,7 @@ use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES};
 use frame::Codec;
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
-use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage};
+use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage, TransportModel};
 use std::{io, mem, net::SocketAddr};
 use stream::Streams;
 
@@ -52,8 +52,9 @@ pub struct Transport {
 impl Transport {
     /// Listens on the address of `node` in `addresses`.
     pub fn bind(config: &Config, node: NodeId, addresses: Vec<SocketAddr>, key: TransportKey) -> io::Result<Transport> {
+        let congestion_control = (config.transport == TransportModel::Host).then_some(config.congestion_control);
         // The listener is first because it is exclusive: the UDP sockets would share their port with another process.
-        let streams = Streams::bind(addresses[node.as_usize()])?;
+        let streams = Streams::bind(addresses[node.as_usize()], congestion_control)?;
         let datagrams = DatagramSockets::bind(addresses[node.as_usize()])?;
         Ok(Transport { codec: Codec::new(config, node, key), addresses, datagrams, has_host_drop: false, streams })
     }
@@ -66,8 +67,7 @@ impl Transport {
     /// Queues a message for [`Transport::send_queued_messages`]. Returns false if it was dropped.
     pub fn queue_message(&mut self, Outgoing { to, stamp, message }: Outgoing, now: Nanos) -> bool {
         // Short chunks also need flow control, because they come in bursts.
-        let is_chunk = matches!(&message, Message::Gossip(gossip) if gossip.is_bulk())
-            || matches!(message, Message::PayloadChunk(_));
+        let is_chunk = message.is_gossip_chunk() || matches!(message, Message::PayloadChunk(_));
         let is_repair_shard = matches!(message, Message::Repair(RepairMessage::Shard(_)));
         let is_control = !is_repair_shard && !matches!(message, Message::Shard(_) | Message::ShardRange(_));
         let frame = self.codec.encode_frame(to, stamp, message);

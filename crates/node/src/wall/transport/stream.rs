@@ -1,11 +1,11 @@
 //! Large frames over TCP connections, which are opened on demand, limited in number and closed when idle.
 
-use super::connection::{Inbound, Outbound};
+use super::connection::{Inbound, Outbound, set_congestion_control};
 use super::frame::{Codec, Frame};
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
-use slotsim_types::{Nanos, NodeId, SECOND};
+use slotsim_types::{CongestionControl, Nanos, NodeId, SECOND};
 use socket2::{Domain, Socket, Type};
 use std::collections::HashMap;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -44,6 +44,8 @@ pub struct Streams {
     poll: Poll,
     events: Events,
     listener: TcpListener,
+    /// `Some` if the run measures the kernel's TCP, which then also sizes the socket buffers.
+    congestion_control: Option<CongestionControl>,
     outbound: HashMap<NodeId, Outbound>,
     inbound: HashMap<Token, Inbound>,
     last_inbound_token: Token,
@@ -54,10 +56,13 @@ pub struct Streams {
 }
 
 impl Streams {
-    pub fn bind(address: SocketAddr) -> io::Result<Streams> {
+    pub fn bind(address: SocketAddr, congestion_control: Option<CongestionControl>) -> io::Result<Streams> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
-        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        match congestion_control {
+            Some(algorithm) => set_congestion_control(&socket, algorithm)?,
+            None => socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?,
+        }
         sys::enable_receive_timestamps(&socket)?;
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG as i32)?;
@@ -69,6 +74,7 @@ impl Streams {
             // One call returns the events of every socket.
             events: Events::with_capacity(2 * MAX_CONNECTION_COUNT + MAX_CLOSING_COUNT + MAX_UNAUTHENTICATED_COUNT + 1),
             listener,
+            congestion_control,
             outbound: HashMap::new(),
             inbound: HashMap::new(),
             last_inbound_token: LISTENER,
@@ -124,7 +130,7 @@ impl Streams {
                 self.outbound.remove(&peer);
             }
         }
-        let mut connection = Outbound::connect(address, now)?;
+        let mut connection = Outbound::connect(address, self.congestion_control, now)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut connection.stream, Token(to.as_usize()), interest)?;
         connection.queue_frame(codec.encode_handshake(to, now), false, now);

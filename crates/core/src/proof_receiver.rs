@@ -1,0 +1,138 @@
+//! How a proof enters a node: as one message or through gossip (F6), and then after its verification time (F7).
+
+use crate::aggregation::Groups;
+use crate::chain::Chain;
+use crate::{Protocol, proofs};
+use slotsim_gossip::ProofGossip;
+use slotsim_spec::blocks;
+use slotsim_types::{
+    Blob, Context, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
+};
+use std::{collections::VecDeque, sync::Arc};
+
+/// The copies of a proof from one peer that may be in verification. Further ones are dropped.
+const MAX_PENDING_COPY_COUNT: usize = 4;
+
+pub enum ProofInput {
+    /// The builder asks this node to relay the proof (F1).
+    Published(Arc<Proof>),
+    Forwarded(Arc<Proof>),
+    /// Every chunk has arrived through gossip.
+    Assembled(Arc<Proof>),
+    Gossip(Box<ProofGossipMessage>),
+}
+
+pub struct ProofReceiver {
+    /// `None` unless [`slotsim_types::Config::has_gossiped_proofs`].
+    pub gossip: Option<Box<ProofGossip>>,
+    /// The sender and the end of the verification of each input. Each has one timer, and they fire in this order.
+    pending_inputs: VecDeque<(NodeId, Nanos, ProofInput)>,
+}
+
+impl ProofReceiver {
+    pub fn new(protocol: &Protocol, node: NodeId) -> ProofReceiver {
+        let gossip = protocol.proof_overlay.as_ref().map(|overlay| Box::new(ProofGossip::new(overlay, node)));
+        ProofReceiver { gossip, pending_inputs: VecDeque::new() }
+    }
+
+    pub fn receive_input(
+        &mut self,
+        context: &mut Context,
+        groups: &Groups,
+        chain: &mut Chain,
+        (from, received_at): (NodeId, Nanos),
+        mut input: ProofInput,
+    ) {
+        let config = context.config;
+        let (mut delay, mut max_pending_count) = (config.proof_verification_time, MAX_PENDING_COPY_COUNT);
+        if let ProofInput::Gossip(gossip) = &mut input {
+            if let GossipMessage::Chunk(chunk) = &mut gossip.message {
+                chunk.data = Blob::default();
+            }
+            max_pending_count *= config.get_chunk_count(config.proof_wire_bytes) as usize;
+            // Under `whole` the last chunk causes the forwarding. Under `announced` each chunk is forwarded unverified.
+            if config.gossip.mode != GossipMode::Whole || !gossip.message.is_bulk() {
+                delay = 0;
+            }
+        }
+        if delay == 0 {
+            self.apply_input(context, groups, chain, (from, received_at), input);
+        } else if self.pending_inputs.iter().filter(|(sender, ..)| *sender == from).count() < max_pending_count {
+            self.pending_inputs.push_back((from, received_at + delay, input));
+            context.set_timer(received_at + delay, Timer::Proof(ProofTimer::Verification, Slot::GENESIS));
+        }
+    }
+
+    pub fn handle_timer(
+        &mut self,
+        context: &mut Context,
+        groups: &Groups,
+        chain: &mut Chain,
+        timer: ProofTimer,
+        slot: Slot,
+    ) {
+        match (timer, &mut self.gossip) {
+            (ProofTimer::Verification, _) => {
+                if let Some((from, verified_at, input)) = self.pending_inputs.pop_front() {
+                    self.apply_input(context, groups, chain, (from, verified_at), input);
+                }
+            }
+            (ProofTimer::GossipHeartbeat, Some(gossip)) => gossip.handle_heartbeat(context),
+            (ProofTimer::GossipRepair, Some(gossip)) => gossip.handle_repair_timer(context, slot),
+            _ => proofs::handle_timer(context, groups, chain, timer, slot),
+        }
+    }
+
+    fn apply_input(
+        &mut self,
+        context: &mut Context,
+        groups: &Groups,
+        chain: &mut Chain,
+        (from, received_at): (NodeId, Nanos),
+        input: ProofInput,
+    ) {
+        match input {
+            ProofInput::Published(proof) => proofs::relay_published_proof(context, groups, chain, proof, received_at),
+            ProofInput::Assembled(proof) => proofs::receive_proof(context, groups, chain, from, proof, received_at),
+            ProofInput::Forwarded(proof) => {
+                proofs::receive_proof(context, groups, chain, from, proof.clone(), received_at);
+                if let Some(gossip) = &mut self.gossip
+                    && chain.tree.find_entry(&proof.claim.block).and_then(|entry| entry.get_proof()) == Some(&proof)
+                {
+                    gossip.forward_proof(context, from, &proof);
+                }
+            }
+            ProofInput::Gossip(message) => {
+                let Some((proof, completed_at)) = self.assemble_proof(context, chain, from, received_at, *message)
+                else {
+                    return;
+                };
+                let (origin, input) = ((context.node, completed_at), ProofInput::Assembled(proof));
+                match context.config.gossip.mode {
+                    GossipMode::Whole => self.apply_input(context, groups, chain, origin, input),
+                    _ => self.receive_input(context, groups, chain, origin, input),
+                }
+            }
+        }
+    }
+
+    /// Passes `message` to gossip unless it is a chunk of an invalid proof, and returns the proof that it completes.
+    fn assemble_proof(
+        &mut self,
+        context: &mut Context,
+        chain: &mut Chain,
+        from: NodeId,
+        received_at: Nanos,
+        message: ProofGossipMessage,
+    ) -> Option<(Arc<Proof>, Nanos)> {
+        let (gossip, proof) = (self.gossip.as_mut()?, message.proof.clone());
+        if let Some(proof) = proof.as_ref().filter(|&proof| gossip.find_proof(proof.claim.block) != Some(proof)) {
+            let entry = chain.tree.find_entry_mut(&proof.claim.block)?;
+            if blocks::validate_proof(context, proof, &entry.block).is_err() {
+                entry.has_invalid_proof = true;
+                return None;
+            }
+        }
+        proof.zip(gossip.handle_message(context, from, received_at, message))
+    }
+}
