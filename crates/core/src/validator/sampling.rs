@@ -11,11 +11,11 @@ struct Sampling {
     builder: NodeId,
     /// The custodians whose shards have not arrived, which may include this validator.
     outstanding: Vec<NodeId>,
-    /// `None` until a shard shows that the builder has published. `timeout` does not run before that.
+    /// `None` until a shard shows that the builder has published. No sample is requested from it before that.
     latest_arrival: Option<Nanos>,
     /// P6: the first timer asks the builder for this validator's own shard, before the validators that sample it do.
     is_waiting_for_relay: bool,
-    /// The builder is asked once no sample has arrived for this long. It doubles with each attempt.
+    /// The builder is asked this long after `requested_at`. It doubles with each attempt.
     timeout: Nanos,
     requested_at: Nanos,
 }
@@ -40,12 +40,13 @@ impl Sampling {
         }
     }
 
-    /// Returns when to ask the builder. Arrivals postpone that only while its answer can still be on time.
+    /// Returns when to ask the builder. Arrivals do not postpone that, because a slow relay or custodian could then make
+    /// the answer late (`journal/shard-relays.md`).
     fn get_due_time(&self, context: &Context) -> Nanos {
-        let Some(latest_arrival) = self.latest_arrival else { return context.now + self.timeout };
-        let last_request_time =
-            context.config.get_observation_deadline(self.payload.slot) - context.config.get_delay_bound();
-        (latest_arrival.min(context.now) + self.timeout).min(last_request_time).max(self.requested_at + self.timeout)
+        match self.latest_arrival {
+            Some(_) => self.requested_at + self.timeout,
+            None => context.now + context.config.timing.relay_timeout,
+        }
     }
 
     fn request_from_builder(&self, context: &mut Context, validator: NodeId) {
@@ -97,9 +98,6 @@ impl Sampler {
 
     /// Asks the builder for the samples that their custodians have not supplied. Drawing other samples instead would
     /// let a builder pass with a fraction of the shards.
-    ///
-    /// While samples keep arriving, the builder is probably still sending the custodians their shards. Requests from
-    /// every validator would then multiply its load (`journal/multi-host.md`).
     pub fn handle_timer(&mut self, context: &mut Context, slot: Slot) {
         let is_incomplete =
             |sampling: &&mut Sampling| sampling.payload.slot == slot && !sampling.outstanding.is_empty();
