@@ -6,9 +6,6 @@ use std::ops::Range;
 /// Sends every shard of `encoded`. Relays are chosen among `responsive`.
 pub fn publish_shards(context: &mut Context, encoded: &dyn EncodedPayload, responsive: &Bitmap) {
     let config = context.config;
-    if config.availability == slotsim_types::Availability::Full {
-        return;
-    }
     let first_shard = encoded.get_shard(NodeId(0));
     for range in config.iter_shard_ranges() {
         match choose_relay(context, range.clone(), &first_shard, responsive) {

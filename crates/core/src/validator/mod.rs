@@ -50,15 +50,6 @@ impl Validator {
         match message {
             Message::Gossip(message) => {
                 let completion = follower.payloads.gossip.handle_message(context, from, received_at, message);
-                if let Some(slotsim_gossip::Completion { payload, .. }) = completion {
-                    let protocol = follower.protocol.clone();
-                    let group = protocol.groups.get_group(context.node);
-                    let is_relay = group.get_proof_relay() == context.node;
-                    for &member in group.members.iter().filter(|_| is_relay) {
-                        let shard = follower.payloads.derive_shard(context, &payload, member);
-                        shard.into_iter().for_each(|shard| context.send(member, Message::Shard(shard)));
-                    }
-                }
                 if follower.handle_completion(context, completion) {
                     self.custody.repair.advance(context, follower);
                 }
