@@ -47,6 +47,10 @@ series took 344, 320 and 301 ms, and the first run on a machine was the slowest.
 - Huge pages and fixed addresses may each save 3% of CPU time. One rounds up every node's memory, and the other removes a protection from
   processes that serve HTTP.
 
+Together with the changes to the protocol and the cryptography, [the result](../docs/performance.md#live-engine-one-machine) is 0.56 times the wall
+time of 0.3.0, 0.66 times its CPU time and 0.54 times its p99 time to save. The wall time misses its target. A run of 16 validators with small payloads
+went from 61 to 33 ms a slot.
+
 ## Mistakes
 
 Two further series were void. In adding a worker for each core I left all shared workers but one waiting on an empty `epoll` set. Half of the
@@ -86,11 +90,31 @@ builders' work could overlap it if the clock ran past unfinished flushes, which 
 input, and the engine cannot know that its handler sends nothing. The checker and the durable bound each held the clock for under 1 ms a slot, so
 they were left alone.
 
+## Clients and repair
+
+These are single runs of `scripts/benchmark.py failover repair --clock fast --slots 40` in series 2. Without clients a slot of `max-payload` took 475 ms.
+With 1,000 clients on the same cores, and a crash of 100 validators and the leading builder:
+
+| Phase | Wall ms a slot | p99 ms: status | Records | Certificate | Transfer | Event | Payload |
+|---|---|---|---|---|---|---|---|
+| Before | 532 | 9 | 7 | 22 | 4 | 93 | 476 |
+| The first three slots of the crash | 570 | 5 | 5 | 6 | 2 | 64 | 328 |
+| While they are down | 545 | 4 | 5 | 4 | 5 | 62 | 1,215 |
+| Catch-up | 598 | 5 | 4 | 4 | 5 | 98 | 585 |
+| After, which overlaps the start of the clients' final audit | 636 | 5 | 7 | 5 | 4 | 80 | 449 |
+
+Payloads are the worst. Their worst phase also had the burst of 300 downloads, and I did not separate the two causes. The limits on retrievals
+below changed after this run.
+
+A hundred empty disks repaired 20 payloads within one slot, which took 1,239 ms with their restart and catch-up. Over the whole run that is 2%, but it is far
+more than the target of a quarter for one slot. A smaller repair window would spread the cost, and leave the shards missing for longer. It was not tried.
+
 ## Downloads
 
 [The earlier measurements](downloads.md) used the ideal transport and 16 validators. Under `tcp` with 1,000 validators and the `paced` clock, a
 retrieval takes about half a second, so the number of concurrent retrievals is the limit. Three validators of one run each served 40 payloads over
 loopback, one after the other. They reached 219 Mbit/s with 8 retrievals at a time, 654 with 16 and 835 with 32. The later ones may have gained from
-rebuilders that had done the same work before.
+rebuilders that had done the same work before. With 8 at a time, 300 payloads over a link of 1 Gbit/s reached 262 and 284 Mbit/s at 100 validators on an
+overloaded host. That measurement was not repeated with 32.
 
 A client's retrievals used to count toward the core's limit of 8 for peers, so a node with 8 downloads refused to be a rebuilder. They now have their own limit.
