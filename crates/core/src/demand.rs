@@ -5,6 +5,7 @@
 
 use crate::chain::Chain;
 use crate::follower::set_periodic_timer;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Context, Message, Nanos, Slot, Timer};
 
 /// The previous, the current and the next slot, as far as their observations have been requested.

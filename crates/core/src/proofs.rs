@@ -7,6 +7,7 @@
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
 use crate::uploads::UploadQueue;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Announcement, BlockRef, Config, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
 };

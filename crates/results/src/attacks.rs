@@ -8,6 +8,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::{BuilderFaults, FaultKind, FaultSchedule, VanishPoint, Withholding};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{BlockRef, Config, Digest, NodeId, Slot};
 use std::collections::BTreeMap;
 

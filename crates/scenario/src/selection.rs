@@ -5,6 +5,7 @@ use crate::units::{Share, impl_text_value};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_link::NodeAssignment;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Config, NodeId, Slot, derive_random};
 use std::{cmp::Reverse, fmt, ops::Range, ops::RangeInclusive, str::FromStr, sync::Arc};
 

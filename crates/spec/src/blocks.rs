@@ -1,6 +1,6 @@
 //! B1 to B3: static validity. Live import, catch-up and the proposer's choice of a bid all use these functions.
 
-use crate::require;
+use crate::{ProposerRules, require};
 use slotsim_types::{
     Aggregate, Bid, Block, BlockRef, Config, Context, Digest, Header, Nanos, NodeId, Proof, ProofClaim, Signature,
     SigningDomain, Slot, SnapshotCertificate, Statement, StatementKind, VerificationHint,

@@ -6,10 +6,13 @@
 pub mod auction;
 pub mod bidding;
 pub mod blocks;
+mod proposers;
 pub mod recovery;
 pub mod signing;
 pub mod views;
 pub mod voting;
+
+pub use proposers::ProposerRules;
 
 /// Returns `Err($rejection)` from the enclosing function unless `$condition` holds.
 macro_rules! require {

@@ -1,6 +1,6 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{CongestionControl, Digest, Nanos, NodeId, ProposerSelection, Slot, TransportModel};
+use crate::{CongestionControl, Digest, Nanos, NodeId, Slot, TransportModel};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -76,7 +76,7 @@ impl Timing {
 /// Selects the implementation of rule V2.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VotingRuleConfig {
-    /// A name registered in `slotsim_core::voting`, such as `view-merge`.
+    /// A name registered in `slotsim_spec::voting`, such as `view-merge`.
     pub name: String,
     pub committee_size: u32,
     /// The number of `timely` committee members that makes a block `proven`.
@@ -84,6 +84,24 @@ pub struct VotingRuleConfig {
     /// The rule's own parameters that the scenario sets. None are serialized by default, so files keep their hashes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub parameters: BTreeMap<String, i64>,
+}
+
+/// Selects the rules that name the proposer of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProposerSelection {
+    /// S1: the seeded schedule alone.
+    #[default]
+    Scheduled,
+    /// S2 and S3: skips candidates that appear to be down, which saves most of their slots.
+    /// It is off by default because it favours fast and Byzantine validators. Turn it on to study long outages
+    /// (journal/absent-proposers.md).
+    SkipAbsent,
+}
+
+impl ProposerSelection {
+    pub fn is_scheduled(&self) -> bool {
+        *self == ProposerSelection::Scheduled
+    }
 }
 
 /// When a `timely` validator signs its observation of a slot that has a vote certificate (O5).

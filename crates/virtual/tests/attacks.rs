@@ -1,6 +1,7 @@
 //! Attacks reach their targets on the modelled network, and the summary reports those that do not.
 
 use slotsim_scenario::{FaultKind, Overrides, Scenario};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Digest, Slot};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 

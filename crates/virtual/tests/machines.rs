@@ -5,6 +5,7 @@ mod common;
 use common::{create_scenario, format_fault};
 use slotsim_results::PromiseStatus;
 use slotsim_scenario::Scenario;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Context, Event, Input, MILLISECOND, Nanos, Node, NodeId, Output, Slot, StatementKind, Status, Write,
 };

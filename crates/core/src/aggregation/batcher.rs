@@ -2,6 +2,7 @@
 
 use super::Round;
 use crate::chain::BlockTree;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Aggregate, Attestation, Bitmap, Context, Message, NodeId, Slot, Statement, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;

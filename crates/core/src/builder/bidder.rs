@@ -2,6 +2,7 @@
 
 use super::{executor::Executor, mempool::Mempool};
 use crate::follower::{Follower, set_periodic_timer};
+use slotsim_spec::ProposerRules;
 use slotsim_spec::bidding::{self, BidOutcomes, HeadStatus};
 use slotsim_types::{
     Aggregate, Bid, BlockRef, Context, EncodedPayload, Hashed, Header, Message, PayloadId, Proof, SigningDomain, Slot,

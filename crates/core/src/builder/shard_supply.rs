@@ -1,6 +1,7 @@
 //! A5: a builder sends validators their shards of another builder's payload, as soon as it holds that payload.
 
 use crate::follower::Follower;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Bitmap, Context, Message, NodeId, PayloadId};
 
 struct ShardRequests {

@@ -1,7 +1,7 @@
 //! Import of blocks, certificates and proofs from peers.
 
 use super::{Chain, ChainChange, Entry, Orphan};
-use slotsim_spec::{blocks, signing};
+use slotsim_spec::{ProposerRules, blocks, signing};
 use slotsim_types::{
     Aggregate, Bid, Block, ChainSegment, Context, Event, Nanos, NodeId, Proof, Slot, Statement, StatementKind,
     VerificationHint,

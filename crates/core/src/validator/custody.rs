@@ -5,6 +5,7 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
 use crate::uploads::UploadQueue;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
     ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,

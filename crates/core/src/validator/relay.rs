@@ -4,6 +4,7 @@ use crate::Protocol;
 use crate::aggregation::{Batcher, Phase, Round};
 use crate::chain::Chain;
 use crate::follower::Follower;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Announcement, Attestation, Bitmap, BroadcastId, Context, Event, Message, NodeId, Slot, Statement};
 
 #[derive(Default)]

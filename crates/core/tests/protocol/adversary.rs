@@ -7,6 +7,7 @@ use crate::support::*;
 use slotsim_backend::ModelledBackend;
 use slotsim_core::Protocol;
 use slotsim_core::testing::{Cluster, Disk, LATENCY};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Announcement, Availability, Backend, Bid, BidPlan, Block, Config, Event, Hashed, Header, Input, MILLISECOND,
     Message, Nanos, NodeId, Outcome, SigningDomain, Slot, Statement, StatementKind, Workload,

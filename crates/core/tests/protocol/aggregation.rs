@@ -1,6 +1,7 @@
 //! Relays that are down, silent or dishonest, and partitions.
 
 use crate::support::*;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Message, NodeId, derive_random};
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use slotsim_core::testing::Disk;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Announcement, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos, NodeId, SECOND, Slot, StatementKind,
 };

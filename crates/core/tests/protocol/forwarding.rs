@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use slotsim_core::testing::Cluster;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Announcement, Config, Event, Input, MILLISECOND, Message, NodeId, PrevoteRefusal, Slot, View};
 use std::{cell::RefCell, rc::Rc};
 

@@ -1,6 +1,7 @@
 //! A certificate's verification hint changes only the cost of verifying it.
 
 use crate::support::*;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Aggregate, Announcement, Input, Message, NodeId, Slot, VerificationHint};
 use std::{cell::Cell, rc::Rc, sync::Arc};
 

@@ -3,6 +3,7 @@
 use crate::support::*;
 use slotsim_backend::ModelledBackend;
 use slotsim_core::testing::{Cluster, Disk};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Announcement, Backend, Bitmap, Block, BlockRef, Config, Digest, Event, Header, Input, Message, NodeId,
     ProposerSelection, SigningDomain, Slot, Statement,

@@ -4,6 +4,7 @@
 use crate::support::*;
 use slotsim_backend::ModelledBackend;
 use slotsim_core::testing::{Cluster, LATENCY};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Announcement, Availability, Backend, Bid, Block, Config, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos,
     NodeId, SigningDomain, Slot, StatementKind, View,

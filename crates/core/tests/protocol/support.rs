@@ -2,6 +2,7 @@
 
 use slotsim_backend::{ModelledBackend, RealBackend};
 use slotsim_core::testing::Cluster;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Block, Config, Event, Message, Nanos, NodeId, Outcome, Proof, Slot, Statement};
 use std::sync::Arc;
 

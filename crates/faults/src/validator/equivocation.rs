@@ -5,6 +5,7 @@
 
 use super::attestations::{is_observation, sign_attestation};
 use crate::{delay::DelayedOutputs, forgery::invert_view};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, Output, SigningDomain,
     Statement, StatementKind,

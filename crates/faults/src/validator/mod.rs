@@ -10,6 +10,7 @@ use equivocation::Equivocation;
 use false_sync::FalseSync;
 use proof_assembly::{ProofAssembly, is_proof_part};
 use slotsim_scenario::{SharedFaultSchedule, ValidatorFaults};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Announcement, BlockRef, Context, Input, Message, Nanos, Node, Payload, PayloadId, Status, Timer};
 use std::ops::Range;
 

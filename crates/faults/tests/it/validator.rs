@@ -3,6 +3,7 @@
 use crate::{Fixture, VALIDATOR_COUNT};
 use slotsim_core::testing::Disk;
 use slotsim_scenario::{FaultChange, FaultCommand};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Aggregate, Event, Input, Message, NodeId, RepairMessage, Slot, Statement, StatementKind, View};
 use std::collections::HashSet;
 

@@ -7,6 +7,7 @@ pub mod published;
 use slotsim_backend::ModelledBackend;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
 use slotsim_link::{Downlink, FairQueue, NetworkConditions, NetworkEffect, NetworkRule, Topology, Uplink};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Backend, Config, Context, Event, GossipMessage, GossipTimer, MILLISECOND, Message, Nanos, NodeId, Output, Payload,
     Slot, Timer,

@@ -1,6 +1,7 @@
 //! Derives the records from the committed blocks, and compares every node's reports with them (promises 1 and 4).
 
 use super::{Checker, describe_node};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Backend, Block, Config, Digest, Nanos, NodeId, Outcome, PayloadId, Record, SigningDomain, Slot,
     StatementKind,

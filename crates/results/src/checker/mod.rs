@@ -49,6 +49,7 @@ use recovery::RecoveryCounts;
 pub(crate) use retrievals::MAX_RETRIEVAL_SLOTS;
 use retrievals::Retrievals;
 use rollbacks::ClockEffects;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
 use stalls::Stalls;
 use std::{collections::BTreeMap, sync::Arc};

@@ -11,6 +11,7 @@ use crate::{
     evidence::{CounterKind, MilestoneKind, SampleKind},
     histogram::{BinScale, to_milliseconds},
 };
+use slotsim_spec::ProposerRules;
 use slotsim_types::{BlockRef, Nanos, NodeId, Outcome, Slot};
 
 impl Checker {

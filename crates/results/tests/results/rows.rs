@@ -2,6 +2,7 @@
 
 use crate::{promises::set_views, support::*};
 use slotsim_results::{Measurement, Reason, Recorder, RowOutcome, RunLength};
+use slotsim_spec::ProposerRules;
 use slotsim_types::*;
 
 #[test]

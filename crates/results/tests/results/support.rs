@@ -3,6 +3,7 @@
 use slotsim_backend::ModelledBackend;
 use slotsim_results::{Audit, DiskTime, EngineReport, Measurement, Recorder, RecorderOptions, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
+use slotsim_spec::ProposerRules;
 use slotsim_types::*;
 use std::{collections::BTreeMap, sync::Arc};
 

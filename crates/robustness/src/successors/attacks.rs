@@ -1,5 +1,6 @@
 //! The families of attacks in the successor grid. Times are for the default slot of 1.2 s.
 
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Config, Slot};
 
 const DEADLINE_MS: i64 = 900;

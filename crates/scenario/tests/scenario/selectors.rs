@@ -2,6 +2,7 @@
 
 use crate::{create_config, parse_scenario, try_parse_scenario};
 use slotsim_scenario::{NodeAction, NodeActionCursor, NodeSelection};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{MILLISECOND, NodeId, Slot};
 
 /// Ten validators, of which 4 and 7 have the fast uplink.

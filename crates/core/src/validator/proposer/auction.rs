@@ -4,6 +4,7 @@ use super::support::{AuctionInputs, BidAssessment};
 use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::payloads::Requester;
+use slotsim_spec::ProposerRules;
 use slotsim_spec::auction::{Support, get_rank};
 use slotsim_spec::blocks;
 use slotsim_types::{

@@ -13,6 +13,7 @@ use crate::aggregation::Round;
 use crate::follower::Follower;
 use crate::proofs;
 use duty::Duty;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Aggregate, Bid, BlockRef, BroadcastId, Context, NodeId, Slot, Timer};
 use std::sync::Arc;
 

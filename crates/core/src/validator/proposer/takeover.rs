@@ -1,6 +1,7 @@
 //! S3: in the two slots after one without a certified block, the first candidate that is up proposes.
 
 use crate::follower::Follower;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Context, Message, NodeId, Slot};
 
 #[derive(Default)]
