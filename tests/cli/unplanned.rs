@@ -185,6 +185,17 @@ fn node_that_restarts_during_a_pause_does_not_hold_the_clock() {
 }
 
 #[test]
+fn node_that_is_killed_during_a_pause_does_not_mark_the_rest_of_the_pause() {
+    let workspace = Workspace::new(70, r#"faults = [{ kind = "pause", validators = "6", slots = "2-60" }]"#);
+    let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms --set prover.cost=1ms");
+    workspace.wait_for_saved_slot(0, 3);
+    send_signal(&[nix::unistd::Pid::from_raw(workspace.read_pid(6).unwrap())], Signal::SIGKILL).unwrap();
+    let rows = workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+    assert!(!rows[40..59].iter().any(|row| row.is_marked()));
+    assert!(rows[60..63].iter().all(|row| row.is_marked()));
+}
+
+#[test]
 fn builders_without_free_descriptors_change_no_unmarked_slot() {
     let (_workspace, mut trial) = start_trial(200, "", "");
     for builder in [10, 11] {

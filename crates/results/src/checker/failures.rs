@@ -82,6 +82,12 @@ impl Checker {
         let hindered_nodes = self.list_hindered_nodes(frame, &crashed);
         let mut open = std::mem::take(&mut self.failures.open);
         open.retain_mut(|failure| {
+            // A node that ends during a pause starts when the pause ends, and changes nothing until then.
+            let is_start_paused =
+                |node: NodeId| self.nodes[node.as_usize()].is_down && self.conditions.paused.contains(node);
+            if frame.slot > failure.report_slot + 1 && failure.pending_nodes.iter().all(is_start_paused) {
+                failure.first_unmarked_slot = frame.slot + 1;
+            }
             self.extend_marks(failure);
             // What a node fails to send in one slot can still decide the next one.
             if frame.slot == failure.report_slot {
