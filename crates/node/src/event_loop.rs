@@ -1,19 +1,11 @@
 //! What differs between the wall clock and the protocol clock: how a node waits, and how its messages travel.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, LoopExit};
 use crate::{Command, NodeError};
 use slotsim_types::{MILLISECOND, Nanos, StoredState};
 
 /// A loop sends what the node has output after handling inputs for this long, even if more are due.
 pub const MAX_BATCH_DURATION: Nanos = MILLISECOND;
-
-/// Why a loop ended without an error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LoopExit {
-    InputClosed,
-    /// The stored chain is corrupt, and the node must start again from what is left (R4).
-    ChainDamaged,
-}
 
 pub trait EventLoop {
     /// Blocks until the next command, and returns `None` at the end of standard input.

@@ -21,6 +21,7 @@ mod process;
 mod protocol_loop;
 mod prover;
 mod queue;
+mod startup;
 mod sys;
 mod urgency;
 mod wall;
@@ -30,4 +31,4 @@ pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_f
 pub use genesis_cache::DecodedGenesis;
 pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX};
 pub use ports::{NodeAddress, PortReservation};
-pub use process::{BUFFERED_PAYLOAD_COUNT, run_node};
+pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};

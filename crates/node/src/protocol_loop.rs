@@ -2,9 +2,9 @@
 //!
 //! The clock waits for a disk job and charges it as modelled, so the loop does those itself and needs no threads for them.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, LoopExit};
 use crate::encoding::{create_proof_padding, get_fragment_data};
-use crate::event_loop::{EventLoop, LoopExit, MAX_BATCH_DURATION};
+use crate::event_loop::{EventLoop, MAX_BATCH_DURATION};
 use crate::network::{Envelope, Outgoing, Stamp};
 use crate::urgency::Urgency;
 use crate::{Command, NodeError, sys};

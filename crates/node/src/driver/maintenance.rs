@@ -1,7 +1,6 @@
 //! The work of once a slot, after its observation deadline.
 
 use super::Driver;
-use crate::event_loop::LoopExit;
 use crate::{NodeError, sys};
 use slotsim_store::Damage;
 use slotsim_types::Input;
@@ -11,6 +10,14 @@ use std::mem;
 /// Otherwise a run's memory grows until every validator has rebuilt a payload (`journal/multi-host.md`). Repair
 /// involves too many of them for that, so a rebuilder also does so at its next deadline.
 const TRIM_INTERVAL_SLOTS: u64 = 64;
+
+/// Why a loop ended without an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoopExit {
+    InputClosed,
+    /// The stored chain is corrupt, and the node must start again from what is left (R4).
+    ChainDamaged,
+}
 
 impl Driver<'_> {
     /// Does nothing unless a deadline was handled since the previous call.

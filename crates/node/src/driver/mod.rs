@@ -9,6 +9,8 @@ mod completions;
 mod maintenance;
 mod outputs;
 
+pub use maintenance::LoopExit;
+
 use self::outputs::HandlerTiming;
 use crate::handler_time::HandlerStopwatch;
 use crate::host_delay::{HostDelays, Receipt};

@@ -1,0 +1,105 @@
+//! The start and the lifetime of a node process.
+
+use crate::clock::{self, Clock};
+use crate::driver::{Driver, LoopExit};
+use crate::event_loop::EventLoop;
+use crate::process::Process;
+use crate::protocol_loop::ProtocolLoop;
+use crate::wall::WallLoop;
+use crate::{Command, DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
+use anyhow::{Context, Result, anyhow};
+use slotsim_clock::ClockTable;
+use slotsim_results::Measurement;
+use slotsim_store::Store;
+use slotsim_types::{Availability, NodeId, Slot, Status};
+use std::fs;
+use std::io::{self, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+/// Gossip holds the payloads of this many slots. Their memory is touched before slot 1, so that the first slots do
+/// not pay for the page faults.
+pub const BUFFERED_PAYLOAD_COUNT: usize = 3;
+
+/// Runs a node in this process until its standard input ends. [`crate::launch`] describes the sequence.
+pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
+    let clock = match &arguments.clock_table {
+        Some(path) => Clock::Protocol(Arc::new(
+            ClockTable::open(path).with_context(|| format!("cannot open {}", path.display()))?,
+        )),
+        None => Clock::Wall,
+    };
+    sys::retain_freed_memory();
+    sys::watch_resumption();
+    let genesis = match &arguments.genesis_cache {
+        Some(path) => DecodedGenesis::map_cache(path)?,
+        None => DecodedGenesis::decode(Genesis::read_file(&arguments.genesis)?)?,
+    };
+    let (id, config) = (NodeId(arguments.id), genesis.config.clone());
+    if id.as_usize() >= config.get_node_count() {
+        return Err(anyhow!("--id is {id}, but the run has {} nodes", config.get_node_count()).into());
+    }
+    let api_address = arguments.api_address.unwrap_or(genesis.addresses[id.as_usize()].api);
+    if config.availability == Availability::Full || !config.is_validator(id) {
+        sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
+    }
+    let open_store = || {
+        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.audited_slot_file.as_deref())
+            .map_err(|error| NodeError::Disk(error.into()))
+    };
+    // The listener is first: it fails if this node is already running, before its files are touched.
+    let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
+    let (mut store, mut recovered) = open_store()?;
+    let secrets = Secrets::read_file(&arguments.secrets)?;
+    let mut event_loop: Box<dyn EventLoop> = match clock {
+        Clock::Wall => Box::new(WallLoop::bind(&config, id, &genesis.addresses, secrets.transport_key)?),
+        Clock::Protocol(_) => Box::new(ProtocolLoop::new(&config)),
+    };
+    let mut process = Process::create(arguments, (genesis, secrets), listener, store.get_reader(), &clock)?;
+    io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
+    let Some(mut is_restart) = wait_for_start(&mut process, &mut *event_loop)? else { return Ok(()) };
+    process.is_store_replaced =
+        update_store_fingerprint(arguments).context("cannot record the fingerprint of the store")?;
+
+    loop {
+        let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
+        let mut driver = Driver::new(&mut process, clock.clone(), store);
+        let exit = event_loop.run_node(&mut driver, stored_state);
+        if !matches!(exit, Ok(LoopExit::ChainDamaged)) {
+            // Events of the last batch remain after an error, and that error matters more than one from here.
+            let _ = driver.process.log.write_frames();
+            return exit.map(drop);
+        }
+        eprintln!("node {id}: the stored chain is corrupt; restarting from its intact part");
+        driver.process.api.publish_status(Status::default(), Slot::GENESIS);
+        driver.log_measurement(Measurement::NodeDown(id));
+        driver.log_measurement(Measurement::DiskLost(id));
+        drop(driver);
+        process.network.reset_held_bytes();
+        (store, recovered) = open_store()?;
+        is_restart = true;
+    }
+}
+
+/// Keeps the inode and the change time of the store's `identity` file beside the event log. No copy of the file has both.
+/// Returns whether they differ from those of the previous start.
+fn update_store_fingerprint(arguments: &NodeArguments) -> io::Result<bool> {
+    let metadata = fs::metadata(arguments.data_directory.join("identity"))?;
+    let fingerprint = format!("{} {}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+    let path = arguments.event_log.with_extension("store");
+    let is_replaced = path.exists() && fs::read(&path)? != fingerprint.as_bytes();
+    fs::write(path, fingerprint).map(|()| is_replaced)
+}
+
+/// Returns whether this is a restart, or `None` if standard input ends first.
+fn wait_for_start(process: &mut Process, event_loop: &mut dyn EventLoop) -> Result<Option<bool>> {
+    while let Some(command) = event_loop.read_command()? {
+        if let Command::Start { genesis_unix_nanos, is_restart } = command {
+            clock::set_genesis(genesis_unix_nanos);
+            return Ok(Some(is_restart));
+        }
+        process.apply_command(command)?;
+    }
+    Ok(None)
+}
