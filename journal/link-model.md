@@ -44,7 +44,7 @@ The table wins by 3.5 ns at 1,000 nodes when it has the cache to itself, but the
 process. The hash is used at all sizes.
 
 A whole message, uplink and downlink, takes 24.0, 20.0 and 14.8 ns at 1,000 nodes and 33.5, 22.0 and 24.0 ns at 10,000
-(`cargo run --release -p slotsim-link --example benchmark`).
+(`cargo run --release -p slotsim-link --example link_benchmark`).
 
 ## Choices that were reasoned, not measured
 

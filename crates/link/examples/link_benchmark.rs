@@ -1,6 +1,6 @@
 //! Measures the cost of one message through an uplink and a downlink, between random pairs.
 //!
-//! `cargo run --release -p slotsim-link --example benchmark`
+//! `cargo run --release -p slotsim-link --example link_benchmark`
 
 use slotsim_link::{Downlink, NetworkConditions, Profile, Topology, TopologyOptions, Uplink};
 use slotsim_types::{CongestionControl, NodeId, Priority, SECOND, TransportModel, derive_index};
