@@ -29,3 +29,20 @@ The late release on `ideal` links defeats the default rule, but only because tha
 rejected as an artefact. An `omit-proof` bid loses slots under the published rule without any overload, but they are the attacker's own.
 
 The parameters were chosen on seed 1. `docs/studies.md` has the result on seeds 101 to 105, which were run once, afterwards.
+
+## After proofs moved into the mesh
+
+The 25 lost successors in 50 attacks depended on the relays: a proof waited behind the payloads of a few home links. Through the mesh, its
+recipients forward it at once and on many paths, so the next builder nearly always gets it.
+
+| Proof finished at, of 12 s | 300 validators: slots lost in 3 seeds of 5 attacks | 1,000 validators: in 3 seeds of 10 attacks |
+|---|---|---|
+| 7 s | 0, in one seed | 1 |
+| 7.5 s | 1 | 1 |
+| 7.75 s | 1 | |
+| 8 s | 2 | 2 |
+| 8.25 s | 4 | |
+
+The scenario now attacks at 8 s, because its test at 300 validators found no lost slot at 7 s. At 1,000 validators no lost slot directly
+followed an attack. With 2 MB payloads and 300 kB proofs, six combinations of deadline and attack time lost nothing under the published rule
+at 300 validators.
