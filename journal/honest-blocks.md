@@ -122,6 +122,29 @@ downloads and rebuilds overflow both uplinks for longer than a retrieval retries
 The exemption first compared a block's delay with the whole bound. Seeds 103731 and 307112 then failed with one hop of about a bound, so it now
 allows a block its two hops' share.
 
+## `late` evidence that arrives first
+
+Seed 9985 made an early block with 9 of 10 timely validators a no-op. Three liars and the slow validator completed `late` evidence 267 ms after
+the deadline. `timely` evidence took 410 ms against a bound of 400: two hops with 132 ms added to each, an aggregator timeout of 80 ms and clock
+skew. The proposer, whose clock was 25 ms ahead, had taken a `noop` bid 35 ms earlier, because any evidence ended A4's wait.
+
+| Option | Verdict |
+|---|---|
+| Subtract the aggregator timeout and the skew from the generator's hop delay | Not built. The documented condition is a third of the bound on each hop, and the case meets it. |
+| Always wait after `late` evidence | Not built. It delays the successor of every withheld proof. |
+| Wait if the proposer's own data was early, and outstanding observations can still matter | Chosen. The limit remains a quarter of the prevote deadline. |
+
+We ran that seed's validator faults and delays with 4 builders, 200 kB payloads and 100 scenario seeds for each setting.
+
+| Settings | Failures before | After |
+|---|---|---|
+| `always`, with both availability modes and proofs of 256 B and 300 kB | 30 of 400 | 0 |
+| `on-demand`, the same | 0 of 400 | 0 |
+| `on-demand` with a skew of 2% of the slot, twice the generator's maximum | 1 of 100 | 0 |
+
+The wait could cost a successor when validators are down, because their observations stay outstanding. In 128 runs of 60 slots with 3 or 6 of 30
+validators down, 50 or 100 ms a hop and a builder that serves some validators, no run's counts of proven, no-op and empty slots changed.
+
 ## The two remaining vetoes
 
 **No second `proven` bid under `sampling`.** Observations cannot tell an honest builder beside W - 1 liars from a withholder that served only W - 1 honest

@@ -256,3 +256,19 @@ fn proposer_with_early_samples_waits_for_a_proven_bid() {
     });
     assert_eq!(run_slots(cluster), "PPPPP");
 }
+
+/// A4: `late` evidence forms before the slot, and the `timely` observations reach the proposer 50 ms into it.
+#[test]
+fn proposer_with_early_data_waits_for_timely_observations() {
+    let proposer = Config::new_uniform(VALIDATOR_COUNT, 3).get_scheduled_proposer(Slot(4));
+    let cluster = create_delayed_cluster(Availability::Full, move |now, _, to, message| match message {
+        Message::Aggregate(aggregate)
+            if aggregate.statement.slot == Slot(3) && aggregate.statement.kind.get_view() == Some(View::Timely) =>
+        {
+            Some((SLOT_4_START + 50 * MILLISECOND - HOP_DELAY - now).max(0))
+        }
+        _ if to == proposer => Some(0),
+        _ => Some(split_views(6, now, to, message)),
+    });
+    assert_eq!(run_slots(cluster), "PPPPP");
+}

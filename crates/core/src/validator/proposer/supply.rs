@@ -4,7 +4,7 @@
 use super::support::BidAssessment;
 use crate::chain::Entry;
 use slotsim_spec::auction::list_timeouts;
-use slotsim_types::{Announcement, Bitmap, Config, Context, Message, Slot, View};
+use slotsim_types::{Announcement, Bitmap, Config, Context, Message, Nanos, Slot, View};
 use std::sync::Arc;
 
 /// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
@@ -30,10 +30,14 @@ pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
     }
 }
 
+/// Returns the time one delay bound before the observation deadline of `entry`.
+pub fn get_early_arrival_deadline(config: &Config, entry: &Entry) -> Nanos {
+    config.get_observation_deadline(entry.reference.slot) - config.get_delay_bound()
+}
+
 /// Returns whether this validator had the payload of `entry` one delay bound before the deadline.
 pub fn is_payload_early(config: &Config, entry: &Entry) -> bool {
-    let latest_arrival = config.get_observation_deadline(entry.reference.slot) - config.get_delay_bound();
-    entry.payload_received_at.is_some_and(|time| time <= latest_arrival)
+    entry.payload_received_at.is_some_and(|time| time <= get_early_arrival_deadline(config, entry))
 }
 
 /// Returns whether `shard_count` shards of `parent` arrive by the prevote deadline if they are sent after A4's first wait.

@@ -122,6 +122,16 @@ impl<'a> BidAssessment<'a> {
             && self.can_quorum_have_proof(config)
     }
 
+    /// Returns whether this proposer had the parent's data early, and outstanding observations can still let `proven`
+    /// outrank `late` evidence. False `late` observations can arrive before the `timely` ones.
+    fn expects_timely_observations(&self, config: &Config) -> bool {
+        let rule = self.follower.protocol.voting_rule;
+        let possibly_timely = config.iter_validators().collect::<Bitmap>().subtract(&self.get_viewers(View::Late));
+        self.parent.get_arrivals().is_complete_at(supply::get_early_arrival_deadline(config, self.parent))
+            && !possibly_timely.subtract(&self.get_viewers(View::Timely)).is_empty()
+            && rule.meets_threshold(config, &self.create_timely_claim(possibly_timely), View::Timely)
+    }
+
     /// V6: returns whether Q observers have the proof, or can receive it by the prevote deadline.
     fn can_quorum_have_proof(&self, config: &Config) -> bool {
         config.has_small_proofs() || {
@@ -158,12 +168,16 @@ impl<'a> BidAssessment<'a> {
 
     /// Returns whether so many validators are `timely` that the others are not needed.
     pub fn is_conclusive(&self, config: &Config) -> bool {
-        let (rule, block) = (self.follower.protocol.voting_rule, self.parent.reference);
-        self.bid_evidence.is_some_and(|evidence| rule.is_conclusive(config, evidence)) || {
-            let statement = Statement { kind: StatementKind::Observation(View::Timely), slot: block.slot, block };
-            let signers = self.get_viewers(View::Timely);
-            rule.is_conclusive(config, &Aggregate { statement, signers, signature: BlsSignature([0; 48]) })
-        }
+        let rule = self.follower.protocol.voting_rule;
+        self.bid_evidence.is_some_and(|evidence| rule.is_conclusive(config, evidence))
+            || rule.is_conclusive(config, &self.create_timely_claim(self.get_viewers(View::Timely)))
+    }
+
+    /// Returns unsigned `timely` observations of the parent by `signers`, for comparison with a threshold.
+    fn create_timely_claim(&self, signers: Bitmap) -> Aggregate {
+        let block = self.parent.reference;
+        let statement = Statement { kind: StatementKind::Observation(View::Timely), slot: block.slot, block };
+        Aggregate { statement, signers, signature: BlsSignature([0; 48]) }
     }
 
     /// A4: returns how long into its slot the proposer waits for a better bid or for evidence, before it takes this.
@@ -176,6 +190,7 @@ impl<'a> BidAssessment<'a> {
             _ if parent.slot < head.slot && !observations.has_quorum(context, parent.slot) => bid_timeout,
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
             Support::LateEvidence if self.lacks_only_shard_source(config) => evidence_timeout,
+            Support::LateEvidence if self.expects_timely_observations(config) => evidence_timeout,
             Support::LateEvidence | Support::EvidenceWithData => 0,
             Support::EvidenceWithoutData if !self.has_late_evidence() => {
                 // Without a source of shards, liars may have completed this evidence, and `late` evidence may follow.
