@@ -26,11 +26,10 @@ use self::memory::get_address_space_limit;
 pub use self::memory::limit_allocator_arenas;
 use self::usage::HostWorkload;
 use crate::cgroup::{Allowance, CgroupAllowances};
+use crate::duration::SlotWork;
 
 pub const FILE_NAME: &str = "preflight.json";
 
-/// The share of the cores that nodes keep busy while the protocol clock waits for them (journal/protocol-clock.md).
-const PROTOCOL_CLOCK_UTILIZATION: f64 = 0.6;
 /// A message shows up to this many decimals to distinguish what is needed from what is available.
 const MAX_DECIMAL_COUNT: usize = 12;
 
@@ -110,7 +109,7 @@ pub struct Preflight {
     pub requirements: Vec<Requirement>,
     /// The mean proving time divided by the slot length. More cores do not shorten it.
     #[serde(skip)]
-    pub proving_ratio: f64,
+    slot_work: SlotWork,
 }
 
 impl Preflight {
@@ -161,7 +160,7 @@ impl Preflight {
                 requirements[index].fitting_options = list_fitting_options(scenario, &workload, &requirements, index);
             }
         }
-        Ok(Preflight { requirements, proving_ratio: estimate.proving_ratio })
+        Ok(Preflight { requirements, slot_work: estimate.slot_work })
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
@@ -172,7 +171,7 @@ impl Preflight {
     /// Returns the estimated wall time of a slot on a clock that skips idle time, divided by the slot length.
     pub fn estimate_time_ratio(&self) -> f64 {
         let cores = self.requirements.iter().filter(|requirement| requirement.limit == Limit::Cores);
-        cores.map(|cores| cores.needed / cores.available / PROTOCOL_CLOCK_UTILIZATION + self.proving_ratio).sum()
+        cores.map(|cores| self.slot_work.estimate_time_ratio(cores.available)).sum()
     }
 
     /// Fails with every requirement that the host does not meet.

@@ -9,6 +9,7 @@ use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Work
 
 use super::Limit;
 use super::memory::MemoryEstimate;
+use crate::duration::SlotWork;
 use crate::setup::create_unkeyed_config;
 
 // Unit costs, measured as described in journal/supervisor.md.
@@ -48,8 +49,7 @@ pub struct UsageEstimate {
     descriptors_per_process: f64,
     descriptor_count: f64,
     thread_count: f64,
-    /// The mean proving time divided by the slot length.
-    pub proving_ratio: f64,
+    pub slot_work: SlotWork,
 }
 
 impl UsageEstimate {
@@ -115,7 +115,7 @@ impl HostWorkload {
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
             descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
             thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,
-            proving_ratio: proving_seconds * SECOND as f64 / config.timing.slot_duration as f64,
+            slot_work: SlotWork::new(&config, cpu_seconds_per_slot, proving_seconds),
         }
     }
 }
