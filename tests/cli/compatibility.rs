@@ -150,7 +150,7 @@ fn interrupted_run_on_two_hosts_continues_at_other_addresses() {
 fn interrupted_virtual_run_finishes_and_loses_no_row() {
     for version in VERSIONS {
         // Another proving cost stands for nodes that behave differently, whether or not today's nodes do.
-        // Since 0.3.0 the evidence seals the scenario, so that edit is a violation.
+        // Since 0.3.0 the recording seals the scenario, so that edit is a violation.
         for is_changed in [false, true].into_iter().filter(|&is_changed| !is_changed || version < "0.3.0") {
             let workspace = extract_run(version, "virtual-interrupted");
             let earlier_rows = check_interrupted_run(&workspace, "out");

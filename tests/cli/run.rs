@@ -71,7 +71,7 @@ fn live_nodes_report_the_drops_of_their_full_queues() {
         let run = workspace.spawn_run();
         let read_drop_count =
             || slotsim_live::check(&RunDirectory::open(&workspace.get_path("out")).ok()?).ok()?.queue_drop_count;
-        wait_until("the evidence has a queue drop", || read_drop_count() > Some(0));
+        wait_until("the recording has a queue drop", || read_drop_count() > Some(0));
         run.send_signal(Signal::SIGINT);
         run.wait_for_output();
         assert!(workspace.open_run().read_summary().unwrap().queue_drop_count > Some(0));

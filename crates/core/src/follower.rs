@@ -124,7 +124,7 @@ impl Follower {
     pub fn is_timer_obsolete(&self, timer: Timer) -> bool {
         match timer {
             Timer::Gossip(timer) => self.payloads.gossip.is_timer_obsolete(timer),
-            Timer::ObservationDemand(slot) | Timer::Prefetch(slot) => self.chain.is_slot_complete(slot),
+            Timer::ObservationDemand(slot) | Timer::EarlyRequests(slot) => self.chain.is_slot_complete(slot),
             _ => false,
         }
     }

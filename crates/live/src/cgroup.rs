@@ -10,35 +10,35 @@ use procfs::{ProcessCGroup, ProcessCGroups};
 
 /// What a limit leaves for new processes.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Allowance {
+pub struct RemainingQuota {
     pub available: f64,
     /// The file that holds the limit.
     pub path: PathBuf,
 }
 
-/// The lowest allowance of each resource; `None` without a limit.
+/// The lowest remaining quota of each resource; `None` without a limit.
 #[derive(Debug, Default, PartialEq)]
-pub struct CgroupAllowances {
-    pub cores: Option<Allowance>,
-    pub memory_bytes: Option<Allowance>,
-    pub threads: Option<Allowance>,
+pub struct CgroupQuotas {
+    pub cores: Option<RemainingQuota>,
+    pub memory_bytes: Option<RemainingQuota>,
+    pub threads: Option<RemainingQuota>,
 }
 
-impl CgroupAllowances {
+impl CgroupQuotas {
     /// A kernel without control groups has no such limits.
-    pub fn read_own() -> CgroupAllowances {
-        let read = |process: Process| Ok(CgroupAllowances::read(&process.cgroups()?, &process.mountinfo()?));
+    pub fn read_own() -> CgroupQuotas {
+        let read = |process: Process| Ok(CgroupQuotas::read(&process.cgroups()?, &process.mountinfo()?));
         Process::myself().and_then(read).unwrap_or_default()
     }
 
-    fn read(groups: &ProcessCGroups, mounts: &MountInfos) -> CgroupAllowances {
+    fn read(groups: &ProcessCGroups, mounts: &MountInfos) -> CgroupQuotas {
         let pairs = groups.0.iter().flat_map(|group| mounts.iter().map(move |mount| (group, mount)));
         let directories: Vec<_> = pairs.filter_map(|(group, mount)| list_directories(group, mount)).flatten().collect();
-        let find_lowest = |read_allowances: fn(&Path) -> Vec<Option<Allowance>>| {
-            let allowances = directories.iter().flat_map(|directory| read_allowances(directory)).flatten();
-            allowances.min_by(|first, second| first.available.total_cmp(&second.available))
+        let find_lowest = |read_quotas: fn(&Path) -> Vec<Option<RemainingQuota>>| {
+            let quotas = directories.iter().flat_map(|directory| read_quotas(directory)).flatten();
+            quotas.min_by(|first, second| first.available.total_cmp(&second.available))
         };
-        CgroupAllowances {
+        CgroupQuotas {
             cores: find_lowest(read_cores),
             memory_bytes: find_lowest(read_memory_bytes),
             threads: find_lowest(read_threads),
@@ -61,21 +61,21 @@ fn read_number(path: &Path, index: usize) -> Option<f64> {
     Some(fs::read_to_string(path).ok()?.split_whitespace().nth(index)?.parse::<u64>().ok()? as f64)
 }
 
-fn subtract_usage(path: PathBuf, usage: f64) -> Option<Allowance> {
-    Some(Allowance { available: (read_number(&path, 0)? - usage).max(0.0), path })
+fn subtract_usage(path: PathBuf, usage: f64) -> Option<RemainingQuota> {
+    Some(RemainingQuota { available: (read_number(&path, 0)? - usage).max(0.0), path })
 }
 
-fn read_cores(directory: &Path) -> Vec<Option<Allowance>> {
+fn read_cores(directory: &Path) -> Vec<Option<RemainingQuota>> {
     let read_quota = |(quota_name, period_name, period_index)| {
         let path = directory.join(quota_name);
         let period = read_number(&directory.join(period_name), period_index)?;
-        Some(Allowance { available: read_number(&path, 0)? / period, path })
+        Some(RemainingQuota { available: read_number(&path, 0)? / period, path })
     };
     [("cpu.max", "cpu.max", 1), ("cpu.cfs_quota_us", "cpu.cfs_period_us", 0)].map(read_quota).into()
 }
 
 /// The page cache counts as free, because the kernel reclaims it before it enforces a limit.
-fn read_memory_bytes(directory: &Path) -> Vec<Option<Allowance>> {
+fn read_memory_bytes(directory: &Path) -> Vec<Option<RemainingQuota>> {
     let statistics = fs::read_to_string(directory.join("memory.stat")).unwrap_or_default();
     let get_statistic =
         |key: &str| statistics.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(' ')?.parse::<f64>().ok());
@@ -90,11 +90,11 @@ fn read_memory_bytes(directory: &Path) -> Vec<Option<Allowance>> {
         read_limit(("memory.limit_in_bytes", "memory.usage_in_bytes", ["total_active_file", "total_inactive_file"])),
         // Version 1 also reports the limits of the ancestors that a container does not mount.
         get_statistic("hierarchical_memory_limit")
-            .map(|available| Allowance { available, path: directory.join("memory.stat") }),
+            .map(|available| RemainingQuota { available, path: directory.join("memory.stat") }),
     ]
 }
 
-fn read_threads(directory: &Path) -> Vec<Option<Allowance>> {
+fn read_threads(directory: &Path) -> Vec<Option<RemainingQuota>> {
     vec![subtract_usage(directory.join("pids.max"), read_number(&directory.join("pids.current"), 0).unwrap_or(0.0))]
 }
 
@@ -117,14 +117,14 @@ mod tests {
             format!("40 30 0:35 {root} {} rw - {file_system}\n", directory.path().join(mount_point).display())
         };
         let mounts = MountInfos::from_buf_read(mounts.iter().map(format_mount).collect::<String>().as_bytes());
-        let CgroupAllowances { cores, memory_bytes, threads } =
-            CgroupAllowances::read(&ProcessCGroups::from_buf_read(groups.as_bytes()).unwrap(), &mounts.unwrap());
+        let CgroupQuotas { cores, memory_bytes, threads } =
+            CgroupQuotas::read(&ProcessCGroups::from_buf_read(groups.as_bytes()).unwrap(), &mounts.unwrap());
         let get_name = |path: PathBuf| path.strip_prefix(directory.path()).unwrap().display().to_string();
-        [cores, memory_bytes, threads].map(|allowance| allowance.map(|found| (found.available, get_name(found.path))))
+        [cores, memory_bytes, threads].map(|quota| quota.map(|found| (found.available, get_name(found.path))))
     }
 
-    fn create_expected(allowances: [(f64, &str); 3]) -> [Option<(f64, String)>; 3] {
-        allowances.map(|(available, name)| Some((available, name.into())))
+    fn create_expected(quotas: [(f64, &str); 3]) -> [Option<(f64, String)>; 3] {
+        quotas.map(|(available, name)| Some((available, name.into())))
     }
 
     #[test]

@@ -6,8 +6,8 @@ use anyhow::Result;
 use slotsim_backend::RealBackend;
 use slotsim_node::Genesis;
 use slotsim_results::{
-    Collector, DISRUPTED_RETRIEVAL_COUNT, EngineReport, Findings, Measurement, Progress, Recorder, RecorderOptions,
-    RunDirectory, Summary, is_disrupted,
+    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
+    RecorderOptions, RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, Slot};
@@ -16,7 +16,7 @@ use crate::audit::{LocalStores, StoreAudit, Stores};
 use crate::injection::SharedPlan;
 use crate::layout::{Layout, iter_nodes};
 use crate::probe::RetrievalProbe;
-use crate::remote::{Fleet, RemoteEvents};
+use crate::remote::{ClusterClient, RemoteEvents};
 use crate::tail::{EventSource, LogTail};
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
@@ -32,21 +32,21 @@ pub struct StreamingCheck {
     backend: Arc<dyn Backend>,
     faults: SharedFaultSchedule,
     recorder: Recorder,
-    collector: Collector,
+    collector: EventCollector,
     tail: Box<dyn EventSource + Send>,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
 }
 
 impl StreamingCheck {
-    /// Starts recording, or continues from the recorded evidence if `is_resumed`. Without a `fleet` the nodes' files
+    /// Starts recording, or continues from the recording if `is_resumed`. Without a `cluster_client` the nodes' files
     /// are in `directory`.
     pub fn open(
         directory: &RunDirectory,
         scenario: &Scenario,
         genesis: &Genesis,
         faults: SharedFaultSchedule,
-        fleet: Option<&Arc<Fleet>>,
+        cluster_client: Option<&Arc<ClusterClient>>,
         is_resumed: bool,
     ) -> Result<StreamingCheck> {
         let (layout, config) = (Layout::new(directory.get_path())?, genesis.config.clone());
@@ -62,8 +62,10 @@ impl StreamingCheck {
         let recorder =
             if is_resumed { Recorder::resume(directory, options) } else { Recorder::create(directory, options) }?;
         let watermark = recorder.get_watermark();
-        let (tail, stores): (Box<dyn EventSource + Send>, Arc<dyn Stores>) = match fleet {
-            Some(fleet) => (Box::new(RemoteEvents::start(fleet.clone(), &config, watermark)?), fleet.clone()),
+        let (tail, stores): (Box<dyn EventSource + Send>, Arc<dyn Stores>) = match cluster_client {
+            Some(cluster_client) => {
+                (Box::new(RemoteEvents::start(cluster_client.clone(), &config, watermark)?), cluster_client.clone())
+            }
             None => (
                 Box::new(LogTail::open(&layout, &config, iter_nodes(&config), watermark)?),
                 Arc::new(LocalStores::open(&config, |_| &layout)),

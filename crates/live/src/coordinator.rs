@@ -12,16 +12,16 @@ use slotsim_results::{EngineReport, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{MILLISECOND, Nanos, SECOND};
 
+use crate::check_loop::CheckLoop;
 use crate::checking::StreamingCheck;
 use crate::duration::{estimate_cluster_ratio, estimate_duration};
 use crate::figures::create_engine_report;
-use crate::following::SlotFollower;
 use crate::hosts::{Hosts, LocalHost};
 use crate::injection::{SharedPlan, serve_fault_changes};
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
 use crate::process::lower_thread_priority;
-use crate::remote::{ClusterHosts, Fleet, Launcher, serve_plan};
+use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
 use crate::stopwatch::Stopwatch;
 use crate::supervision::{ProtocolSupervisor, Reaction, Supervisor, WallSupervisor};
 use crate::{Notification, RunOptions, StartError};
@@ -42,7 +42,7 @@ pub struct Coordinator<'a> {
     pub faults: SharedFaultSchedule,
     pub check: StreamingCheck,
     /// `None` on one machine.
-    pub fleet: Option<Arc<Fleet>>,
+    pub cluster_client: Option<Arc<ClusterClient>>,
     pub options: RunOptions<'a>,
     pub started_at: Instant,
 }
@@ -78,10 +78,10 @@ impl Coordinator<'_> {
     pub fn run_plan(mut self, mut plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
         if plan.clock != ClockMode::Wall {
             let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
-            plan.clock_table_path = self.fleet.is_none().then(|| table.get_path());
+            plan.clock_table_path = self.cluster_client.is_none().then(|| table.get_path());
             plan.clock_table = Some(table);
         }
-        let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone(), self.fleet.clone())?;
+        let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone(), self.cluster_client.clone())?;
         let config = self.genesis.config.clone();
         serve_fault_changes(shared_plan.clone(), self.scenario.clone(), config, self.faults.clone())?;
         // A power loss can leave a report empty.
@@ -90,7 +90,7 @@ impl Coordinator<'_> {
         let mut hosts =
             ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states, stop_cause: None };
 
-        let fleet = self.fleet.clone();
+        let cluster_client = self.cluster_client.clone();
         let result = self.run_hosts(&shared_plan, &mut hosts).and_then(|has_ended| {
             // Several hosts may have run for longer than any coordinator.
             let get_duration = |state: &HostState| {
@@ -103,13 +103,15 @@ impl Coordinator<'_> {
             let host_indices = shared_plan.get_copy().list_node_hosts(&self.genesis.config);
             let get_address = |index: usize| plan.hosts.get(index).map_or("localhost".into(), ToString::to_string);
             report.node_hosts = host_indices.into_iter().map(get_address).collect();
-            let wall_seconds = if fleet.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
+            let wall_seconds = if cluster_client.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
             self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
         });
         let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
-        if fleet.is_some_and(|fleet| result.is_ok() || is_start_failure || fleet.is_interrupted()) {
+        if cluster_client
+            .is_some_and(|cluster_client| result.is_ok() || is_start_failure || cluster_client.is_interrupted())
+        {
             shared_plan.update(|plan| {
                 plan.release_hosts();
                 Ok(())
@@ -123,7 +125,7 @@ impl Coordinator<'_> {
     fn run_hosts(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
         let has_started =
             shared_plan.get_copy().genesis_unix_nanos.is_some() || self.start_clock(shared_plan, hosts)?;
-        if !has_started && self.fleet.is_some() {
+        if !has_started && self.cluster_client.is_some() {
             return Ok(false);
         }
         lower_thread_priority();
@@ -135,7 +137,7 @@ impl Coordinator<'_> {
             Ok(())
         })?;
         self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
-        if has_ended || self.fleet.is_none() {
+        if has_ended || self.cluster_client.is_none() {
             self.check.drain_logs()?;
         }
         Ok(has_ended)
@@ -147,10 +149,10 @@ impl Coordinator<'_> {
         launcher: Option<&Launcher>,
         states: &[HostState],
     ) -> Result<Box<dyn Hosts>> {
-        let Some(fleet) = self.fleet.clone() else {
+        let Some(cluster_client) = self.cluster_client.clone() else {
             return Ok(Box::new(LocalHost::launch(&self.layout, &shared_plan.get_copy())?));
         };
-        match serve_plan(fleet.clone(), shared_plan.clone()) {
+        match serve_plan(cluster_client.clone(), shared_plan.clone()) {
             // A run may be resumed on another machine than the one that started it.
             Err(error) if shared_plan.get_copy().genesis_unix_nanos.is_some() => {
                 let message = format!("{error:#}; a host that starts again needs another one to be running");
@@ -158,7 +160,7 @@ impl Coordinator<'_> {
             }
             result => result.map_err(StartError::from)?,
         }
-        Ok(Box::new(ClusterHosts::launch(&self.layout, self.genesis.clone(), fleet, launcher, states)?))
+        Ok(Box::new(ClusterHosts::launch(&self.layout, self.genesis.clone(), cluster_client, launcher, states)?))
     }
 
     fn is_interrupted(&self) -> bool {
@@ -181,13 +183,15 @@ impl Coordinator<'_> {
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.
         let start_time = match plan.interrupted_at {
             Some(_) => config.get_slot_start(plan.get_start_slot(config)),
-            None if self.fleet.is_some() => -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
+            None if self.cluster_client.is_some() => {
+                -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos
+            }
             None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
         };
         shared_plan.update(|plan| plan.start_clock(&self.layout, start_time))?;
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
         let states: Vec<_> = plan.iter_remaining_hosts().map(|index| &hosts.states[index]).collect();
-        let ratio = self.fleet.as_ref().map(|_| estimate_cluster_ratio(&states, config.timing.slot_duration));
+        let ratio = self.cluster_client.as_ref().map(|_| estimate_cluster_ratio(&states, config.timing.slot_duration));
         let estimate =
             ratio.map(|ratio| estimate_duration(&self.scenario, plan.clock, plan.get_start_slot(config), ratio));
         (self.options.on_notification)(Notification::Listening { node_count, duration, estimate });
@@ -206,18 +210,28 @@ impl Coordinator<'_> {
             self.check.start_following(self.genesis.clone(), shared_plan.clone());
         }
         let ((measurement_sender, measurements), (notifications, progress)) = (mpsc::channel(), mpsc::channel());
-        let (stop_time, fleet, attempt) = (&AtomicI64::new(Nanos::MAX), self.fleet.clone(), plan.attempt);
+        let (stop_time, cluster_client, attempt) =
+            (&AtomicI64::new(Nanos::MAX), self.cluster_client.clone(), plan.attempt);
         let (check, scenario, notify) = (&mut self.check, &self.scenario, &mut *self.options.on_notification);
-        let follower =
-            SlotFollower { check, config, scenario, plan, fleet, interrupt, stop_time, measurements, notifications };
-        let stop_follower = || {
+        let check_loop = CheckLoop {
+            check,
+            config,
+            scenario,
+            plan,
+            cluster_client,
+            interrupt,
+            stop_time,
+            measurements,
+            notifications,
+        };
+        let stop_check_loop = || {
             stop_time.store(Nanos::MIN, Ordering::Relaxed);
-            self.fleet.iter().for_each(|fleet| fleet.abandon_waits());
+            self.cluster_client.iter().for_each(|cluster_client| cluster_client.abandon_waits());
         };
         thread::scope(|scope| {
             let thread = scope.spawn(|| {
                 lower_thread_priority();
-                follower.follow_slots()
+                check_loop.check_slots()
             });
             let mut supervise_hosts = || -> Result<()> {
                 while !thread.is_finished() && hosts.stop_cause.is_none() {
@@ -246,7 +260,7 @@ impl Coordinator<'_> {
             };
             let result = supervise_hosts();
             if !thread.is_finished() {
-                stop_follower();
+                stop_check_loop();
             }
             hosts
                 .stop_cause

@@ -11,7 +11,7 @@ use crate::fault_socket::{send_request, serve_requests};
 use crate::layout::Layout;
 use crate::membership::Membership;
 use crate::plan::Plan;
-use crate::remote::Fleet;
+use crate::remote::ClusterClient;
 
 /// Time for a command to reach every node.
 const DELIVERY_TIME: Nanos = 200 * MILLISECOND;
@@ -23,14 +23,14 @@ pub struct SharedPlan {
     layout: Layout,
     plan: Mutex<Plan>,
     /// Gets each change, and passes it on to several hosts.
-    fleet: Option<Arc<Fleet>>,
+    cluster_client: Option<Arc<ClusterClient>>,
 }
 
 impl SharedPlan {
-    pub fn create(layout: Layout, plan: Plan, fleet: Option<Arc<Fleet>>) -> Result<Arc<SharedPlan>> {
+    pub fn create(layout: Layout, plan: Plan, cluster_client: Option<Arc<ClusterClient>>) -> Result<Arc<SharedPlan>> {
         plan.write(&layout)?;
-        fleet.iter().for_each(|fleet| fleet.set_plan(&plan));
-        Ok(Arc::new(SharedPlan { layout, plan: Mutex::new(plan), fleet }))
+        cluster_client.iter().for_each(|cluster_client| cluster_client.set_plan(&plan));
+        Ok(Arc::new(SharedPlan { layout, plan: Mutex::new(plan), cluster_client }))
     }
 
     pub fn get_copy(&self) -> Plan {
@@ -51,7 +51,7 @@ impl SharedPlan {
         let result = change(&mut changed_plan)?;
         changed_plan.revision += 1;
         changed_plan.write(&self.layout)?;
-        self.fleet.iter().for_each(|fleet| fleet.set_plan(&changed_plan));
+        self.cluster_client.iter().for_each(|cluster_client| cluster_client.set_plan(&changed_plan));
         *plan = changed_plan;
         Ok(result)
     }
@@ -67,8 +67,8 @@ pub fn serve_fault_changes(
     serve_requests(&plan.layout.get_control_directory(), move |change: FaultChange| {
         let Plan { clock_table, fault_commands, .. } = plan.get_copy();
         // Returns the time up to which the clock may run before every host has `count` commands.
-        let set_command_count = |count| match &plan.fleet {
-            Some(fleet) => fleet.update_checker_limit(|limit| limit.fault_command_count = count),
+        let set_command_count = |count| match &plan.cluster_client {
+            Some(cluster_client) => cluster_client.update_checker_limit(|limit| limit.fault_command_count = count),
             None => clock_table.as_ref().map_or(0, |table| table.set_added_command_count(count)),
         };
         let limit = set_command_count(fault_commands.len() + 1);

@@ -13,12 +13,12 @@ extern crate slotsim_console;
 
 mod audit;
 mod cgroup;
+mod check_loop;
 mod checking;
 mod coordinator;
 mod duration;
 mod fault_socket;
 mod figures;
-mod following;
 mod host;
 mod hosts;
 mod injection;
@@ -61,7 +61,7 @@ use crate::plan::Plan;
 use crate::preflight::Preflight;
 pub use crate::preflight::limit_allocator_arenas;
 pub use crate::recheck::check;
-use crate::remote::{Bundle, ClusterSettings, Fleet, Launcher, assign_addresses};
+use crate::remote::{Bundle, ClusterClient, ClusterSettings, Launcher, assign_addresses};
 pub use crate::resume::{DeploymentChanges, resume};
 use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
 pub use slotsim_clock::ClockMode;
@@ -235,16 +235,18 @@ impl PreparedRun {
         let (genesis, secrets) = create_genesis(&scenario, addresses)?;
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
         write_node_files(&layout, &genesis, own_nodes)?;
-        let mut fleet = None;
+        let mut cluster_client = None;
         if let Some(cluster) = cluster {
-            fleet = Some(Fleet::new(cluster.clone(), &plan, &genesis.config, options.interrupt.clone())?);
+            cluster_client =
+                Some(ClusterClient::new(cluster.clone(), &plan, &genesis.config, options.interrupt.clone())?);
             Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets }.write_file(&layout)?;
             let launcher = launcher.as_ref().map(|launcher| launcher.command.clone());
             (options.on_notification)(Notification::StartingHosts { launcher });
         }
         let faults = scenario.create_shared_fault_schedule();
-        let check = StreamingCheck::open(directory, &scenario, &genesis, faults.clone(), fleet.as_ref(), false)?;
-        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, fleet, options, started_at }
+        let check =
+            StreamingCheck::open(directory, &scenario, &genesis, faults.clone(), cluster_client.as_ref(), false)?;
+        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, cluster_client, options, started_at }
             .run_plan(plan, launcher.as_ref())
     }
 }
@@ -255,7 +257,7 @@ pub fn read_clock_mode(directory: &RunDirectory) -> Result<Option<ClockMode>> {
     Ok(plan.map(|plan| plan.clock))
 }
 
-/// Returns the backend that verifies the evidence of the run in `directory`.
+/// Returns the backend that verifies the recording of the run in `directory`.
 pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> {
     create_backend(&Genesis::read_file(&Layout::new(directory.get_path())?.get_genesis_path())?)
 }

@@ -25,7 +25,7 @@ use self::advice::list_fitting_options;
 use self::memory::get_address_space_limit;
 pub use self::memory::limit_allocator_arenas;
 use self::usage::HostWorkload;
-use crate::cgroup::{Allowance, CgroupAllowances};
+use crate::cgroup::{CgroupQuotas, RemainingQuota};
 use crate::duration::SlotWork;
 
 pub const FILE_NAME: &str = "preflight.json";
@@ -133,16 +133,16 @@ impl Preflight {
         ];
         let address_space_limit = get_address_space_limit().map(|bytes| (Limit::AddressSpaceBytes, bytes));
         let estimate = workload.estimate_usage(scenario);
-        let cgroups = CgroupAllowances::read_own();
+        let cgroups = CgroupQuotas::read_own();
         let create_requirement = |(limit, available): (Limit, u64)| {
-            let allowance = match limit {
+            let quota = match limit {
                 Limit::Cores => cgroups.cores.clone(),
                 Limit::MemoryBytes => cgroups.memory_bytes.clone(),
                 Limit::Threads => cgroups.threads.clone(),
                 _ => None,
             };
-            let (available, cgroup_path) = match allowance.filter(|allowance| allowance.available < available as f64) {
-                Some(Allowance { available, path }) => (available, Some(path)),
+            let (available, cgroup_path) = match quota.filter(|quota| quota.available < available as f64) {
+                Some(RemainingQuota { available, path }) => (available, Some(path)),
                 None => (available as f64, None),
             };
             Requirement {

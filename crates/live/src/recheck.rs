@@ -12,7 +12,7 @@ use crate::checking::create_backend;
 use crate::layout::{Layout, get_host_root};
 use crate::plan::{HostState, Plan};
 
-/// Checks the five promises again from the recorded evidence, and rebuilds and executes every proven payload from the
+/// Checks the five promises again from the recording, and rebuilds and executes every proven payload from the
 /// nodes' stores. Those of several hosts are read only if they are all in the run directory.
 pub fn check(directory: &RunDirectory) -> Result<Summary> {
     let layout = Layout::new(directory.get_path())?;

@@ -17,7 +17,7 @@ use crate::host::{read_time_bound, record_log_ends, reset_endpoints, write_endpo
 use crate::layout::{Layout, iter_nodes, sync_path};
 use crate::migration::restore_builder_states;
 use crate::plan::{HostPhase, HostState, Plan, Restart};
-use crate::remote::{Bundle, Fleet, Launcher, find_running_plan, release_hosts};
+use crate::remote::{Bundle, ClusterClient, Launcher, find_running_plan, release_hosts};
 use crate::setup::{parse_scenario, reserve_loopback_ports};
 use crate::{
     DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
@@ -157,10 +157,14 @@ impl InterruptedRun<'_, '_> {
                 if changes.has_host_options() {
                     self.warn("the run's hosts are still running, so the options that start them are ignored");
                 }
-                let fleet =
-                    Fleet::new(bundle.cluster, &self.plan, &self.genesis.config, self.options.interrupt.clone())?;
-                let (faults, check) = self.open_check(Some(&fleet))?;
-                return self.run_plan(faults, check, Some(fleet), None);
+                let cluster_client = ClusterClient::new(
+                    bundle.cluster,
+                    &self.plan,
+                    &self.genesis.config,
+                    self.options.interrupt.clone(),
+                )?;
+                let (faults, check) = self.open_check(Some(&cluster_client))?;
+                return self.run_plan(faults, check, Some(cluster_client), None);
             }
             release_hosts(&bundle.cluster)?;
         }
@@ -169,9 +173,13 @@ impl InterruptedRun<'_, '_> {
         let has_started = self.plan.has_started();
         self.plan.begin_attempt();
         self.relocate_hosts(&mut bundle, changes).map_err(StartError::from)?;
-        let fleet =
-            Fleet::new(bundle.cluster.clone(), &self.plan, &self.genesis.config, self.options.interrupt.clone())?;
-        let (faults, check) = self.open_check(Some(&fleet))?;
+        let cluster_client = ClusterClient::new(
+            bundle.cluster.clone(),
+            &self.plan,
+            &self.genesis.config,
+            self.options.interrupt.clone(),
+        )?;
+        let (faults, check) = self.open_check(Some(&cluster_client))?;
         self.plan.restart = has_started.then(|| Restart {
             watermark: self.genesis.config.get_slot_start(check.get_open_slot()),
             lost_hosts: changes.lost_hosts.clone(),
@@ -184,7 +192,7 @@ impl InterruptedRun<'_, '_> {
         (self.options.on_notification)(Notification::StartingHosts {
             launcher: launcher.as_ref().map(|launcher| launcher.command.clone()),
         });
-        self.run_plan(faults, check, Some(fleet), launcher.as_ref())
+        self.run_plan(faults, check, Some(cluster_client), launcher.as_ref())
     }
 
     /// Assigns the addresses again, because the coordinator may be on another machine even if the hosts are not.
@@ -201,9 +209,10 @@ impl InterruptedRun<'_, '_> {
         Ok(())
     }
 
-    fn open_check(&self, fleet: Option<&Arc<Fleet>>) -> Result<(SharedFaultSchedule, StreamingCheck)> {
+    fn open_check(&self, cluster_client: Option<&Arc<ClusterClient>>) -> Result<(SharedFaultSchedule, StreamingCheck)> {
         let faults = SharedFaultSchedule::new(self.plan.create_fault_schedule(&self.scenario)?);
-        let check = StreamingCheck::open(self.directory, &self.scenario, &self.genesis, faults.clone(), fleet, true)?;
+        let check =
+            StreamingCheck::open(self.directory, &self.scenario, &self.genesis, faults.clone(), cluster_client, true)?;
         Ok((faults, check))
     }
 
@@ -220,11 +229,11 @@ impl InterruptedRun<'_, '_> {
         self,
         faults: SharedFaultSchedule,
         check: StreamingCheck,
-        fleet: Option<Arc<Fleet>>,
+        cluster_client: Option<Arc<ClusterClient>>,
         launcher: Option<&Launcher>,
     ) -> Result<Summary> {
         let InterruptedRun { layout, scenario, genesis, plan, options, started_at, .. } = self;
-        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, fleet, options, started_at }
+        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, cluster_client, options, started_at }
             .run_plan(plan, launcher)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_node::{EventLogReader, LogEntry, LogItem};
-use slotsim_results::{Collector, Measurement};
+use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
 use crate::layout::Layout;
@@ -59,13 +59,13 @@ pub trait EventSource {
     fn has_entries_until(&mut self, time: Nanos) -> bool;
 
     /// Records every entry before `watermark`. Returns whether any log holds a later entry.
-    fn feed_until(&mut self, watermark: Nanos, collector: &mut Collector) -> Result<bool>;
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool>;
 
     /// Returns the highest timestamp that was recorded.
     fn get_latest_time(&self) -> Nanos;
 }
 
-pub fn record_entry(collector: &mut Collector, node: NodeId, LogEntry { time, item }: LogEntry) {
+pub fn record_entry(collector: &mut EventCollector, node: NodeId, LogEntry { time, item }: LogEntry) {
     match item {
         LogItem::Event(event) => collector.record_event(node, time, &event),
         LogItem::Measurement(Measurement::Traffic { byte_count, message_count }) => {
@@ -124,7 +124,7 @@ impl EventSource for LogTail {
         true
     }
 
-    fn feed_until(&mut self, watermark: Nanos, collector: &mut Collector) -> Result<bool> {
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool> {
         self.consume_until(watermark, |node, entry| record_entry(collector, node, entry))
     }
 

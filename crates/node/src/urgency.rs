@@ -23,9 +23,9 @@ impl Urgency {
             Input::Message { message, .. } => Urgency::classify_message(message, config),
             Input::Timer(Deadline(_)) | Input::Flushed => Urgency::Passive,
             Input::Timer(Proof(ProofTimer::Verification, _)) => Urgency::Prompt,
-            Input::Timer(Gossip(_) | Proof(..) | Broadcast(_) | Sampling(_) | Sync(_) | Retrieval(_) | Prefetch(_)) => {
-                Urgency::Terminal
-            }
+            Input::Timer(
+                Gossip(_) | Proof(..) | Broadcast(_) | Sampling(_) | Sync(_) | Retrieval(_) | EarlyRequests(_),
+            ) => Urgency::Terminal,
             _ => Urgency::Prompt,
         }
     }

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
 use slotsim_results::{
-    EVIDENCE_FILE, Findings, FrameReader, LIVE_ENGINE_NAME, Manifest, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
+    Findings, FrameReader, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
     SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
@@ -37,7 +37,7 @@ pub struct RunData {
     explanations: BTreeMap<u64, Value>,
     /// The `fault` column of the slots that have ended and have no row.
     pending_faults: Vec<String>,
-    /// The last slot that has ended; `None` without evidence.
+    /// The last slot that has ended; `None` without a recording.
     ended_slot: Option<usize>,
 }
 
@@ -46,7 +46,7 @@ pub struct RunData {
 enum Verdict {
     /// From `summary.json`.
     Ended { summary: Summary },
-    /// From the evidence of a run without that file: it was killed, or another process is running it.
+    /// From the recording of a run without that file: it was killed, or another process is running it.
     Replayed { summary: Summary },
     /// From the checker of the run that this process is following.
     Live(LiveProgress),
@@ -91,7 +91,7 @@ impl RunData {
         let scenario =
             Scenario::parse(&file_name.to_string_lossy(), &scenario_text, &Overrides::default(), &voting_rules)?;
         let config = scenario.create_config(Digest::default());
-        // A run creates its table once the header of its evidence is whole.
+        // A run creates its table once the header of its recording is whole.
         let has_table = path.join(SLOTS_CSV_FILE).exists();
         let (verdict, rows) = match progress {
             Some(mut progress) => {
@@ -107,12 +107,12 @@ impl RunData {
                 (Verdict::Ended { summary: directory.read_summary()? }, directory.read_rows()?)
             }
             None if has_table => {
-                let (summary, rows) = replay_evidence(directory)?;
+                let (summary, rows) = replay_recording(directory)?;
                 (Verdict::Replayed { summary }, rows)
             }
             None => (Verdict::NotStarted, Vec::new()),
         };
-        if has_table && path.join(EVIDENCE_FILE).exists() {
+        if has_table && path.join(RECORDING_FILE).exists() {
             frame_reader.read_frames(directory)?;
         }
         let fault_labels = frame_reader.get_fault_labels();
@@ -152,7 +152,7 @@ impl RunData {
     }
 }
 
-fn replay_evidence(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> {
+fn replay_recording(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> {
     let backend = match &*directory.read_manifest()?.engine {
         #[cfg(all(feature = "live", target_os = "linux"))]
         LIVE_ENGINE_NAME => slotsim_live::create_run_backend(directory)?,
@@ -161,10 +161,10 @@ fn replay_evidence(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> 
         slotsim_virtual::ENGINE_NAME => slotsim_virtual::create_run_backend(directory)?,
         name => bail!("manifest.json names the unknown engine `{name}`"),
     };
-    Ok(slotsim_results::replay_evidence(directory, backend)?)
+    Ok(slotsim_results::replay_recording(directory, backend)?)
 }
 
-/// The evidence also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.
+/// The recording also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.
 fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, frame_reader: &FrameReader) {
     let save_times: Vec<_> = (1..=columns["slot"].len() as u64).map(|slot| frame_reader.get_save_times(slot)).collect();
     let mut set_column = |name, get_value: fn(SaveTimes) -> Value| {

@@ -1,4 +1,4 @@
-//! Measures the time and the evidence bytes per slot of the recorder on a scripted run of 1,000 validators.
+//! Measures the time and the recording bytes per slot of the recorder on a scripted run of 1,000 validators.
 //!
 //! `cargo run --release -p slotsim-results --example checker_throughput`
 
@@ -6,7 +6,7 @@
 #[path = "../tests/results/support.rs"]
 mod support;
 
-use slotsim_results::{EVIDENCE_FILE, Recorder, RunDirectory};
+use slotsim_results::{RECORDING_FILE, Recorder, RunDirectory};
 use std::time::Instant;
 
 const SLOT_COUNT: u32 = 500;
@@ -22,9 +22,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let start = Instant::now();
         run.feed(&mut recorder, collector_count, SLOT_COUNT.into());
         let time_per_slot = start.elapsed() / SLOT_COUNT;
-        let byte_count = parent.path().join(EVIDENCE_FILE).metadata()?.len() / u64::from(SLOT_COUNT);
+        let byte_count = parent.path().join(RECORDING_FILE).metadata()?.len() / u64::from(SLOT_COUNT);
         assert_eq!(run.complete(recorder, collector_count).0.get_exit_status(), 0);
-        println!("{collector_count} collectors: {time_per_slot:?} and {byte_count} bytes of evidence a slot");
+        println!("{collector_count} collectors: {time_per_slot:?} and {byte_count} bytes of recording a slot");
     }
     Ok(())
 }

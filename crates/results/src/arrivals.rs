@@ -1,7 +1,7 @@
 //! When blocks, payloads and proofs reached the validators. They are kept by item, because an equivocating proposer
 //! gives a slot several blocks, and a validator counts once for each.
 
-use crate::{evidence::SampleKind, histogram::Histogram};
+use crate::{histogram::Histogram, recording::SampleKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Bitmap, BlockRef, Digest, NodeId, Slot};
 use std::collections::BTreeMap;
@@ -48,7 +48,7 @@ impl ArrivalGroup {
     }
 }
 
-/// The arrivals during one frame. Up to evidence version 3 they are among the frame's samples, by slot alone.
+/// The arrivals during one frame. Up to recording version 3 they are among the frame's samples, by slot alone.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Arrivals {
     pub groups: BTreeMap<ArrivalKey, ArrivalGroup>,

@@ -3,7 +3,7 @@
 
 use crate::{
     SlotSet,
-    evidence::{Frame, MilestoneKind},
+    recording::{Frame, MilestoneKind},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

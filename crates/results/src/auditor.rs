@@ -1,9 +1,9 @@
-//! Reads blocks and shards from the nodes' disks, and turns what it finds into evidence.
+//! Reads blocks and shards from the nodes' disks, and turns what it finds into entries of the recording.
 
 use crate::{
     Audit,
     checker::Checker,
-    evidence::{Entry, PayloadAudit, StateAudit},
+    recording::{Entry, PayloadAudit, StateAudit},
 };
 use slotsim_types::{Backend, Bitmap, Blob, EncodedPayload, ExecutionState, NodeId, PayloadId, Slot};
 use std::sync::Arc;

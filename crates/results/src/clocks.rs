@@ -1,6 +1,6 @@
 //! Follows the injected clock offsets, and finds the views that were timely only on a clock that was behind.
 
-use crate::evidence::{Frame, MilestoneKind};
+use crate::recording::{Frame, MilestoneKind};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
 use std::collections::{BTreeMap, VecDeque};

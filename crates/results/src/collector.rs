@@ -3,9 +3,9 @@
 use crate::{
     Measurement, RetrievalResult, TraceFilter,
     arrivals::{Arrival, ArrivalKey},
-    evidence::{Action, CounterKind, FailureReport, Milestone, MilestoneKind, SampleKind, ViewReport},
     histogram::BinScale,
     open_frame::OpenFrame,
+    recording::{Action, CounterKind, FailureReport, Milestone, MilestoneKind, SampleKind, ViewReport},
 };
 use slotsim_types::{Availability, BlockRef, Config, Event, FrozenView, Nanos, NodeId, Slot, StatementKind, View};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 ///
 /// Each node's inputs must be recorded in that node's order, and in one collector between two calls of `advance`.
 /// The results depend neither on how nodes interleave nor on how they are divided among collectors.
-pub struct Collector {
+pub struct EventCollector {
     config: Arc<Config>,
     scale: BinScale,
     trace: Option<TraceFilter>,
@@ -25,11 +25,11 @@ pub struct Collector {
     first_open_slot: Slot,
 }
 
-impl Collector {
-    pub(crate) fn new(config: Arc<Config>, trace: Option<TraceFilter>, first_open_slot: Slot) -> Collector {
+impl EventCollector {
+    pub(crate) fn new(config: Arc<Config>, trace: Option<TraceFilter>, first_open_slot: Slot) -> EventCollector {
         let scale = BinScale::new(config.timing.slot_duration);
         let latest_slots = vec![Slot::GENESIS; config.get_node_count()];
-        Collector { config, scale, trace, frames: Vec::new(), latest_slots, first_open_slot }
+        EventCollector { config, scale, trace, frames: Vec::new(), latest_slots, first_open_slot }
     }
 
     /// Records an event that `node`, a node of the run, reported at the true time `time`.
@@ -216,11 +216,11 @@ impl Collector {
     }
 
     /// Moves every input of `other` into this collector.
-    pub(crate) fn absorb(&mut self, other: &mut Collector) {
+    pub(crate) fn merge_from(&mut self, other: &mut EventCollector) {
         other.frames.sort_by_key(|frame| frame.slot);
         for frame in other.frames.drain(..) {
             let frame_index = self.find_frame(frame.slot);
-            self.frames[frame_index].absorb(frame);
+            self.frames[frame_index].merge_from(frame);
         }
     }
 

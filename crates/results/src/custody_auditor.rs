@@ -7,7 +7,7 @@ use crate::{
     Audit,
     auditor::list_snapshots,
     checker::{Checker, DiskLoss, MAX_RETRIEVAL_SLOTS},
-    evidence::{CustodyAudit, PayloadAudit},
+    recording::{CustodyAudit, PayloadAudit},
 };
 use slotsim_types::{Bitmap, PayloadId, Slot};
 use std::collections::BTreeMap;

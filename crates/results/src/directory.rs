@@ -1,6 +1,6 @@
 //! The run directory and its manifest.
 
-use crate::{Error, Result, SlotRow, Summary, error::WithPath, evidence_file::EvidenceReader, get_build_id};
+use crate::{Error, Result, SlotRow, Summary, error::WithPath, get_build_id, recording_file::RecordingReader};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use slotsim_types::{Config, Digest};
 use std::{
@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// The version of every file in a run directory but the evidence, which has its own.
+/// The version of every file in a run directory but the recording, which has its own.
 pub const FORMAT_VERSION: u32 = 3;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
@@ -17,7 +17,7 @@ pub const SCENARIO_FILE: &str = "scenario.toml";
 pub const SUMMARY_FILE: &str = "summary.json";
 pub const SLOTS_CSV_FILE: &str = "slots.csv";
 pub const SLOTS_PARQUET_FILE: &str = "slots.parquet";
-pub const EVIDENCE_FILE: &str = "evidence.bin";
+pub const RECORDING_FILE: &str = "evidence.bin";
 pub const TRACE_FILE: &str = "trace.jsonl";
 /// The audit's execution state, with which `resume` avoids executing every payload again.
 pub const CHECKPOINT_FILE: &str = "audit-state.bin";
@@ -145,9 +145,9 @@ impl RunDirectory {
         fs::read_to_string(&path).with_path(&path)
     }
 
-    /// Returns the protocol parameters with which the evidence was recorded.
+    /// Returns the protocol parameters in the header of the recording.
     pub fn read_config(&self) -> Result<Config> {
-        Ok(EvidenceReader::open(&self.path.join(EVIDENCE_FILE))?.1.config)
+        Ok(RecordingReader::open(&self.path.join(RECORDING_FILE))?.1.config)
     }
 
     /// Reads `slots.csv`, ignoring an unterminated last line, which a running or killed run may leave.

@@ -1,6 +1,6 @@
 //! The values, penalties and options of blocks (`docs/economics.md`). They affect no verdict.
 
-use crate::{RowOutcome, SlotRow, evidence::Frame};
+use crate::{RowOutcome, SlotRow, recording::Frame};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_scenario::{ScenarioWorkload, units::Share};
 use slotsim_types::{Config, Slot, Workload};

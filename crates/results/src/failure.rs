@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 const MAX_PRINTED_FAILURE_COUNT: usize = 10;
 
-/// Event logs and evidence store the index of the variant, so new variants go last.
+/// Event logs and recordings store the index of the variant, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FailureKind {

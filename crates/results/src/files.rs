@@ -1,15 +1,15 @@
 //! The files that a recorder writes as the run goes.
 
 use crate::{
-    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, NODES_CSV_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE,
+    CHECKPOINT_FILE, MANIFEST_FILE, NODES_CSV_FILE, RECORDING_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE,
     SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
     auditor::Checkpoint,
     convert_csv_to_parquet,
     error::WithPath,
-    evidence::Entry,
-    evidence_file::EvidenceWriter,
     node_table::NodeTable,
     recheck::seal::{create_final_seal, create_seal},
+    recording::Entry,
+    recording_file::RecordingWriter,
     trace::TraceWriter,
 };
 use std::{fs::File, path::PathBuf};
@@ -18,7 +18,7 @@ pub(crate) struct RunFiles {
     directory: RunDirectory,
     csv_path: PathBuf,
     csv: csv::Writer<File>,
-    pub evidence: EvidenceWriter,
+    pub recording: RecordingWriter,
     pub trace: Option<TraceWriter>,
     pub nodes: NodeTable,
 }
@@ -27,13 +27,13 @@ impl RunFiles {
     /// Marks the run as incomplete, removes the results of an earlier attempt and starts `slots.csv`.
     pub fn open(
         directory: &RunDirectory,
-        mut evidence: EvidenceWriter,
+        mut recording: RecordingWriter,
         nodes: NodeTable,
         is_traced: bool,
     ) -> Result<RunFiles> {
         directory.set_state(RunState::Incomplete)?;
-        evidence.append(&Entry::Seal(create_seal(directory, [MANIFEST_FILE])?))?;
-        evidence.sync()?;
+        recording.append(&Entry::Seal(create_seal(directory, [MANIFEST_FILE])?))?;
+        recording.sync()?;
         directory.remove_file(SUMMARY_FILE)?;
         directory.remove_file(SLOTS_PARQUET_FILE)?;
         directory.remove_file(NODES_CSV_FILE)?;
@@ -41,17 +41,17 @@ impl RunFiles {
         let mut csv = csv::WriterBuilder::new().has_headers(false).from_path(&csv_path).with_path(&csv_path)?;
         csv.write_record(SlotRow::COLUMNS.iter().map(|&(name, _)| name)).with_path(&csv_path)?;
         let trace = is_traced.then(|| TraceWriter::open(&directory.get_path().join(TRACE_FILE))).transpose()?;
-        Ok(RunFiles { directory: directory.clone(), csv_path, csv, evidence, trace, nodes })
+        Ok(RunFiles { directory: directory.clone(), csv_path, csv, recording, trace, nodes })
     }
 
     /// Removes the files that a resumed run would continue.
     pub fn remove_progress(directory: &RunDirectory) -> Result<()> {
-        [CHECKPOINT_FILE, TRACE_FILE, EVIDENCE_FILE].into_iter().try_for_each(|name| directory.remove_file(name))
+        [CHECKPOINT_FILE, TRACE_FILE, RECORDING_FILE].into_iter().try_for_each(|name| directory.remove_file(name))
     }
 
     pub fn write_rows(&mut self, rows: impl IntoIterator<Item = SlotRow>) -> Result<()> {
-        // The evidence goes first, so that a killed run leaves no row without it.
-        self.evidence.flush()?;
+        // The recording goes first, so that a killed run leaves no row without it.
+        self.recording.flush()?;
         for row in rows {
             self.nodes.add_slot_row(&row);
             self.csv.serialize(row).with_path(&self.csv_path)?;
@@ -60,7 +60,7 @@ impl RunFiles {
     }
 
     pub fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<()> {
-        self.evidence.sync()?;
+        self.recording.sync()?;
         let bytes = borsh::to_vec(checkpoint).with_path(&self.directory.get_path().join(CHECKPOINT_FILE))?;
         self.directory.replace_file(CHECKPOINT_FILE, &bytes)
     }
@@ -71,15 +71,15 @@ impl RunFiles {
 
     /// Writes the remaining files. The manifest comes last, so that `complete` implies that all are durable.
     pub fn finish(mut self, summary: &Summary, node_hosts: &[String], has_ended: bool) -> Result<()> {
-        self.evidence.sync()?;
+        self.recording.sync()?;
         self.csv.get_ref().sync_all().with_path(&self.csv_path)?;
         let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
         convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
         File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;
         self.nodes.write_file(&self.directory, summary, node_hosts)?;
         self.directory.write_json(SUMMARY_FILE, summary)?;
-        self.evidence.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some())?))?;
-        self.evidence.sync()?;
+        self.recording.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some())?))?;
+        self.recording.sync()?;
         if has_ended {
             self.directory.set_state(RunState::Complete)?;
             self.directory.remove_file(CHECKPOINT_FILE)?;

@@ -1,7 +1,7 @@
 //! The streaming checker of the five promises, and the files of a run directory.
 //!
 //! ```text
-//! events, measurements -> Collector -> frame --+-> checker -> rows, Summary
+//! events, measurements -> collector -> frame --+-> checker -> rows, Summary
 //!                 disks -> Audit -> auditor ---+-> evidence.bin -> check_run -> checker
 //! ```
 //!
@@ -19,8 +19,6 @@ mod custody_auditor;
 mod directory;
 mod economics;
 mod error;
-mod evidence;
-mod evidence_file;
 mod failure;
 mod files;
 mod histogram;
@@ -29,6 +27,8 @@ mod node_table;
 mod open_frame;
 mod recheck;
 mod recorder;
+mod recording;
+mod recording_file;
 mod row;
 mod save_times;
 mod schedule;
@@ -43,13 +43,13 @@ mod verdict;
 pub use attacks::AttackResult;
 pub use build_id::get_build_id;
 pub use checker::{Findings, Progress};
-pub use collector::Collector;
+pub use collector::EventCollector;
 pub use directory::*;
 pub use error::{Error, Result};
 pub use failure::{FailureKind, UnplannedFailure};
 pub use input::*;
 pub use node_table::NODES_CSV_FILE;
-pub use recheck::{check_run, replay_evidence};
+pub use recheck::{check_run, replay_recording};
 pub use recorder::{Recorder, RecorderOptions};
 pub use row::*;
 pub use save_times::{FrameReader, SaveTimes, read_save_times};

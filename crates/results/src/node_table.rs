@@ -3,9 +3,9 @@
 use crate::{
     RecorderOptions, Result, RowOutcome, RunDirectory, SlotRow, Summary,
     error::WithPath,
-    evidence::{Action, Frame, SampleKind},
     histogram::{BinScale, to_milliseconds},
     open_frame::OpenFrame,
+    recording::{Action, Frame, SampleKind},
     table::escape_formula,
 };
 use serde::Serialize;
@@ -55,8 +55,8 @@ struct TimeSum {
     count: i128,
 }
 
-/// Sums what each node did. Counts come from the evidence and the rows, which a resumed run supplies again. Arrival
-/// times and traffic by node are too large for the evidence, so they start at `first_measured_slot`.
+/// Sums what each node did. Counts come from the recording and the rows, which a resumed run supplies again. Arrival
+/// times and traffic by node are too large for the recording, so they start at `first_measured_slot`.
 pub(crate) struct NodeTable {
     options: RecorderOptions,
     rows: Vec<NodeRow>,

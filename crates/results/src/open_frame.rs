@@ -3,8 +3,8 @@
 use crate::{
     RetrievalResult,
     arrivals::{Arrival, ArrivalGroup, ArrivalKey, Arrivals},
-    evidence::{Action, CounterKind, FailureReport, Frame, History, HostDelay, Milestone, SampleKind},
     histogram::{Histogram, get_percentile_rank},
+    recording::{Action, CounterKind, FailureReport, Frame, History, HostDelay, Milestone, SampleKind},
 };
 use slotsim_types::{Bitmap, BlockRef, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot};
 use std::collections::{BTreeMap, HashMap};
@@ -46,7 +46,7 @@ pub(crate) struct OpenFrame {
     pub failures: Vec<FailureReport>,
     /// When a node first reported the record of each slot.
     first_save_times: BTreeMap<Slot, Nanos>,
-    /// See [`crate::evidence::ShardWrites::writers`].
+    /// See [`crate::recording::ShardWrites::writers`].
     pub shard_writers: BTreeMap<PayloadId, Bitmap>,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
@@ -84,7 +84,7 @@ impl OpenFrame {
         self.first_save_times.entry(slot).and_modify(|first_time| *first_time = time.min(*first_time)).or_insert(time);
     }
 
-    /// Returns [`crate::evidence::FrameFailures::reports`].
+    /// Returns [`crate::recording::FrameFailures::reports`].
     pub fn take_failure_reports(&mut self) -> Vec<(FailureReport, Slot)> {
         self.failures.sort();
         let find_saved_slot = |time| self.first_save_times.iter().rfind(|&(_, &saved_at)| saved_at < time);
@@ -93,7 +93,7 @@ impl OpenFrame {
         self.failures.drain(..).map(add_saved_slot).collect()
     }
 
-    pub fn absorb(&mut self, other: OpenFrame) {
+    pub fn merge_from(&mut self, other: OpenFrame) {
         let indices: Vec<u32> = other.actions.iter().map(|action| self.intern_action(action)).collect();
         self.steps
             .extend(other.steps.iter().map(|step| Step { action_index: indices[step.action_index as usize], ..*step }));

@@ -1,7 +1,7 @@
-//! `check`: runs the checker again on the evidence of a run, and verifies the other files of its directory.
+//! `check`: runs the checker again on the recording of a run, and verifies the other files of its directory.
 //!
 //! The two questions are separate. The verdict always comes from this version's checker. Whether a file was changed is
-//! decided by the seal that the run left in its evidence, so that no version needs the rules of an earlier one.
+//! decided by the seal that the run left in its recording, so that no version needs the rules of an earlier one.
 
 mod difference;
 mod replay;
@@ -11,16 +11,16 @@ mod tables;
 mod unsealed;
 
 use crate::{
-    CheckSources, EVIDENCE_FILE, MANIFEST_FILE, PromiseResult, Result, RunDirectory, RunState, SCENARIO_FILE,
+    CheckSources, MANIFEST_FILE, PromiseResult, RECORDING_FILE, Result, RunDirectory, RunState, SCENARIO_FILE,
     SLOTS_CSV_FILE, SUMMARY_FILE, Summary, error::WithPath,
 };
 use replay::Replay;
-pub use replay::replay_evidence;
+pub use replay::replay_recording;
 use seal::{Seal, SealedFile};
 use slotsim_types::{Backend, Slot};
 use std::sync::Arc;
 
-/// The first version of the evidence in which every run that ends is sealed.
+/// The first version of the recording in which every run that ends is sealed.
 const FIRST_SEALED_VERSION: u32 = 3;
 
 /// Checks the five promises from `evidence.bin`, and that no result file was changed or deleted.
@@ -45,10 +45,10 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
             files.compare_rows(&checker.rows, true, |_| true);
         }
     } else if !has_ended {
-        // The last rows of evidence that is cut short lack late arrivals.
+        // The last rows of a recording that is cut short lack late arrivals.
         files.compare_rows(&checker.rows, false, |column| tables::RECORD_COLUMNS.contains(&column));
     } else if reader.version >= FIRST_SEALED_VERSION {
-        files.add_missing_file(format!("{EVIDENCE_FILE} ends before its seal"));
+        files.add_missing_file(format!("{RECORDING_FILE} ends before its seal"));
     } else {
         files.compare_unsealed_results(&summary, &checker.rows, &checker.config, !checker.byzantine.is_empty());
     }
@@ -74,7 +74,7 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
     Ok(Summary { promises: checker.promises, lost_payload_count: checker.custody.lost_slots.len() as u64, ..summary })
 }
 
-/// Compares the files of a run with its evidence. A changed file violates agreement, and a missing one is missing data.
+/// Compares the files of a run with its recording. A changed file violates agreement, and a missing one is missing data.
 struct FileCheck<'a> {
     directory: &'a RunDirectory,
     findings: &'a mut PromiseResult,
@@ -93,8 +93,8 @@ impl FileCheck<'_> {
     fn compare_state(&mut self, is_complete: bool) {
         match self.directory.read_manifest().map(|manifest| manifest.state == RunState::Complete) {
             Ok(is_marked_complete) if is_marked_complete == is_complete => {}
-            Ok(true) => self.add_missing_file(format!("{MANIFEST_FILE} says complete, but {EVIDENCE_FILE} is not")),
-            Ok(false) => self.add_missing_file(format!("{MANIFEST_FILE} says incomplete, but {EVIDENCE_FILE} is not")),
+            Ok(true) => self.add_missing_file(format!("{MANIFEST_FILE} says complete, but {RECORDING_FILE} is not")),
+            Ok(false) => self.add_missing_file(format!("{MANIFEST_FILE} says incomplete, but {RECORDING_FILE} is not")),
             Err(error) => self.add_missing_file(error),
         }
     }

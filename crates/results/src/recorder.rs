@@ -1,7 +1,7 @@
 //! Drives the checker during a run: seals frames, audits disks and writes the results.
 
 use crate::{
-    Audit, CHECKPOINT_FILE, Collector, DiskTime, EVIDENCE_FILE, EngineReport, Error, Findings, Progress, Result,
+    Audit, CHECKPOINT_FILE, DiskTime, EngineReport, Error, EventCollector, Findings, Progress, RECORDING_FILE, Result,
     RunDirectory, SCENARIO_FILE, SlotRow, Summary, TraceFilter,
     attacks::list_attack_targets,
     auditor::{Auditor, read_certified_blocks},
@@ -9,11 +9,11 @@ use crate::{
     custody_auditor::CustodyAuditor,
     economics::list_slot_economics,
     error::WithPath,
-    evidence::{Entry, FrameFailures, RetrievalAudit, ShardWrites, SlotConditions},
-    evidence_file::{EvidenceReader, EvidenceWriter, Header},
     files::RunFiles,
     node_table::NodeTable,
     recheck::seal::create_seal,
+    recording::{Entry, FrameFailures, RetrievalAudit, ShardWrites, SlotConditions},
+    recording_file::{Header, RecordingReader, RecordingWriter},
     schedule::ScheduleReader,
 };
 use slotsim_scenario::{Scenario, ScenarioWorkload, SharedFaultSchedule};
@@ -44,12 +44,12 @@ pub struct RecorderOptions {
 
 /// Checks a run as it goes, and writes its results.
 ///
-/// An engine records inputs in [`Collector`]s, calls [`Recorder::advance`] about once a slot, and ends with
+/// An engine records inputs in [`EventCollector`]s, calls [`Recorder::advance`] about once a slot, and ends with
 /// [`Recorder::finish`].
 pub struct Recorder {
     options: RecorderOptions,
     /// The inputs of the frames that are not sealed.
-    pending: Collector,
+    pending: EventCollector,
     checker: Checker,
     auditor: Auditor,
     custody_auditor: CustodyAuditor,
@@ -64,7 +64,7 @@ impl Recorder {
     /// Returns a recorder that writes no files. [`Recorder::finish_with_rows`] returns its rows.
     pub fn new_in_memory(options: RecorderOptions) -> Recorder {
         Recorder {
-            pending: Collector::new(options.config.clone(), None, Slot::GENESIS),
+            pending: EventCollector::new(options.config.clone(), None, Slot::GENESIS),
             checker: Checker::new(options.config.clone(), options.backend.clone(), options.slot_count),
             auditor: Auditor::new(options.backend.clone()),
             custody_auditor: CustodyAuditor::default(),
@@ -84,17 +84,17 @@ impl Recorder {
             directory.replace_file(file.name, &file.bytes)?;
         }
         let header = Header { config: (*options.config).clone(), slot_count: options.slot_count };
-        let mut evidence = EvidenceWriter::create(&directory.get_path().join(EVIDENCE_FILE), &header)?;
-        evidence.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
-        let files = Some(RunFiles::open(directory, evidence, NodeTable::new(&options), options.trace.is_some())?);
+        let mut recording = RecordingWriter::create(&directory.get_path().join(RECORDING_FILE), &header)?;
+        recording.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
+        let files = Some(RunFiles::open(directory, recording, NodeTable::new(&options), options.trace.is_some())?);
         Ok(Recorder { files, ..Recorder::new_in_memory(options) })
     }
 
-    /// Continues an interrupted run from its evidence. The engine must then supply the inputs from
+    /// Continues an interrupted run from its recording. The engine must then supply the inputs from
     /// [`Recorder::get_watermark`] on, and no earlier ones.
     pub fn resume(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
-        let path = directory.get_path().join(EVIDENCE_FILE);
-        let (mut reader, header) = EvidenceReader::open(&path)?;
+        let path = directory.get_path().join(RECORDING_FILE);
+        let (mut reader, header) = RecordingReader::open(&path)?;
         if header.config != *options.config || header.slot_count != options.slot_count {
             return Err(Error::ConfigMismatch(path));
         }
@@ -111,7 +111,7 @@ impl Recorder {
         }
         let mut files = RunFiles::open(
             directory,
-            EvidenceWriter::open_at(&path, length)?,
+            RecordingWriter::open_at(&path, length)?,
             nodes,
             recorder.options.trace.is_some(),
         )?;
@@ -120,12 +120,12 @@ impl Recorder {
             recorder.auditor.restore_checkpoint(checkpoint);
         }
         recorder.custody_auditor = CustodyAuditor::resume(&recorder.checker);
-        recorder.pending = Collector::new(recorder.options.config.clone(), None, recorder.checker.next_frame_slot);
+        recorder.pending = EventCollector::new(recorder.options.config.clone(), None, recorder.checker.next_frame_slot);
         Ok(Recorder { files: Some(files), ..recorder })
     }
 
-    pub fn create_collector(&self) -> Collector {
-        Collector::new(self.options.config.clone(), self.options.trace.clone(), Slot::GENESIS)
+    pub fn create_collector(&self) -> EventCollector {
+        EventCollector::new(self.options.config.clone(), self.options.trace.clone(), Slot::GENESIS)
     }
 
     /// Returns the time before which every input has been checked; `Nanos::MIN` until slot 0 has been.
@@ -150,11 +150,11 @@ impl Recorder {
     /// the first slot that is not checked yet.
     pub fn advance<'a>(
         &mut self,
-        collectors: impl IntoIterator<Item = &'a mut Collector>,
+        collectors: impl IntoIterator<Item = &'a mut EventCollector>,
         watermark: Nanos,
         audit: &mut dyn Audit,
     ) -> Result<()> {
-        collectors.into_iter().for_each(|collector| self.pending.absorb(collector));
+        collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
         while self.pending.get_first_open_slot() < self.options.config.get_slot_at(watermark) {
             self.check_next_frame(audit)?;
         }
@@ -178,7 +178,7 @@ impl Recorder {
     /// Runs the final checks and writes `slots.parquet`, `summary.json` and the manifest.
     pub fn finish<'a>(
         self,
-        collectors: impl IntoIterator<Item = &'a mut Collector>,
+        collectors: impl IntoIterator<Item = &'a mut EventCollector>,
         audit: &mut dyn Audit,
         report: EngineReport,
     ) -> Result<Summary> {
@@ -188,7 +188,7 @@ impl Recorder {
     /// Like [`Recorder::finish`], and also returns the rows that were not written to a file.
     pub fn finish_with_rows<'a>(
         mut self,
-        collectors: impl IntoIterator<Item = &'a mut Collector>,
+        collectors: impl IntoIterator<Item = &'a mut EventCollector>,
         audit: &mut dyn Audit,
         report: EngineReport,
     ) -> Result<(Summary, Vec<SlotRow>)> {
@@ -196,7 +196,7 @@ impl Recorder {
             EngineReport { dropped_faults: self.options.scenario.get_settings().dropped_faults.clone(), ..report };
         let has_ended = report.is_complete;
         if has_ended {
-            collectors.into_iter().for_each(|collector| self.pending.absorb(collector));
+            collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
             while self.pending.has_inputs() {
                 self.check_next_frame(audit)?;
             }
@@ -213,7 +213,7 @@ impl Recorder {
         } else if let Some(files) = &mut self.files {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
         }
-        self.add_entry(Entry::End(serde_json::to_string(&report).with_path(EVIDENCE_FILE.as_ref())?))?;
+        self.add_entry(Entry::End(serde_json::to_string(&report).with_path(RECORDING_FILE.as_ref())?))?;
         let node_hosts = report.node_hosts.clone();
         let summary = self.checker.finish(report);
         if let Some(mut files) = self.files {
@@ -274,7 +274,7 @@ impl Recorder {
             }
             self.auditor.restore_state(&self.checker, audit);
         }
-        audit.check_access().with_path(EVIDENCE_FILE.as_ref())?;
+        audit.check_access().with_path(RECORDING_FILE.as_ref())?;
         if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
             self.add_audit_entry(Entry::Custody(custody), audit)?;
         }
@@ -322,7 +322,7 @@ impl Recorder {
 
     /// Adds `entry` unless a read of `audit` was abandoned.
     fn add_audit_entry(&mut self, entry: Entry, audit: &dyn Audit) -> Result<()> {
-        audit.check_access().with_path(EVIDENCE_FILE.as_ref())?;
+        audit.check_access().with_path(RECORDING_FILE.as_ref())?;
         self.add_entry(entry)
     }
 
@@ -331,6 +331,6 @@ impl Recorder {
         if let (Entry::Frame(frame), Some(files)) = (&entry, &mut self.files) {
             files.nodes.add_frame(frame);
         }
-        self.files.as_mut().map_or(Ok(()), |files| files.evidence.append(&entry))
+        self.files.as_mut().map_or(Ok(()), |files| files.recording.append(&entry))
     }
 }

@@ -1,10 +1,10 @@
-//! Reads from the evidence what the rows lack: every node's time to save, and the slots that have no row yet.
+//! Reads from the recording what the rows lack: every node's time to save, and the slots that have no row yet.
 
 use crate::{
-    EVIDENCE_FILE, Percentiles, Result, RunDirectory, compute_percentiles,
-    evidence::{Entry, SampleKind},
-    evidence_file::EvidenceReader,
+    Percentiles, RECORDING_FILE, Result, RunDirectory, compute_percentiles,
     histogram::{BinScale, Histogram, to_milliseconds},
+    recording::{Entry, SampleKind},
+    recording_file::RecordingReader,
 };
 use slotsim_types::Nanos;
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 /// Follows the frames of a run, which may be in progress.
 #[derive(Default)]
 pub struct FrameReader {
-    /// The offset in the evidence that follows the last frame read.
+    /// The offset in the recording that follows the last frame read.
     offset: Option<u64>,
     slot_duration: Nanos,
     save_times: BTreeMap<u64, Histogram>,
@@ -30,7 +30,7 @@ pub struct SaveTimes {
 impl FrameReader {
     /// Reads the frames that were appended since the last call.
     pub fn read_frames(&mut self, directory: &RunDirectory) -> Result<()> {
-        let (mut reader, header) = EvidenceReader::open(&directory.get_path().join(EVIDENCE_FILE))?;
+        let (mut reader, header) = RecordingReader::open(&directory.get_path().join(RECORDING_FILE))?;
         self.slot_duration = header.config.timing.slot_duration;
         self.offset.map_or(Ok(()), |offset| reader.seek(offset))?;
         while let Some(entry) = reader.read_entry()? {

@@ -3,7 +3,7 @@
 use crate::{
     RecorderOptions,
     clocks::ClockHistory,
-    evidence::{Frame, MilestoneKind, SlotConditions, SlotFaults},
+    recording::{Frame, MilestoneKind, SlotConditions, SlotFaults},
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
 use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, SharedFaultSchedule, ValidatorFaults};

@@ -3,8 +3,8 @@
 use crate::{
     BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotStatistics,
     arrivals::Arrivals,
-    evidence::{CounterKind, Frame, SampleKind},
     histogram::{BinScale, Histogram, find_rank, get_percentile_rank, to_milliseconds},
+    recording::{CounterKind, Frame, SampleKind},
 };
 use slotsim_types::{Config, Digest, Nanos};
 use std::collections::{BTreeMap, BTreeSet};

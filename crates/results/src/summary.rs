@@ -53,7 +53,7 @@ pub struct Summary {
     /// The listed ranges of `finality_stalls`, with their causes.
     #[serde(default)]
     pub stalls: Vec<Stall>,
-    /// Messages that the full queues of modelled links dropped; `None` if some evidence has version 1.
+    /// Messages that the full queues of modelled links dropped; `None` if a part of the recording has version 1.
     pub queue_drop_count: Option<u64>,
     pub time_to_save_ms: Option<Percentiles>,
     /// The mode of the live engine's clock. All times without `wall` in their name are on that clock.

@@ -28,7 +28,7 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
         let slot_bytes = (filter.nodes.len() as u64 * max_node_bytes).min(node_count * TRACE_BYTES_PER_NODE_AND_SLOT);
         (traced_slot_count as u64 * slot_bytes).min(MAX_TRACE_BYTES)
     });
-    // The scenario is in `scenario.toml`, in the evidence's seal and in the report.
+    // The scenario is in `scenario.toml`, in the recording's seal and in the report.
     let data_bytes: usize = settings.data_files.iter().map(|file| file.bytes.len()).sum();
     let scenario_bytes = (3 * scenario.to_toml().len() + data_bytes) as u64;
     let slot_bytes = slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT);

@@ -11,9 +11,9 @@
 
 #![forbid(unsafe_code)]
 
+mod bridge;
 mod connection;
 mod data_cache;
-mod exchange;
 mod forwarding;
 mod frame;
 mod memory_file;
@@ -22,7 +22,7 @@ mod packet;
 mod switch;
 mod worker;
 
-pub use exchange::{Epoch, RemoteHosts, count_round_hops};
+pub use bridge::{Epoch, RemoteHosts, count_round_hops};
 pub use forwarding::DeliveredBodies;
 pub use frame::{FrameReader, FrameWriter};
 pub use memory_file::MAX_MEMORY_FILE_COUNT;

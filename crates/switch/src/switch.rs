@@ -1,7 +1,7 @@
 //! The state that a switch's threads share, and the host agent's interface to it.
 
+use crate::bridge::{BridgeEvent, Epoch, HostBridge, RemoteHosts};
 use crate::connection::Connection;
-use crate::exchange::{Epoch, Exchange, ExchangeEvent, RemoteHosts};
 use crate::pace::Pace;
 use crate::packet::{NodeReport, Packet, ToNode};
 use crate::worker::{WAKE_TOKEN, run_worker};
@@ -53,7 +53,7 @@ pub(crate) struct State {
     pub epoch: Option<Arc<Epoch>>,
     /// The host of each node in the latest epoch.
     pub node_hosts: Arc<[usize]>,
-    /// The packets to other hosts that the exchange has not taken.
+    /// The packets to other hosts that the bridge has not taken.
     pub outbox: Vec<Packet>,
     /// The latest report of each node's current process.
     pub reports: Vec<Option<NodeReport>>,
@@ -77,7 +77,7 @@ pub struct Switch {
     pub(crate) poller: OwnedFd,
     waker: OwnedFd,
     /// `None` in a run on one machine.
-    pub(crate) exchange: Option<Sender<ExchangeEvent>>,
+    pub(crate) bridge: Option<Sender<BridgeEvent>>,
 }
 
 impl Switch {
@@ -98,7 +98,7 @@ impl Switch {
                 figures: SwitchFigures::default(),
             }),
             ports: (0..node_count).map(|_| Port::default()).collect(),
-            exchange: remote_hosts.is_some().then_some(sender),
+            bridge: remote_hosts.is_some().then_some(sender),
             settings,
             poller,
             waker,
@@ -108,8 +108,8 @@ impl Switch {
             thread::Builder::new().name("switch".into()).spawn(move || run_worker(&switch, index == 0))?;
         }
         if let Some(remote_hosts) = remote_hosts {
-            let exchange = Exchange::new(switch.clone(), remote_hosts);
-            thread::Builder::new().name("exchange".into()).spawn(move || exchange.run_to_end(&events))?;
+            let bridge = HostBridge::new(switch.clone(), remote_hosts);
+            thread::Builder::new().name("bridge".into()).spawn(move || bridge.run_to_end(&events))?;
         }
         Ok(switch)
     }
@@ -156,7 +156,7 @@ impl Switch {
     /// Makes the switch read the limits in the table now, instead of within a millisecond.
     pub fn notify_change(&self) {
         self.wake_worker();
-        self.send_event(ExchangeEvent::Changed);
+        self.send_event(BridgeEvent::Changed);
     }
 
     /// Returns the latest report of each node's current process, indexed by node.
@@ -187,12 +187,12 @@ impl Switch {
 
     /// Takes what [`RemoteHosts::send_frame`] was given on the host `host_index`.
     pub fn handle_frame(&self, host_index: usize, frame: Bytes) {
-        self.send_event(ExchangeEvent::Frame(host_index, frame));
+        self.send_event(BridgeEvent::Frame(host_index, frame));
     }
 
-    pub(crate) fn send_event(&self, event: ExchangeEvent) {
-        if let Some(exchange) = &self.exchange {
-            exchange.send(event).expect("the exchange runs until the process ends");
+    pub(crate) fn send_event(&self, event: BridgeEvent) {
+        if let Some(bridge) = &self.bridge {
+            bridge.send(event).expect("the bridge runs until the process ends");
         }
     }
 

@@ -1,6 +1,6 @@
 //! The threads that read the nodes' reports and write their grants.
 
-use crate::exchange::ExchangeEvent;
+use crate::bridge::BridgeEvent;
 use crate::packet::{FromNode, Packet, ToNode};
 use crate::switch::Switch;
 use rustix::buffer::spare_capacity;
@@ -45,8 +45,8 @@ impl Switch {
     }
 
     fn handle_node_frame(&self, node: NodeId, header: FromNode, packets: Vec<Packet>) {
-        if self.exchange.is_some() {
-            // The workers hash in parallel, and the exchange has one thread.
+        if self.bridge.is_some() {
+            // The workers hash in parallel, and the bridge has one thread.
             packets.iter().for_each(|packet| _ = packet.body.get_digest());
         }
         let state = &mut *self.state.lock();
@@ -66,8 +66,8 @@ impl Switch {
             FromNode::Blocked => state.scheduler.block_node(node),
             FromNode::GrantRequest => state.scheduler.wake_node(node),
         }
-        if self.exchange.is_some() && (was_outbox_empty != state.outbox.is_empty() || state.scheduler.is_idle()) {
-            self.send_event(ExchangeEvent::Changed);
+        if self.bridge.is_some() && (was_outbox_empty != state.outbox.is_empty() || state.scheduler.is_idle()) {
+            self.send_event(BridgeEvent::Changed);
         }
     }
 

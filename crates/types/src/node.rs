@@ -163,7 +163,7 @@ pub enum Timer {
     /// A step in spreading the proofs of this slot's blocks.
     Proof(ProofTimer, Slot),
     /// A builder asks validators for what it lacks of this slot's blocks (A6).
-    Prefetch(Slot),
+    EarlyRequests(Slot),
     /// A validator's uplink is free for further answers to builders (A6).
     Uploads,
     /// A node for which this slot is not complete demands its observations (O5).

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Partition (one per thread): Schedule -> Machine: core, prover, link, Disk -> outputs -> Schedule or Exchange
-//!                             reports -> Collector, disks -> PartitionImage, once a slot -> Recorder (the checker)
+//!                             reports -> EventCollector, disks -> PartitionImage, once a slot -> Recorder (the checker)
 //! ```
 //!
 //! A node's history depends only on the order of its own events, and that order only on the scenario and its seed. So
@@ -86,12 +86,12 @@ pub fn run_in_memory(scenario: &Scenario, mut options: RunOptions) -> Result<Run
     simulation::simulate(&setup, Recorder::new_in_memory(setup.create_recorder_options()), options)
 }
 
-/// Returns the backend that verifies the evidence of the run in `directory`.
+/// Returns the backend that verifies the recording of the run in `directory`.
 pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> {
     setup::create_backend(&read_scenario(directory)?, Arc::new(directory.read_config()?))
 }
 
-/// Checks the five promises again from the evidence in `directory`.
+/// Checks the five promises again from the recording in `directory`.
 pub fn check(directory: &RunDirectory) -> Result<Summary> {
     let backend = create_run_backend(directory)?;
     let stores = Err("the virtual engine's disks end with its process; the run's own audit is in the evidence".into());

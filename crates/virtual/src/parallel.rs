@@ -14,7 +14,7 @@ use crate::{
     simulation::Supervisor,
 };
 use crossbeam_channel::{Receiver, Sender};
-use slotsim_results::Collector;
+use slotsim_results::EventCollector;
 use slotsim_types::{Nanos, Slot};
 use std::{thread, time::Instant};
 
@@ -23,7 +23,7 @@ const PIPELINE_DEPTH: usize = 4;
 
 /// What a partition hands to the checker at the end of a slot. The checker returns it for reuse.
 struct SlotBatch {
-    collector: Collector,
+    collector: EventCollector,
     image: PartitionImage,
 }
 

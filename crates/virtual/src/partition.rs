@@ -20,7 +20,7 @@ use crate::{
 };
 use parking_lot::Mutex;
 use slotsim_link::NetworkConditions;
-use slotsim_results::{Collector, Measurement};
+use slotsim_results::{EventCollector, Measurement};
 use slotsim_scenario::{IntervalCache, NodeActionCursor};
 use slotsim_types::{BackgroundResult, BlockRef, Context, Event, Input, Message, Nanos, NodeId, Output, Slot};
 use std::sync::Arc;
@@ -47,7 +47,7 @@ pub struct Partition<'a> {
     replicas: Replicas,
     chain: Arc<Mutex<SharedChain>>,
     client_requests: Vec<client::ClientRequest>,
-    pub collector: Collector,
+    pub collector: EventCollector,
     observer: Option<Observer<'a>>,
     event_count: u64,
     /// The bytes and the messages that each machine has sent during the slot.
@@ -59,7 +59,7 @@ impl<'a> Partition<'a> {
         setup: &'a Setup,
         placement: &'a Placement,
         index: usize,
-        collector: Collector,
+        collector: EventCollector,
         observer: Option<Observer<'a>>,
     ) -> Partition<'a> {
         let mut partition = Partition {
@@ -239,7 +239,7 @@ impl<'a> Partition<'a> {
 }
 
 #[cold]
-fn record_queue_drop(collector: &mut Collector, node: NodeId, time: Nanos, message: &Message) {
+fn record_queue_drop(collector: &mut EventCollector, node: NodeId, time: Nanos, message: &Message) {
     let retrieval_slot = message.get_retrieval_slot();
     collector.record_measurement(time, Measurement::QueueDrops { node, retrieval_slot, message_count: 1 });
 }

@@ -108,11 +108,11 @@ fn join_clusters(
     let mut clusters: Vec<Vec<NodeId>> = nodes.map(|node| vec![node]).collect();
     let mut cluster_indices: Vec<usize> = (0..node_count).collect();
     for (latency, left, right) in compute_spanning_tree(topology, &near_nodes) {
-        let (kept, absorbed) = (cluster_indices[left.as_usize()], cluster_indices[right.as_usize()]);
-        if clusters[kept].len() + clusters[absorbed].len() > max_cluster_size {
+        let (kept, merged) = (cluster_indices[left.as_usize()], cluster_indices[right.as_usize()]);
+        if clusters[kept].len() + clusters[merged].len() > max_cluster_size {
             return (is_complete || latency < latency_limit).then_some((clusters, latency));
         }
-        for node in std::mem::take(&mut clusters[absorbed]) {
+        for node in std::mem::take(&mut clusters[merged]) {
             cluster_indices[node.as_usize()] = kept;
             clusters[kept].push(node);
         }

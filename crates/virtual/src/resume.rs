@@ -3,7 +3,7 @@
 use crate::{ENGINE_NAME, Error, Result, RunOptions, read_scenario, run};
 use slotsim_files::sync_path;
 use slotsim_results::{
-    CHECKPOINT_FILE, EVIDENCE_FILE, MANIFEST_FILE, NODES_CSV_FILE, RunDirectory, RunState, SCENARIO_FILE,
+    CHECKPOINT_FILE, MANIFEST_FILE, NODES_CSV_FILE, RECORDING_FILE, RunDirectory, RunState, SCENARIO_FILE,
     SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE, get_build_id,
 };
 use std::{
@@ -15,9 +15,9 @@ use std::{
 const REPLAY_DIRECTORY: &str = "replay.tmp";
 const EARLIER_RESULTS_PREFIX: &str = "earlier-results";
 
-/// The order in which the replay's files replace the run's: no row precedes its evidence, and the manifest comes last.
+/// The order in which the replay's files replace the run's: no row precedes its recording, and the manifest comes last.
 const RESULT_FILES: [&str; 8] = [
-    EVIDENCE_FILE,
+    RECORDING_FILE,
     CHECKPOINT_FILE,
     TRACE_FILE,
     SLOTS_CSV_FILE,

@@ -4,7 +4,7 @@ use crate::{
     RunOptions, RunOutcome, RunProgress, audit::ClusterImage, error::Result, exchange::MAX_WORKER_COUNT, parallel,
     partition::Partition, placement::Placement, setup::Setup,
 };
-use slotsim_results::{Collector, EngineReport, Recorder};
+use slotsim_results::{EngineReport, EventCollector, Recorder};
 use slotsim_types::Slot;
 use std::{
     ops::ControlFlow,
@@ -27,14 +27,14 @@ pub struct Supervisor<'a> {
 }
 
 impl Supervisor<'_> {
-    pub fn create_collector(&self) -> Collector {
+    pub fn create_collector(&self) -> EventCollector {
         self.recorder.create_collector()
     }
 
     /// Checks the next slot, whose inputs are in `collectors` and whose end `self.image` shows.
     pub fn check_slot<'c>(
         &mut self,
-        collectors: impl IntoIterator<Item = &'c mut Collector>,
+        collectors: impl IntoIterator<Item = &'c mut EventCollector>,
     ) -> Result<ControlFlow<()>> {
         let slot = self.next_slot;
         self.next_slot = slot + 1;

@@ -165,7 +165,7 @@ fn check_fails_on_truncated_or_altered_evidence() {
     let is_accepted = || check(&directory).is_ok_and(|summary| summary.get_exit_status() == 0);
     assert!(is_accepted());
 
-    let path = parent.path().join(slotsim_results::EVIDENCE_FILE);
+    let path = parent.path().join(slotsim_results::RECORDING_FILE);
     let mut bytes = fs::read(&path).unwrap();
     let middle = bytes.len() / 2;
     fs::write(&path, &bytes[..middle]).unwrap();

@@ -305,7 +305,7 @@ impl Executor {
         while let (Some(block), Some(child)) = (self.replay_blocks.front().cloned(), self.replay_blocks.get(1).cloned())
         {
             if child.parent_proof.is_some() && self.execute_or_fetch(context, follower, &block, &[]).is_none() {
-                return self.prefetch_payloads(context, follower);
+                return self.request_next_payloads(context, follower);
             }
             self.replayed_counts[1] += usize::from(child.parent_proof.is_some());
             follower.payloads.evict_payload(&block.get_payload_id());
@@ -325,7 +325,7 @@ impl Executor {
 
     /// Requests the next payloads to replay, so that their retrievals overlap. The window grows only while a retrieval
     /// takes less than two thirds of its timeout of one slot, so it does not congest slow links.
-    fn prefetch_payloads(&mut self, context: &mut Context, follower: &mut Follower) {
+    fn request_next_payloads(&mut self, context: &mut Context, follower: &mut Follower) {
         let payloads_per_slot = self.replayed_counts[0].max(self.replayed_counts[1]);
         let window = (2 * payloads_per_slot / 3).clamp(REPLAY_WINDOW_RANGE.0, REPLAY_WINDOW_RANGE.1);
         follower.payloads.reserve_cache_entries(REPLAY_WINDOW_RANGE.1);

@@ -1,9 +1,9 @@
 //! The builder: routes each input to its parts, then lets them act on the new state.
 
 mod bidder;
+mod early_requests;
 mod executor;
 mod mempool;
-mod prefetch;
 mod publisher;
 mod shard_supply;
 mod snapshots;
@@ -92,7 +92,7 @@ impl Builder {
         while let Some(change) = follower.poll_change(context) {
             let ChainChange::Imported { block, payload, builder } = change else { continue };
             if builder != context.node {
-                prefetch::schedule_prefetch(context, payload.slot);
+                early_requests::schedule_early_requests(context, payload.slot);
             } else if let Some(encoded) = self.bidder.find_payload(&payload) {
                 self.publisher.publish_block(context, follower, block, encoded);
             }
@@ -136,7 +136,9 @@ impl Node for Builder {
                 self.mempool.handle_deadline(context, self.executor.get_saved_state());
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),
-            Input::Timer(Timer::Prefetch(slot)) => return prefetch::prefetch_missing_data(context, follower, slot),
+            Input::Timer(Timer::EarlyRequests(slot)) => {
+                return early_requests::request_missing_data(context, follower, slot);
+            }
             Input::Timer(Timer::Shards) => return self.publisher.send_shards(context, follower, &mut self.executor),
             Input::Flushed => {
                 follower.chain.handle_flushed(context);

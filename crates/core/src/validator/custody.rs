@@ -189,7 +189,7 @@ impl Custody {
 
     /// Retrieves the head's shard before a block that proves the head requires it (V3). Validators that return from
     /// an outage all lack it, and would have only the rest of the prevote round.
-    pub fn prefetch_head_shard(&mut self, context: &mut Context, follower: &mut Follower) {
+    pub fn request_head_shard(&mut self, context: &mut Context, follower: &mut Follower) {
         let tree = &follower.chain.tree;
         let is_of_head = |observations: &mut Arc<Aggregate>| observations.statement.block == tree.get_head().reference;
         let Some(observations) = self.timely_observations.take_if(is_of_head) else { return };

@@ -196,7 +196,7 @@ impl Validator {
             }
             self.custody.handle_change(context, change);
         }
-        self.custody.prefetch_head_shard(context, follower);
+        self.custody.request_head_shard(context, follower);
         while let Some(result) = follower.payloads.results.pop_front() {
             if let RetrievalResult::Shard(shard) = result {
                 if self.snapshots.is_snapshot(&shard.payload) {

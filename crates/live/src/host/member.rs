@@ -16,7 +16,7 @@ use super::interruption::{Interruption, record_log_ends};
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
 use crate::preflight::{self, Preflight};
-use crate::remote::{Bundle, DataService, Follower, HostReport, report_failure};
+use crate::remote::{Bundle, DataService, HostReport, PlanClient, report_failure};
 use crate::setup::parse_scenario;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
 
@@ -75,7 +75,7 @@ fn stop_when_abandoned(service: Arc<DataService>, linger_time: Duration, events:
 fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
     let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
     let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
-    let follower = Follower::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone());
+    let plan_client = PlanClient::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone());
     let mut plan = shared_plan.lock().clone();
     if plan.is_released {
         eprintln!("host {host_index}: the coordinator has already ended the run");
@@ -130,7 +130,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         stop_when_abandoned(service.clone(), linger_time, host.event_sender.clone());
     }
     let event_sender = host.event_sender.clone();
-    follower
+    plan_client
         .start_following(layout.clone(), move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
     if let Some((interruption, restart)) = interruption.zip(plan.get_pending_restart()) {
         let is_pending =

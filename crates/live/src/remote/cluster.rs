@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use slotsim_node::Genesis;
 use slotsim_types::{Nanos, NodeId};
 
-use super::fleet::Fleet;
+use super::cluster_client::ClusterClient;
 use super::launcher::Launcher;
 use super::messages::HostReport;
 use super::restart::{find_interruption_time, find_running_plan};
@@ -51,7 +51,7 @@ struct KnownHost {
 pub struct ClusterHosts {
     layout: Layout,
     genesis: Arc<Genesis>,
-    fleet: Arc<Fleet>,
+    cluster_client: Arc<ClusterClient>,
     launcher: Option<Child>,
     hosts: Vec<KnownHost>,
     /// The time in each host's `state.json` in the run directory.
@@ -65,7 +65,7 @@ impl ClusterHosts {
     pub fn launch(
         layout: &Layout,
         genesis: Arc<Genesis>,
-        fleet: Arc<Fleet>,
+        cluster_client: Arc<ClusterClient>,
         launcher: Option<&Launcher>,
         states: &[HostState],
     ) -> Result<ClusterHosts> {
@@ -76,11 +76,11 @@ impl ClusterHosts {
             launcher: launcher.map(|launcher| launcher.spawn_hosts(layout)).transpose()?,
             stored_times: states.iter().map(|state| state.time).collect(),
             layout: layout.clone(),
-            hosts: vec![KnownHost::default(); fleet.get_host_count()],
+            hosts: vec![KnownHost::default(); cluster_client.get_host_count()],
             published_pids: Vec::new(),
             files_updated_at: Instant::now(),
             genesis,
-            fleet,
+            cluster_client,
         })
     }
 
@@ -88,9 +88,10 @@ impl ClusterHosts {
     fn check_start(&mut self) -> Result<()> {
         // A host reports its failure before it exits, so the launcher's status is read first.
         let launcher_status = self.launcher.as_mut().map(Child::try_wait).transpose()?.flatten();
-        let describe_host = |index: usize| format!("host {index} ({})", self.fleet.cluster.host_addresses[index].ip());
-        for index in self.fleet.get_plan().iter_remaining_hosts() {
-            let (is_lost, contact) = (self.fleet.has_timed_out(index), self.fleet.get_contact(index));
+        let describe_host =
+            |index: usize| format!("host {index} ({})", self.cluster_client.cluster.host_addresses[index].ip());
+        for index in self.cluster_client.get_plan().iter_remaining_hosts() {
+            let (is_lost, contact) = (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
             match (&contact.exit_cause, &contact.failure) {
                 (Some(cause), _) => bail!("{} cannot start: {cause}", describe_host(index)),
                 (None, Some((_, cause))) if is_lost && self.launcher.is_some() => {
@@ -104,7 +105,7 @@ impl ClusterHosts {
 
     /// Copies the latest report of a host.
     fn update_host(&mut self, index: usize) {
-        let (is_lost, contact) = (self.fleet.is_lost(index), self.fleet.get_contact(index).clone());
+        let (is_lost, contact) = (self.cluster_client.is_lost(index), self.cluster_client.get_contact(index).clone());
         let has_started = contact.report.state.phase != HostPhase::Starting;
         let delay = if has_started { SILENCE_WARNING_DELAY } else { STARTUP_WARNING_DELAY };
         let failure = contact.failure.filter(|(failed_at, _)| *failed_at > contact.answered_at + delay);
@@ -114,7 +115,7 @@ impl ClusterHosts {
             Some(_) => Reachability::Silent,
             None => Reachability::Answering,
         };
-        if self.fleet.is_excluded(index) {
+        if self.cluster_client.is_excluded(index) {
             host.announced = Reachability::Lost;
         }
         host.report = contact.report;
@@ -126,18 +127,18 @@ impl ClusterHosts {
         let indices: Vec<usize> = (0..self.hosts.len()).filter(|&index| has_changed(&self.hosts[index])).collect();
         indices.iter().for_each(|&index| self.hosts[index].announced = reachability);
         // Once the protocol clock runs, the supervisor says for what it waits.
-        let plan = self.fleet.get_plan();
+        let plan = self.cluster_client.get_plan();
         let (&first_index, other_indices) =
             indices.split_first().filter(|_| plan.clock_table.is_none() || plan.genesis_unix_nanos.is_none())?;
         let text = match reachability {
             Reachability::Lost => "is lost; its nodes count as down until it answers".into(),
             Reachability::Silent => {
-                let (_, cause) = self.fleet.get_contact(first_index).failure.clone()?;
+                let (_, cause) = self.cluster_client.get_contact(first_index).failure.clone()?;
                 format!("does not answer, and the run's start or check waits for it: {cause}")
             }
             Reachability::Answering => "answers again".into(),
         };
-        let ip = self.fleet.cluster.host_addresses[first_index].ip();
+        let ip = self.cluster_client.cluster.host_addresses[first_index].ip();
         let others =
             if other_indices.is_empty() { String::new() } else { format!("; likewise hosts {other_indices:?}") };
         Some(format!("host {first_index} ({ip}) {text}{others}"))
@@ -160,10 +161,16 @@ impl ClusterHosts {
             }
         }
         let is_started = |index: usize| self.hosts[index].report.state.phase != HostPhase::Starting;
-        let has_started = self.fleet.get_plan().iter_remaining_hosts().all(is_started);
+        let has_started = self.cluster_client.get_plan().iter_remaining_hosts().all(is_started);
         if pids != self.published_pids && (has_started || !self.published_pids.is_empty()) {
-            let get_layout = |node: NodeId| &self.hosts[self.fleet.get_node_host(node)].report.layout;
-            write_endpoints(&self.layout, &self.genesis, &self.fleet.get_plan().membership, &pids, get_layout)?;
+            let get_layout = |node: NodeId| &self.hosts[self.cluster_client.get_node_host(node)].report.layout;
+            write_endpoints(
+                &self.layout,
+                &self.genesis,
+                &self.cluster_client.get_plan().membership,
+                &pids,
+                get_layout,
+            )?;
             self.published_pids = pids;
         }
         Ok(())
@@ -190,7 +197,7 @@ impl Hosts for ClusterHosts {
         }
         self.check_start().map_err(StartError::from)?;
         if let Some(restart) = shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending) {
-            let time = find_interruption_time(&self.fleet, &self.genesis.config, &restart, &self.stored_times);
+            let time = find_interruption_time(&self.cluster_client, &self.genesis.config, &restart, &self.stored_times);
             if let Some(time) = time.map_err(StartError::from)? {
                 shared_plan.update(|plan| Ok(plan.set_interruption_time(time)))?;
             }
@@ -201,24 +208,24 @@ impl Hosts for ClusterHosts {
     fn have_stopped(&mut self) -> Result<bool> {
         let has_stopped = |host: &KnownHost| match host.reachability {
             Reachability::Lost => true,
-            _ if self.fleet.is_unreachable() => true,
-            Reachability::Silent if self.fleet.is_interrupted() => true,
+            _ if self.cluster_client.is_unreachable() => true,
+            Reachability::Silent if self.cluster_client.is_interrupted() => true,
             _ => host.report.state.phase == HostPhase::Stopped,
         };
         Ok(self.hosts.iter().all(has_stopped))
     }
 
     fn get_answer_count(&self, host_index: usize) -> Option<u64> {
-        Some(self.fleet.get_contact(host_index).answer_count)
+        Some(self.cluster_client.get_contact(host_index).answer_count)
     }
 
     fn find_newer_membership(&self, epoch: u64) -> Option<Membership> {
-        (0..self.hosts.len()).find(|&index| self.fleet.get_contact(index).plan_version.1 > epoch)?;
-        Some(find_running_plan(&self.fleet.cluster)?.membership).filter(|membership| membership.epoch > epoch)
+        (0..self.hosts.len()).find(|&index| self.cluster_client.get_contact(index).plan_version.1 > epoch)?;
+        Some(find_running_plan(&self.cluster_client.cluster)?.membership).filter(|membership| membership.epoch > epoch)
     }
 
     fn wait_for_exit(&mut self) -> Result<()> {
-        self.fleet.close_connections();
+        self.cluster_client.close_connections();
         sleep(RELEASE_TIME);
         let started_at = Instant::now();
         while let Some(launcher) = &mut self.launcher

@@ -13,7 +13,7 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
-use super::fleet::Fleet;
+use super::cluster_client::ClusterClient;
 use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
 use crate::injection::SharedPlan;
@@ -39,17 +39,20 @@ fn encode_plan(plan: Plan) -> Result<Vec<u8>> {
 }
 
 /// Serves the coordinator's plan and time, and accepts the hosts' failures, until the process ends.
-pub fn serve_plan(fleet: Arc<Fleet>, plan: Arc<SharedPlan>) -> Result<()> {
-    serve_requests(bind_listener(fleet.cluster.coordinator_address)?, fleet.cluster.key, None, move |request| {
-        match request {
+pub fn serve_plan(cluster_client: Arc<ClusterClient>, plan: Arc<SharedPlan>) -> Result<()> {
+    serve_requests(
+        bind_listener(cluster_client.cluster.coordinator_address)?,
+        cluster_client.cluster.key,
+        None,
+        move |request| match request {
             Request::Plan => encode_plan(plan.get_copy()),
-            Request::Failure { host_index, cause } if host_index < fleet.get_host_count() => {
-                fleet.get_contact(host_index).exit_cause = Some(cause);
+            Request::Failure { host_index, cause } if host_index < cluster_client.get_host_count() => {
+                cluster_client.get_contact(host_index).exit_cause = Some(cause);
                 Ok(Vec::new())
             }
             _ => bail!("the coordinator serves only the plan"),
-        }
-    });
+        },
+    );
     Ok(())
 }
 

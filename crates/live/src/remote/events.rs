@@ -9,10 +9,10 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_node::{LogEntry, LogItem};
-use slotsim_results::{Collector, Measurement};
+use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
-use super::fleet::Fleet;
+use super::cluster_client::ClusterClient;
 use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
 use crate::plan::{HostPhase, Plan};
 use crate::tail::{EventSource, record_entry};
@@ -43,16 +43,16 @@ impl HostBuffer {
 }
 
 pub struct RemoteEvents {
-    fleet: Arc<Fleet>,
+    cluster_client: Arc<ClusterClient>,
     buffers: Vec<Arc<Mutex<HostBuffer>>>,
     latest_time: Nanos,
 }
 
 impl RemoteEvents {
     /// Starts one thread for each host, which gathers its reports and its entries from `watermark` on.
-    pub fn start(fleet: Arc<Fleet>, config: &Config, watermark: Nanos) -> Result<RemoteEvents> {
+    pub fn start(cluster_client: Arc<ClusterClient>, config: &Config, watermark: Nanos) -> Result<RemoteEvents> {
         let cursor = EventCursor { reader_id: generate_random_bytes()?, batch_index: 0, time: watermark };
-        let plan = fleet.get_plan();
+        let plan = cluster_client.get_plan();
         let start_host = |host_index| {
             // The checker still needs to learn of the end of a host that was lost at or after the watermark.
             let is_loss_unchecked = plan
@@ -70,19 +70,24 @@ impl RemoteEvents {
                 has_later_entries: true,
                 is_loss_recorded: false,
             }));
-            let (fleet, shared_buffer) = (fleet.clone(), buffer.clone());
-            thread::spawn(move || gather_events(&fleet, host_index, &shared_buffer, cursor));
+            let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
+            thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
             buffer
         };
-        let buffers = (0..fleet.get_host_count()).map(start_host).collect();
-        Ok(RemoteEvents { fleet, buffers, latest_time: Nanos::MIN })
+        let buffers = (0..cluster_client.get_host_count()).map(start_host).collect();
+        Ok(RemoteEvents { cluster_client, buffers, latest_time: Nanos::MIN })
     }
 }
 
-fn gather_events(fleet: &Fleet, host_index: usize, buffer: &Mutex<HostBuffer>, mut cursor: EventCursor) {
-    let mut client = Client::new(fleet.cluster.host_addresses[host_index], fleet.cluster.key);
-    let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / fleet.get_host_count());
-    while !fleet.is_closed() && !fleet.is_excluded(host_index) {
+fn gather_events(
+    cluster_client: &ClusterClient,
+    host_index: usize,
+    buffer: &Mutex<HostBuffer>,
+    mut cursor: EventCursor,
+) {
+    let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
+    let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count());
+    while !cluster_client.is_closed() && !cluster_client.is_excluded(host_index) {
         let is_full = |buffer: &HostBuffer| {
             buffer.queues.values().map(VecDeque::len).sum::<usize>() > max_entry_count
                 && buffer.end_time > buffer.needed_time.saturating_add(MIN_BUFFERED_DURATION)
@@ -92,16 +97,16 @@ fn gather_events(fleet: &Fleet, host_index: usize, buffer: &Mutex<HostBuffer>, m
             true => client.send_request::<PlanResponse>(&Request::Plan).map(|_| None),
             false => Ok(Some(())),
         };
-        let (checker_limit, plan) = (fleet.get_checker_limit(), fleet.get_plan());
-        let new_plan = (fleet.get_contact(host_index).plan_version < plan.get_version())
+        let (checker_limit, plan) = (cluster_client.get_checker_limit(), cluster_client.get_plan());
+        let new_plan = (cluster_client.get_contact(host_index).plan_version < plan.get_version())
             .then(|| Box::new(Json(Plan::clone(&plan))));
         let request_batch =
             |()| client.send_request::<EventBatch>(&Request::Events { from: cursor, checker_limit, plan: new_plan });
         let (mut is_behind, requested_at) = (false, Instant::now());
         match response.and_then(|is_needed| is_needed.map(request_batch).transpose()) {
-            Err(error) => fleet.get_contact(host_index).failure = Some((Instant::now(), format!("{error:#}"))),
-            Ok(None) => fleet.get_contact(host_index).record_answer(),
-            Ok(Some(_)) if fleet.is_excluded(host_index) => {}
+            Err(error) => cluster_client.get_contact(host_index).failure = Some((Instant::now(), format!("{error:#}"))),
+            Ok(None) => cluster_client.get_contact(host_index).record_answer(),
+            Ok(Some(_)) if cluster_client.is_excluded(host_index) => {}
             Ok(Some(batch)) => {
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
                 let batch_process_id = batch.report.0.state.process_id;
@@ -119,14 +124,14 @@ fn gather_events(fleet: &Fleet, host_index: usize, buffer: &Mutex<HostBuffer>, m
                     batch.end_time > cursor.time.max(0) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
                 is_behind &= batch.report.0.state.phase != HostPhase::Stopped || batch.has_later_entries;
                 cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
-                let mut contact = fleet.get_contact(host_index);
+                let mut contact = cluster_client.get_contact(host_index);
                 (contact.report, contact.plan_version) = (batch.report.0, batch.plan_version);
                 contact.record_answer();
             }
         }
         let is_held = plan.clock_table.is_some() && cursor.time >= checker_limit.time;
         if is_held || !is_behind {
-            fleet.wait_for_other_limit(checker_limit, requested_at + POLL_INTERVAL);
+            cluster_client.wait_for_other_limit(checker_limit, requested_at + POLL_INTERVAL);
         }
     }
 }
@@ -137,25 +142,28 @@ impl EventSource for RemoteEvents {
         for (index, buffer) in self.buffers.iter().enumerate() {
             let mut buffer = buffer.lock();
             buffer.needed_time = time;
-            is_complete &= buffer.end_time >= time || self.fleet.is_lost(index);
+            is_complete &= buffer.end_time >= time || self.cluster_client.is_lost(index);
         }
         is_complete
     }
 
-    fn feed_until(&mut self, watermark: Nanos, collector: &mut Collector) -> Result<bool> {
-        while !self.has_entries_until(watermark) && !self.fleet.is_closed() && !self.fleet.is_abandoned() {
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool> {
+        while !self.has_entries_until(watermark)
+            && !self.cluster_client.is_closed()
+            && !self.cluster_client.is_abandoned()
+        {
             sleep(POLL_INTERVAL / 4);
         }
         ensure!(
-            self.has_entries_until(watermark) && !self.fleet.is_unreachable(),
+            self.has_entries_until(watermark) && !self.cluster_client.is_unreachable(),
             "the check was waiting for a host that does not answer"
         );
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
         let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
-        buffers.sort_by_cached_key(|&(index, _)| !self.fleet.is_lost(index));
+        buffers.sort_by_cached_key(|&(index, _)| !self.cluster_client.is_lost(index));
         for (index, buffer) in buffers {
-            let (is_lost, mut buffer) = (self.fleet.is_lost(index), buffer.lock());
+            let (is_lost, mut buffer) = (self.cluster_client.is_lost(index), buffer.lock());
             for (&node, queue) in &mut buffer.queues {
                 while let Some(entry) = queue.pop_front_if(|entry| entry.time < watermark) {
                     self.latest_time = self.latest_time.max(entry.time);

@@ -1,9 +1,9 @@
 //! Runs over several hosts, which need not share a file system. `docs/multi-host.md` is the manual.
 //!
 //! ```text
-//!                 plan service <---- plan and time, 4 times a second ---- follower
+//!                 plan service <---- plan and time, 4 times a second ---- plan client
 //! coordinator:                                                                        :host
-//!                 fleet ------------ reports, events and shards ------> data service
+//!                 cluster client --- reports, events and shards ------> data service
 //! ```
 //!
 //! Both services refuse a peer without the run's service key. Every host also serves the plan and the time,
@@ -11,20 +11,20 @@
 
 mod bundle;
 mod cluster;
+mod cluster_client;
 mod data_service;
 mod events;
-mod fleet;
-mod follower;
 mod launcher;
 mod messages;
+mod plan_client;
 mod restart;
 
 pub use bundle::{Bundle, ClusterSettings, assign_addresses};
 pub use cluster::ClusterHosts;
+pub use cluster_client::ClusterClient;
 pub use data_service::{DataService, serve_plan};
 pub use events::RemoteEvents;
-pub use fleet::Fleet;
-pub use follower::{ClockFigures, Follower, report_failure};
 pub use launcher::Launcher;
 pub use messages::HostReport;
+pub use plan_client::{ClockFigures, PlanClient, report_failure};
 pub use restart::{find_running_plan, release_hosts};

@@ -13,7 +13,7 @@ use slotsim_channel::Client;
 use slotsim_types::{Config, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
-use super::fleet::Fleet;
+use super::cluster_client::ClusterClient;
 use super::messages::{PlanResponse, Request};
 use crate::plan::{Plan, Restart, get_unix_nanos};
 
@@ -61,14 +61,15 @@ pub fn release_hosts(cluster: &ClusterSettings) -> Result<()> {
 /// Returns the last time at which any host was active, once all have reported it. `known_times` holds each host's time
 /// in its last report before the interruption.
 pub fn find_interruption_time(
-    fleet: &Fleet,
+    cluster_client: &ClusterClient,
     config: &Config,
     restart: &Restart,
     known_times: &[Nanos],
 ) -> Result<Option<Nanos>> {
     let mut interruption_time = restart.watermark;
-    for (index, &known_time) in known_times.iter().enumerate().filter(|&(index, _)| !fleet.is_excluded(index)) {
-        let report = &fleet.get_contact(index).report;
+    for (index, &known_time) in known_times.iter().enumerate().filter(|&(index, _)| !cluster_client.is_excluded(index))
+    {
+        let report = &cluster_client.get_contact(index).report;
         let Some(time) = report.last_active_time else { return Ok(None) };
         ensure!(
             known_time <= time + MAX_UNSTORED_DURATION || restart.lost_hosts.contains(&index),

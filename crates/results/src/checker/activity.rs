@@ -5,8 +5,8 @@ use crate::{
     FailureKind,
     arrivals::{ArrivalGroup, ArrivalKey, Arrivals},
     economics::SlotEconomics,
-    evidence::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
     histogram::Histogram,
+    recording::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
 };
 use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, StatementKind, View};
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 #[derive(Default)]
 pub(super) struct SlotActivity {
     pub fault_label: String,
-    /// `None` in evidence before version 4, whose blocks had their base value.
+    /// `None` in a recording before version 4, whose blocks had their base value.
     pub economics: Option<SlotEconomics>,
     /// Of the unplanned failures that mark the slot.
     pub failure_kinds: BTreeSet<FailureKind>,

@@ -1,7 +1,7 @@
 //! Promise 3: every proven payload stays retrievable while up to a third of the validators are down.
 
 use super::Checker;
-use crate::evidence::PayloadAudit;
+use crate::recording::PayloadAudit;
 use slotsim_types::{Bitmap, Slot};
 
 const SAVE_OCCASION: &str = "when it was saved";

@@ -4,7 +4,7 @@
 //! Until then, what it signed can still decide an outcome.
 
 use super::{Checker, describe_node};
-use crate::evidence::Frame;
+use crate::recording::Frame;
 use slotsim_types::{Bitmap, NodeId, Slot};
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! Finds double signing of which a lost event log hides one half: the certificates of the chain still name their signers.
 
 use super::Checker;
-use crate::evidence::{Action, Frame};
+use crate::recording::{Action, Frame};
 use slotsim_types::{Aggregate, Bitmap, Digest, Slot, Statement, StatementKind};
 use std::collections::BTreeMap;
 

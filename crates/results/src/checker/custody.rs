@@ -1,7 +1,7 @@
 //! Keeps what the audits found about lost disks: who has not repaired its shards, and which payloads are lost.
 
 use super::Checker;
-use crate::evidence::CustodyAudit;
+use crate::recording::CustodyAudit;
 use slotsim_types::{Bitmap, NodeId, Slot};
 use std::collections::BTreeSet;
 

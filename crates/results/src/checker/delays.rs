@@ -4,8 +4,8 @@
 use super::Checker;
 use super::activity::{BlockActivity, SlotActivity};
 use crate::SlotRow;
-use crate::evidence::{MilestoneKind, SampleKind};
 use crate::histogram::{BinScale, to_milliseconds};
+use crate::recording::{MilestoneKind, SampleKind};
 use slotsim_types::{Availability, Nanos, Slot};
 
 /// The faults under which a block's builder is not an honest holder of its payload, and of its proof.

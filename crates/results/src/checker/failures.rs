@@ -6,7 +6,7 @@
 use super::Checker;
 use crate::{
     FailureKind, UnplannedFailure,
-    evidence::{FailureReport, Frame, FrameFailures},
+    recording::{FailureReport, Frame, FrameFailures},
 };
 use slotsim_types::{Bitmap, Nanos, NodeId, SECOND, Slot};
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ pub(super) struct Failures {
 }
 
 impl Failures {
-    /// Keeps earlier reports, which evidence has if a run was killed between them and their frame.
+    /// Keeps earlier reports, which a recording has if a run was killed between them and their frame.
     pub fn prepare_frame(&mut self, failures: &FrameFailures) {
         self.next.reports.extend(&failures.reports);
         self.next.crashed.clone_from(&failures.crashed);

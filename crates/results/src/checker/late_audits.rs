@@ -5,13 +5,13 @@
 //! read, unless the shards that were both written in time and found suffice.
 
 use super::Checker;
-use crate::evidence::{PayloadAudit, ShardWrites};
+use crate::recording::{PayloadAudit, ShardWrites};
 use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct LateAudits {
-    /// False if the evidence has no [`ShardWrites`]. Each audit is then judged as it is.
+    /// False if the recording has no [`ShardWrites`]. Each audit is then judged as it is.
     is_enabled: bool,
     /// The validators that have written their shard, by the slot and the payload. It lacks the audited slots.
     writers: BTreeMap<Slot, BTreeMap<PayloadId, Bitmap>>,

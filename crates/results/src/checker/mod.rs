@@ -1,4 +1,4 @@
-//! Checks the five promises from a stream of evidence, and derives the rows.
+//! Checks the five promises from the entries of a recording, and derives the rows.
 //!
 //! It reads no disk and shares no decision logic with the nodes: thresholds, records and deadlines are derived here
 //! again. Memory is one record for each saved slot, and the activity of the slots whose rows are not final.
@@ -30,8 +30,8 @@ use crate::{
     EngineReport, FORMAT_VERSION, ModelExcess, Outcomes, PromiseStatus, Promises, SlotRow, Summary,
     arrivals::Arrivals,
     attacks::AttackTally,
-    evidence::{Action, Entry, Frame, SampleKind, SlotConditions},
     histogram::to_milliseconds,
+    recording::{Action, Entry, Frame, SampleKind, SlotConditions},
     statistics::{Statistics, compute_percentiles},
 };
 use activity::SlotActivity;
@@ -110,7 +110,7 @@ pub(crate) struct Checker {
     /// In the order of their first slots.
     excesses: Vec<ModelExcess>,
     pub custody: Custody,
-    /// The highest slot whose payload has an audit in the evidence.
+    /// The highest slot whose payload has an audit in the recording.
     pub audited_slot: Slot,
     late_audits: LateAudits,
     failures: Failures,

@@ -3,7 +3,7 @@
 use super::{Checker, describe_node, rollbacks::RestartHistory, signing::SigningHistory};
 use crate::{
     Audit,
-    evidence::{Action, Frame},
+    recording::{Action, Frame},
 };
 use slotsim_types::{NodeId, Outcome, Record, Slot, StatementKind};
 use std::ops::Range;

@@ -3,8 +3,8 @@
 use super::{Checker, activity::SlotActivity};
 use crate::{
     SlotRow,
-    evidence::{Frame, SampleKind},
     histogram::{BinScale, Histogram, get_percentile_rank, to_milliseconds},
+    recording::{Frame, SampleKind},
 };
 use slotsim_types::Slot;
 

@@ -3,8 +3,8 @@
 use super::Checker;
 use super::activity::{BlockActivity, SlotActivity};
 use super::delays::PAYLOAD_FAULTS;
-use crate::evidence::{MilestoneKind, SampleKind};
 use crate::histogram::BinScale;
+use crate::recording::{MilestoneKind, SampleKind};
 use crate::{LossCause, Reason};
 use slotsim_types::{Availability, Bitmap, Config, Nanos, PrevoteRefusal, Slot, View};
 

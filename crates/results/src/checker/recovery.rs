@@ -1,7 +1,7 @@
 //! Promise 5: every restarted honest node catches up to the same records.
 
 use super::{Checker, describe_node};
-use crate::{RecoveryTimes, evidence::Frame, statistics::compute_percentiles};
+use crate::{RecoveryTimes, recording::Frame, statistics::compute_percentiles};
 use slotsim_types::Slot;
 use std::collections::BTreeMap;
 
@@ -42,7 +42,7 @@ impl Checker {
         let node_count = self.nodes.iter().filter(|state| state.queue_drop_slot >= Some(slot)).count();
         match node_count {
             _ if self.queue_drop_slot < Some(slot) => String::new(),
-            // Evidence of version 2 does not name the nodes.
+            // A recording of version 2 does not name the nodes.
             0 => "; links were overloaded".into(),
             _ => format!("; links were overloaded, and dropped messages at {node_count} of {} nodes", self.nodes.len()),
         }

@@ -4,7 +4,7 @@
 use super::{Checker, describe_node, nodes::NodeState};
 use crate::{
     RetrievalResult,
-    evidence::{CounterKind, Frame, RetrievalAudit},
+    recording::{CounterKind, Frame, RetrievalAudit},
 };
 use slotsim_types::{NodeId, Slot};
 
@@ -19,7 +19,7 @@ pub(super) struct Retrievals {
     pending_failures: Vec<(NodeId, Slot)>,
     /// The last slot with a fault that drops or holds messages.
     disruption_slot: Option<Slot>,
-    /// The last slot in which the clock of version 0.3.0 ran without some nodes. Its evidence does not name them.
+    /// The last slot in which the clock of version 0.3.0 ran without some nodes. Its recording does not name them.
     forced_release_slot: Option<Slot>,
 }
 
@@ -77,7 +77,7 @@ impl Checker {
         self.add_failure(audit.node, audit.slot, could_retrieve.then_some(&circumstance));
     }
 
-    /// Judges the failures that have no audit, as in evidence before version 3. Their holders, duration and links are
+    /// Judges the failures that have no audit, as in a recording before version 3. Their holders, duration and links are
     /// unknown, so each is a violation only if even the least favourable ones leave W holders.
     pub(super) fn check_unaudited_retrievals(&mut self) {
         let first_slot = self.current_slot - MAX_RETRIEVAL_SLOTS;

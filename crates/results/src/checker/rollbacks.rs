@@ -1,7 +1,7 @@
 //! Promise 4 across restarts: neither the run's time nor what a node tells its clients goes back, whatever its disk lost.
 
 use super::{Checker, describe_node};
-use crate::evidence::{Action, Frame};
+use crate::recording::{Action, Frame};
 use slotsim_types::{NodeId, Slot};
 
 /// What one node has shown in all its processes.

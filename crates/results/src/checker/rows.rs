@@ -8,8 +8,8 @@ use super::{
 use crate::{
     Reason, RowOutcome, SlotRow,
     attacks::AttackOutcome,
-    evidence::{CounterKind, MilestoneKind, SampleKind},
     histogram::{BinScale, to_milliseconds},
+    recording::{CounterKind, MilestoneKind, SampleKind},
 };
 use slotsim_spec::ProposerRules;
 use slotsim_types::{BlockRef, Nanos, NodeId, Outcome, Slot};

@@ -1,7 +1,7 @@
 //! Finds the stalls of finality, and the cause of each.
 
 use super::Checker;
-use crate::{SlotSet, Stall, StallCause, evidence::Frame};
+use crate::{SlotSet, Stall, StallCause, recording::Frame};
 use slotsim_types::{Outcome, PrevoteRefusal, Record, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 

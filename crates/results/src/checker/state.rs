@@ -1,7 +1,7 @@
 //! Promise 5 under a custody retention limit: the validators' disks alone must yield the current state.
 
 use super::Checker;
-use crate::evidence::StateAudit;
+use crate::recording::StateAudit;
 
 const RECOVERED_STATES: &str = "recovered_states";
 

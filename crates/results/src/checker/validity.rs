@@ -6,7 +6,7 @@ use super::{
     describe_node,
     fault_model::describe_validators,
 };
-use crate::evidence::{MilestoneKind, ViewReport};
+use crate::recording::{MilestoneKind, ViewReport};
 use slotsim_types::{Bitmap, Block, BlockRef, Digest, ProofClaim, Record, SigningDomain, Slot, View};
 
 /// The only voting rule that promises never to drop a proof which Q non-faulty validators had on time.

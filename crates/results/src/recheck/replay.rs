@@ -1,17 +1,17 @@
-//! Applies a run's evidence to a new checker.
+//! Applies a run's recording to a new checker.
 
 use super::seal::Seal;
 use crate::{
-    EVIDENCE_FILE, EngineReport, Result, RunDirectory, SlotRow, Summary, checker::Checker, error::WithPath,
-    evidence::Entry, evidence_file::EvidenceReader,
+    EngineReport, RECORDING_FILE, Result, RunDirectory, SlotRow, Summary, checker::Checker, error::WithPath,
+    recording::Entry, recording_file::RecordingReader,
 };
 use slotsim_types::{Backend, Bitmap, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(super) struct Replay {
-    pub reader: EvidenceReader,
+    pub reader: RecordingReader,
     pub checker: Checker,
-    /// `None` if the evidence is cut short.
+    /// `None` if the recording is cut short.
     pub report: Option<EngineReport>,
     pub seal: Seal,
     pub holdings: BTreeMap<Slot, Bitmap>,
@@ -19,8 +19,8 @@ pub(super) struct Replay {
 
 impl Replay {
     pub fn read(directory: &RunDirectory, backend: Arc<dyn Backend>) -> Result<Replay> {
-        let path = directory.get_path().join(EVIDENCE_FILE);
-        let (mut reader, header) = EvidenceReader::open(&path)?;
+        let path = directory.get_path().join(RECORDING_FILE);
+        let (mut reader, header) = RecordingReader::open(&path)?;
         let node_count = header.config.get_node_count();
         let mut checker = Checker::new(Arc::new(header.config), backend, header.slot_count);
         let (mut report, mut seal, mut holdings) = (None, Seal::new(), BTreeMap::new());
@@ -41,8 +41,8 @@ impl Replay {
     }
 }
 
-/// Returns the summary and the rows that follow from the evidence alone, also that of a run that was killed.
-pub fn replay_evidence(directory: &RunDirectory, backend: Arc<dyn Backend>) -> Result<(Summary, Vec<SlotRow>)> {
+/// Returns the summary and the rows that follow from the recording alone, also that of a run that was killed.
+pub fn replay_recording(directory: &RunDirectory, backend: Arc<dyn Backend>) -> Result<(Summary, Vec<SlotRow>)> {
     let Replay { mut checker, report, .. } = Replay::read(directory, backend)?;
     Ok((checker.finish(report.unwrap_or_default()), checker.rows))
 }

@@ -1,7 +1,7 @@
-//! The seal: what a run wrote into its other files, recorded in its evidence.
+//! The seal: what a run wrote into its other files, recorded in its recording.
 //!
 //! It covers contents, not layout: reformatting a document or changing a table's line ends changes nothing. It detects
-//! mistakes, and is no signature: whoever rewrites the evidence can rewrite the seal.
+//! mistakes, and is no signature: whoever rewrites the recording can rewrite the seal.
 
 use super::{FileCheck, difference::find_difference};
 use crate::{

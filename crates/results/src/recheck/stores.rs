@@ -1,6 +1,6 @@
 //! Checks that the nodes' stores still hold what the run left in them.
 
-use crate::{Audit, auditor::Auditor, checker::Checker, evidence::StateAudit};
+use crate::{Audit, auditor::Auditor, checker::Checker, recording::StateAudit};
 use slotsim_types::{Backend, Bitmap, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 

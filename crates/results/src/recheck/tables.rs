@@ -1,4 +1,4 @@
-//! Compares `slots.csv` with the rows that the evidence gives, and `slots.parquet` with `slots.csv`.
+//! Compares `slots.csv` with the rows that the recording gives, and `slots.parquet` with `slots.csv`.
 
 use super::{FileCheck, difference::find_difference};
 use crate::{Result, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SlotRow, error::WithPath};

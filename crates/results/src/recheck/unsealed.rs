@@ -1,6 +1,6 @@
 //! Verifies the results of versions up to 0.2.0, which left no seal.
 //!
-//! What this version derives as they did is compared with the evidence. The other columns are tied to the summary by its
+//! What this version derives as they did is compared with the recording. The other columns are tied to the summary by its
 //! digest, and the totals of those columns to the recorded rows.
 
 use super::{
@@ -95,7 +95,7 @@ impl FileCheck<'_> {
         Ok(())
     }
 
-    /// Compares the slot count and the protocol parameters of `scenario.toml` with the evidence's `header`.
+    /// Compares the slot count and the protocol parameters of `scenario.toml` with the recording's `header`.
     pub(super) fn compare_parameters(&mut self, config: &Config, header: &Value) {
         let text = match self.directory.read_scenario_text() {
             Ok(text) => text,

@@ -77,7 +77,7 @@ fn files_depend_on_neither_interleaving_nor_collector_count() {
     let mut run = create_run();
     run.inputs.sort_by_key(|&(_, node, _)| std::cmp::Reverse(node));
     let (_other_parent, found, _) = record_run(run, 5);
-    for name in [SLOTS_CSV_FILE, SUMMARY_FILE, EVIDENCE_FILE, TRACE_FILE] {
+    for name in [SLOTS_CSV_FILE, SUMMARY_FILE, RECORDING_FILE, TRACE_FILE] {
         assert!(read_file(&found, name) == read_file(&expected, name), "{name} differs");
     }
 }
@@ -91,8 +91,8 @@ fn interrupted_or_killed_run_is_incomplete_and_resumes_to_the_same_results() {
         run.feed(&mut recorder, 1, 20);
         if is_killed {
             drop(recorder);
-            let torn_evidence = [read_file(&directory, EVIDENCE_FILE), vec![9; 11]].concat();
-            fs::write(directory.get_path().join(EVIDENCE_FILE), torn_evidence).unwrap();
+            let torn_recording = [read_file(&directory, RECORDING_FILE), vec![9; 11]].concat();
+            fs::write(directory.get_path().join(RECORDING_FILE), torn_recording).unwrap();
         } else {
             assert_eq!(recorder.finish([], &mut run.disks, EngineReport::default()).unwrap().get_exit_status(), 3);
         }
@@ -149,9 +149,9 @@ fn check_fails_on_altered_truncated_or_missing_files() {
     assert_eq!(check_altered(SUMMARY_FILE, &replace_text("\"noop\": 8", "\"noop\": 7")), Some(1));
     assert_eq!(check_altered(SLOTS_CSV_FILE, &truncate), Some(3));
     assert_eq!(check_altered(SUMMARY_FILE, &truncate), Some(3));
-    assert_eq!(check_altered(EVIDENCE_FILE, &truncate), Some(3));
-    assert_eq!(check_altered(EVIDENCE_FILE, &flip_bit), Some(3));
-    assert_eq!(check_altered(EVIDENCE_FILE, &|_| Vec::new()), None);
+    assert_eq!(check_altered(RECORDING_FILE, &truncate), Some(3));
+    assert_eq!(check_altered(RECORDING_FILE, &flip_bit), Some(3));
+    assert_eq!(check_altered(RECORDING_FILE, &|_| Vec::new()), None);
 }
 
 #[test]

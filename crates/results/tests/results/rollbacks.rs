@@ -20,7 +20,7 @@ fn create_run(unobserved_slot: u64) -> Run {
 }
 
 /// Checks `run` with the inputs of `record_inputs`, which arrive after slot 15 whatever their times.
-fn check_with_late_inputs(mut run: Run, record_inputs: impl Fn(&mut Collector)) -> Promises {
+fn check_with_late_inputs(mut run: Run, record_inputs: impl Fn(&mut EventCollector)) -> Promises {
     let mut recorder = Recorder::new_in_memory(run.options.clone());
     run.feed(&mut recorder, 1, 16);
     let mut collector = recorder.create_collector();
@@ -29,7 +29,7 @@ fn check_with_late_inputs(mut run: Run, record_inputs: impl Fn(&mut Collector)) 
     run.complete(recorder, 1).0.promises
 }
 
-fn record_empty_start(collector: &mut Collector, slot: u64) {
+fn record_empty_start(collector: &mut EventCollector, slot: u64) {
     collector.record_event(NODE, get_time(slot, 0), &Event::Started { saved_slot: Slot(0), is_restart: true });
 }
 
@@ -39,7 +39,7 @@ fn restart_before_the_slots_that_recovery_covers_violates_order() {
     for (slot, expected) in [(12, vec![message]), (13, vec![])] {
         let promises = check_with_late_inputs(create_run(15), |collector| record_empty_start(collector, slot));
         assert_eq!(list_messages(&promises.order), expected);
-        let replay = |collector: &mut Collector| {
+        let replay = |collector: &mut EventCollector| {
             collector.record_measurement(get_time(slot, 0), Measurement::SkippedStart(NODE))
         };
         assert_eq!(list_messages(&check_with_late_inputs(create_run(15), replay).order), expected);
@@ -53,7 +53,7 @@ fn start_that_arrives_late_or_again_is_no_violation() {
     for slot in [0, 6] {
         let mut run = create_run(15);
         run.restart_node(NODE.0, 5, 6, 3, false);
-        let replay = |collector: &mut Collector| {
+        let replay = |collector: &mut EventCollector| {
             collector.record_measurement(get_time(slot, 2), Measurement::SkippedStart(NODE))
         };
         assert_eq!(check_with_late_inputs(run, replay).order.violation_count, 0);

@@ -117,7 +117,7 @@ impl Offer {
 
 /// After a slot without a certified block, starts to fetch the payload of a `timely` head. Validators that have returned
 /// since then ask the proposer for their shards (V3).
-pub fn prefetch_head_payload(context: &mut Context, follower: &mut Follower, slot: Slot) {
+pub fn request_head_payload(context: &mut Context, follower: &mut Follower, slot: Slot) {
     let head = follower.chain.tree.get_head();
     if head.view == View::Timely {
         let builder = head.block.builder;

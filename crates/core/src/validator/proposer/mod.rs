@@ -58,7 +58,7 @@ impl Proposer {
             }
             takeover::send_heartbeats(context, follower, slot);
             if self.takeover.is_proposer(context, follower, slot) {
-                auction::prefetch_head_payload(context, follower, slot);
+                auction::request_head_payload(context, follower, slot);
             }
         }
     }

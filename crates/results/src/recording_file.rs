@@ -1,6 +1,6 @@
 //! `evidence.bin`: a magic number and version, then a header and entries, each compressed and checksummed.
 
-use crate::{Error, Result, error::WithPath, evidence::Entry};
+use crate::{Error, Result, error::WithPath, recording::Entry};
 use serde::{Deserialize, Serialize};
 use slotsim_types::Config;
 use std::{
@@ -12,7 +12,7 @@ use std::{
 const MAGIC: [u8; 8] = *b"slotsimE";
 
 /// Every entry of an earlier version is valid in this one. `docs/results.md` lists what each version adds.
-pub(crate) const EVIDENCE_VERSION: u32 = 4;
+pub(crate) const RECORDING_VERSION: u32 = 4;
 const PREFIX_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -21,13 +21,13 @@ pub(crate) struct Header {
     pub slot_count: u64,
 }
 
-pub(crate) struct EvidenceWriter {
+pub(crate) struct RecordingWriter {
     path: PathBuf,
     file: BufWriter<File>,
     encoder: snap::raw::Encoder,
 }
 
-impl EvidenceWriter {
+impl RecordingWriter {
     pub fn create(path: &Path, header: &Header) -> Result<Self> {
         let mut writer = Self::open_at(path, PREFIX_BYTES)?;
         writer.write_item(&serde_json::to_vec(header).with_path(path)?)?;
@@ -38,7 +38,7 @@ impl EvidenceWriter {
     /// Truncates the file to `length` bytes, marks it with the current version and appends from there.
     pub fn open_at(path: &Path, length: u64) -> Result<Self> {
         let mut file = File::options().write(true).create(true).truncate(false).open(path).with_path(path)?;
-        file.write_all(&[&MAGIC[..], &EVIDENCE_VERSION.to_le_bytes()].concat()).with_path(path)?;
+        file.write_all(&[&MAGIC[..], &RECORDING_VERSION.to_le_bytes()].concat()).with_path(path)?;
         file.set_len(length).and_then(|()| file.seek(SeekFrom::End(0))).with_path(path)?;
         Ok(Self { path: path.to_owned(), file: BufWriter::new(file), encoder: snap::raw::Encoder::new() })
     }
@@ -63,7 +63,7 @@ impl EvidenceWriter {
     }
 }
 
-pub(crate) struct EvidenceReader {
+pub(crate) struct RecordingReader {
     path: PathBuf,
     file: BufReader<File>,
     pub version: u32,
@@ -73,15 +73,15 @@ pub(crate) struct EvidenceReader {
     pub offset: u64,
 }
 
-impl EvidenceReader {
+impl RecordingReader {
     pub fn open(path: &Path) -> Result<(Self, Header)> {
         let mut file = BufReader::new(File::open(path).with_path(path)?);
         let (magic, found): ([u8; 8], u32) = borsh::BorshDeserialize::deserialize_reader(&mut file).with_path(path)?;
         if magic != MAGIC {
             return Err("not an evidence file").with_path(path);
         }
-        if !(1..=EVIDENCE_VERSION).contains(&found) {
-            return Err(Error::UnsupportedVersion { path: path.to_owned(), found, expected: EVIDENCE_VERSION });
+        if !(1..=RECORDING_VERSION).contains(&found) {
+            return Err(Error::UnsupportedVersion { path: path.to_owned(), found, expected: RECORDING_VERSION });
         }
         let mut reader = Self {
             path: path.to_owned(),
@@ -96,7 +96,7 @@ impl EvidenceReader {
         Ok((reader, header))
     }
 
-    /// Continues at `offset`, which is an earlier value of [`EvidenceReader::offset`].
+    /// Continues at `offset`, which is an earlier value of [`RecordingReader::offset`].
     pub fn seek(&mut self, offset: u64) -> Result<()> {
         self.offset = self.file.seek(SeekFrom::Start(offset)).with_path(&self.path)?;
         Ok(())

@@ -15,7 +15,7 @@ use slotsim_types::{Config, MILLISECOND, Nanos};
 use crate::Notification;
 use crate::checking::StreamingCheck;
 use crate::plan::Plan;
-use crate::remote::Fleet;
+use crate::remote::ClusterClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The protocol clock runs at most this many slots beyond the start of the first unchecked slot.
@@ -23,12 +23,12 @@ const MAX_UNCHECKED_SLOTS: u64 = 3;
 /// On the wall clock: the least time between the end of a slot and its check, for the nodes' log entries to arrive.
 const MIN_CHECK_LAG: Nanos = 300 * MILLISECOND;
 
-pub struct SlotFollower<'a> {
+pub struct CheckLoop<'a> {
     pub check: &'a mut StreamingCheck,
     pub config: &'a Config,
     pub scenario: &'a Scenario,
     pub plan: Plan,
-    pub fleet: Option<Arc<Fleet>>,
+    pub cluster_client: Option<Arc<ClusterClient>>,
     pub interrupt: &'a AtomicBool,
     /// The time at which every host had stopped; `Nanos::MAX` while any runs.
     pub stop_time: &'a AtomicI64,
@@ -37,29 +37,33 @@ pub struct SlotFollower<'a> {
     pub notifications: Sender<Notification>,
 }
 
-impl SlotFollower<'_> {
+impl CheckLoop<'_> {
     /// Returns true once the run has ended, and false if it was interrupted.
-    pub fn follow_slots(self) -> Result<bool> {
-        let SlotFollower { check, config, scenario, plan, fleet, .. } = self;
+    pub fn check_slots(self) -> Result<bool> {
+        let CheckLoop { check, config, scenario, plan, cluster_client, .. } = self;
         let (final_slot, end_time) = (plan.get_final_slot(config, scenario), plan.get_end_time(config, scenario));
         // Just after the observation deadline the check competes with neither proofs nor votes.
         let wall_lag = (config.timing.observation_deadline + config.timing.slot_duration / 20).max(MIN_CHECK_LAG);
-        while !self.interrupt.load(Ordering::Relaxed) && !fleet.as_ref().is_some_and(|fleet| fleet.is_unreachable()) {
+        while !self.interrupt.load(Ordering::Relaxed)
+            && !cluster_client.as_ref().is_some_and(|cluster_client| cluster_client.is_unreachable())
+        {
             let slot = check.get_open_slot();
             let (slot_end, stop_time) = (config.get_slot_start(slot + 1), self.stop_time.load(Ordering::Relaxed));
             let limit = config.get_slot_start(slot + MAX_UNCHECKED_SLOTS);
             if let Some(table) = plan.clock_table.as_ref().filter(|table| table.get_checker_limit() != limit) {
                 table.set_checker_limit(limit);
-                fleet.iter().for_each(|fleet| _ = fleet.update_checker_limit(|sent_limit| sent_limit.time = limit));
+                cluster_client.iter().for_each(|cluster_client| {
+                    _ = cluster_client.update_checker_limit(|sent_limit| sent_limit.time = limit)
+                });
             }
             let has_entries = match &plan.clock_table {
-                Some(table) if fleet.is_none() => table.get_watermark() >= slot_end,
+                Some(table) if cluster_client.is_none() => table.get_watermark() >= slot_end,
                 Some(_) => check.has_entries_until(slot_end),
                 None => {
                     plan.get_time() >= Some(slot_end + wall_lag) && check.has_entries_until(slot_end + MIN_CHECK_LAG)
                 }
             };
-            let is_clock_stopped = stop_time < Nanos::MAX && fleet.is_none() && plan.clock != ClockMode::Wall;
+            let is_clock_stopped = stop_time < Nanos::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;
             if stop_time < slot_end || (is_clock_stopped && !has_entries) {
                 break;
             }

@@ -53,7 +53,7 @@ pub struct Epoch {
     pub node_hosts: Arc<[usize]>,
 }
 
-pub(crate) enum ExchangeEvent {
+pub(crate) enum BridgeEvent {
     Frame(usize, Bytes),
     Changed,
 }
@@ -81,7 +81,7 @@ struct CurrentEpoch {
     round_started_at: Instant,
 }
 
-pub(crate) struct Exchange {
+pub(crate) struct HostBridge {
     switch: Arc<Switch>,
     remote_hosts: Box<dyn RemoteHosts>,
     current: Option<CurrentEpoch>,
@@ -92,19 +92,19 @@ pub(crate) struct Exchange {
     batch_sent_at: Instant,
 }
 
-impl Exchange {
-    pub fn new(switch: Arc<Switch>, remote_hosts: Box<dyn RemoteHosts>) -> Exchange {
+impl HostBridge {
+    pub fn new(switch: Arc<Switch>, remote_hosts: Box<dyn RemoteHosts>) -> HostBridge {
         let ((early_frames, outgoing), cache) = (Default::default(), DataCache::new(switch.settings.slot_duration));
-        Exchange { switch, remote_hosts, current: None, early_frames, cache, outgoing, batch_sent_at: Instant::now() }
+        HostBridge { switch, remote_hosts, current: None, early_frames, cache, outgoing, batch_sent_at: Instant::now() }
     }
 
-    pub fn run_to_end(mut self, events: &Receiver<ExchangeEvent>) {
+    pub fn run_to_end(mut self, events: &Receiver<BridgeEvent>) {
         loop {
             let is_waiting = self.current.as_ref().is_none_or(|current| current.rounds.has_reported());
             let timeout =
                 if is_waiting && self.switch.state.lock().outbox.is_empty() { Duration::MAX } else { POLL_INTERVAL };
             for event in events.recv_timeout(timeout).into_iter().chain(events.try_iter()) {
-                if let ExchangeEvent::Frame(host_index, frame) = event {
+                if let BridgeEvent::Frame(host_index, frame) = event {
                     self.handle_frame(host_index, decode_frame(frame).expect("the hosts of a run have one version"));
                 }
             }

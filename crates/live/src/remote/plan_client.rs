@@ -47,7 +47,7 @@ struct Sample {
     round_trip: Nanos,
 }
 
-pub struct Follower {
+pub struct PlanClient {
     /// The coordinator, then every host.
     sources: Vec<Client>,
     host_index: usize,
@@ -60,7 +60,7 @@ pub struct Follower {
     figures: ClockFigures,
 }
 
-impl Follower {
+impl PlanClient {
     /// Waits until a source answers, and updates `plan`.
     ///
     /// The stored start time is never enough: if all hosts were stopped, `resume` chooses a new one.
@@ -69,9 +69,9 @@ impl Follower {
         host_index: usize,
         slot_duration: Nanos,
         plan: Arc<Mutex<Plan>>,
-    ) -> Follower {
+    ) -> PlanClient {
         let addresses = [cluster.coordinator_address].into_iter().chain(cluster.host_addresses.iter().copied());
-        let mut follower = Follower {
+        let mut plan_client = PlanClient {
             sources: addresses.map(|address| Client::new(address, cluster.key)).collect(),
             source_index: 0,
             fallback_index: 0,
@@ -83,8 +83,8 @@ impl Follower {
         };
         let (started_at, mut has_printed_notice) = (Instant::now(), false);
         loop {
-            if let Some(response) = follower.poll_sources(cluster.host_addresses.len()) {
-                follower.join_attempt(response);
+            if let Some(response) = plan_client.poll_sources(cluster.host_addresses.len()) {
+                plan_client.join_attempt(response);
                 break;
             }
             if started_at.elapsed() > WAITING_NOTICE_DELAY && !std::mem::replace(&mut has_printed_notice, true) {
@@ -93,8 +93,8 @@ impl Follower {
             }
             sleep(POLL_INTERVAL / 10);
         }
-        follower.figures.max_correction = 0;
-        follower
+        plan_client.figures.max_correction = 0;
+        plan_client
     }
 
     /// Follows on a new thread and keeps the plan's files in `layout` current. Passes the figures or an error to

@@ -1,4 +1,4 @@
-//! The compact record of a run. It is the checker's only input, during the run and in `check`.
+//! The *recording* of a run, kept in `evidence.bin`. It is the checker's only input, during the run and in `check`.
 
 use crate::{
     FailureKind, RetrievalResult, arrivals::Arrivals, attacks::AttackTarget, economics::SlotEconomics,
@@ -85,7 +85,7 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
-    /// Returns `None` for a frame that was recorded with evidence version 1, which has no such count.
+    /// Returns `None` for a frame in a recording of version 1, which has no such count.
     pub fn get_queue_drop_count(&self) -> Option<u64> {
         self.counters.get(&(self.slot, CounterKind::QueueDrops)).copied()
     }

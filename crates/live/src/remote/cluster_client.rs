@@ -47,7 +47,7 @@ impl HostContact {
     }
 }
 
-pub struct Fleet {
+pub struct ClusterClient {
     pub cluster: ClusterSettings,
     config: Arc<Config>,
     /// The coordinator's plan, with the host of each node.
@@ -65,13 +65,13 @@ pub struct Fleet {
     is_closed: AtomicBool,
 }
 
-impl Fleet {
+impl ClusterClient {
     pub fn new(
         cluster: ClusterSettings,
         plan: &Plan,
         config: &Arc<Config>,
         is_interrupted: Arc<AtomicBool>,
-    ) -> Result<Arc<Fleet>> {
+    ) -> Result<Arc<ClusterClient>> {
         let (addresses, answered_at) = (&cluster.host_addresses, Instant::now());
         let create_contact = |_| {
             Mutex::new(HostContact {
@@ -83,7 +83,7 @@ impl Fleet {
                 exit_cause: None,
             })
         };
-        Ok(Arc::new(Fleet {
+        Ok(Arc::new(ClusterClient {
             contacts: addresses.iter().map(create_contact).collect(),
             store_clients: addresses.iter().map(|&address| Mutex::new(Client::new(address, cluster.key))).collect(),
             pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
@@ -217,7 +217,7 @@ impl Fleet {
     }
 }
 
-impl Stores for Fleet {
+impl Stores for ClusterClient {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
         self.request_from_store(self.get_node_host(node), &Request::Chain { node, after_slot, limit })?
     }
@@ -268,8 +268,8 @@ mod tests {
 
     use super::*;
 
-    /// Returns a fleet of two hosts that fail every request. Each was last polled the given seconds after its last answer.
-    fn create_fleet(silent_seconds: [u64; 2], is_interrupted: bool) -> Arc<Fleet> {
+    /// Returns a client of two hosts that fail every request. Each was last polled the given seconds after its last answer.
+    fn create_cluster_client(silent_seconds: [u64; 2], is_interrupted: bool) -> Arc<ClusterClient> {
         let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
         let address = listener.local_addr().unwrap();
         serve_requests(listener, key, None, |_: Request| anyhow::bail!("the host is exiting"));
@@ -277,12 +277,12 @@ mod tests {
         let (hosts, host_timeout) = (vec![String::new(); 2], Duration::from_secs(10));
         let plan = Plan { clock: ClockMode::Wall, hosts, host_timeout, ..Plan::default() };
         let config = Arc::new(crate::setup::create_unkeyed_config(&crate::setup::parse_scenario("slots = 1").unwrap()));
-        let fleet = Fleet::new(cluster, &plan, &config, Arc::new(is_interrupted.into())).unwrap();
+        let cluster_client = ClusterClient::new(cluster, &plan, &config, Arc::new(is_interrupted.into())).unwrap();
         for (index, seconds) in silent_seconds.into_iter().enumerate() {
-            let mut contact = fleet.get_contact(index);
+            let mut contact = cluster_client.get_contact(index);
             contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));
         }
-        fleet
+        cluster_client
     }
 
     #[test]
@@ -290,9 +290,9 @@ mod tests {
         for (silent_seconds, is_interrupted, is_recorded) in
             [([11, 0], false, true), ([11, 0], true, true), ([11, 9], false, false), ([1, 0], true, false)]
         {
-            let fleet = create_fleet(silent_seconds, is_interrupted);
-            assert!(fleet.read_chain(NodeId(0), Slot(0), 1).is_none());
-            assert_eq!(fleet.check_access().is_ok(), is_recorded, "{silent_seconds:?}, {is_interrupted}");
+            let cluster_client = create_cluster_client(silent_seconds, is_interrupted);
+            assert!(cluster_client.read_chain(NodeId(0), Slot(0), 1).is_none());
+            assert_eq!(cluster_client.check_access().is_ok(), is_recorded, "{silent_seconds:?}, {is_interrupted}");
         }
     }
 }

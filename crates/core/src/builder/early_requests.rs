@@ -8,14 +8,17 @@ use crate::proofs;
 use slotsim_types::{Availability, Context, Slot, Timer};
 
 /// Sets the timer early enough for a request to reach the validators by the deadline of `slot`.
-pub fn schedule_prefetch(context: &mut Context, slot: Slot) {
+pub fn schedule_early_requests(context: &mut Context, slot: Slot) {
     let config = context.config;
     if slot >= context.get_slot() {
-        context.set_timer(config.get_observation_deadline(slot) - config.get_delay_bound() / 3, Timer::Prefetch(slot));
+        context.set_timer(
+            config.get_observation_deadline(slot) - config.get_delay_bound() / 3,
+            Timer::EarlyRequests(slot),
+        );
     }
 }
 
-pub fn prefetch_missing_data(context: &mut Context, follower: &mut Follower, slot: Slot) {
+pub fn request_missing_data(context: &mut Context, follower: &mut Follower, slot: Slot) {
     for entry in follower.chain.tree.get_slot_entries(slot) {
         proofs::query_proof(context, entry);
         // Under `full`, gossip brings the payload from any validator that has it.
