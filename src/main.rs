@@ -1,5 +1,7 @@
 //! The `slotsim` command line.
 
+#![forbid(unsafe_code)]
+
 #[macro_use]
 extern crate slotsim_console;
 

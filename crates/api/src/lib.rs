@@ -3,6 +3,8 @@
 //! [`start_server`] runs it on a thread of its own, which sleeps while no client is connected. The node publishes its
 //! status through the [`ApiHandle`], and the server reads records from the store without involving the node.
 
+#![forbid(unsafe_code)]
+
 mod buffers;
 mod error;
 mod events;

@@ -3,6 +3,8 @@
 //! A command must finish and write its results after its pipe (`EPIPE`) or its terminal (`EIO`) is closed, so these discard
 //! the error. `#[macro_use] extern crate slotsim_console;` replaces the macros in a whole crate.
 
+#![forbid(unsafe_code)]
+
 #[macro_export]
 macro_rules! print {
     ($($argument:tt)+) => {{

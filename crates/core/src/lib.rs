@@ -4,6 +4,8 @@
 //! Both roles contain a `Follower`, which tracks the chain and the payloads. The validator adds voting, proposing,
 //! aggregation and custody; the builder adds execution, bidding and proving.
 
+#![forbid(unsafe_code)]
+
 mod aggregation;
 mod builder;
 mod chain;

@@ -3,6 +3,8 @@
 //! A wrapper passes every input to the honest node, and then drops, delays, rewrites or adds to its outputs. It signs
 //! only through its own [`slotsim_types::Context`], and rewrites reported events so that they match what was sent.
 
+#![forbid(unsafe_code)]
+
 mod builder;
 mod delay;
 mod forgery;

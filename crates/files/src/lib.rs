@@ -1,5 +1,7 @@
 //! Atomic replacement and syncing of files. The caller adds the path to an error.
 
+#![forbid(unsafe_code)]
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;

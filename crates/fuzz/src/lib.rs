@@ -3,6 +3,8 @@
 //! A *case* is the text of an ordinary scenario file. Comments that start with `#fuzz` state in which slots it must make
 //! progress, so a stored case does not depend on the generator. `docs/fuzzing.md` describes both.
 
+#![forbid(unsafe_code)]
+
 mod check;
 mod congestion;
 mod consistency;

@@ -5,6 +5,8 @@
 //! striped trees and repairs gaps by pulling. The `whole` mode models gossipsub with one large message, and
 //! `announced` models it with one message per chunk. [`ProofGossip`] spreads large proofs in those two modes.
 
+#![forbid(unsafe_code)]
+
 mod announced;
 mod assembly;
 mod members;

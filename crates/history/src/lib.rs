@@ -4,6 +4,8 @@
 //! [`check_history`] judges that file. The crate reads only `endpoints.json` and the HTTP API, and implements the
 //! formats of `docs/api.md` and `docs/payloads.md` itself, so it shares no code with the nodes.
 
+#![forbid(unsafe_code)]
+
 mod certificate;
 mod check;
 mod clients;

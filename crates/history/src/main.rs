@@ -1,5 +1,7 @@
 //! The `slotsim-history` command.
 
+#![forbid(unsafe_code)]
+
 #[macro_use]
 extern crate slotsim_console;
 

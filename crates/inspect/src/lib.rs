@@ -5,6 +5,8 @@
 //! a replay, or the run's trace.jsonl -> Trace -> Timeline +-> explanations/slot-N.json -> report.html
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod diff;
 mod explain;
 mod replay;

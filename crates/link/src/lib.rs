@@ -10,6 +10,8 @@
 //! Either may drop the message. All times are true times, not a node's skewed clock. A message from a node to itself
 //! uses no link. `docs/network-model.md` gives the formulas and what they leave out.
 
+#![forbid(unsafe_code)]
+
 mod calendar;
 mod conditions;
 mod congestion;

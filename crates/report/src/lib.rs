@@ -3,6 +3,8 @@
 //! This crate packs the results into a page; the scripts in `page/` draw them in the browser. [`LiveServer`] serves the
 //! same page during a run. `docs/report.md` describes what it shows.
 
+#![forbid(unsafe_code)]
+
 mod explanations;
 mod page;
 mod run_data;

@@ -8,6 +8,8 @@
 //! A *frame* holds everything that happened during one slot, in a form that does not depend on how the nodes'
 //! events interleave. [`Recorder`] documents what an engine calls.
 
+#![forbid(unsafe_code)]
+
 mod arrivals;
 mod attacks;
 mod auditor;

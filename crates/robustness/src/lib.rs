@@ -1,5 +1,7 @@
 //! The robustness suite: fault scenarios, with limits on what each may cost. `docs/promises.md` describes it.
 
+#![forbid(unsafe_code)]
+
 mod cases;
 mod evaluation;
 mod live;

@@ -1,5 +1,7 @@
 //! The `slotsim-robustness` command.
 
+#![forbid(unsafe_code)]
+
 #[macro_use]
 extern crate slotsim_console;
 

@@ -16,6 +16,8 @@
 //!
 //! `docs/scenarios.md` describes the file format.
 
+#![forbid(unsafe_code)]
+
 mod builtin;
 mod data_files;
 mod distribution;

@@ -4,6 +4,8 @@
 //! measure what they found on new seeds, so that the choice does not bias the reported interval. [`Search`] connects
 //! them to the engine and to the files. `docs/search.md` describes the command.
 
+#![forbid(unsafe_code)]
+
 mod constraint;
 mod evaluator;
 mod extreme;

@@ -3,6 +3,8 @@
 //! `slotsim-core` buffers, retries and sets timers, and calls these functions to decide. A `check_*` or `validate_*`
 //! function returns the first condition that fails, with its values.
 
+#![forbid(unsafe_code)]
+
 pub mod auction;
 pub mod bidding;
 pub mod blocks;

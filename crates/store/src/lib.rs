@@ -8,6 +8,8 @@
 //! - [`Reader`] reads the archive from any thread or process.
 //! - [`apply_disk_fault`] and [`estimate_disk_bytes`] serve the supervisor.
 
+#![forbid(unsafe_code)]
+
 mod archive;
 mod chain_table;
 mod coded_snapshots;

@@ -7,6 +7,8 @@
 //! The run directories are the only record of progress, so any number of processes can work on one sweep. The caller
 //! supplies the engine as a [`Runner`]. `docs/sweeps.md` describes the command and the files.
 
+#![forbid(unsafe_code)]
+
 mod array;
 mod difference;
 mod dimension;

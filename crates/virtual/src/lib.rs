@@ -8,6 +8,8 @@
 //! A node's history depends only on the order of its own events, and that order only on the scenario and its seed. So
 //! the results are the same for every thread count. `docs/virtual-engine.md` describes the models.
 
+#![forbid(unsafe_code)]
+
 mod archive;
 mod audit;
 mod disk;

@@ -1,5 +1,7 @@
 //! Prints the time-to-save histogram of each slot of a run, as a JSON object keyed by slot.
 
+#![forbid(unsafe_code)]
+
 #[macro_use]
 extern crate slotsim_console;
 
