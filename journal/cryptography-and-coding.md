@@ -8,8 +8,8 @@ largest CPU items after moving the payload. The virtual engine calls the same `B
 needs an implementation that costs nanoseconds and still rejects what the real one rejects.
 
 Figures are thread CPU time on one core of a 32-core AMD EPYC virtual machine with load average below 2. Ranges are
-over three interleaved rounds of `crates/backend/examples/compare_options.rs`, which keeps the code of every option. Single figures
-are medians of 41 samples from `crates/backend/examples/work_costs.rs`.
+over three interleaved rounds of `crates/crypto/backend/examples/compare_options.rs`, which keeps the code of every option. Single figures
+are medians of 41 samples from `crates/crypto/backend/examples/work_costs.rs`.
 
 ## Aggregate verification
 

@@ -6,8 +6,8 @@
 every further message is a wake-up. The virtual engine pays for each event. libp2p gossipsub costs about 80 core-seconds a
 slot, against a budget of 8 for everything. Delivery must survive any third of the validators.
 
-Figures come from `crates/gossip/examples/compare.rs` (simulated time without CPU time, `global` profile, one seed, from the start of the
-slot) and `crates/gossip/examples/calibrate.rs`. Both are deterministic. Counts are per node and slot.
+Figures come from `crates/protocol/gossip/examples/compare.rs` (simulated time without CPU time, `global` profile, one seed, from the start of the
+slot) and `crates/protocol/gossip/examples/calibrate.rs`. Both are deterministic. Counts are per node and slot.
 
 ## Options
 

@@ -14,7 +14,7 @@ block, and only with every validator up and honest.
 | The same with 16 validators and 100 ms a hop | 12 lost | 0 |
 | A payload given to one of 10 validators, with 40 builders | 9 of 49 successors are no-ops | 0 |
 
-Shorter versions are in `crates/virtual/tests/honest_blocks.rs`. The documentation had attributed 117 no-ops of `real-time-prover` to
+Shorter versions are in `crates/engine/virtual/tests/honest_blocks.rs`. The documentation had attributed 117 no-ops of `real-time-prover` to
 slow start. Only 62 remain (291 against 229 on ideal links), and A2 had caused the others.
 
 ## Two blocks of one builder
@@ -92,7 +92,7 @@ decides, and runs only when an honest block is a no-op.
 
 On 0.3.0, 72 of 3,000 seeds failed: 6 by a cancelled proof, 62 by a veto, 3 by a lost successor and 1 by a delayed payload. Independent
 draws never reached the last kind in 4,000 seeds, so some seeds now take the heaviest settings together. Examples of each kind are
-in `crates/fuzz/regressions/`.
+in `crates/verify/fuzz/regressions/`.
 
 Later seeds found two more lost successors. In one, builders knew a post-state without holding its payload, so their `proven` bids promised
 shards that they lacked. Such a bid now needs the payload, unless only `timely` evidence exists. In the other, a liar completed `timely`

@@ -54,7 +54,7 @@ that dropped messages. The overloaded fixture of 0.2.0 now fails `check` for the
 
 ## The property
 
-`crates/fuzz/src/consistency.rs` reads only rows and the summary, and matches exhaustively, so a new reason does not compile without
+`crates/verify/fuzz/src/consistency.rs` reads only rows and the summary, and matches exhaustively, so a new reason does not compile without
 its condition. Writing the conditions showed cases that had borrowed a reason. A block that nobody viewed was `payload-late`, Q prevotes
 were `no-quorum`, and a paused proposer was `proposer-down` beside `proposer_down = false`. A block that only a false observation named
 counted as proposed.

@@ -9,7 +9,7 @@ seeds, and nothing used that.
 ## Options
 
 The first column is the difference in lost slots at the 60% deadline on those runs: 39 events in 3 x 2,000 slots. Coverage is
-from the paired series of `crates/sweep/tests/intervals.rs`, 1,000 trials each.
+from the paired series of `crates/study/sweep/tests/intervals.rs`, 1,000 trials each.
 
 | Method | That difference | Coverage |
 |---|---|---|

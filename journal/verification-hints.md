@@ -21,7 +21,7 @@ has three effects:
 - The witness is a fixed power in the cyclotomic subgroup. Four Frobenius images share 381 cheap squarings.
 - The two implementations scale their lines differently, and still compute the same witness.
 
-`crates/pairing/src/witness.rs` has the argument for soundness. This Python program prints the digits of the exponent:
+`crates/crypto/pairing/src/witness.rs` has the argument for soundness. This Python program prints the digits of the exponent:
 
 ```python
 z = -0xD201000000010000

@@ -120,7 +120,7 @@ get through in time on links with a single queue. The other gossip modes, `skip-
 Four live runs of 25 validators with 100 ms a hop (splits, 300 kB proofs, `sampling`, late certificates) had 45 attacks and lost no successor.
 A certificate released 1,050 ms or more into its slot came too late for the next bids, so its own block was orphaned.
 
-The schedule on which reporting the view inside the observation had stalled recovery is `crates/fuzz/regressions/recovery-observations.toml`.
+The schedule on which reporting the view inside the observation had stalled recovery is `crates/verify/fuzz/regressions/recovery-observations.toml`.
 It passed in 2,000 variations of its seed, fault instants, pause, split and proposer mode.
 
 ## The model

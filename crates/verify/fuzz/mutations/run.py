@@ -1,0 +1,119 @@
+#!/usr/bin/env python3
+"""Removes one protocol rule at a time from a copy of the workspace, and requires its tests to fail."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from dataclasses import dataclass, field
+from pathlib import Path
+
+MUTATIONS_FILE = Path(__file__).resolve().with_name("mutations.toml")
+WORKSPACE = MUTATIONS_FILE.parents[4]
+TEST_COMMAND = ["test", "-p", "slotsim-core", "--test", "protocol", "--", "--exact"]
+MODEL_COMMAND = [
+    *["test", "--config", "profile.dev.package.slotsim-spec.opt-level=1"],
+    *["-p", "slotsim-spec", "--test", "model", "--", "--exact"],
+]
+# Every mutant needs a build and its tests are short, so only the model check is optimized.
+TEST_PROFILE = {"CARGO_PROFILE_DEV_OPT_LEVEL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
+
+
+@dataclass
+class Mutation:
+    """One entry of mutations.toml."""
+
+    name: str
+    file: str
+    original: str
+    replacement: str
+    tests: list[str] = field(default_factory=list)
+    model_tests: list[str] = field(default_factory=list)
+
+
+def run_cargo(workspace: Path, arguments: list[str]) -> str:
+    """Returns the standard output of cargo, and exits if it has none because the build failed."""
+    target_directory = {"CARGO_TARGET_DIR": str(WORKSPACE / "target" / "mutations")}
+    result = subprocess.run(
+        ["cargo", *arguments],
+        cwd=workspace,
+        env=os.environ | TEST_PROFILE | target_directory | {"CARGO_INCREMENTAL": "1"},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    if not result.stdout:
+        sys.exit(f"cargo {' '.join(arguments)} failed:\n{result.stderr}")
+    return result.stdout
+
+
+def run_tests(workspace: Path, tests: list[str], model_tests: list[str]) -> str:
+    """Returns the output of the test harnesses for `tests` and `model_tests`."""
+    suites = [(TEST_COMMAND, tests), (MODEL_COMMAND, model_tests)]
+    return "".join(run_cargo(workspace, command + names) for command, names in suites if names)
+
+
+def list_unexpected_tests(output: str, tests: list[str], verdict: str) -> list[str]:
+    """Returns the `tests` for which the `output` of the test harness lacks `verdict`."""
+    lines = output.splitlines()
+    return [test for test in tests if f"test {test} ... {verdict}" not in lines]
+
+
+def run_fuzzer(workspace: Path, seed_count: int) -> str:
+    """Returns the summary line of `slotsim fuzz`."""
+    arguments = ["run", "--release", "--", "fuzz", "--seeds", str(seed_count)]
+    return run_cargo(workspace, arguments).splitlines()[-1]
+
+
+def check_mutation(workspace: Path, mutation: Mutation, seed_count: int) -> bool:
+    """Applies `mutation`, runs its tests, restores the file, and returns whether every test failed."""
+    path = workspace / "crates/protocol/core/src" / mutation.file
+    source = path.read_text()
+    match_count = source.count(mutation.original)
+    if match_count != 1:
+        print(f"{mutation.name}: {match_count} matches in {mutation.file}, expected 1")
+        return False
+    path.write_text(source.replace(mutation.original, mutation.replacement))
+    output = run_tests(workspace, mutation.tests, mutation.model_tests)
+    survived = list_unexpected_tests(output, mutation.tests + mutation.model_tests, "FAILED")
+    messages = "; ".join(re.findall(r"panicked at .*\n(.*)", output))
+    verdict = f"SURVIVED {', '.join(survived)}" if survived else f"caught ({messages})"
+    if seed_count > 0:
+        verdict += f"; fuzzer: {run_fuzzer(workspace, seed_count)}"
+    print(f"{mutation.name}: {verdict}", flush=True)
+    path.write_text(source)
+    return not survived
+
+
+def main() -> int:
+    """Returns 0 if the unmutated control passes and every selected mutant is caught."""
+    entries = tomllib.loads(MUTATIONS_FILE.read_text())["mutations"]
+    mutations = {entry["name"]: Mutation(**entry) for entry in entries}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", nargs="+", choices=mutations, default=list(mutations))
+    parser.add_argument("--seeds", type=int, default=0, help="also fuzz each mutant")
+    arguments = parser.parse_args()
+    selected = [mutations[name] for name in arguments.only]
+
+    with tempfile.TemporaryDirectory() as directory:
+        workspace = Path(directory) / "workspace"
+        # New modification times keep cargo from reusing the last mutant of an earlier run.
+        ignore = shutil.ignore_patterns(".*", "target", "runs")
+        shutil.copytree(WORKSPACE, workspace, ignore=ignore, copy_function=shutil.copy)
+        tests = sorted({test for mutation in selected for test in mutation.tests})
+        model_tests = sorted({test for mutation in selected for test in mutation.model_tests})
+        output = run_tests(workspace, tests, model_tests)
+        tests += model_tests
+        if failed := list_unexpected_tests(output, tests, "ok"):
+            sys.exit(f"control: not passed without a mutation: {', '.join(failed)}")
+        print(f"control: {len(tests)} tests passed", flush=True)
+        results = [check_mutation(workspace, item, arguments.seeds) for item in selected]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
