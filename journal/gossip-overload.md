@@ -28,7 +28,7 @@ on, which is probably why a denser mesh does more than a larger payload.
 The late release on `ideal` links defeats the default rule, but only because that model lets a block wait behind every payload. It was
 rejected as an artefact. An `omit-proof` bid loses slots under the published rule without any overload, but they are the attacker's own.
 
-The parameters were chosen on seed 1. `docs/studies.md` has the result on seeds 101 to 105, which were run once, afterwards.
+The parameters were chosen on seed 1. `docs/guides/studies.md` has the result on seeds 101 to 105, which were run once, afterwards.
 
 ## After proofs moved into the mesh
 

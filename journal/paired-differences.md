@@ -2,7 +2,7 @@
 
 ## The problem
 
-The first sweep of `docs/sweeps.md` compares two voting rules. With 0.3.0, `frozen-only` lost slots in 9 of 9 runs and
+The first sweep of `docs/guides/sweeps.md` compares two voting rules. With 0.3.0, `frozen-only` lost slots in 9 of 9 runs and
 `view-merge` in none, yet the means were 0.65 [0.00, 1.90]% and 0.00 [0.00, 0.49]% at the 60% deadline. The runs share their
 seeds, and nothing used that.
 

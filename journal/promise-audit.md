@@ -1,7 +1,7 @@
 # The independent promise check
 
 The run's checker trusts the events that nodes write about themselves. To check the promises from outside, the history
-checker was written from `docs/api.md` and `docs/payloads.md`, with no shared code. All live figures below come from a
+checker was written from `docs/reference/api.md` and `docs/reference/payloads.md`, with no shared code. All live figures below come from a
 32-core machine that other processes kept at 100% (load 100 to 900), so every one of those runs had invalid timing.
 
 ## What is promised

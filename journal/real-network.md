@@ -7,7 +7,7 @@ model's 1,543. The model had Reno, and fixed each arrival when the message was w
 
 ## Measurements
 
-The transport `host` ran 18 set-ups on 249 machines, as three networks at once. `docs/calibration.md` has the results. The BBR run
+The transport `host` ran 18 set-ups on 249 machines, as three networks at once. `docs/concepts/calibration.md` has the results. The BBR run
 repeated the earlier one within 4%. Six runs guided the model, and twelve were read only after its last change.
 
 `ss` showed that BBR retransmitted up to 24% of the builder's bytes without any configured loss. A burst of 3,000 UDP packets then

@@ -35,7 +35,7 @@ design therefore minimizes messages for each payload, and needs a limit on the w
 
 ## Design
 
-[docs/repair.md](../docs/repair.md) has the rules. The reasons:
+[docs/concepts/repair.md](../docs/concepts/repair.md) has the rules. The reasons:
 
 | Choice | Reason | Rejected, by calculation |
 |---|---|---|

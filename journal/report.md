@@ -65,7 +65,7 @@ These are from the first studies, at commit 3787939.
 A wrong guess: that a deadline after the bid cutoff (90%) would lose many slots. Builders bid again when evidence arrives,
 and no slot is lost up to 95%.
 
-The figures now in `docs/studies.md` were simulated at commit 8c7b4cd, and their intervals computed at 9dd9260. Study 2 needed a new
+The figures now in `docs/guides/studies.md` were simulated at commit 8c7b4cd, and their intervals computed at 9dd9260. Study 2 needed a new
 delay. Its two windows followed the old path of evidence, from validators to builders; evidence now goes to the proposer, which waits into
 the next slot, so retries would have escaped them. One delay on every message favours no rule. It ends at 125 ms, because the block itself
 then needs 280 of the 300 ms before the prevote deadline. Such a slot takes about six times as long to simulate, so the runs are half as long.

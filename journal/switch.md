@@ -21,7 +21,7 @@ have arrived. Acknowledging each batch instead would put two more hops into ever
 A slot takes at least the sum over its rounds of the slowest host's work, plus one network hop a round (three above 16 hosts), plus the serial
 transfers. On the test machines a round trip is 2.5 to 3.3 ms at the median and 6 ms at p97, and an empty round of four hosts takes 2 to 3 ms.
 The builder's host must send three payloads' worth of shards and one of chunks: 4 MB at the mean payload, or 20 to 30 ms.
-[docs/performance.md](../docs/performance.md) compares the sum with the measured time.
+[docs/reference/performance.md](../docs/reference/performance.md) compares the sum with the measured time.
 
 ## Steps
 

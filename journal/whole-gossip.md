@@ -3,7 +3,7 @@
 ## Problem
 
 `whole` matched the one run from whose traces it was designed. On others it was 30 to 55% too slow with a slow publisher, and its
-duplicates did not grow with the message. `docs/calibration.md` describes the three networks: Rust, Waku and Go.
+duplicates did not grow with the message. `docs/concepts/calibration.md` describes the three networks: Rust, Waku and Go.
 
 Figures are differences from the published ones, from 2 to 6 seeds. The commit "Add switches that measure the mechanisms of whole
 gossip" has the program and the variants, except the earliest form of uploads. No numeric constant was tuned, but mechanisms were

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Benchmarks the live engine against a reference version and the baselines. See docs/benchmark.md.
+"""Benchmarks the live engine against a reference version and the baselines. See docs/guides/benchmark.md.
 
 Exit status: 0 every run is complete and correct, whatever its timing; 1 a run or a baseline failed; 2 invalid input.
 """

@@ -1,4 +1,4 @@
-"""Reads the result files of a run directory, which docs/results.md describes."""
+"""Reads the result files of a run directory, which docs/reference/results.md describes."""
 
 import csv
 import json

@@ -1,4 +1,4 @@
-//! The HTTP API of a live node. `docs/api.md` describes the endpoints, their errors and their limits.
+//! The HTTP API of a live node. `docs/reference/api.md` describes the endpoints, their errors and their limits.
 //!
 //! [`start_server`] runs it on a thread of its own, which sleeps while no client is connected. The node publishes its
 //! status through the [`ApiHandle`], and the server reads records from the store without involving the node.

@@ -3,7 +3,7 @@
 //! A host's [`Scheduler`] knows the earliest unfinished input of each of its nodes, and the messages that wait for them.
 //! The [`Minima`] of all hosts, which [`Rounds`] combines, give the clock's next position. A node whose input is due then
 //! gets a [`Grant`] to run. Other processes read the clock, and limit it, through the [`ClockTable`]. Only that table
-//! involves I/O. `docs/clock.md` is the manual.
+//! involves I/O. `docs/concepts/clock.md` is the manual.
 
 mod inbox;
 mod minimum_tree;

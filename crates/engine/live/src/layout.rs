@@ -11,7 +11,7 @@ pub use slotsim_files::Durability;
 use slotsim_node::NodeArguments;
 use slotsim_types::{Config, NodeId};
 
-/// Names the files of one run. `docs/live-engine.md` describes them.
+/// Names the files of one run. `docs/internals/live-engine.md` describes them.
 #[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Layout {
     root: PathBuf,

@@ -6,7 +6,7 @@
 //!      '------------------------------ event logs, stores -------------------------------'
 //! ```
 //!
-//! No protocol message passes the coordinator. `docs/live-engine.md` is the manual.
+//! No protocol message passes the coordinator. `docs/internals/live-engine.md` is the manual.
 
 #[macro_use]
 extern crate slotsim_console;

@@ -1,6 +1,6 @@
 //! One live node process: a sans-IO node driven by real sockets, timers, a disk and a prover thread.
 //!
-//! [`launch`] describes how a supervisor starts and controls it, and `docs/live-node.md` how it works.
+//! [`launch`] describes how a supervisor starts and controls it, and `docs/internals/live-node.md` how it works.
 
 mod clock;
 mod disk;

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A node's history depends only on the order of its own events, and that order only on the scenario and its seed. So
-//! the results are the same for every thread count. `docs/virtual-engine.md` describes the models.
+//! the results are the same for every thread count. `docs/internals/virtual-engine.md` describes the models.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,4 @@
-//! The link model against the runs on real networks in `real-networks/`, which `docs/calibration.md` describes.
+//! The link model against the runs on real networks in `real-networks/`, which `docs/concepts/calibration.md` describes.
 
 use serde_json::Value;
 use slotsim_scenario::{Overrides, Scenario};

@@ -1,4 +1,4 @@
-//! The validator and the builder, as state machines without I/O. `docs/protocol.md` specifies the rules that comments
+//! The validator and the builder, as state machines without I/O. `docs/concepts/protocol.md` specifies the rules that comments
 //! here cite by id (B1, V2, ...), and `slotsim-spec` has the functions that decide them.
 //!
 //! Both roles contain a `Follower`, which tracks the chain and the payloads. The validator adds voting, proposing,

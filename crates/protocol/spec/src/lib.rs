@@ -1,4 +1,4 @@
-//! The rules of `docs/protocol.md` as functions of their arguments. Each comment starts with the id of its rule.
+//! The rules of `docs/concepts/protocol.md` as functions of their arguments. Each comment starts with the id of its rule.
 //!
 //! `slotsim-core` buffers, retries and sets timers, and calls these functions to decide. A `check_*` or `validate_*`
 //! function returns the first condition that fails, with its values.

@@ -85,7 +85,7 @@ pub struct Aggregate {
     pub signature: BlsSignature,
 }
 
-/// Values that halve the cost of verifying one aggregate (`docs/payloads.md`). The recipient does not trust them, and
+/// Values that halve the cost of verifying one aggregate (`docs/reference/payloads.md`). The recipient does not trust them, and
 /// they are neither signed nor stored.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VerificationHint(pub [u8; VerificationHint::WIRE_SIZE]);

@@ -7,7 +7,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// A message without its contents. `docs/inspecting.md` lists the kinds.
+/// A message without its contents. `docs/guides/inspecting.md` lists the kinds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct MessageSummary {
     pub kind: String,

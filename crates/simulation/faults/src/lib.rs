@@ -1,4 +1,4 @@
-//! Byzantine builders and validators, as wrappers around the honest nodes. `docs/faults.md` describes each fault.
+//! Byzantine builders and validators, as wrappers around the honest nodes. `docs/reference/faults.md` describes each fault.
 //!
 //! A wrapper passes every input to the honest node, and then drops, delays, rewrites or adds to its outputs. It signs
 //! only through its own [`slotsim_types::Context`], and rewrites reported events so that they match what was sent.

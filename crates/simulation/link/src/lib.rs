@@ -8,7 +8,7 @@
 //!    unless the downlink is congested. If [`Topology::has_fair_downlinks`], it uses a [`FairQueue`] instead.
 //!
 //! Either may drop the message. All times are true times, not a node's skewed clock. A message from a node to itself
-//! uses no link. `docs/network-model.md` gives the formulas and what they leave out.
+//! uses no link. `docs/concepts/network-model.md` gives the formulas and what they leave out.
 
 #![forbid(unsafe_code)]
 

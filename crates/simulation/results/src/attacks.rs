@@ -1,5 +1,5 @@
 //! Whether each attack reached its target, so that a failed attack is not mistaken for a protocol that resisted it.
-//! `docs/faults.md` lists the targets. They affect no verdict.
+//! `docs/reference/faults.md` lists the targets. They affect no verdict.
 
 use crate::{
     SlotSet,

@@ -1,4 +1,4 @@
-//! The values, penalties and options of blocks (`docs/economics.md`). They affect no verdict.
+//! The values, penalties and options of blocks (`docs/concepts/economics.md`). They affect no verdict.
 
 use crate::{RowOutcome, SlotRow, recording::Frame};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -72,7 +72,7 @@ impl std::fmt::Display for Reason {
     }
 }
 
-/// The first step that failed in an empty slot; `docs/results.md` describes each.
+/// The first step that failed in an empty slot; `docs/reference/results.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum LossCause {
@@ -120,7 +120,7 @@ impl BorshSerialize for RawBytes {
 
 macro_rules! define_row {
     ($($(#[$attribute:meta])* $name:ident: $type:ty => $column_type:ident,)*) => {
-        /// The results of one slot; `docs/results.md` describes every column.
+        /// The results of one slot; `docs/reference/results.md` describes every column.
         ///
         /// Times are in milliseconds from the start of the slot, unless stated otherwise.
         #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The contents of `summary.json`; `docs/results.md` describes every field.
+//! The contents of `summary.json`; `docs/reference/results.md` describes every field.
 
 use crate::{AttackResult, LossCause, RowOutcome, UnplannedFailure};
 use crate::{ModelExcess, PromiseStatus, Promises, Reason, Stall};

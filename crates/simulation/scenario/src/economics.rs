@@ -1,5 +1,5 @@
 //! What a block is worth, what builders bid for it, and when a rational builder withholds its proof
-//! (`docs/economics.md`, `journal/economics.md`). Amounts are in gwei.
+//! (`docs/concepts/economics.md`, `journal/economics.md`). Amounts are in gwei.
 
 use crate::distribution::{convert_to_lognormal, convert_to_normal};
 use crate::error::{SettingResult, check_range};

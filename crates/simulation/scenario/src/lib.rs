@@ -14,7 +14,7 @@
 //! # Ok::<(), slotsim_scenario::ScenarioError>(())
 //! ```
 //!
-//! `docs/scenarios.md` describes the file format.
+//! `docs/reference/scenarios.md` describes the file format.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,4 @@
-//! `explain` and `diff`, which `docs/inspecting.md` describes.
+//! `explain` and `diff`, which `docs/guides/inspecting.md` describes.
 //!
 //! ```text
 //! slots.csv ---------------------------------------------+-> text

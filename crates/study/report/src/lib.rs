@@ -1,7 +1,7 @@
 //! The self-contained HTML report of a run or a sweep.
 //!
 //! This crate packs the results into a page; the scripts in `page/` draw them in the browser. [`LiveServer`] serves the
-//! same page during a run. `docs/report.md` describes what it shows.
+//! same page during a run. `docs/reference/report.md` describes what it shows.
 
 #![forbid(unsafe_code)]
 

@@ -2,7 +2,7 @@
 //!
 //! [`find_limit`] and [`find_extreme`] choose trials, and an [`Evaluator`] runs them. Both first explore, and then
 //! measure what they found on new seeds, so that the choice does not bias the reported interval. [`Search`] connects
-//! them to the engine and to the files. `docs/search.md` describes the command.
+//! them to the engine and to the files. `docs/guides/search.md` describes the command.
 
 #![forbid(unsafe_code)]
 

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The run directories are the only record of progress, so any number of processes can work on one sweep. The caller
-//! supplies the engine as a [`Runner`]. `docs/sweeps.md` describes the command and the files.
+//! supplies the engine as a [`Runner`]. `docs/guides/sweeps.md` describes the command and the files.
 
 #![forbid(unsafe_code)]
 

@@ -1,7 +1,7 @@
 //! Draws scenarios from seeds, runs them on the virtual engine, and checks the five promises and progress.
 //!
 //! A *case* is the text of an ordinary scenario file. Comments that start with `#fuzz` state in which slots it must make
-//! progress, so a stored case does not depend on the generator. `docs/fuzzing.md` describes both.
+//! progress, so a stored case does not depend on the generator. `docs/internals/fuzzing.md` describes both.
 
 #![forbid(unsafe_code)]
 

@@ -2,7 +2,7 @@
 //!
 //! [`record_history`] runs clients against a live cluster and appends what each one sent and received to a file.
 //! [`check_history`] judges that file. The crate reads only `endpoints.json` and the HTTP API, and implements the
-//! formats of `docs/api.md` and `docs/payloads.md` itself, so it shares no code with the nodes.
+//! formats of `docs/reference/api.md` and `docs/reference/payloads.md` itself, so it shares no code with the nodes.
 
 #![forbid(unsafe_code)]
 

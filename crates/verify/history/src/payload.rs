@@ -1,4 +1,4 @@
-//! Commitments and execution, as `docs/payloads.md` specifies them.
+//! Commitments and execution, as `docs/reference/payloads.md` specifies them.
 
 use crate::{Digest, Genesis, Transfer};
 use anyhow::Result;

@@ -1,4 +1,4 @@
-//! The backend with real signatures, payload bytes and account states. `docs/payloads.md` gives the formats.
+//! The backend with real signatures, payload bytes and account states. `docs/reference/payloads.md` gives the formats.
 
 mod bls;
 mod curve;

@@ -1,4 +1,4 @@
-//! Runs over several hosts, which need not share a file system. `docs/multi-host.md` is the manual.
+//! Runs over several hosts, which need not share a file system. `docs/guides/multi-host.md` is the manual.
 //!
 //! ```text
 //!                 plan service <---- plan and time, 4 times a second ---- plan client

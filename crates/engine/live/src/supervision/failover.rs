@@ -12,7 +12,7 @@ use crate::membership::NodeMove;
 
 /// Repair is taken to last this many slots, and one more for each [`REPAIRED_PAYLOADS_PER_SLOT`] in custody.
 const MIN_REPAIR_SLOTS: u64 = 20;
-/// Half of the lowest rate in `docs/repair.md`.
+/// Half of the lowest rate in `docs/concepts/repair.md`.
 const REPAIRED_PAYLOADS_PER_SLOT: u64 = 50;
 
 /// Fails unless the fault model still holds when `validators`, which are moved or unrepaired at `time`, lack their data.

@@ -1,4 +1,4 @@
-//! The coordinator's reaction to unplanned failures. `docs/clock.md` has the table.
+//! The coordinator's reaction to unplanned failures. `docs/concepts/clock.md` has the table.
 
 mod failover;
 mod health;

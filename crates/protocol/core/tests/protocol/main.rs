@@ -1,4 +1,4 @@
-//! The rules of `docs/protocol.md`, on small in-memory clusters.
+//! The rules of `docs/concepts/protocol.md`, on small in-memory clusters.
 
 mod adversary;
 mod aggregation;

@@ -1,4 +1,4 @@
-//! Published runs of real gossipsub under Shadow, and their set-ups. `docs/calibration.md` gives the sources.
+//! Published runs of real gossipsub under Shadow, and their set-ups. `docs/concepts/calibration.md` gives the sources.
 
 use super::{Simulation, SlotReport, networks::get_plain_options};
 use rayon::prelude::*;

@@ -195,7 +195,7 @@ fn refuses_existing_run_and_other_format_version() {
 
 #[test]
 fn manual_names_every_column() {
-    let manual = include_str!("../../../../../docs/results.md");
+    let manual = include_str!("../../../../../docs/reference/results.md");
     let undocumented: Vec<_> =
         SlotRow::COLUMNS.iter().filter(|(name, _)| !manual.contains(&format!("`{name}`"))).collect();
     assert!(undocumented.is_empty(), "{undocumented:?}");

@@ -2,8 +2,8 @@ use crate::*;
 use slotsim_scenario::{BUILTIN_SCENARIOS, Settings, generate_json_schema};
 use slotsim_types::{Availability, MILLISECOND, NodeId, Slot, TransportModel, Workload};
 
-const MANUAL: &str = include_str!("../../../../../docs/scenarios.md");
-const NETWORK_MANUAL: &str = include_str!("../../../../../docs/network-model.md");
+const MANUAL: &str = include_str!("../../../../../docs/reference/scenarios.md");
+const NETWORK_MANUAL: &str = include_str!("../../../../../docs/concepts/network-model.md");
 
 #[test]
 fn defaults_are_the_standard_run_without_faults() {

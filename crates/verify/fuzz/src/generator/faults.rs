@@ -1,4 +1,4 @@
-//! The faults of one epoch. They overlap freely, and are limited only by the fault model of `docs/protocol.md`.
+//! The faults of one epoch. They overlap freely, and are limited only by the fault model of `docs/concepts/protocol.md`.
 
 use super::{random::Random, settings::Settings};
 use std::ops::RangeInclusive;

@@ -86,7 +86,7 @@ pub fn check_history(entries: &[Entry], options: &CheckOptions) -> Result<Report
     Ok(report)
 }
 
-/// Every body parses, and every error is one that `docs/api.md` gives for its request.
+/// Every body parses, and every error is one that `docs/reference/api.md` gives for its request.
 fn check_responses(history: &History, verdict: &mut Verdict) {
     for operation in iter_operations(history.entries) {
         let is_expected = match (&operation.request, &operation.response) {

@@ -1,5 +1,5 @@
 //! The successor grid: attacks on one block at many release times and shares, with a delay added to every hop. It
-//! counts the slots of honest proposers that they cost. `docs/voting-rules.md` has its results.
+//! counts the slots of honest proposers that they cost. `docs/concepts/voting-rules.md` has its results.
 
 mod attacks;
 
