@@ -119,7 +119,8 @@ impl StreamingCheck {
         self.tail.feed_until(slot_end, &mut self.collector)?;
         self.sample_retrievals(slot);
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
-        Ok(self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?)
+        self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?;
+        Ok(self.recorder.sync_evidence()?)
     }
 
     /// Records the retrievals that ended by the end of `slot`, and requests the next ones.

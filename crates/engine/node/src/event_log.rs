@@ -6,7 +6,7 @@
 //! Up to the first empty one, frames have format version 1: the length has 32 bits, and the body is the LZ4 block of
 //! Borsh-encoded entries, with the last 1,024 bytes of earlier entries as its dictionary.
 //!
-//! Each frame is one `write` call and is not synced. It survives the death of the process, but not that of the host.
+//! Each frame is one `write` call. It survives the death of the process, and after [`EventLogWriter::request_sync`] that of the host.
 
 mod codec;
 
@@ -167,6 +167,7 @@ pub struct EventLogWriter {
     /// The encoded entries of the unfinished frame.
     entries: Vec<u8>,
     frames: Vec<u8>,
+    is_sync_requested: bool,
 }
 
 impl EventLogWriter {
@@ -200,6 +201,7 @@ impl EventLogWriter {
             codec: EntryCodec::default(),
             entries: Vec::new(),
             frames: Vec::new(),
+            is_sync_requested: false,
         })
     }
 
@@ -210,10 +212,18 @@ impl EventLogWriter {
         }
     }
 
+    /// Makes the next [`EventLogWriter::write_frames`] sync the log.
+    pub fn request_sync(&mut self) {
+        self.is_sync_requested = true;
+    }
+
     /// Writes the appended entries, if there are any, with one call.
     pub fn write_frames(&mut self) -> Result<(), EventLogError> {
         self.finish_frame();
-        let result = self.file.write_all(&self.frames);
+        let mut result = self.file.write_all(&self.frames);
+        if std::mem::take(&mut self.is_sync_requested) {
+            result = result.and_then(|()| self.file.sync_data());
+        }
         self.frames.clear();
         result.map_err(|source| EventLogError::Io { path: self.path.clone(), source })
     }

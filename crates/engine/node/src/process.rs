@@ -19,6 +19,10 @@ const MAX_QUEUED_CLIENT_INPUTS: usize = 1024;
 /// Bulk data may wait for the slot length divided by this, so that one wake-up handles several chunks.
 const BULK_SLACK_DIVISOR: Nanos = 300;
 
+/// At most this many validators sync their event log with each frozen view. After a power cut of every host, the checker needs
+/// a `timely` view of each proven slot that it had not yet read.
+const SYNCED_LOG_COUNT: u32 = 8;
+
 /// What outlives a restart of the node inside the process.
 pub struct Process {
     pub id: NodeId,
@@ -30,6 +34,8 @@ pub struct Process {
     pub client_inputs: mpsc::Receiver<Input>,
     pub notifier: Arc<Notifier>,
     pub log: EventLogWriter,
+    /// Whether the node is one of the [`SYNCED_LOG_COUNT`]. On the wall clock none is, because a sync would delay it.
+    pub is_log_synced: bool,
     /// The next start must log [`Measurement::DiskReplaced`].
     pub is_store_replaced: bool,
 }
@@ -68,6 +74,8 @@ impl Process {
         Ok(Process {
             network: Network::new(config.clone(), environment.get_topology(), id, api.clone()),
             log: EventLogWriter::open(&arguments.event_log)?,
+            is_log_synced: matches!(clock, Clock::Protocol(_))
+                && id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
             id,
             config,
             backend,

@@ -59,6 +59,10 @@ impl RunFiles {
         self.csv.flush().with_path(&self.csv_path)
     }
 
+    pub fn sync_evidence(&mut self) -> Result<()> {
+        self.evidence.sync()
+    }
+
     pub fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<()> {
         self.recording.sync()?;
         let bytes = borsh::to_vec(checkpoint).with_path(&self.directory.get_path().join(CHECKPOINT_FILE))?;

@@ -136,6 +136,11 @@ impl Recorder {
         }
     }
 
+    /// Makes the inputs of the checked slots survive a power cut.
+    pub fn sync_evidence(&mut self) -> Result<()> {
+        self.files.as_mut().map_or(Ok(()), RunFiles::sync_evidence)
+    }
+
     pub fn get_progress(&self) -> Progress {
         self.checker.get_progress()
     }

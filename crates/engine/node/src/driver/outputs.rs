@@ -76,6 +76,9 @@ impl Driver<'_> {
             Output::PayloadRetrieved { id, payload } => self.retrievals.push((id, payload)),
             Output::Work(_) => {}
             Output::Report(event) => {
+                if process.is_log_synced && matches!(event, Event::ViewFrozen(_)) {
+                    process.log.request_sync();
+                }
                 if let Event::Saved(record) = &event
                     && record.outcome != Outcome::Empty
                     && record.slot >= self.start_slot
