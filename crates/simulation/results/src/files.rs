@@ -60,7 +60,7 @@ impl RunFiles {
     }
 
     pub fn sync_evidence(&mut self) -> Result<()> {
-        self.evidence.sync()
+        self.recording.sync()
     }
 
     pub fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<()> {
