@@ -239,3 +239,15 @@ missing at the end.Timing was invalid: 2% of such a slot is 1.6 ms.
 
 Runs with 90 and 96 ms slots on two more machines also held every promise. They proved 46,246 and 46,257 slots, used 6.29 GB
 each, and their slowest catch-ups took 17.6 and 20.8 s.
+
+## Long runs on the wall clock
+
+All five promises held in each. The timing was invalid in each, so they show robustness and cost, not protocol timings.
+
+| File in `scenarios/` | Hardware | Result |
+|---|---|---|
+| `soak-short-slots.toml`: 64 validators, 50,000 slots | 8 cores | CPU time a slot grew 4%, and memory and descriptors stayed flat. Disk use was 9% below the estimate. An empty disk synced the records within 16.5 s. |
+| `soak-standard.toml`: 1,000 validators, 2,000 slots | 80 hosts: 4 cores with a builder, else 2 | Finality resumed 2.8 slots after a power cut to a third of the hosts, and within 1 slot after a partition. CPU time stayed at 8.0 to 8.4 core-seconds a slot, and descriptors within 10%. A validator's mean memory grew from 7.7 to 10.4 MB; the largest had 36 MB. Disk use was 6% below the estimate. The hosts delayed 513 slots. |
+| `ten-thousand.toml`: 10,000 validators, `sampling`, 500 slots | 160 hosts: 8 cores for the three leading builders, else 2 | 438 slots proven, and every lost one was during a machine fault or the recovery from it. Finality resumed 3.4 and 5.1 slots after two power cuts, against a target of 5, and within 2.3 slots after a partition. CPU time was 87 to 91 core-seconds a slot, a validator's mean memory 3.1 to 3.6 MB, and disk use 7% below the estimate. The hosts delayed every slot. |
+
+Both runs on many hosts were under client load, and one host of each was replaced with an empty disk without a stall.

@@ -56,6 +56,8 @@ virtual engine's mean time to save is 49.3 ms for 14 slots.
 | Placement, 4 hosts | Even: 481, 559 ms. By region: 573 ms, and 530 ms with 1.3 ms more tolerance. | Even. |
 | Placement, 2 hosts | Even: 678 ms. By region: 818 ms, and 711 ms with 4.2 ms more tolerance. | Even. |
 
+Threads that spin at idle priority on every core, so that no virtual core halts, removed the steal time and made 2, 4 and 8 hosts 20 to 27% slower, in one run each.
+
 The extra tolerance stands for the lookahead that the least latency between two hosts' regions would give. It cuts the rounds of two hosts from 71
 to 41, and still loses: a region gets its block at one moment, so the hosts work in turns. Commit a6910e4 has that placement.
 

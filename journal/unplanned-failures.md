@@ -30,8 +30,14 @@ The acceptance test (`slotsim-unplanned`) was written from the design, without t
   was 16384 to 32767 there, so clients' connections took the ports of nodes that were down. The assumption of Linux's default range dated from 0.1.0.
   The ports now avoid the actual range.
 
+SIGKILL keeps unsynced writes, so no trial found the last fault. A real power cut of a single machine in slot 28 lost every event since the checker's
+last checkpoint: 32 slots were marked, and validity was incomplete. Syncing all 1,040 logs would add a third flush to every slot, and holding the clock
+until a slot is checked would make the checker serial. The coordinator now syncs its inputs after each slot, and 8 validators sync their frozen views. Four further
+cuts each marked 6 slots, and validity held. No automated test covers those syncs.
+
 ## Limits
 
+- After a power cut of every host, the summary can list up to two marked slots as stalled although they were saved, because their events are lost.
 - A host's clock can be ahead of another's by one round, which in an idle part of a slot is more than the tolerance. No node runs in that gap,
   and the promise above covers it.
 - A host that was failed over cannot join again.
