@@ -15,7 +15,7 @@ pub struct Arguments {
     /// The host keeps its nodes' data in DIR/host-N. Started again with the same DIR, it rejoins with that data
     #[arg(long, value_name = "DIR", default_value = "host-data")]
     directory: PathBuf,
-    /// How long to keep serving events and shards after the run while no coordinator asks for them
+    /// How long to wait for a coordinator before exiting; on the wall clock, only after the run
     #[arg(long, value_name = "DURATION", default_value = "10min", value_parser = humantime::parse_duration)]
     linger: Duration,
 }

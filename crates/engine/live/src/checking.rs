@@ -120,7 +120,7 @@ impl StreamingCheck {
         self.sample_retrievals(slot);
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
         self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?;
-        Ok(self.recorder.sync_evidence()?)
+        Ok(self.recorder.sync_recording()?)
     }
 
     /// Records the retrievals that ended by the end of `slot`, and requests the next ones.

@@ -59,7 +59,7 @@ impl RunFiles {
         self.csv.flush().with_path(&self.csv_path)
     }
 
-    pub fn sync_evidence(&mut self) -> Result<()> {
+    pub fn sync_recording(&mut self) -> Result<()> {
         self.recording.sync()
     }
 

@@ -137,8 +137,8 @@ impl Recorder {
     }
 
     /// Makes the inputs of the checked slots survive a power cut.
-    pub fn sync_evidence(&mut self) -> Result<()> {
-        self.files.as_mut().map_or(Ok(()), RunFiles::sync_evidence)
+    pub fn sync_recording(&mut self) -> Result<()> {
+        self.files.as_mut().map_or(Ok(()), RunFiles::sync_recording)
     }
 
     pub fn get_progress(&self) -> Progress {
