@@ -106,12 +106,11 @@ impl Coordinator<'_> {
             let wall_seconds = if cluster_client.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
             self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
         });
+        let is_stopped = hosts.stop_cause.is_some() || self.options.interrupt.load(Ordering::Relaxed);
         let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
-        if cluster_client
-            .is_some_and(|cluster_client| result.is_ok() || is_start_failure || cluster_client.is_interrupted())
-        {
+        if cluster_client.is_some() && (result.is_ok() || is_start_failure || is_stopped) {
             shared_plan.update(|plan| {
                 plan.release_hosts();
                 Ok(())

@@ -225,8 +225,9 @@ impl Hosts for ClusterHosts {
     }
 
     fn wait_for_exit(&mut self) -> Result<()> {
-        self.cluster_client.close_connections();
+        // Hosts cannot fetch the plan from a coordinator on another machine, so the requests for events must carry it.
         sleep(RELEASE_TIME);
+        self.cluster_client.close_connections();
         let started_at = Instant::now();
         while let Some(launcher) = &mut self.launcher
             && launcher.try_wait()?.is_none()
