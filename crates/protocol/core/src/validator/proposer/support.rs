@@ -117,8 +117,10 @@ impl<'a> BidAssessment<'a> {
 
     /// Returns whether `proven` lacks only a bid, or this proposer's rebuild, to outrank `late` evidence.
     fn lacks_only_shard_source(&self, config: &Config) -> bool {
+        // A sample from one slow validator can keep the proposer's own arrival from being early.
+        let has_samples = config.availability != Availability::Full && self.parent.view == View::Timely;
         self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
-            && is_payload_early(config, self.parent)
+            && (has_samples || is_payload_early(config, self.parent))
             && self.can_quorum_have_proof(config)
     }
 
