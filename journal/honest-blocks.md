@@ -152,6 +152,9 @@ validators and is backed by the same liars. Holding the payload can. The propose
 were early, and sends the shards itself. That takes two more hops, and needs an uplink that carries about one payload in a third of the prevote
 round. Rebuilding in every slot would save the hops, but would cost the download that `sampling` exists to avoid. It was not built.
 
+A proposer that samples the slow validator has no early arrival, and took a `noop` bid that overtook the `proven` ones (seed 409408). Under `sampling`,
+a `timely` view is now enough for A4's wait.
+
 **The slow validator is the next proposer.** No rule closes this. `late` evidence has N - Q + 1 signers, so every quorum contains one of them, and
 the proposer is the only honest one. If the liars abstain, `proven` needs the proposer's own prevote, and so its shard and the proof (V3, V6). Its links are outside
 the bound, so nothing that it knows shows that data which it lacks will arrive by the prevote deadline. A rule that chose `proven` would lose the slot in
