@@ -153,6 +153,10 @@ impl PayloadGossip {
         dispatch!(&self.0, router => router.is_timer_obsolete(timer))
     }
 
+    fn mark_missed_if_empty(&mut self, payload: &PayloadId) {
+        dispatch!(&mut self.0, router => router.mark_missed_if_empty(payload))
+    }
+
     /// Returns the payload if the node holds all of its chunks.
     pub fn get_payload(&self, payload: &PayloadId) -> Option<Payload> {
         dispatch!(&self.0, router => router.get_payload(payload))

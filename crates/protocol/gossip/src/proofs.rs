@@ -74,7 +74,12 @@ impl ProofGossip {
 
     /// Forwards a valid `proof` that `from` has sent outside gossip, as if its chunks had arrived.
     pub fn forward_proof(&mut self, context: &mut Context, from: NodeId, proof: &Arc<Proof>) {
-        for chunk in iter_chunks(context.config, proof.claim.block) {
+        let block = proof.claim.block;
+        // These chunks must not count as a delivery by the mesh, or a split mesh would never reconnect.
+        if context.now > context.config.get_observation_deadline(block.slot) {
+            self.router.mark_missed_if_empty(&get_message_id(context.config, block));
+        }
+        for chunk in iter_chunks(context.config, block) {
             let message = ProofGossipMessage { message: GossipMessage::Chunk(chunk), proof: Some(proof.clone()) };
             self.handle_message(context, from, context.now, message);
         }

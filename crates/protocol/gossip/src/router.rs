@@ -15,6 +15,8 @@ pub(crate) struct Entry<State> {
     first_sender: Option<NodeId>,
     /// The latest arrival time of a new chunk.
     pub last_received_at: Nanos,
+    /// Gossip had delivered no chunk when the payload arrived outside it, after its observation deadline.
+    pub is_missed: bool,
     unreported_duplicate_bytes: u32,
     pub state: State,
 }
@@ -176,6 +178,13 @@ impl<S: Strategy> Router<S> {
         self.strategy.is_timer_obsolete(&self.entries, timer)
     }
 
+    /// Sets [`Entry::is_missed`] if this node holds no chunk of `id`.
+    pub fn mark_missed_if_empty(&mut self, id: &PayloadId) {
+        if let Some(entry) = self.find_entry(id).map(|index| &mut self.entries[index]) {
+            entry.is_missed |= entry.assembly.is_empty();
+        }
+    }
+
     pub fn get_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.entries[self.find_entry(id)?].assembly.get_payload()
     }
@@ -217,6 +226,7 @@ impl<S: Strategy> Router<S> {
             builder: None,
             first_sender,
             last_received_at: Nanos::MIN,
+            is_missed: false,
             unreported_duplicate_bytes: 0,
             state: S::State::default(),
         });

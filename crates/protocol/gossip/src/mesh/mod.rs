@@ -82,17 +82,17 @@ impl Mesh {
     /// payload. Gossipsub would detect their failure by a closed connection, which a node here cannot see.
     pub fn handle_deadline<State>(&mut self, context: &mut Context, entries: &[Entry<State>], slot: Slot) {
         let is_previous = |entry: &Entry<State>| entry.assembly.id.slot + 1 == slot && entry.builder.is_some();
-        if entries.iter().any(|entry| is_previous(entry) && entry.assembly.is_complete()) {
+        if entries.iter().any(|entry| is_previous(entry) && entry.assembly.is_complete() && !entry.is_missed) {
             for peer in self.peers.iter_mut().filter(|peer| peer.is_in_mesh && peer.active_in + 1 < slot) {
                 peer.prune(context);
             }
-        } else if entries.iter().any(|entry| is_previous(entry) && entry.assembly.is_empty()) {
+        } else if entries.iter().any(|entry| is_previous(entry) && (entry.assembly.is_empty() || entry.is_missed)) {
             self.reconnect(context);
         }
         self.replenish(context);
     }
 
-    /// Call when a payload never arrived. A partition may have lost the peers' PRUNEs, or have left two complete meshes
+    /// Call when gossip missed a payload. A partition may have lost the peers' PRUNEs, or have left two complete meshes
     /// with no link between them, so this grafts the mesh again and moves a few of its links to other peers.
     fn reconnect(&mut self, context: &mut Context) {
         let added = self.sample_non_mesh(context, "gossip/reconnect", RECONNECT_PEER_COUNT, |_| true);
