@@ -155,3 +155,70 @@ fork, a gap, a rollback or a wrong byte, or lost a payload within the fault mode
 The whole check was repeated on ab2bb1a, on an idle machine: 21 of 21 cases held, with 661,665 requests and 1,142 restarts.
 
 A stall that nodes stopped from outside cause is still described as "the proposers were up and proposed no block".
+
+## Check of 0.4.0: unplanned failures
+
+A new recorder and checker in Python, not in the repository, ran live clusters of 16 to 100 validators and 4 builders on 1 to 9 loopback
+hosts. The machine was overloaded. Most runs used the `fast` clock, and some `paced` or `wall`. Each had 24 clients that preferred recent slots,
+and a status poll of every node. The checker detected each of 8 alterations of a history.
+
+| Promise | Required of the record |
+|---|---|
+| Agreement | All copies of a record are equal, states and block ids chain, and `slots.csv` has the same outcomes. |
+| Validity | Headers hash to the record and have a valid BLS certificate of Q votes. Executing the payloads gives the state roots, balances and receipts. No withheld block is proven. |
+| Availability | Every download of a payload has the same bytes, and each unexpired payload is served after the last failure. `payload_unavailable` occurs only while a fault holds every validator down. |
+| Order | Events and ranges have no gap. No node denies a slot that it has shown, or is caught up below it. The clock never decreases. |
+| Recovery | After each failure every node becomes ready, and in the end it serves every record. |
+| `clock.md` | Each unmarked slot has the outcome of an undisturbed virtual run. Nodes answer while the clock waits for the coordinator. The run neither hangs nor moves a third of the validators. |
+
+The failures were kills and stops of nodes, agents, hosts and the coordinator, with old, empty and unsynced disks. They included a failure during a
+failover or a resume, two coordinators, and a resume from an old copy of the run directory. A power cut was emulated: SIGKILL, the store's
+`drop-unsynced`, and truncated event logs. In 16 runs of the first pass the tool for `drop-unsynced` failed. No real network was partitioned, and the
+checker verifies neither a proof's signature nor its arrival time.
+
+| Commit | Clusters | Requests answered | Node restarts | Wrong answers |
+|---|---|---|---|---|
+| 8158e6d and the fixes below | 47 | 889,174 of 924,968 | 2,595 | 0 |
+| d9baf75 | 34 | 577,499 of 623,523 | 3,663 | 0 |
+| bceb64f | 24 | 537,752 of 555,472 | 2,367 | 0 |
+
+Every finding was a wrong verdict, a hang or a wrong reaction. All are fixed. The last two were found on d9baf75, and none on bceb64f.
+
+| Finding | Cause |
+|---|---|
+| Exit 1, agreement, after a power cut of one machine | Only several hosts recorded that a log may have lost its end. |
+| The same after a resume from an old copy | That record had the time of the previous coordinator's position, not of the log's end. |
+| Exit 1, `rollback`, after a store or a host was restored from a copy | Only an empty directory counted as a lost disk. A node now compares the inode of its store. Excusing every lower slot after a kill would have hidden a missing flush. |
+| Exit 1, 53 violations of availability, after a resume from an old copy under retention | The audit read shards that the previous coordinator had released. |
+| Four changed, unmarked slots after such a resume | The old plan replaced the hosts' injected faults. |
+| Two simultaneous resumes hung. | Each had half of the acceptances for one epoch. |
+| The run hung after a host restarted while the clock waited for the checker. | The checker waited for that host's watermark, which needed a round, which needed the checker. |
+| Half of the validators moved without a repair in between. | The nodes of a failover that had not started were not counted as unrepaired. |
+| `resume` refused to start after a stop during a failover. | It required the files of nodes that had not yet moved. |
+| A host exited when it continued after a long stop. | `--linger` counted the stop. |
+| One kill marked 11 to 14 slots. | A node that was killed during a `pause` marked the rest of it. |
+| Hosts exited when one of two coordinators yielded. | Ending the checker's waits counted as an interruption. |
+| Hosts lingered after a run that was resumed on another machine. | The coordinator closed its connections before they carried the release. |
+
+These limits remain:
+
+- Validity or availability is incomplete if the only events or shards that could decide it are gone. Five runs on bceb64f provoked that. Two cut every event log
+  and the evidence by 12 slots, which is more than a power cut can now erase, and three resumed from an old copy.
+- After a resume from an old copy, a failure whose only record was on an erased disk marks no slot. One such slot was a no-op.
+- A restored snapshot of a whole file system keeps the inodes, so the checker reports a rollback. A store from an old copy does not count as unrepaired in
+  the decision on a failover. Both follow from reading the code.
+
+### The lease and the records that precede their flush
+
+Reading V5, V7 and O5 against the code found no way to sign twice. On d9baf75, restarted nodes answered 1,187 requests for a record that they had shown before with
+`not_ready`. None answered `not_saved`, and none was caught up below such a record.
+
+### Changed tests since 0.3.0
+
+| Change | Verdict |
+|---|---|
+| The fuzzer exempts slots that `whole` gossip has congested. | Too wide: it also covered the attacks of 0.3.0. It now applies only to the new cases that load the links, and 3,000 seeds passed. |
+| No test required the report to name a killed node. | Restored as a browser test. |
+| A validator may restart without the records of its latest vote's certificate. | Accepted. It covers one block, and a node that is caught up below it is a violation. |
+| Resumed runs may exit with 3. | Accepted. Only marked slots may cause it, and every promise must hold. |
+| The tests of forced releases are deleted, and tests of observations read frozen views. | Accepted. The specified behaviour has changed. |
