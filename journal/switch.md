@@ -62,3 +62,16 @@ The extra tolerance stands for the lookahead that the least latency between two 
 to 41, and still loses: a region gets its block at one moment, so the hosts work in turns. Commit a6910e4 has that placement.
 
 On 100 hosts, the coordinator used a whole core of a 2-core machine, mostly in 100 threads that polled every 2 ms. They now wait on a condition variable.
+
+## The estimate of the duration
+
+Its constants were fitted to the runs of [performance.md](../docs/reference/performance.md). These runs came afterwards, on hosts of 8 cores, one each:
+
+| Scenario | Hosts | Estimate a slot | Measured |
+|---|---|---|---|
+| `standard` | 1, 2, 4, 8, 14 | 820, 610, 500, 340, 270 ms | 859, 592, 539, 437, 449 ms |
+| `prover-killer` | 1 | 1,050 ms | 707 ms |
+| `ten-thousand.toml` | 4, 14 | 2.5, 0.9 s | 2.0, 1.0 s |
+
+It is within a factor of 1.5 except for `standard` on 14 hosts, because it leaves out the agents' CPU time for each peer. It cannot foresee other tenants: one
+run on 4 hosts with 52% steal took twice as long.
