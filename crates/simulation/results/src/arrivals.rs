@@ -24,8 +24,10 @@ impl ArrivalKey {
 pub(crate) struct Arrival {
     pub validator: NodeId,
     pub bin: u16,
-    /// A frozen view reported it, so it cannot be part of a catch-up.
-    pub is_in_view: bool,
+    /// The bin of the true time of the report. `bin` is on the validator's clock.
+    pub report_bin: u16,
+    /// A frozen view reported it, or it is on time for one, so it cannot be part of a catch-up.
+    pub is_for_view: bool,
 }
 
 /// The validators that received one item, with one sample for each.

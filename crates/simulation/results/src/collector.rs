@@ -37,7 +37,12 @@ impl EventCollector {
         let frame_index = self.find_node_frame(node, time);
         let (config, scale, frame) = (&*self.config, self.scale, &mut self.frames[frame_index]);
         let get_bin = |slot: Slot, time: Nanos| scale.get_bin(time.saturating_sub(config.get_slot_start(slot)));
-        let create_arrival = |slot, time| Arrival { validator: node, bin: get_bin(slot, time), is_in_view: false };
+        let create_arrival = |slot, received_at| Arrival {
+            validator: node,
+            bin: get_bin(slot, received_at),
+            report_bin: get_bin(slot, time),
+            is_for_view: false,
+        };
         let create_milestone = |block: BlockRef, kind| Milestone { time, block, kind };
         if self.trace.as_ref().is_some_and(|filter| filter.contains(node, frame.slot)) {
             frame.traced.push((time, node, event.clone()));
@@ -85,7 +90,7 @@ impl EventCollector {
                     (SampleKind::PayloadArrival, sampled_at),
                 ] {
                     let Some(time) = time else { continue };
-                    let arrival = Arrival { is_in_view: true, ..create_arrival(view.block.slot, time) };
+                    let arrival = Arrival { is_for_view: true, ..create_arrival(view.block.slot, time) };
                     frame.add_arrival(ArrivalKey::from_block(view.block, kind), arrival);
                 }
                 frame.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
@@ -99,7 +104,8 @@ impl EventCollector {
                 if config.availability == Availability::Full && config.is_validator(node) {
                     let key =
                         ArrivalKey { slot: payload.slot, kind: SampleKind::PayloadArrival, item: payload.commitment };
-                    frame.add_arrival(key, create_arrival(payload.slot, received_at));
+                    let is_for_view = received_at <= config.get_observation_deadline(payload.slot);
+                    frame.add_arrival(key, Arrival { is_for_view, ..create_arrival(payload.slot, received_at) });
                 }
             }
             &Event::DuplicatesReceived { slot, byte_count } => {

@@ -117,6 +117,19 @@ impl OpenFrame {
         self.traced.extend(other.traced);
     }
 
+    /// After a clock step back, a payload can have a time within the deadline although its validator has frozen a view
+    /// without it. Such an arrival takes its true time. `get_late_viewers` returns those validators.
+    pub fn correct_late_arrivals<'a>(&mut self, get_late_viewers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>) {
+        for (key, arrivals) in &mut self.arrivals {
+            let Some(late_viewers) = get_late_viewers(key) else { continue };
+            for arrival in arrivals {
+                if arrival.is_for_view && late_viewers.contains(arrival.validator) {
+                    arrival.bin = arrival.bin.max(arrival.report_bin);
+                }
+            }
+        }
+    }
+
     /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start: a record, payload
     /// or proof of an earlier slot is catch-up, and gives no sample. `get_receivers` returns the validators that had an
     /// item before this frame.
@@ -163,7 +176,7 @@ impl OpenFrame {
         }
         let groups = self.arrivals.into_iter().map(|(key, arrivals)| {
             let is_sample =
-                |arrival: &Arrival| arrival.is_in_view || key.slot >= start_slots[arrival.validator.as_usize()];
+                |arrival: &Arrival| arrival.is_for_view || key.slot >= start_slots[arrival.validator.as_usize()];
             (key, ArrivalGroup::new(arrivals.into_iter().filter(is_sample), get_receivers(&key)))
         });
         let arrivals = Arrivals { groups: groups.collect(), commitments: self.commitments };

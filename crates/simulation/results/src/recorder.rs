@@ -230,6 +230,7 @@ impl Recorder {
 
     fn check_next_frame(&mut self, audit: &mut dyn Audit) -> Result<()> {
         let mut open_frame = self.pending.take_first_frame();
+        open_frame.correct_late_arrivals(|key| self.checker.get_viewers_without_payload(key));
         if let Some(files) = &mut self.files {
             files.nodes.add_measurements(&open_frame);
             files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(&mut open_frame.traced)))?;
@@ -253,6 +254,7 @@ impl Recorder {
             self.add_entry(Entry::AttackTargets(attack_targets))?;
         }
         let conditions = self.schedule.describe_conditions(&frame, &timely_views);
+        self.checker.remove_early_byzantine_saves(&mut frame, &conditions);
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }

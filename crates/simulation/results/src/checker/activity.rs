@@ -99,6 +99,8 @@ pub(super) struct BlockActivity {
     pub confirmed_timely: Bitmap,
     /// Validators that signed a `timely` observation while they had no Byzantine fault.
     pub timely_observers: Bitmap,
+    /// Validators that froze a view without having the payload by the deadline.
+    viewers_without_payload: Bitmap,
     pub payload_on_time_count: usize,
     pub proof_on_time_count: usize,
     pub invalid_proof_count: usize,
@@ -182,6 +184,12 @@ impl Checker {
         Some(&self.activities.get(&key.slot)?.arrivals.get(&(key.kind, key.item))?.validators)
     }
 
+    /// If `key` names a whole payload, returns the validators that have frozen a view without it.
+    pub fn get_viewers_without_payload(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        let block = self.activities.get(&key.slot)?.blocks.iter().find(|block| block.commitment == Some(key.item))?;
+        Some(&block.viewers_without_payload)
+    }
+
     fn add_milestone(&mut self, &Milestone { time, block, kind }: &Milestone) -> Option<()> {
         match kind {
             MilestoneKind::EvidenceFormed { slot, view } => self.get_activity(slot)?.evidence_times.push((view, time)),
@@ -239,6 +247,9 @@ impl Checker {
                 block.payload_on_time_count += nodes.len() * usize::from(report.is_payload_on_time);
                 block.proof_on_time_count += nodes.len() * usize::from(report.is_proof_on_time);
                 block.invalid_proof_count += nodes.len() * usize::from(report.has_invalid_proof);
+                if !report.is_payload_on_time {
+                    block.viewers_without_payload.union_with(nodes);
+                }
                 if report.is_block_on_time {
                     block.receivers.union_with(nodes);
                 }

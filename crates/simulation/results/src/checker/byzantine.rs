@@ -4,7 +4,7 @@
 //! Until then, what it signed can still decide an outcome.
 
 use super::{Checker, describe_node};
-use crate::recording::Frame;
+use crate::recording::{Action, Frame, SampleKind, SlotConditions};
 use slotsim_types::{Bitmap, NodeId, Slot};
 
 #[derive(Default)]
@@ -38,6 +38,21 @@ impl Checker {
             }
         }
         self.check_pending_conflicts();
+    }
+
+    /// Removes from the next `frame` the times to save of the slots that no honest node has saved by its end, because
+    /// they would precede `saved_in_slot`.
+    pub fn remove_early_byzantine_saves(&self, frame: &mut Frame, conditions: &SlotConditions) {
+        let mut scheduled = frame.faults.byzantine.clone();
+        scheduled.union_with(&self.byzantine_faults.scheduled);
+        let mut byzantine = scheduled.subtract(&conditions.dormant_byzantine);
+        byzantine.union_with(&self.byzantine);
+        let saved_slot = (frame.histories.iter())
+            .filter(|history| history.nodes.count_common(&byzantine) < history.nodes.len())
+            .flat_map(|history| history.action_indices.iter().map(|&index| &frame.actions[index as usize]))
+            .filter(|action| matches!(action, Action::Saved(_)))
+            .fold(self.saved_slot, |slot, action| slot.max(action.get_slot()));
+        frame.samples.retain(|&(slot, kind), _| kind != SampleKind::Saved || slot <= saved_slot);
     }
 
     /// Records that `node`, which is not Byzantine during the current frame, contradicted itself about `slot`.
