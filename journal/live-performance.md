@@ -158,3 +158,49 @@ which lowers the delay, so compare them with the first row:
 | 7 validators, and slots, proofs and links 1.5 times as long (kept) | 22 | 3 | 36 |
 
 One late slot of 22 invalidates the run, so the option with the most margin was kept. It takes 52 s.
+
+## The wall clock against baselines
+
+Both machines have 32 virtual AMD EPYC cores. Machine A has AVX-512 IFMA, and B does not. Steal is the CPU time that other tenants took.
+
+These figures are from commit 149e347 (0.2.0), with 1,000 validators, 40 builders and 2 MB in every slot. [benchmark.md](../docs/guides/benchmark.md)
+defines the cases and columns.
+
+`scripts/benchmark.py --baselines DIR`, three alternating runs of each version, listed in order. A ran 30 slots with `extra_slots=2`,
+and B 80.
+
+| Machine | Program | Core-seconds a slot | Time to save, p50 | p99 | Exit status | Steal |
+|---|---|---|---|---|---|---|
+| A | slotsim | 10.2, 9.0, 9.3 | 342, 284, 288 ms | 489, 428, 480 ms | 3, 0, 0 | 60, 7, 13 s |
+| A | Commit 91a193b | 16.3, 13.1, 11.2 | 554, 446, 390 ms | 1,998, 728, 507 ms | 3, 3, 0 | 110, 57, 4 s |
+| A | Fan-out floor; libp2p gossipsub | 2.05; 116 | | | | 3; 16 s |
+| B | slotsim | 13.1, 12.8, 12.7 | 398, 386, 386 ms | 630, 487, 484 ms | 0, 0, 0 | 8, 4, 2 s |
+| B | Commit 91a193b | 13.1, 13.1, 14.3 | 425, 430, 440 ms | 866, 797, 2,878 ms | 3, 3, 3 | 2, 4, 8 s |
+| B | Fan-out floor; libp2p gossipsub | 3.33; 141 | | | | 0; 8 s |
+
+The floor and libp2p ran once on each machine, with 1,000 nodes, and only gossip the payload. A validator had 8 MB of private memory on
+average, and at most 18 MB on A and 28 MB on B.
+
+One run each on A, the last three with `extra_slots=2`:
+
+| Case | Proven, and saved in the next slot | Core-seconds a slot | Time to save, p50 / p99 | Host delay of proofs: median / worst slot | Overloaded slots | Steal |
+|---|---|---|---|---|---|---|
+| `clients`, 2,000 slots | 2,000 | 12.3 | 318 / 421 ms | 3.1 / 45 ms | 12 | 789 s |
+| `deadline`, 40 slots | | 10.2 | 288 / 506 ms | 4.4 / 19 ms; 16 slots above 5 ms | 0 | 6 s |
+| `shortest-slot`, 100 slots of 800 ms | 100 | 8.7 | 265 / 357 ms | 3.1 / 15 ms | 3 | 1 s |
+| `shortest-slot`, 100 slots of 600 ms | 100 | 9.2 | 273 / 368 ms | 3.6 / 13 ms | 12 | 13 s |
+
+- With 1,000 clients the run exited with 0 and the history checker passed. A validator's mean memory reached 18 MB during the slots and
+  26 MB during the clients' final audit; one that rebuilds payloads had up to 50 MB.
+- Slots of 600 and 800 ms lose no block, but more than 1% of them exceed the limit on host delay, so their timing is invalid. The
+  shortest slot measured with valid timing is 1.2 s.
+
+`failover --slots 60` on B kills 100 validators and the leading builder under client load. Time to save, p99, over three alternating
+runs of each `protocol.proposer_selection`:
+
+| Mode | Before | At the kill | While down | Catch-up | Empty slots |
+|---|---|---|---|---|---|
+| `scheduled` | 502 to 570 ms | 1,604 to 1,632 ms | 1,597 to 1,623 ms | 1,660 to 1,762 ms | 3, 3, 3 |
+| `skip-absent` | 487 to 500 ms | 478 to 520 ms | 426 to 445 ms | 570 to 1,723 ms | 0, 0, 1 |
+
+The p50 is 362 to 464 ms in every phase of both. The tail of `scheduled` is the blocks whose successor's proposer is down.

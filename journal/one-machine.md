@@ -48,8 +48,16 @@ series took 344, 320 and 301 ms, and the first run on a machine was the slowest.
   processes that serve HTTP.
 
 Together with the changes to the protocol and the cryptography, [the result](../docs/reference/performance.md#live-engine-one-machine) is 0.56 times the wall
-time of 0.3.0, 0.66 times its CPU time and 0.54 times its p99 time to save. The wall time misses its target. A run of 16 validators with small payloads
+time of 0.3.0, 0.66 times its CPU time and 0.55 times its p99 time to save. The wall time misses its target. A run of 16 validators with small payloads
 went from 61 to 33 ms a slot.
+
+The first round of 0.3.0 in that comparison waited 151 s for the host's cores, against 1 s in the other two, and gave all of its slowest runs.
+That comparison counted the supervisor's CPU time twice by mistake, so its medians are upper bounds: 6.6 against 9.6 core-seconds for `standard`, 8.2 against 11.3 for
+`max-payload`, 8.0 against 10.2 for `prover-killer`, 1.36 against 1.63 for 100 validators, and 56 for 10,000. The manual gives the earlier CPU figures instead.
+
+An earlier comparison of e21dc0d over 30 slots gave 283, 286 and 291 ms against 507, 506 and 533, and 0.66 times the CPU time. On `lan` with 100 validators,
+`max-payload` went from 237 to 266 ms a slot in it, while the p99 time to save in protocol time fell from 10.5 to 5 ms. A run of 10,000 validators,
+stopped after 76 slots, had 28 GB of memory, 30,120 threads and 151,000 descriptors.
 
 ## Mistakes
 

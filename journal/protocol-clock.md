@@ -78,3 +78,21 @@ effect on CPU time was not measured by itself.
 ## Scheduling
 
 The priorities, the priority thread and the provers' cores are not used on this clock. They stay for `wall`, whose time to save depends on them.
+
+## Recovery times under client load
+
+`scenarios/robustness/run.sh` runs eight fault scenarios at 1,000 validators, with 1,000 clients on the same machine. These runs were on
+`paced`, on a machine with 32 cores and IFMA that other programs loaded, between commits 8c7b4cd and b5c4b2e. In each, every promise held, the timing was valid,
+and no slot was lost beyond [those that the rules cost](../docs/concepts/promises.md). `partitions` and `restarts` passed after
+[fixes](#mistakes) of faults that their earlier runs found.
+
+| Case | Slots until finality resumed | Slots until restarted validators signed | Record request, p99 |
+|---|---|---|---|
+| `thirds` | 4 | 4 | 36 ms |
+| `partitions` | 0 | | 48 ms |
+| `power-loss` | 3 | 3 | 79 ms |
+| `killed-run` | 0 | 3 | 89 ms |
+| `restarts` | 1 | 3 | 106 ms |
+| `byzantine` | 2 | | 186 ms |
+| `outbidding` | 0 | | 389 ms |
+| `empty-disks` | 0 | 3 | 83 ms |
