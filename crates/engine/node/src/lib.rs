@@ -22,6 +22,7 @@ mod protocol_loop;
 mod prover;
 mod queue;
 mod startup;
+mod store_fingerprint;
 mod sys;
 mod urgency;
 mod wall;

@@ -63,11 +63,18 @@ mod tests {
     use super::*;
     use crate::packet::Route;
     use slotsim_clock::Impact;
-    use slotsim_types::NodeId;
+    use slotsim_types::{NodeId, ProtocolTime};
 
     fn create_packet(body: Body) -> Packet {
         Packet {
-            route: Route { from: NodeId(0), to: NodeId(1), arrival: 0, host_delay: 0, impact: Impact::Low },
+            route: Route {
+                from: NodeId(0),
+                to: NodeId(1),
+                arrival: ProtocolTime::ZERO,
+                host_delay: 0,
+                impact: Impact::Low,
+                class: Default::default(),
+            },
             body: Arc::new(body),
         }
     }

@@ -15,11 +15,10 @@ mod payloads;
 mod proof_receiver;
 mod proofs;
 mod protocol;
+mod samples;
 mod shard_relay;
 mod state_download;
-#[cfg(feature = "testing")]
-pub mod testing;
-mod uploads;
+mod timers;
 mod validator;
 
 pub use protocol::Protocol;

@@ -1,6 +1,5 @@
 //! A host's protocol clock: its table, its switch and its connections to the other hosts.
 
-use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
@@ -12,7 +11,6 @@ use slotsim_scenario::Scenario;
 use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
 use slotsim_types::{Config, Nanos};
 
-use super::agent::AgentEvent;
 use crate::layout::iter_nodes;
 use crate::membership::Membership;
 use crate::plan::Plan;
@@ -52,7 +50,7 @@ impl ProtocolClock {
         (config, scenario, plan): (&Config, &Scenario, &Plan),
         (host_index, process_id): (usize, u64),
         cluster: Option<&ClusterSettings>,
-        events: Sender<AgentEvent>,
+        on_barrier: impl Fn() + Send + Sync + 'static,
     ) -> Result<Option<ProtocolClock>> {
         if plan.clock == ClockMode::Wall {
             return Ok(None);
@@ -66,7 +64,7 @@ impl ProtocolClock {
             core_count: thread::available_parallelism()?.get(),
             host_index,
             table: table.clone(),
-            on_barrier: Box::new(move || _ = events.send(AgentEvent::BarrierReached)),
+            on_barrier: Box::new(on_barrier),
         };
         let receiver = Arc::new(OnceLock::<Arc<Switch>>::new());
         let start_mesh = |cluster: &ClusterSettings| {

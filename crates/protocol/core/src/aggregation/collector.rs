@@ -9,16 +9,16 @@ const MAX_PARTS_PER_RELAY: usize = 64;
 
 /// Verifies only the merged aggregate, and its parts one by one only if that fails.
 #[derive(Default)]
-pub struct Collector {
+pub struct AggregateCollector {
     tallies: Vec<Tally>,
     /// Relays that sent an invalid aggregate.
     banned_relays: Bitmap,
 }
 
-impl Collector {
+impl AggregateCollector {
     /// Returns a collector for a later round of the same slot, which ignores the same relays.
-    pub fn create_successor(&self) -> Collector {
-        Collector { tallies: Vec::new(), banned_relays: self.banned_relays.clone() }
+    pub fn create_successor(&self) -> AggregateCollector {
+        AggregateCollector { tallies: Vec::new(), banned_relays: self.banned_relays.clone() }
     }
 
     pub fn has_seen_invalid_aggregate(&self) -> bool {
@@ -102,15 +102,16 @@ impl Collector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::{BlockRef, BlsSignature, Config};
+    use slotsim_fixtures::create_uniform_config;
+    use slotsim_types::{BlockRef, BlsSignature};
 
     #[test]
     fn overlapping_batches_leave_no_gap() {
-        let groups = Groups::new(&Config::new_uniform(100, 1));
+        let groups = Groups::new(&create_uniform_config(100, 1));
         let members = &groups.groups[0].members;
         let batches = [(0, 0..4), (0, 4..7), (0, 7..10), (1, 2..9)];
         for first_index in 0..batches.len() {
-            let mut collector = Collector::default();
+            let mut collector = AggregateCollector::default();
             for (relay, range) in batches.iter().cycle().skip(first_index).take(batches.len()).cloned() {
                 let (statement, signers) =
                     (Statement::new_prevote(BlockRef::default()), members[range].iter().copied());

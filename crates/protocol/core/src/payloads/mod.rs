@@ -13,7 +13,8 @@ use download::Download;
 use rebuild::Rebuild;
 use slotsim_gossip::PayloadGossip;
 use slotsim_types::{
-    Context, EncodedPayload, Fragment, Message, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart, Slot, Timer,
+    Context, EncodedPayload, Fragment, Message, Nanos, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart,
+    Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -62,6 +63,8 @@ pub struct Payloads {
     /// The certified snapshots that this node may retrieve. They are coded like payloads.
     snapshots: Vec<PayloadId>,
     timer_count: u64,
+    /// From the latest acknowledged request to its acknowledgement.
+    round_trip_time: Nanos,
 }
 
 impl Payloads {
@@ -73,6 +76,7 @@ impl Payloads {
             retrievals: Vec::new(),
             snapshots: Vec::new(),
             timer_count: 0,
+            round_trip_time: 0,
         }
     }
 
@@ -111,6 +115,10 @@ impl Payloads {
                 self.finish_retrieval(context, snapshot);
             }
         }
+    }
+
+    pub fn is_retrieving(&self) -> bool {
+        !self.retrievals.is_empty()
     }
 
     pub fn get_buffered_item_count(&self) -> usize {
@@ -278,9 +286,10 @@ impl Payloads {
     pub fn handle_rebuild_started(&mut self, context: &mut Context, from: NodeId, payload: &PayloadId) {
         if let Some(index) = self.find_retrieval_index(payload)
             && let Stage::Download(download) = &mut self.retrievals[index].stage
-            && download.acknowledge_source(from)
+            && let Some(round_trip_time) = download.acknowledge_source(context.now, from)
         {
-            let timeout = download.get_timeout(context);
+            self.round_trip_time = round_trip_time;
+            let timeout = download.get_timeout(context, self.round_trip_time);
             self.set_timer(context, index, timeout);
         }
     }
@@ -348,7 +357,7 @@ impl Payloads {
         match stage {
             Stage::Download(download) => {
                 if download.ask_next_source(context, payload) {
-                    let timeout = download.get_timeout(context);
+                    let timeout = download.get_timeout(context, self.round_trip_time);
                     self.set_timer(context, index, timeout);
                 } else {
                     *stage = Stage::Rebuild(Rebuild::new(context));
@@ -367,7 +376,7 @@ impl Payloads {
         }
     }
 
-    fn set_timer(&mut self, context: &mut Context, index: usize, timeout: slotsim_types::Nanos) {
+    fn set_timer(&mut self, context: &mut Context, index: usize, timeout: Nanos) {
         self.timer_count += 1;
         self.retrievals[index].timer_id = self.timer_count;
         context.set_timer(context.now + timeout, Timer::Retrieval(self.timer_count));

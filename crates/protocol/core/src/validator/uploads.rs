@@ -1,0 +1,115 @@
+//! A6: paces the bulk data that would fill a validator's uplink when observations and the next block need it.
+//!
+//! Every builder may ask a few validators at once, and under `whole` gossip a late payload goes to a whole mesh. Written
+//! together, those messages would keep a home uplink busy for longer than the delay bound, and the samples, observations
+//! and blocks that share their queue would wait behind them.
+
+use slotsim_spec::{supply, views};
+use slotsim_types::{
+    Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, NodeTime, Output, Priority, Timer,
+};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct UploadQueue {
+    /// Shards and proofs precede gossip chunks, because a bid waits for them.
+    waiting: VecDeque<(NodeId, Message)>,
+    /// The time for which `waiting` will occupy the uplink.
+    waiting_duration: Nanos,
+    /// The messages that were written since `burst_start` occupy the uplink for `burst_duration`.
+    burst_start: NodeTime,
+    burst_duration: Nanos,
+    is_timer_set: bool,
+}
+
+impl UploadQueue {
+    /// Moves the paced messages that the uplink cannot take yet from the outputs after `first_index` to the queue.
+    #[inline]
+    pub fn pace_outputs(&mut self, context: &mut Context, first_index: usize) {
+        let (config, node) = (context.config, context.node);
+        if context.outputs[first_index..].iter().any(|output| find_pacing_start(config, node, output).is_some()) {
+            for output in context.outputs.split_off(first_index) {
+                match (find_pacing_start(config, node, &output), output) {
+                    (Some(pacing_start), Output::Send { to, message }) => {
+                        self.send_or_enqueue(context, to, message, pacing_start)
+                    }
+                    (_, output) => context.outputs.push(output),
+                }
+            }
+        }
+    }
+
+    /// Drops `message` if it is already waiting, or would wait for more than a slot.
+    fn send_or_enqueue(&mut self, context: &mut Context, peer: NodeId, message: Message, pacing_start: NodeTime) {
+        if self.update_burst_end(context) <= pacing_start {
+            return self.send_message(context, peer, message);
+        }
+        let upload = (peer, message);
+        if self.waiting_duration <= context.config.timing.slot_duration && !self.waiting.contains(&upload) {
+            self.waiting_duration += get_upload_time(context, &upload.1);
+            let is_chunk = upload.1.is_gossip_chunk();
+            let index = self.waiting.partition_point(|(_, earlier)| is_chunk || !earlier.is_gossip_chunk());
+            self.waiting.insert(index, upload);
+            self.send_due_messages(context);
+        }
+    }
+
+    pub fn handle_timer(&mut self, context: &mut Context) {
+        self.is_timer_set = false;
+        self.send_due_messages(context);
+    }
+
+    fn send_due_messages(&mut self, context: &mut Context) {
+        let latest_start = context.now + supply::get_max_answer_backlog(context.config);
+        while self.update_burst_end(context) <= latest_start
+            && let Some((peer, message)) = self.waiting.pop_front()
+        {
+            self.waiting_duration -= get_upload_time(context, &message);
+            self.send_message(context, peer, message);
+        }
+        if !self.waiting.is_empty() && !std::mem::replace(&mut self.is_timer_set, true) {
+            context.set_timer(self.burst_start + self.burst_duration, Timer::Uploads);
+        }
+    }
+
+    fn send_message(&mut self, context: &mut Context, peer: NodeId, message: Message) {
+        self.burst_duration += get_upload_time(context, &message);
+        context.send(peer, message);
+    }
+
+    /// Starts a new burst if the latest has ended, and returns when the written messages will have left the uplink.
+    fn update_burst_end(&mut self, context: &Context) -> NodeTime {
+        if context.has_timed_out(self.burst_start, self.burst_duration) {
+            (self.burst_start, self.burst_duration) = (context.now, 0);
+        }
+        self.burst_start + self.burst_duration
+    }
+}
+
+/// Returns the time up to which `output` may wait on the uplink of `node` without pacing, or `None` if it is never paced.
+#[inline(always)]
+fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<NodeTime> {
+    let Output::Send { to, message } = output else { return None };
+    if config.is_builder(*to)
+        && message.get_priority(config) == Priority::Bulk
+        && (config.has_builder_majority() || !message.is_gossip_chunk())
+    {
+        return Some(NodeTime::MIN);
+    }
+    let Message::Gossip(GossipMessage::Chunk(chunk)) = message else {
+        // Samples are never held back, but the builders' data must leave room for them.
+        return (config.has_builder_majority()
+            && matches!(message, Message::Shard(_) | Message::Sample(_))
+            && *to != node)
+            .then_some(NodeTime::MAX);
+    };
+    // A larger payload overloads the uplink whenever it is released, and that overload is what `whole` gossip models.
+    let mesh_bytes = config.gossip.mesh_degree_high as usize * chunk.payload.length as usize;
+    (config.gossip.mode == GossipMode::Whole
+        && config.get_upload_time(node, mesh_bytes) <= config.timing.observation_deadline)
+        .then(|| views::get_early_deadline(config, chunk.payload.slot))
+}
+
+fn get_upload_time(context: &Context, message: &Message) -> Nanos {
+    context.config.get_upload_time(context.node, message.get_wire_size(context.config))
+}

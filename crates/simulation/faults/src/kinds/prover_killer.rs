@@ -1,0 +1,79 @@
+//! `prover-killer`: the block declares a high proving cost. The workload applies it, so no wrapper is involved.
+
+use super::prelude::*;
+use crate::builder::find_decisive_proof_fault;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use slotsim_types::{Nanos, Slot, derive_random};
+use slotsim_values::{distribution::convert_to_uniform, units::COST_RANGE};
+
+const COST_FACTOR: Key<f64> = Key::new("cost_factor", "the declared cost as a multiple of `cost_base`. Default: 5.");
+const COST_BASE: Key<CostBase> = Key::new("cost_base", "default `median`.");
+const COST: Key<SlotTime> = Key::new("cost", "the declared cost, instead of `cost_factor`.");
+const SPREAD: Key<Share> =
+    Key::new("spread", "the cost rises by a uniform share up to this one. Default: 4%, or 0% with `cost`.");
+
+const DEFAULT_COST_FACTOR: f64 = 5.0;
+
+/// With the standard prover this gives costs of 860 to 894 ms, so proofs arrive within 50 ms of the 900 ms deadline.
+const DEFAULT_SPREAD: Share = Share::from_percent(4);
+
+pub const DEFINITION: Definition = Definition::new(Scope::Builder, &[&COST_FACTOR, &COST_BASE, &COST, &SPREAD]);
+
+#[derive(Debug)]
+pub struct ProverKiller {
+    cost: f64,
+    /// Whether `cost` multiplies the drawn cost.
+    is_factor: bool,
+    spread: f64,
+    seed: u64,
+}
+
+impl Fault for ProverKiller {
+    fn resolve_keys(resolver: &Resolver) -> SettingResult<Self> {
+        let cost_base = resolver.get_value(&COST_BASE)?;
+        let is_factor = cost_base == Some(CostBase::Drawn);
+        let (cost, default_spread) = match resolver.get_value(&COST)? {
+            Some(_) if resolver.get_value(&COST_FACTOR)?.is_some() => {
+                return Err(SettingError::new("cost", "set either `cost` or `cost_factor`, not both"));
+            }
+            Some(_) if cost_base.is_some() => {
+                return Err(SettingError::new("cost_base", "has no effect with `cost`; set `cost_factor` instead"));
+            }
+            Some(cost) => {
+                let cost = cost.to_duration(resolver.config.timing.slot_duration);
+                (check_range("cost", cost, COST_RANGE)?.0 as f64, Share::ZERO)
+            }
+            None => {
+                let factor = resolver.resolve_factor(&COST_FACTOR, DEFAULT_COST_FACTOR)?;
+                (if is_factor { factor } else { factor * resolver.median_cost }, DEFAULT_SPREAD)
+            }
+        };
+        let spread = resolver.get_value(&SPREAD)?.unwrap_or(default_spread);
+        let spread = check_range("spread", spread, Share::ZERO..=Share::ONE)?.as_f64();
+        Ok(ProverKiller { cost, is_factor, spread, seed: resolver.get_seed() })
+    }
+
+    fn find_attack_target(&self, block: &AttackedBlock) -> Option<AttackTarget> {
+        find_decisive_proof_fault::<Self>(block.builder_faults).map(|_| AttackTarget::LateProof)
+    }
+}
+
+impl ProverKiller {
+    /// Returns the cost to declare in `slot`, for which the workload has `drawn_cost`.
+    pub fn draw_cost(&self, slot: Slot, drawn_cost: f64) -> Nanos {
+        let deviation = convert_to_uniform(derive_random(self.seed, "cost", &[slot.0]));
+        let cost = self.cost * (1.0 + self.spread * deviation);
+        (if self.is_factor { cost * drawn_cost } else { cost }) as Nanos
+    }
+}
+
+/// The cost that `cost_factor` multiplies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+enum CostBase {
+    /// The median of the workload's costs.
+    Median,
+    /// The cost that the workload draws for the slot.
+    Drawn,
+}
