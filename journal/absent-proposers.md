@@ -87,16 +87,3 @@ four at once after three failures removed both losses, and three under `schedule
 quarter of the validators almost never propose, which lowers the p99 time to save by 6 to 10 ms. It is also worse against Byzantine
 validators, both in the runs and in the worst case, and it weakens the condition for progress from one honest proposer to four honest
 candidates. The protocol under study has a seeded schedule. Use `skip-absent` to study long outages or to bound the time to resume.
-
-## What the rules of `skip-absent` cost
-
-S2 and S3 depend only on the block and its parent, so catch-up repeats the check. S3 needs no knowledge of the chain to find a
-candidate that is up, which covers restarts and partitions. `skip-absent` sends no extra message without faults, and has these costs:
-
-- **Bias.** A certificate holds the fastest Q signers, so validators in distant regions rarely propose.
-- **Byzantine influence.** A Byzantine proposer can omit honest candidates from its certificate, and under S3 a Byzantine candidate can
-  compete with an honest one. Only a slot with four honest candidates is sure to have one honest proposer: with a Byzantine
-  third, one slot in five instead of two in three. Even then two honest candidates can both propose, if a Byzantine proposer has shown its
-  prevote certificate to only one of them.
-- **Remaining losses.** With a third down, about 1 slot in 81 has no candidate that is up. For two slots after a crash, S2 can still choose
-  a crashed validator.

@@ -21,7 +21,6 @@ A link of 1 Gbit/s carries 956 Mbit/s of TCP payload, so 600 MB need 5.0 s. At 3
 | None: the first of nine fetches | 97, 166, 99 ms | 135, 93, 80 ms |
 | The same beside 40 stalled downloads | 4,826, 4,804, 4,661 ms | 95, 106, 92 ms |
 | The same beside 20 downloads at 250 kB/s | 9,359, 9,535, 9,329 ms | 148, 86, 102 ms |
-| The median of nine fetches: alone; beside 40 stalled; beside 20 slow | | 80 to 108; 81 to 91; 83 to 148 ms |
 | Those of the 20 that complete | 5, 5, 5 | 20, 20, 20 |
 | 300 fetches of one payload at 1 Gbit/s, p99 | 5.19, 5.11, 5.10 s | 5.11, 5.15, 5.09 s |
 | 300 payloads at 1 Gbit/s, p99 | 8.00, 7.08, 5.47 s | 7.36, 7.97, 5.41 s |

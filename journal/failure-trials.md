@@ -35,22 +35,3 @@ Each ran once on `scenarios/robustness/unplanned.toml` with `--clock fast`, in t
 | 10 | 20 | 1 and 4 | 400 | 16 restarts of hosts or of the whole run, each | 4 to 6 |
 
 A restart of every node marked 6 slots in 18 of 23 cases, so the limit of 6 has no slack there.
-
-## Runs at full size
-
-These runs of `standard --clock fast` on hosts of 8 cores had 1,000 clients. In each, both checkers found that every promise held, and every
-unmarked slot had the virtual engine's outcome.
-
-| Set-up | Failures | Marked slots | Exit status |
-|---|---|---|---|
-| 8 hosts, 1,500 slots | Two hosts were destroyed in turn. The run continued after 31.5 and 30.4 s. | 5 and 4 | 0 |
-| 8 hosts, 600 slots | One host was destroyed. The run continued after 30.3 s. | 4 | 0 |
-| 6 hosts, 1,500 slots | A host and the coordinator were stopped, a disk was throttled, and a host was cut off. A host lost power, and a node was killed. | 4 for each of the last two | 0 |
-| Ten [trials](../docs/concepts/promises.md#trials-of-unplanned-failures) of 700 slots, with 1 or 6 hosts on one machine | The six kinds of stall, and one or two kinds of crash | None for a stall, and at most 5 for a crash | 0 |
-| Two trials of 400 slots | 14 failures each, of every kind | None for a stall, and at most 6 for a crash | 3, because over 1% are marked |
-
-Another run of 600 slots had 24 hosts on 8 machines, so that its messages passed routers. One machine was destroyed. The run continued after 30.4 s, marked 4 slots and
-exited with 0. The clients found no violation, but they reached their `--timeout` before the final audit, so their check is incomplete.
-
-In a shorter run on 8 hosts, the p99 of record and status requests to the other hosts was 47 ms before a host was destroyed, and 11 ms during the failover. It
-was 343 ms afterwards, which includes the repair and the clients' final audit. Six real power cuts of a single machine (commit 3df8611, no clients) marked 6 slots each, and every promise held.

@@ -138,92 +138,3 @@ a loss counts until a later vote certificate; R2 is what makes it safe.
 `Cluster::restart_node` counts the records on the disk as reported. That adds a comparison of the disk with earlier
 reports, but it would hide a node that had stopped reporting before its crash. `crash_node` now fails in that case unless
 a flush is outstanding, so only the instant between a flush and its report is excused.
-
-## The families of seeds in 0.4.0
-
-In 20% of the seeds, builders and validators attack inside the delay bound for 20 to 40 slots:
-
-- The settings extend to 40 builders, observation deadlines up to 90%, payloads of 2 MB and proofs from 8 KiB to 300 kB.
-- Up to N - Q validators are down or Byzantine. In a fifth of these seeds, W - 1 validators lie instead, and one more receives everything late.
-- Every hop is delayed as in the next paragraph. Where relays can fail, the delay leaves two relay timeouts of the prevote round.
-
-In 20% of the other seeds only builders are Byzantine, in most of 20 to 60 slots, and one of them bids honestly. Every hop is delayed by up to
-a third of the delay bound, or of the prevote deadline if that is shorter, and the attacks allow for that delay.
-
-In 20% of the other seeds, W - 1 validators and up to all builders but one form a [coalition](../docs/reference/faults.md#coalitions) with one to three
-strategies. In 30% of those it also attempts a fork, while partitions split the honest validators evenly and change every 1 to 10 slots.
-
-In 12% of the other seeds a third of the validators crash, and nothing else happens. The others have one to three *epochs*:
-
-1. 6 to 40 slots of faults, sometimes up to 200.
-2. In 40% of the epochs, an interval with exactly Q honest validators. The rest are down or Byzantine, and all builders
-   but one may attack.
-3. An interval without faults.
-
-In another 4% of the seeds, every disk is replaced after 150 to 1,500 slots of history. Groups of fewer than W
-validators lose their disks in turn, as soon as [repair](../docs/concepts/repair.md) at 200 payloads a slot must have finished. Meanwhile the
-group or the whole cluster restarts, a third goes down, messages are lost, or `false-sync` validators lie.
-
-In about 3% of the seeds, every builder loses its disk after 250 to 1,100 slots, and may then cost 15 slots of available proposers.
-A third of the validators may be down, and all builders but one may have attacked snapshots. Another 0.4% do the same on links of
-200 kbit/s to 1 Mbit/s with up to 40 builders, and may cost 30 slots.
-
-The schedule stays within the [fault model](../docs/concepts/promises.md#fault-model):
-
-- Fewer than W validators are Byzantine or lose disk contents in an epoch. Each epoch chooses others to lose their disks.
-  Builders have no such limit, and any number of nodes may crash.
-- In a quarter of the epochs, the clocks of those validators are behind while proofs are released late.
-- Other clock steps may make W validators faulty, which only validity depends on. A late proof that only such clocks had on time is
-  then the one violation that a case may have.
-- In an epoch in which a validator or a builder loses disk contents, the clock errors add up to less than a slot. In other epochs, clocks step by up to 20,000 slots.
-- Validators and a builder are never more than 8 slots ahead together. They could then certify a block of a future
-  slot, and the chain would rightly wait for that slot.
-
-## What the mutants of 0.4.0 break
-
-| Mutation | Removes | What its test then sees |
-|---|---|---|
-| `prevote-round` | The second round: a prevote certificate saves | Two nodes save different outcomes |
-| `lock` | V1's comparison with the lock | A fork, also when the only holder of the vote certificate is wiped |
-| `v1-order`, `v4-lock`, `r2-head`, `r2-lock` | That condition or lock | Conflicting certified blocks, in the model |
-| `v2`, `o1-deadline`, `o3-timely-threshold`, `o3-late-threshold` | V2, the deadline, or one signer of evidence | A late proof accepted or a timely one dropped, in the model |
-| `v3-flush-rule`, `v7-restore` | The need for the shard's flush, or the stored lease | A prevote without a durable shard or out of order, in the model |
-| `v3` | V3 | A proven block with 2 holders of 4 |
-| `v5-flush-without-vote`, `r1-caught-up` | The flush of a record without a vote, or the wait until a node is caught up | A rollback after a power loss |
-| `v3-flush` | The flush of a shard before a prevote | A `proven` prevote without a durable shard |
-| `o1-flush` | The flush of an unsigned view | A timely proof that is dropped after every node restarts |
-| `o5-demand`, `o6-stall` | The demand, or the request when prevotes stall | A lost successor |
-| `v7-lease` | V7 | A second prevote, after a restart with an earlier clock |
-| `r2-wait` | R2's wait | A fork, after two validators are wiped in turn |
-| `r2-observations` | R2's quorum of observations | A halt, after every node restarts |
-| `a2-data` | A2's preference for `noop` if validators may lack the data | A halt, by a builder that withholds shards |
-| `a2-ranking` | A2's preference for evidence | A halt, by a builder that omits a proof |
-| `o1-durable-proof` | The proof in a durable view | A halt, after every node restarts |
-| `a1-fetch` | The fetch in A1 | A halt, after every node restarts |
-| `r4-lost-shard` | The last sentence of R4 | A halt, on evidence for a payload that cannot be rebuilt |
-| `v1-future-block` | The limit on early blocks | A block of a far-future slot is kept |
-| `v4-later-prevote` | V4's "unless a later slot has been prevoted" | A vote below a prevote, after the clock steps back |
-| `r1-clock-margin` | The extra slot in R1 | A wiped node whose clock lags signs too early (N = 7) |
-| `f1-other-groups`, `f2-forwarding`, `f3-query` | One way of passing a proof on | Validators that lack a proof which an honest node has |
-| `c1-open-snapshots` | The snapshots that stay open for several intervals | No certificate on slow links |
-| `snapshot-shard-readiness` | C5's wait for answers before `ready` | A ready validator without a snapshot certificate |
-| `coded-snapshot-recovery`, `coded-snapshot-above-tip` | C6, or its use of a snapshot above the tip | Builders that do not recover the state |
-| `s2-sole-proposer` | S2's choice of one candidate | A valid block of another candidate |
-| `s3-heartbeat` | S3's heartbeats | Slots that are not proven after an outage |
-| `f4-offer` | The offer of a large proof | A copy from every holder |
-| `f5-query`, `a2-large-proof`, `a2-proven-first`, `a4-proven-bid` | One step toward `proven` when both outcomes have evidence | A no-op, or groups without the proof |
-| `a2-relayed-proof`, `a2-own-view`, `a2-half-timely` | One way in which a proposer without the data chooses `proven` | A no-op before a slow proposer's block |
-| `a2-half-bidders` | The bids that such a proposer also needs | A lost successor, with `--replay` |
-| `a5-conclusive` | A5's request for shards despite conclusive evidence | A lost successor |
-| `a6-builder-majority`, `a6-late-forwards` | The rules for more builders than validators, or the pacing under `whole` | A lost successor, with `--replay` |
-| `c6-order`, `c6-replay-order`, `r3-read-ahead` | The order in which builders recover, or the parallel download of blocks | A stall beyond its limit, with `--replay` |
-| `c2-fast-page` | The shorter timeout after a fast page | A validator that is not ready, with `--replay` |
-| `r3-timeout`, `p4-after-sync` | The transfer time in a sync timeout, or repair's wait for the chain | Validators on slow links that stay absent, with `--replay` |
-| `a4-timely-observations` | A4's wait for observations after `late` evidence | A no-op, although the proposer had the data early |
-| `a2-slow-proof` | A2's estimate for a large proof | `proven`, although the proposer cannot send the proof in time |
-| `p6-fallback` | The request for a shard that its relay did not send | Every sampler of that shard asking the builder |
-| `p1-distinct-shards` | The count of distinct shards in a rebuild | A failed retrieval, although the running validators hold K shards |
-| `p7-proof`, `p7-recipients` | That check of the encoding | A proven block whose shards are no codeword |
-| `r3-known-blocks` | The need for a new block before a response counts as progress | Endless requests for a block that does not exist |
-| `v6` | V6 | A prevote without the proof |
-| `o4`, `o7`, `a1-both-outcomes`, `a2-attachment`, `a4-waiting`, `a5-shards`, `a5-own-request`, `a5-standing-request`, `a5-proposer-shards`, `a5-proof`, `a6-proof`, `a6-payload` | That rule, or that part of it | A lost successor |

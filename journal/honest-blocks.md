@@ -117,7 +117,7 @@ control messages their own queue would remove it, but sharing the queue is what 
 For 67425 we first let a busy validator start no further copy for a builder. That did not help, because the round trips were the limit and not the queue.
 
 That seed without its retention still fails a retrieval. Two running validators must send a withheld 2 MB payload to 39 builders, whose gossip requests,
-downloads and rebuilds overflow both uplinks for longer than a retrieval retries. No data is lost. Builders [now serve each other](overloaded-validators.md#more-builders-than-validators).
+downloads and rebuilds overflow both uplinks for longer than a retrieval retries. No data is lost. A fix needs builders to serve each other, and was not built.
 
 The exemption first compared a block's delay with the whole bound. Seeds 103731 and 307112 then failed with one hop of about a bound, so it now
 allows a block its two hops' share.
@@ -155,7 +155,7 @@ round. Rebuilding in every slot would save the hops, but would cost the download
 A proposer that samples the slow validator has no early arrival, and took a `noop` bid that overtook the `proven` ones (seed 409408). Under `sampling`,
 a `timely` view is now enough for A4's wait.
 
-**The slow validator is the next proposer.** We concluded that no rule closes this, and [later closed it](overloaded-validators.md#the-slow-proposer). `late` evidence has N - Q + 1 signers, so every quorum contains one of them, and
+**The slow validator is the next proposer.** No rule closes this. `late` evidence has N - Q + 1 signers, so every quorum contains one of them, and
 the proposer is the only honest one. If the liars abstain, `proven` needs the proposer's own prevote, and so its shard and the proof (V3, V6). Its links are outside
 the bound, so nothing that it knows shows that data which it lacks will arrive by the prevote deadline. A rule that chose `proven` would lose the slot in
 the run in which it does not, whereas `noop` always gets a quorum. Dropping V3 or V6 would give up availability or validity.

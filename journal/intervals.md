@@ -41,15 +41,3 @@ Student's margin by 1 + 1 / seeds gives 19.06, and fades as the mean becomes nor
 ## What remains
 
 The interval is conservative for a scheduled fault, which it cannot tell from a random burst.
-
-## Coverage of the chosen interval
-
-`cargo test -p slotsim-sweep --test intervals -- --nocapture` measures it in 1,000 trials, so with a standard error of 0.7 points.
-With no event in *n* slots, the upper limit is 29.5 / *n*.
-
-| Series of 10,000 slots | Seeds | Coverage |
-|---|---|---|
-| Independent events, 0.002 to 99.97% | 1 to 10 | 98.2 to 100% |
-| Bursts of 8 slots on average, 0.04 to 40% | 1, 3 | 95.0 to 99.8% |
-| Bursts of 25 or 100 slots, at least ten expected | 1, 3 | 94.5 to 99.4% |
-| A rate that varies by 50% between seeds | 2 to 10 | 95.2 to 99.6% |

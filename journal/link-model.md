@@ -55,29 +55,3 @@ A whole message, uplink and downlink, takes 24.0, 20.0 and 14.8 ns at 1,000 node
   fits in the 60 ms relay timeout.
 - Queues drop at one slot of delay. Unbounded queues would make recovery from an overload as long as the overload.
 - A partition applies at sending. A message in flight when it starts is still delivered.
-
-## TCP's constants and the sharing of an uplink
-
-| Rule | Value in real-world time |
-|---|---|
-| Packets | 1,448 bytes of data in 1,500 |
-| Initial window | 10 segments. It doubles every round trip in which it is used, up to 4 MiB. |
-| Retransmission timeout (RTO) | The round trip plus 200 ms |
-| Idle time, under `tcp` | The window halves, down to the initial one, for each RTO in which at most half of it was used |
-| Lost packet | Delays the connection by a round trip; by two at the end of a message; by an RTO, which doubles, if it was alone or is lost again |
-| Window after a loss, under `reno` | Half, then one segment more each round trip; one segment after an RTO |
-| Idle connections that a node remembers | At least the latest 256. A node that restarts has none. |
-
-A cold connection makes a message wait 0 round trips up to 14 kB, 2 for a chunk, 4 for 300 kB and 7 for 2 MB.
-
-**Sharing.** An *ordered* message takes the uplink's first free time when it is written, and other connections use the uplink while it waits for its
-window. *Shared* messages take turns of two packets of a millisecond each, as under Linux, so a later one slows an earlier one.
-
-| `congestion_control` | Ordered messages |
-|---|---|
-| `cubic` | Those of validators, up to the size of a chunk. A validator writes each chunk to its peers in turn, so they still get equal shares. |
-| `bbr`, or `cubic` with `uplink_buffer` | None |
-| `reno` | All |
-
-Under `whole`, an ordered control message waits for its own connection and for at most 1,000 packets of others, which is Linux's default
-queue. Connections then also take turns on a downlink, whatever their priority.

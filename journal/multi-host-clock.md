@@ -71,18 +71,3 @@ no violation, in 58,550 operations. In both runs the timing was invalid, because
   disk and joins the majority, its validators recover at an earlier time than they had reached.
 - A jump passes the synced bound until the next write has finished.
 - A sender whose queue to a peer is full drops a message that it has already announced. That costs a hold and a forced release.
-
-## The design in 0.4.0
-
-The switches of two hosts share one connection, which carries the messages of all their nodes. It loses nothing, also if it must be opened again
-after a partition. A payload chunk or a large proof enters each host once. Its later copies travel as a hash of their content, so an altered chunk
-arrives altered. Each recipient still reads its own copy from its socket, and verifies it.
-
-The clock moves in *rounds*. In a round each host reports the earliest timestamp that it has not finished, and every host gets the minimum.
-Up to 16 hosts send their reports and messages to each other directly. More hosts form a grid, in which messages travel with the reports through one or
-two other hosts. In a round a host then has at most about three times the square root of their number as peers. If a host of the grid fails, the senders repeat the
-messages that it held.
-
-Under `--clock wall`, every request for the plan is also a clock sample, as in NTP. A host converts the start of slot 0 to its own clock by the
-fastest of its last 32 samples, and corrects its running nodes once they are off by 1/400 of a slot. It never sets the
-system clock.

@@ -47,8 +47,8 @@ series took 344, 320 and 301 ms, and the first run on a machine was the slowest.
 - Huge pages and fixed addresses may each save 3% of CPU time. One rounds up every node's memory, and the other removes a protection from
   processes that serve HTTP.
 
-Together with the changes to the protocol and the cryptography, the result of this first pass was 0.56 times the wall
-time of 0.3.0, 0.66 times its CPU time and 0.55 times its p99 time to save. The wall time missed its target. A run of 16 validators with small payloads
+Together with the changes to the protocol and the cryptography, [the result](../docs/reference/performance.md#live-engine-one-machine) is 0.56 times the wall
+time of 0.3.0, 0.66 times its CPU time and 0.55 times its p99 time to save. The wall time misses its target. A run of 16 validators with small payloads
 went from 61 to 33 ms a slot.
 
 The first round of 0.3.0 in that comparison waited 151 s for the host's cores, against 1 s in the other two, and gave all of its slowest runs.
@@ -93,75 +93,12 @@ are busy ([1.7 times for BLS](live-performance.md#where-the-cpu-time-went-in-010
 the nodes' other code had 20% of the samples with no function above 1.2%, which suggests cold caches after each of 10,000 wake-ups. The
 switch takes about 65 us a grant.
 
-The checker and the durable bound each held the clock for under 1 ms a slot, so they were left alone.
+The largest single item left is the deadline's flush, a fifth of the slot, in which the disk does about 17,000 flushes a second. The
+builders' work could overlap it if the clock ran past unfinished flushes, which would hide up to 26 ms. That was not built: a flush's completion is an
+input, and the engine cannot know that its handler sends nothing. The checker and the durable bound each held the clock for under 1 ms a slot, so
+they were left alone.
 
-## The second pass
-
-The wall time was then 0.56 times that of 0.3.0. A trace of every grant showed that at least 27 nodes had one throughout, except during the deadline's flush.
-
-### What was kept
-
-Runs of 20 slots on the idle machines without IFMA, unless a row says otherwise. Equal runs on one machine took 244 to 285 ms, and became faster as it warmed up, so
-each pair is of neighbouring runs.
-
-| Change | Before | After |
-|---|---|---|
-| A flush that leads to no message holds only the watermark (one pair) | 268 ms | 256 ms |
-| Silent chunks and shards wait for the next grant (two pairs; IFMA, loaded, 16 slots, tmpfs) | 9,900 grants; 3.53 and 3.52 core-seconds | 7,300 grants; 3.21 and 3.19 |
-| 4 workers instead of 8 (the code takes the square root of the cores) | 0.66 core-seconds in the supervisor, twice | 0.56, 0.55 |
-| A worker spins for the switch's lock | 259, 271, 244 ms | 258, 250, 240 ms |
-| Only a grant that a node has requested holds the clock for client inputs; repair and past retrievals hold it less; `posix_spawn` | Not timed alone | |
-
-- **The flush.** The first pass assumed that the engine cannot know whether a completion sends anything. It can run the handler first, and keep the effects.
-  The builders' 26 ms now overlap the flush, and the cores still idle for about 30 ms of it.
-- **Silent messages.** The sender's knowledge of the trees is not enough, since subscriptions and queries make any node forward. The recipient therefore declares them.
-  Debug builds assert each declaration. That found a bug of the protocol at once: a validator that derived a missing shard prevoted only at its next input, in one case 66 ms later.
-- **The input time.** Every grant held the clock at the time that a client's input would get. That cancelled most of the allowance of a low impact during a slow handler.
-- **Rebuilds.** With 1,000 validators, 300 different downloads reached 681 to 720 Mbit/s. Low impact for their requests and reads changed nothing (630 to 723). A rebuild is one long handler, and the window
-  let few run at once. With the impact of repair for the shards that start one, the rate is 876 to 899.
-- **Repair** still triples its one slot. Only about 5 cores were busy in a profile on a loaded machine. A limit of a quarter of a slot would allow a few dozen payloads a slot, while repair must reach 200.
-
-[The manual](../docs/reference/performance.md#live-engine-one-machine) has the result. With IFMA, other programs started during the last round of the three shorter cases, which gave their slowest runs.
-Two of the three runs of 91a193b had invalid timing.
-
-### What was not kept
-
-| Option | Wall ms a slot, against 256 to 268 in the same series |
-|---|---|
-| Workers with a time slice of 100 us | 281, 265 |
-| Nodes at nice 10; as `SCHED_IDLE`; as `SCHED_OTHER` | 275, 253; 321, 284; 291, 273 |
-| 16 workers; 4 workers that poll for 200 us | 280, 264; 280, 268 |
-| 160 running nodes, of which at most 48 for inputs of low impact | 288, 272 |
-| That with 10 tolerances for a low impact instead of 3. It makes forwarded chunks late; silent messages gain more, and exactly. | 261, 252 |
-
-The first figures of the first, second, fourth and fifth row are from a round with other tenants on the host, whose base was 305 ms.
-
-| Option | Wall ms a slot, against 259, 271 and 244 |
-|---|---|
-| `O_DIRECT` for the log | 257, 263, 244 |
-| The Miller lines of the last 16 aggregate keys are kept. About a third of the certificates repeat a set of signers. | 272, 252, 250 |
-| 128 running nodes | 289, 258, 258 |
-
-Huge pages for the program's text, a fixed load address and huge pages for the heap left the nodes' CPU time at 2.9 to 3.4 core-seconds with IFMA, against 3.1 to 3.2. I had expected TLB
-misses to explain the flat profile.
-
-### Stability
-
-On commit e26e237, `standard`, `max-payload` and `prover-killer` (15 slots) and `noop-run` (50 slots) each exited with 0 in ten runs of ten, at a load average of up to 326. Each also did so once on 12 cores
-that it shared with 12 busy loops.
-
-In 5,000 slots with retention, the median memory of 1,040 nodes grew by a tenth. To look for a leak, 100 validators ran for 2,500 slots with a retention of 200, which gives five times as many snapshots a slot. Their memory had two modes, of about
-9 and 17 MB, and many validators moved between them in both directions. The lower mode rose from 7 MB until slot 655 and then stayed, and the upper one rose from 15 to 18 MB over the run. That fits a heap that fragments around snapshots, but it does not prove that cause.
-
-### The limits that remain
-
-Without IFMA, BLS takes 37% of the CPU time, BLAKE3 10%, sockets and wake-ups 17%, `fdatasync` 7%, the prover 4% and Ed25519 4%. With it, BLS takes 18%.
-
-The test disk has ext4 without a journal, where each `fdatasync` also writes the inode's block. A thousand flushes are 2,400 requests, which the virtual disk serves in 62 to 72 ms beside
-other load, and a thousand direct writes without a sync take 27 to 41. Two ways to hide more of that were not built. A validator could flush its view when the slot is complete, about 20 ms of wall time
-earlier; a restart before the deadline would then find a view that was never reported. Or it could handle the next block during the flush, which needs the dependencies of each message.
-
-## Clients and repair in the first pass
+## Clients and repair
 
 These are single runs of `scripts/benchmark.py failover repair --clock fast --slots 40` in series 2. Without clients a slot of `max-payload` took 475 ms.
 With 1,000 clients on the same cores, and a crash of 100 validators and the leading builder:

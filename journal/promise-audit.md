@@ -222,59 +222,3 @@ Reading V5, V7 and O5 against the code found no way to sign twice. On d9baf75, r
 | A validator may restart without the records of its latest vote's certificate. | Accepted. It covers one block, and a node that is caught up below it is a violation. |
 | Resumed runs may exit with 3. | Accepted. Only marked slots may cause it, and every promise must hold. |
 | The tests of forced releases are deleted, and tests of observations read frozen views. | Accepted. The specified behaviour has changed. |
-
-## Failures of similar systems
-
-| Failure | Required here | Tests |
-|---|---|---|
-| Sync imported the last block of a batch wrongly | Any batch boundary in a no-op run works | `catches_up_with_a_batch_boundary_at_every_offset_of_a_noop_run` |
-| Sync skipped checks of live import | One validation function (B1) | `false_sync_serves_every_kind_of_wrong_history`, `wiped_validator_recovers_records_and_shards_despite_false_sync` |
-| A client kept requesting a payload that never existed | Requests end at the no-op (P4) | `withheld_payload_is_a_noop_and_is_not_requested_afterwards` |
-| Memory and disk grew without finality | Both are bounded (A3) | `memory_and_disk_stay_bounded_through_a_partition_of_2000_slots` |
-| A clock was hours off | Safety holds, and the node rejoins | `node_restarted_with_a_clock_hours_ahead_takes_part_once_corrected`, the `byzantine` case |
-| Logs filled the disk | Output is estimated and bounded; traces are opt-in | `preflight_names_each_unmet_limit_and_the_value_needed`, `disk_use_matches_estimate_with_and_without_retention`, `trace_is_opt_in_by_node_and_slot`, `stops_at_size_limit_with_one_marker` |
-| Stopping left processes that held ports | None survives; runs do not collide | `resumes_after_sigkill_and_after_ctrl_c`, `simultaneous_runs_do_not_collide_and_leave_no_process` |
-| Large runs needed root | The preflight names each limit and the value needed | `preflight_names_each_unmet_limit_and_the_value_needed` |
-| One seed gave different results | One digest at any thread count and across `resume` | `results_do_not_depend_on_the_thread_count`, `resumed_run_equals_an_uninterrupted_one` |
-| A shorter slot broke a fixed timer | Timers derive from the slot | `shorter_slot_scales_every_timer`, `first_seeds_pass` (slots of 60 ms to 12 s) |
-
-## Check of 0.4.0: early flushes, coding settings and coalitions
-
-A new recorder and checker in Python, not in the repository, ran clusters of 7 to 100 validators and 4 builders, on one machine or on 2 to 20 loopback
-hosts, under `fast` and `paced`. The machine was overloaded. Each run drew a coding rate of 1/3 to 1/6, a custody count of 1 to 4, and `full` or `sampling`.
-It had 17 clients and a status poll of every node. The checker detected each of 8 alterations of a history.
-
-| Promise | Required of the record |
-|---|---|
-| Agreement, order | As in the previous check |
-| Validity | Headers hash to the record. Proofs and vote certificates verify. Executing the payloads gives the state roots and balances. No slot with a withheld, invalid or miscoded part is proven. |
-| Availability | Every download of a payload has the same bytes. `payload_unavailable` occurs only in a partition or a power loss. |
-| Recovery | In the end every node is ready, and serves every record. |
-| `clock.md` | Stops mark no slot. At most one slot is saved while no `fdatasync` returns. No node outlives its killed agent or run. |
-| Verdicts | Every promise holds, `check` agrees, and only marked slots cause exit status 3. |
-
-The scheduled faults were `withhold-shards`, `bad-encoding`, each strategy of a coalition below a third, `clock-drift`, `bandwidth`, Byzantine validators,
-pauses, power losses and each disk mode. The unplanned failures were kills and stops of nodes, agents and the coordinator, kills during the start of nodes,
-and erased and lost hosts. A preloaded library also made the nodes' `fdatasync` block, fail with `EIO`, or kill its caller.
-
-| Commit | Clusters | Requests answered | Unplanned failures | Node restarts | Wrong answers | Unmarked outcomes that equal the virtual engine's |
-|---|---|---|---|---|---|---|
-| 515213b | 82 | 596,855 of 641,699 | 334 | 5,032 | 0 | 11,149 of 11,154 |
-| 70f1bec with the change of 5f64f70 | 90 | 508,582 of 554,285 | 156 | 5,871 | 0 | 13,098 of 13,107 |
-| c1b6bd2 | 60 | 626,106 of 659,128 | 260 | 2,842 | 0 | 8,280 of 8,282 |
-
-One run of the second pass is void. Another cluster took the ports of three nodes that were down, and answered the clients. The run stopped with
-exit status 3 and named the cause. In all others, every proven payload was downloaded again after the last slot. Two further runs left the fault model
-on purpose, with a coding rate of 5/6 and with `encoding_check = "recipients"` under `sampling`. Both checkers reported violations.
-This checker verifies neither a payload's commitment nor a proof's arrival time.
-
-**One verdict was wrong.** Three of 20 runs with only scheduled faults exited with 3 and blamed an overloaded host. O7 sends a certificate at the deadline, and the
-gate did not wait for other nodes' deadlines. With clock skew, a recipient then handled the certificate after a deadline that it preceded. Since 5f64f70 the deadline
-of a slot without a vote certificate holds the gate. With a power loss every six slots, 12 of 100 slots were distorted before, and none after. Leaving these
-certificates out of the measurement would have hidden a real reordering.
-
-**Sixteen outcomes differ between the engines.** Twelve are slots of an equivocating proposer, seven with a block only on the live engine and five only on the virtual one.
-In two, a proposer's clock had drifted ahead to the arrival of the bids. In one, `skip-absent` chose another proposer, and in one the proposer's disk was full.
-They look like races between messages, but no live slot was traced.
-
-One node answered `overloaded`, "the node's request queue is full", while its run was ending.

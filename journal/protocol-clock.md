@@ -96,23 +96,3 @@ and no slot was lost beyond [those that the rules cost](../docs/concepts/promise
 | `byzantine` | 2 | | 186 ms |
 | `outbidding` | 0 | | 389 ms |
 | `empty-disks` | 0 | 3 | 83 ms |
-
-## Agreement of the engines before 0.4.0
-
-| Comparison | Limit | 32 idle cores, 9 runs (ab2bb1a) | 12 cores shared with other programs, 4 runs (b5c4b2e) |
-|---|---|---|---|
-| Block, payload and proof arrival and time to save, p50 and p99 | 20% | At most 2.4% | At most 2.1% |
-| Outcomes of slots whose proof is over 10 ms from the deadline | Equal | 332 of 332 | 143 of 143 |
-| Proving cost at which half of the validators are timely | 3 ms | 887.2 ms on both, in one run | |
-
-On a small cluster, both engines ran this with each setting:
-
-    slotsim run max-payload --slots 20 --set validators.count=30 --set builders.count=3 --set prover.proof_wire_size=300kB
-
-| Setting | Payload p50, live and virtual | Payload p99 | Proof p50 |
-|---|---|---|---|
-| None | 61.2, 61.2 | 157.0, 157.2 | 213.8, 213.8 |
-| `network.gossip=whole` | 91.8, 90.8 | 272.8, 271.8 | 208.8, 204.2 |
-| `network.packet_loss=0.5%` | 273.0, 275.2 | 745.5, 754.2 | 349.5, 335.5 |
-
-The figures are arrival times in ms from the start of the slot, as medians over the slots of one run.

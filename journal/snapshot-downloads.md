@@ -93,36 +93,6 @@ retrieval, which violated availability, and five such runs stalled for 26 to 32 
 The chain's sync had the same fault as the snapshots: 128 blocks took longer than their timeout. At the default rates the last
 two changes have no effect.
 
-## Recovery in turn
-
-Traces of the 96-slot stall and of the regression at 50 kbit/s showed five causes. The figures are empty slots, one virtual run each with `reno`.
-
-| Cause | Change |
-|---|---|
-| Nine blocks take 0.9 s at 50 kbit/s and the timeout was 0.6 s, so requests were repeated without end. | The timeout includes the transfer. |
-| A wiped validator's repair took four fifths of its downlink while it still lacked the chain. | Repair waits for the chain. |
-| Forty builders downloaded the chain from four validators. | Builders ask builders with lower indices first. |
-| Forty builders replayed the same payloads. | The delay of C6 includes the replay. |
-| One uplink supplied the whole chain. | Up to 16 other validators supply the following segments. |
-
-| Validators, builders | Uplink, payload, slot of the loss | 0.3.0 | Before | Timeout and sync order | Replay order | Read-ahead |
-|---|---|---|---|---|---|---|
-| 4, 40 | 200 kbit/s, 1 kB, 300, with retention | 50 | 89 | 6 | | 5 |
-| 7, 40 | 200 kbit/s, 1 kB, 4,100 | | Over 90 | 19 | 19 | 10 |
-| 7, 2 | 50 kbit/s, 1 kB, 2,050 | | 42 | 36 | 36 | 22 |
-| 4, 2 | 50 kbit/s, 1 kB, 1,030 | | 47 | 30 | 30 | 24 |
-| 4, 40 | Default, 2 MB, 510 | | Over 90 | Over 90 | 7 | 7 |
-| 7, 40 | 10 Mbit/s, 500 kB, 510 | | Over 90 | Over 90 | 13 | 11 |
-
-Two of 7 validators that lose their disks at 50 kbit/s cost 3 to 8 empty slots in five runs of 0.3.0, and 15 to 24 before these changes. They cost
-3 to 13 with the timeout alone, and 2 to 8 once repair waited too.
-
-These attempts failed:
-
-- The first delay followed the blocks that a builder still lacked. It shrank as builder 0 progressed, so all builders turned to the validators halfway (33 slots instead of 9).
-- With 0.1% packet loss and 2 MB payloads, 4 validators stall for 88 slots or more, and 10 for 25 to 52. Keeping a download while its chunks arrive changed nothing.
-  A replay window of N payloads gave 81 or more, and 25 to over 90. Nodes do not know the loss, so their delays are too short and the builders still share the connections.
-
 ## What remains
 
 - A builder with an empty disk still downloads every block before it bids. With 7 to 10 validators on default links, the whole stall
@@ -130,3 +100,5 @@ These attempts failed:
 - With builders on 400 kbit/s and 16 validators on 300 kbit/s, a builder needs 21 slots for one snapshot, and its uplink is
   always busy. Traffic falls from 8.9 to 1.45 GB, but payloads exceed the delay bound in 43 of 400 slots, and in none before.
 - If every builder withholds snapshots for a long time and then all lose their disks, the replay covers that whole time.
+- At 50 kbit/s, two of 7 validators that lose their disks cost 8 to 21 empty slots in three runs, against 4 to 8 in 0.3.0.
+  At 200 kbit/s and 1 Mbit/s the versions are within one slot of each other.

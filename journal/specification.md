@@ -17,23 +17,8 @@ could not notice a change of the core, and it had no lease.
 A signature check costs virtual time, so its position in a rule is behaviour. V2 and A2 therefore take closures, and B1 takes a
 `Verifier`. The digests of 41 fault scenarios, under all four voting rules and both proposer modes, were equal before and after each move.
 
-The rules that forward proofs and shards stayed in the core at first, on the guess that a pure function would only rename a condition. That
-left half of the rule ids without a function, and nothing noticed when the manual's table of functions went stale. They moved later, with equal
-digests in 18 scenarios at each step and in 48 fuzz regressions at the last. A test now compares the manual with the code. Its check for
-callers was added because a rewrite of the upload queue had restored a private copy of A6's constant.
-
-The proposer's estimates (A2, A4, A5) take a trait for the facts that need a bitmap of all validators. A struct of plain values would build
-those bitmaps for every bid at every input, although a slot without faults reads none. That option was not built.
-
-## Types for times
-
-| Option | Result |
-|---|---|
-| Instants and durations all as new types | Not built. Most uses of `Nanos` are durations in arithmetic with sizes and rates, which would each need a conversion. |
-| Three separate types of instant | Not built. Nodes and engines both ask for a slot's start, so each such function would exist twice. |
-| One generic instant with three time bases, and `i64` durations | Chosen. A slot's start takes its base from what it is compared with. |
-
-The conversion found no wrong mix of clocks. Readings of the monotonic clock are still `Nanos`.
+The rules that forward proofs and shards stayed in the core. They consist of sends and timers, and a pure function for them would only
+rename a condition.
 
 ## The models
 

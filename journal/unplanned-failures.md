@@ -42,9 +42,3 @@ cuts each marked 6 slots, and validity held. No automated test covers those sync
   and the promise above covers it.
 - A host that was failed over cannot join again.
 - The messages of a paused node stay in the switch's memory, as they do on the virtual engine.
-
-## Two coordinators
-
-Every change of the hosts is a new *epoch*. It applies once each remaining host has stored and accepted it. A host accepts one proposal for each epoch, and
-`resume` adopts the highest, so two coordinators cannot start a node twice. A coordinator exits when a host has accepted the proposal of another. If
-both exit, resume the run from one of their directories.

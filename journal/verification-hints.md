@@ -119,20 +119,3 @@ instructions. The two carry chains allow one a cycle, which is 170 us at 3.1 GHz
   was in 22 constant-time additions of the groups' sums.
 - [An earlier entry](cryptography-and-coding.md) rejected precomputed lines, because blst's loop for them cannot share squarings.
   blst exports the Fp12 operations, so a loop of our own can.
-
-## Timing 0.3.0 without AVX-512
-
-0.3.0 ignores `SLOTSIM_DISABLE_AVX512`. This command, in its checkout, selects the same code:
-
-```sh
-sed -i -E 's/is_x86_feature_detected!\("(avx512ifma|gfni)"\)/false/' crates/pairing/src/ifma/mod.rs crates/backend/src/real/erasure/gfni.rs
-```
-
-## The layout of a hint
-
-In the table, p is the field's modulus, z is the curve's parameter, and field elements are big-endian.
-
-| Bytes | Value | What the recipient checks | What that replaces |
-|---|---|---|---|
-| 0-95 | An uncompressed curve point S | (1 - z)S is the certificate's signature. | Decompression and the subgroup check |
-| 96-383 | An element a of Fp6, which stands for c = a + w in Fp12 | The Miller product times c^(p - z) becomes 1 when raised to (p^6 - 1)(p^2 + 1). | The final exponentiation |

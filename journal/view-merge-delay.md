@@ -148,49 +148,3 @@ lock never spread. No bid could fail under the old A2, which had hidden that.
   member and saves a hop, and without latency three hops fit exactly. The tests now add the latency, and keep the evidence from the builders.
 - Updating a block's refusal to the latest reason lost `ProofMissing`: once the block is committed its parent is gone, which reads as
   `BelowLock`. Only missing data replaces a reason now.
-
-## The attack families
-
-The `successors` example runs these attacks.
-
-The command attacks every third block of 1,000 validators on the virtual engine, with 0, 25, 50, 75 and 100 ms added to every hop.
-In half of the attacks, except those on certificates, the attacker also bids the wrong outcome for the next slot.
-For each requested split, the command prints the values of `timely_count` that the attacks reached. Only one of the four margins of the
-`split` families aims at the exact count. The others let some copies arrive late, or let the recipients forward theirs in time.
-
-| Family | Varies | Attacks | Slots lost | Requested splits that were reached |
-|---|---|---|---|---|
-| `split`, `split-300kB` | Recipients from 0 to 100%, with W and Q and the counts below them, at four margins | 600 | 0 | All 15 counts exactly, at every delay |
-| `proof-release` | The release: by 1 ms near the deadline, and by 50 ms into the next slot | 245 | 0 | |
-| `payload-release`, `2MB-payload`, `sampling-release` | The release of the payload, by 6 ms | 1,287 | 0 | |
-| `sampling-share` | The share of validators that are served, while no builder is | 150 | 0 | |
-| `300kB-proof` | The release and the recipients of a large proof | 140 | 0 | W and Q exactly |
-| `4MB-proof` | The same | 140 | 0 | None: requests for W and Q made 0 to 196 validators timely. Only the release times split more evenly. |
-| `late-certificate` | When the proposer releases the prevote certificate, up to 1,450 ms, at three splits | 315 | 0 | 200, 500 and 800, or one fewer |
-| `split-10%-down`, `split-300kB-10%-down`, `sampling-10%-down` | As above, with a tenth of the validators down | 750 | 0 | About nine tenths of each count, because some recipients are down |
-
-## The conditions for `proven`
-
-These are the conditions of A2 in `estimates.rs`.
-
-Both kinds of evidence exist if between W and Q validators report `timely`. A slow prover causes that, and so does a lying third
-beside one slow validator. `noop` then needs no data, but `proven` needs `late` validators to hold their shards (V3) and the proof
-(V6). The proposer chooses `proven` if one condition holds for the shards and one for the proof.
-
-| Data | Condition |
-|---|---|
-| Shards | The proposer had the payload one delay bound before the deadline. Under `sampling`, a builder other than the parent's must also have bid `proven`. |
-| | The proposer has the payload or N/2 observers are `timely`, and every other builder that has bid offers `proven`. |
-| | Under `full`, Q - 1 validators other than the proposer are `timely`, and half of the other builders that have bid offer `proven`. |
-| | Under `sampling`, the proposer has rebuilt the payload, and its uplink can deliver the missing shards. |
-| | Every builder other than the parent's has bid `proven`. |
-| Proof | The proof is small. |
-| | Q observers are `timely`, or belong to a group whose relay can deliver the proof by the prevote deadline. That relay either had the proof at the deadline, or got it under F5. |
-
-These estimates allow a third of the delay bound for each hop, besides the upload and slow start. Under `whole` gossip they also let
-each sender forward the payload and the proof to its mesh first. If the shards or the proof
-meet no condition, the block becomes a no-op with the [reason](../docs/reference/results.md#reasons) `data-uncertain`. Conclusive evidence without
-`late` evidence needs no condition.
-
-The counts N/2 and Q - 1 let a proposer on a slow link choose `proven` without having the data itself. They apply only in the slot after the parent.
-If the liars then abstain and a slow validator still lacks the data, no quorum forms and that slot is lost, whoever proposes it.

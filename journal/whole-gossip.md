@@ -60,45 +60,3 @@ Waku's 500 kB, and gossip alone 1,652 ms as the mean.
 - The Rust run has flooding off. Set so, 15 of its 16 figures are within 20%, and the median of cold 128 KiB is +27. Shadow grows
   a window with every acknowledged packet of the handshake, which is probably why its first hops take two round trips where
   ten segments need three.
-
-## Each figure against its reference
-
-| Network | Message | Figure | Published | `whole` | Difference | With the opposite `flood_publish` |
-|---|---|---|---|---|---|---|
-| Rust | 2 MB, warm | p10 | 3,188 ms | 3,281 ms | +3% | -14% |
-| | | p50 | 4,885 ms | 5,028 ms | +3% | -4% |
-| | | p90 | 5,861 ms | 6,041 ms | +3% | -3% |
-| | | p99 | 6,402 ms | 6,487 ms | +1% | -5% |
-| | | copies a node | 4.6 | 4.7 | +3% | +3% |
-| Rust | 128 KiB, warm | p10 | 251 ms | 271 ms | +8% | -15% |
-| | | p50 | 376 ms | 390 ms | +4% | -12% |
-| | | p90 | 455 ms | 469 ms | +3% | -9% |
-| | | p99 | 516 ms | 523 ms | +1% | -10% |
-| | | copies a node | 6.1 | 5.8 | -5% | -5% |
-| Rust | 2 MB, cold | p10 | 3,668 ms | 3,899 ms | +6% | -11% |
-| | | p50 | 5,762 ms | 5,864 ms | +2% | -6% |
-| | | p90 | 6,883 ms | 6,984 ms | +1% | -5% |
-| Rust | 128 KiB, cold | p10 | 905 ms | 800 ms | -12% | -38% |
-| | | p50 | 1,120 ms | 1,074 ms | -4% | -24% |
-| | | p90 | 1,369 ms | 1,163 ms | -15% | -20% |
-| Waku | 10 kB, warm | mean | 358 ms | 390 ms | +9% | +47% |
-| | | p95 | 477 ms | 517 ms | +8% | +47% |
-| Waku | 500 kB, warm | mean | 1,634 ms | 1,653 ms | +1% | +2% |
-
-| Go, cold | Published duplicates a node | `whole` | Difference | With `library = "rust-libp2p"` |
-|---|---|---|---|---|
-| 128 KiB | 4.5 | 4.8 | +5% | -27% |
-| 256 KiB | 4.7 | 5.2 | +9% | -30% |
-| 512 KiB | 5.1 | 5.6 | +9% | -33% |
-| 1 MiB | 5.8 | 6.0 | +2% | -39% |
-| 2 MiB | 8.9 | 7.6 | -15% | -60% |
-| 4 MiB | 11.0 | 10.2 | -7% | -62% |
-
-- No constant is fitted: each is a default of Linux, yamux or a gossipsub library. The mechanisms were chosen with these runs in
-  view ([journal](whole-gossip.md)), so the tables are not an independent test.
-- `flood_publish` is off for Rust, as in the reference, and on for Waku.
-- The model uses `reno`, as Shadow does, with an initial window of 15 segments. Shadow's TCP adds a segment for every acknowledged
-  packet, and we count five in libp2p's handshake. The table of the next section uses the same window.
-- Waku's times exclude 150 ms of proof generation. Its 500 kB figure is the mean of one message at 44 nodes of the raw data, with a
-  standard error of 47 ms. Its peer count and heartbeat are our assumptions.
-- Go's duplicates grow 1.6 times from 128 KiB to 2 MiB, against the published 2.0. They need `library = "go-libp2p"`.

@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use slotsim_results::{RunDirectory, RunState, Summary};
 
 use crate::INVALID_INPUT;
+use crate::live;
 use crate::progress::ProgressDisplay;
 
 /// Exit status of a run that did not finish, or whose data is missing.
@@ -79,7 +80,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
         }
         Err(error) => {
             eprintln!("error: {error:#}");
-            if is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
+            if live::is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
         }
     };
     if is_resumable && directory.read_manifest()?.state == RunState::Incomplete {
@@ -96,13 +97,4 @@ pub fn finish_run(directory: &RunDirectory, result: Result<Summary>) -> Result<E
         Err(error) => eprintln!("warning: cannot write the report: {error:#}"),
     }
     Ok(exit_code)
-}
-
-/// Returns whether `error` occurred before any slot ran.
-fn is_start_error(error: &anyhow::Error) -> bool {
-    #[cfg(all(feature = "live", target_os = "linux"))]
-    if error.is::<slotsim_live::StartError>() {
-        return true;
-    }
-    matches!(error.downcast_ref(), Some(slotsim_results::Error::LiveEngineUnavailable))
 }

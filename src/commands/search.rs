@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use slotsim_scenario::Overrides;
 use slotsim_search::{Constraint, Direction, ExecutionOptions, Goal, Progress, Search, SearchOptions, Variable};
-use slotsim_sweep::Dimension;
+use slotsim_sweep::Metric;
 
 use crate::engine::{INCOMPLETE, register_interrupt};
 use crate::progress::create_bar;
@@ -31,9 +31,6 @@ pub struct Arguments {
     /// A scenario key and its range, or its values as for `sweep`. Repeatable
     #[arg(long = "vary", value_name = "KEY=LOW..HIGH", num_args = 1.., group = "form", value_parser = str::parse::<Variable>)]
     variables: Vec<Variable>,
-    /// Repeats the search for each of these values, in a subdirectory of the results
-    #[arg(long, value_name = "KEY=A,B,...", value_parser = str::parse::<Dimension>)]
-    for_each: Option<Dimension>,
     /// The most combinations of the --vary values to try
     #[arg(long, value_name = "N", default_value_t = 192, conflicts_with = "constraint")]
     #[arg(value_parser = clap::value_parser!(u32).range(2..=100_000))]
@@ -65,7 +62,6 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         maximize,
         constraint,
         variables,
-        for_each,
         candidates,
         seeds,
         seed,
@@ -84,29 +80,14 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         None => {
             ensure!(!objective.contains('='), "the range `{objective}` needs --subject-to; --vary needs a metric");
             (
-                Goal::Extreme { metric: slotsim_sweep::find_metric(&objective)?, candidate_count: candidates as usize },
+                Goal::Extreme { metric: Metric::find_by_name(&objective)?, candidate_count: candidates as usize },
                 variables,
             )
         }
     };
     let stem = format!("{}-search", Path::new(&scenario).file_stem().unwrap_or_default().display());
-    let create_search = |case_assignments: &[String]| {
-        let overrides = Overrides { assignments: [&assignments, case_assignments].concat(), slots, seed };
-        let (scenario, variables) = (scenario.clone(), variables.clone());
-        Search::new(SearchOptions { scenario, overrides, variables, goal, direction, seed_count: seeds })
-    };
-    let mut searches = Vec::new();
-    if let Some(dimension) = &for_each {
-        for value in &dimension.values {
-            let search = create_search(&value.assignments)?;
-            for key in dimension.list_assigned_keys() {
-                ensure!(!search.varies_key(key), "`{key}` is both varied and set by --for-each");
-            }
-            searches.push((Some(format!("{}={}", dimension.key, value.label)), search));
-        }
-    } else {
-        searches.push((None, create_search(&[])?));
-    }
+    let overrides = Overrides { assignments, slots, seed };
+    let search = Search::new(SearchOptions { scenario, overrides, variables, goal, direction, seed_count: seeds })?;
     let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let output_directory = slotsim_results::create_output_directory(output.as_deref(), &stem)?;
     let (interrupt, bar) = (register_interrupt()?, create_bar());
@@ -114,30 +95,21 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         Progress::BatchStarted { description, slot_count } => {
             bar.suspend(|| eprintln!("{description}"));
             bar.set_length(slot_count);
-            bar.reset();
+            bar.set_position(0);
         }
         Progress::SlotFinished => bar.inc(1),
     };
-    let mut exit_status = 0;
-    for (index, (heading, search)) in searches.iter().enumerate() {
-        let mut directory = output_directory.clone();
-        if let Some(heading) = heading {
-            directory = slotsim_results::create_output_directory(Some(&directory.join(index.to_string())), &stem)?;
-            println!("{}== {heading}", if index > 0 { "\n" } else { "" });
+    let result =
+        search.execute(&output_directory, ExecutionOptions { thread_count, interrupt: &interrupt, on_progress });
+    bar.finish_and_clear();
+    Ok(match result {
+        Ok((text, exit_status)) => {
+            print!("{text}");
+            exit_status.into()
         }
-        let result = search.execute(&directory, ExecutionOptions { thread_count, interrupt: &interrupt, on_progress });
-        bar.finish_and_clear();
-        match result {
-            Ok((text, status)) => {
-                print!("{text}");
-                // A violation (1) outranks an undecided search (3).
-                exit_status = [exit_status, status].into_iter().filter(|&status| status != 0).min().unwrap_or(0);
-            }
-            Err(error) => {
-                eprintln!("error: {error:#}");
-                return Ok(INCOMPLETE.into());
-            }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            INCOMPLETE.into()
         }
-    }
-    Ok(exit_status.into())
+    })
 }

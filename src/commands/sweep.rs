@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use slotsim_results::{Metric, RunDirectory, Summary, lock_directory};
+use slotsim_results::{RunDirectory, Summary, lock_directory};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_sweep::{
     ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, Run, Runner, Share, SweepDirectory, SweepResults,
@@ -50,14 +50,10 @@ pub struct Arguments {
     /// array, or else 0/1]
     #[arg(long, value_name = "INDEX/COUNT", value_parser = str::parse::<Share>)]
     share: Option<Share>,
-    /// The metrics to print. The tables and the report have all [default: the shares of the outcomes]
-    #[arg(long, value_name = "A,B,...", value_delimiter = ',', value_parser = slotsim_sweep::find_metric)]
-    metrics: Vec<&'static Metric>,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { scenario, dimensions, seeds, seed, output, engine, slots, assignments, threads, share, metrics } =
-        arguments;
+    let Arguments { scenario, dimensions, seeds, seed, output, engine, slots, assignments, threads, share } = arguments;
     let array_task = if share.is_none() { ArrayTask::from_environment(|name| std::env::var(name).ok())? } else { None };
     let grid = Grid::new(GridOptions {
         scenario: &scenario,
@@ -109,7 +105,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     slotsim_sweep::execute_runs(&grid, &directory, &pending, thread_count, &interrupt, &runner);
     runner.progress.clear();
 
-    Ok(write_results(&directory, &runs, &metrics)
+    Ok(write_results(&directory, &runs)
         .unwrap_or_else(|error| {
             eprintln!("error: {error:#}");
             INCOMPLETE
@@ -140,7 +136,7 @@ fn create_files(directory: &SweepDirectory, array_layout: Option<ArrayLayout>) -
 }
 
 /// Writes the tables and the report if every share has finished, and returns the exit status of `runs`.
-fn write_results(directory: &SweepDirectory, runs: &[Run], metrics: &[&Metric]) -> Result<u8> {
+fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
     let _lock = directory.lock_files()?;
     let manifest = directory.get_manifest();
     let unfinished_runs = directory.list_unfinished_runs(&manifest.list_runs())?;
@@ -148,7 +144,7 @@ fn write_results(directory: &SweepDirectory, runs: &[Run], metrics: &[&Metric]) 
         let results = SweepResults::read(directory)?;
         slotsim_sweep::write_tables(directory, &results)?;
         let report_path = slotsim_report::write_sweep_report(directory, &results)?;
-        println!("{}", slotsim_sweep::format_results(manifest, &results, metrics));
+        println!("{}", slotsim_sweep::format_results(manifest, &results));
         print!("{}", slotsim_sweep::format_violations(directory, &manifest.list_runs())?);
         println!(
             "tables  {}, means.csv, differences.csv, and each as Parquet",

@@ -21,7 +21,6 @@ pub struct Arguments {
 }
 
 pub fn execute(Arguments { bundle, index, directory, linger }: Arguments) -> anyhow::Result<ExitCode> {
-    slotsim_live::bind_to_parent()?;
     // A run on one machine passes its run directory.
     match bundle.is_dir() {
         true => slotsim_live::run_local_host(&bundle)?,

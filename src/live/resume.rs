@@ -42,7 +42,6 @@ struct ClusterArguments {
 
 impl ResumeArguments {
     pub fn refuse_live_options(self) -> Result<()> {
-        self.limits.refuse_live_options()?;
         ensure!(!self.into_changes().has_host_options(), "the options for several hosts need a live run");
         Ok(())
     }

@@ -38,15 +38,6 @@ pub struct LimitArguments {
     pub host_timeout: Option<Duration>,
 }
 
-impl LimitArguments {
-    pub fn refuse_live_options(&self) -> Result<()> {
-        ensure!(!self.allow_overload, "--allow-overload needs a live run");
-        ensure!(self.failover_timeout.is_none(), "--failover-timeout needs a live run");
-        ensure!(self.host_timeout.is_none(), "--host-timeout needs a live run");
-        Ok(())
-    }
-}
-
 fn parse_timeout(text: &str) -> Result<Duration> {
     let timeout = humantime::parse_duration(text)?;
     ensure!(timeout >= Duration::from_secs(1), "the timeout must be at least 1s");
@@ -59,7 +50,7 @@ struct ClusterArguments {
     /// The names or addresses of the machines, each of which runs `slotsim host`
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     hosts: Vec<String>,
-    /// Each host's share of the nodes: a number from 1 to 255 for each [default: its measured speed]
+    /// Each host's share of the nodes, such as its number of cores: a number from 1 to 255 for each [default: equal]
     #[arg(long, value_name = "A,B,...", value_delimiter = ',', requires = "hosts", value_parser = clap::value_parser!(u8).range(1..))]
     host_weights: Vec<u8>,
     /// A shell command that runs its arguments once on every host, such as "srun --no-kill"
@@ -78,7 +69,7 @@ impl RunArguments {
     pub fn refuse_live_options(&self) -> Result<()> {
         ensure!(self.cluster.hosts.is_empty(), "--hosts needs --engine live");
         ensure!(self.clock.is_none(), "--clock needs --engine live");
-        self.limits.refuse_live_options()
+        Ok(())
     }
 
     /// `create_directory` takes a description of the engine, and is called once the preflight has passed.

@@ -76,31 +76,3 @@ fn reports_unexpected_exits() {
     assert!(failures.len() == 1 && failures[0].contains("validator 2"), "{}", get_text(&output));
     assert_output(&workspace.execute("check out"), 3, "validator 2 ended unexpectedly");
 }
-
-#[test]
-fn late_proposers_drifting_clocks_and_slow_links_have_equal_effects_on_both_engines() {
-    let faults = r#"faults = [
-        { kind = "late-proposer", validators = "all", slots = "2", amount = "150ms" },
-        { kind = "late-proposer", validators = "all", slots = "3", amount = "250ms" },
-        { kind = "clock-drift", validators = "6", slots = "5-7", amount = "70ms" },
-        { kind = "bandwidth", validators = "5", slots = "10", offset = "5ms", downlink = "10kbit/s" },
-        { kind = "withhold-payload", slots = "10", release_at = "365ms" },
-        { kind = "bandwidth", builders = "all", slots = "14-15", uplink = "50kbit/s" },
-    ]"#;
-    for options in ["--engine virtual", "--clock fast"] {
-        let workspace = Workspace::new(16, faults);
-        let rows =
-            workspace.assert_promises_hold(&workspace.execute(&format!("run small.toml {options} --output out")));
-        assert!(
-            rows[1].outcome == RowOutcome::Proven && rows[1].block_p50_ms > Some(145.0),
-            "{options}: {:?}",
-            rows[1]
-        );
-        assert_eq!(rows[2].outcome, RowOutcome::Empty, "{options}");
-        assert_eq!([5, 6, 7].map(|index| rows[index].prevote_count), [7, 6, 7], "{options}");
-        assert_eq!([8, 9].map(|index| rows[index].timely_count), [7, 6], "{options}");
-        // A slot of 500 ms scales the limit to 150 bytes a millisecond.
-        let upload_ms = f64::from(rows[14].payload_bytes.unwrap()) / 150.0;
-        assert!(rows[14].payload_p10_ms > Some(upload_ms) && rows[12].payload_max_ms < Some(upload_ms), "{options}");
-    }
-}

@@ -3,11 +3,9 @@
 //! Clusters on the wall clock run one at a time, because a loaded machine may lose their slots and invalidate their
 //! timing. No test asserts on speed, and tests wait for conditions rather than for durations.
 
-mod availability;
 mod check;
 mod clock;
 mod cluster;
-mod coalitions;
 mod compatibility;
 mod data_files;
 mod economics;

@@ -27,14 +27,6 @@ fn finds_the_limit_that_a_constant_proving_time_implies_with_any_thread_count() 
 }
 
 #[test]
-fn value_at_which_no_slot_is_saved_fails_the_constraint() {
-    let output = Workspace::new(20, "")
-        .execute("search small.toml --minimize timing.prevote_deadline=1us,25% --subject-to noop_percent<30");
-    assert_output(&output, 0, "25% satisfies it, and 1us does not");
-    assert_output(&output, 0, "The first had timing.prevote_deadline=1us");
-}
-
-#[test]
 fn writes_the_worst_attack_as_a_scenario_that_reproduces_it() {
     let workspace = Workspace::new(12, "faults = [{ kind = 'withhold-proof', slots = '2', every = 4 }]");
     let output = workspace.execute(
@@ -49,20 +41,6 @@ fn writes_the_worst_attack_as_a_scenario_that_reproduces_it() {
 }
 
 #[test]
-fn repeats_the_search_for_each_voting_rule() {
-    let workspace = Workspace::new(12, "faults = [{ kind = 'secret-proof', validators = '0-1', builders = '1' }]");
-    let output = workspace.execute(
-        "search small.toml --maximize compromised_percent --seeds 2 --output attack --vary faults.0.probability=0,1 \
-         --for-each protocol.voting_rule=view-merge-unsigned,view-merge",
-    );
-    assert_output(&output, 1, "== protocol.voting_rule=view-merge\n");
-    let means =
-        ["attack/0", "attack/1"].map(|name| read_result(&workspace, name)["estimate"]["mean"].as_f64().unwrap());
-    // Under `view-merge` the coalition loses only its own slots, which the metric does not count.
-    assert!(means[0] > 0.0 && means[1] == 0.0, "{means:?}");
-}
-
-#[test]
 fn rejects_invalid_options_before_it_creates_a_directory() {
     let workspace = Workspace::new(5, "");
     for (options, expected) in [
@@ -71,7 +49,6 @@ fn rejects_invalid_options_before_it_creates_a_directory() {
         ("--minimize prover.costs=1ms..2ms --subject-to noop_percent<1", "costs"),
         ("--minimize timing.observation_deadline=10%..90% --subject-to noop_percent<1", "deadlines are out of order"),
         ("--maximize noops --vary prover.cost=1ms..2ms", "unknown metric `noops`"),
-        ("--maximize noop_percent --vary prover.cost=1ms..2ms --for-each prover.cost=3ms", "set by --for-each"),
         ("--maximize noop_percent --vary seed=1..9", "`seed` cannot be varied"),
         ("--maximize noop_percent --vary prover.cost=1ms..2ms prover.cost=3ms,4ms", "varied twice"),
         ("--maximize noop_percent --vary prover.cost=1ms..2ms --seeds 1", "--seeds is 1"),

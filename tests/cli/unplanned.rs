@@ -246,27 +246,6 @@ fn run_that_loses_too_many_hosts_stops_and_resumes() {
     assert_eq!(list_failed_nodes(&assert_trial_passes(trial).summary, FailureKind::HostLost), [0u32; 0]);
 }
 
-/// While the clock runs, the coordinator's only sync is that of the recording after each slot.
-#[test]
-fn run_whose_recording_cannot_be_synced_stops_and_resumes() {
-    for host_count in [1, 3] {
-        let (_workspace, mut trial) = start_trial(60, "", &format!("--hosts {host_count} --host-timeout 5s"));
-        let stall_checker = |cluster: &mut Cluster| {
-            stall_syncs(&[cluster.get_coordinator_pid()?], Duration::from_secs(10))?;
-            assert_eq!(cluster.wait_for_exit()?, 3);
-            let log = cluster.read_log();
-            assert!(log.contains("--host-timeout (5s) for the checker") && log.contains("slotsim resume"), "{log}");
-            if !cluster.is_single_host() {
-                cluster.kill_hosts(&[0, 1, 2])?;
-                (0..3).try_for_each(|host| cluster.start_host(host))?;
-            }
-            cluster.resume_run().map(|()| Reaction::Restart)
-        };
-        trial.inject_failure("stall of the checker", 20, stall_checker).unwrap();
-        assert_trial_passes(trial);
-    }
-}
-
 #[test]
 fn time_to_save_on_a_lan_is_that_of_the_virtual_engine() {
     let settings =

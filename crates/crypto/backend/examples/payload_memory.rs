@@ -3,8 +3,7 @@
 //! Usage: `cargo run --release -p slotsim-backend --example payload_memory`
 
 use slotsim_backend::{KeySet, RealBackend, get_thread_cpu_time};
-use slotsim_fixtures::create_uniform_config;
-use slotsim_types::{Backend, Fragment, NodeId, Payload, Slot};
+use slotsim_types::{Backend, Config, Fragment, NodeId, Payload, Slot};
 use std::{env, error::Error, fs, io, process, sync::Arc};
 
 /// The thresholds that a node sets.
@@ -62,7 +61,7 @@ fn measure(backend: &RealBackend, operation: &str) -> Result<(), Box<dyn Error>>
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let config = Arc::new(create_uniform_config(1000, 1));
+    let config = Arc::new(Config::new_uniform(1000, 1));
     let backend = RealBackend::new(config.clone(), &KeySet::derive(&config, 1).public_keys, [])?;
     if let Some(operation) = env::args().nth(1) {
         return measure(&backend, &operation);

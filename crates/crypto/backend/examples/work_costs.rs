@@ -3,7 +3,6 @@
 //! Usage: `cargo run --release -p slotsim-backend --example work_costs`
 
 use slotsim_backend::{KeySet, RealBackend, get_thread_cpu_time, get_work_duration};
-use slotsim_fixtures::create_uniform_config;
 use slotsim_types::{
     Aggregate, Backend, BlockRef, Config, Digest, NodeId, SigningDomain, Slot, Statement, Work, derive_index,
 };
@@ -107,7 +106,7 @@ fn measure_payloads(backend: &RealBackend, config: &Config, byte_count: u32) {
     measure("  encoding", &[encoding], |_| backend.encode_payload(&payload).expect("the payload is valid"));
     let shards: Vec<_> = config.iter_validators().step_by(3).map(|validator| encoded.get_shard(validator)).collect();
     measure("  rebuild", &[Work::Decoding { byte_count }, encoding], |_| {
-        backend.rebuild_payload(payload.id, &shards).expect("there are K shards")
+        backend.rebuild_payload(payload.id, &shards).expect("there are W shards")
     });
     measure("  chunk verification", &[Work::Hashing { byte_count: config.get_chunk_length(byte_count, 0) }], |_| {
         assert!(backend.verify_chunk(&payload.chunks[0]))
@@ -118,7 +117,7 @@ fn measure_payloads(backend: &RealBackend, config: &Config, byte_count: u32) {
 }
 
 fn main() -> Result<(), slotsim_backend::BackendError> {
-    let config = Arc::new(create_uniform_config(1000, 40));
+    let config = Arc::new(Config::new_uniform(1000, 40));
     println!("{:<58}{:>10}{:>10}{:>10}", "1,000 validators; microseconds of CPU time", "median", "max", "charged");
     let keys = KeySet::generate(&config)?;
     measure("loading the keys, and the genesis root", &[], |_| {

@@ -1,6 +1,6 @@
 //! The real-world time that the model charges for [`Work`] and for the disk.
 
-use slotsim_types::{BackgroundJob, Config, MICROSECOND, Nanos, ProtocolTime, Work};
+use slotsim_types::{BackgroundJob, MICROSECOND, Nanos, Work};
 
 /// A typical fsync of a small append on an SSD.
 pub const FSYNC_DURATION: Nanos = 2000 * MICROSECOND;
@@ -15,20 +15,20 @@ pub fn scale_duration(duration: Nanos, factor: f64) -> Nanos {
 /// The modelled fsyncs of one disk: one runs at a time, and one call serves all flushes that wait when it starts.
 #[derive(Clone, Copy, Debug)]
 pub struct FlushTimer {
-    start: ProtocolTime,
-    finish: ProtocolTime,
+    start: Nanos,
+    finish: Nanos,
 }
 
 impl Default for FlushTimer {
     fn default() -> FlushTimer {
-        FlushTimer { start: ProtocolTime::MIN, finish: ProtocolTime::MIN }
+        FlushTimer { start: Nanos::MIN, finish: Nanos::MIN }
     }
 }
 
 impl FlushTimer {
     /// Returns when a flush that is requested at `now` completes.
     #[inline]
-    pub fn start_flush(&mut self, now: ProtocolTime, fsync_duration: Nanos) -> ProtocolTime {
+    pub fn start_flush(&mut self, now: Nanos, fsync_duration: Nanos) -> Nanos {
         if now > self.start {
             self.start = now.max(self.finish);
             self.finish = self.start + fsync_duration;
@@ -62,10 +62,10 @@ pub fn get_work_duration(work: Work) -> Nanos {
 }
 
 /// Returns the time of `job`. Storing shards also takes one fsync.
-pub fn get_background_duration(config: &Config, job: &BackgroundJob) -> Nanos {
+pub fn get_background_duration(job: &BackgroundJob) -> Nanos {
     match job {
         BackgroundJob::ReadShards { payloads, .. } => payloads.len() as Nanos * READ_DURATION,
-        BackgroundJob::Rebuild(job) => job.list_work(config).into_iter().map(get_work_duration).sum(),
+        BackgroundJob::Rebuild(job) => job.list_work().into_iter().map(get_work_duration).sum(),
         BackgroundJob::StoreShards(shards) => shards.len() as Nanos * READ_DURATION,
     }
 }

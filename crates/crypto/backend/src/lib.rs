@@ -4,13 +4,11 @@
 //! without them, and the virtual engine charges [`get_work_duration`] for what it omits.
 
 mod cost;
-mod miscoding;
 mod modelled;
 mod prover;
 mod real;
 
 pub use cost::{FSYNC_DURATION, FlushTimer, READ_DURATION, get_background_duration, get_work_duration, scale_duration};
-pub use miscoding::MiscodingBackend;
 pub use modelled::ModelledBackend;
 pub use prover::{burn_cpu_time, get_thread_cpu_time};
 pub use real::{

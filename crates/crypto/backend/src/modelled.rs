@@ -11,9 +11,6 @@ use slotsim_types::{
 };
 use std::sync::Arc;
 
-/// The last bytes of a modelled commitment whose shards are no codeword.
-const MISCODED_SUFFIX: &[u8; 8] = b"miscoded";
-
 /// Signs for every node of a run. Verification neither allocates nor hashes.
 pub struct ModelledBackend {
     config: Arc<Config>,
@@ -82,11 +79,6 @@ impl ModelledBackend {
         fragment.data.0.is_empty() && fragment.payload.length <= self.config.get_max_coded_bytes()
     }
 
-    /// Returns `None` if encoding the payload again would not give the commitment of `id`.
-    fn encode_matching(&self, id: PayloadId) -> Option<Arc<dyn EncodedPayload>> {
-        Some(self.create_payload(id)).filter(|encoded| encoded.is_codeword())
-    }
-
     fn create_payload(&self, id: PayloadId) -> Arc<dyn EncodedPayload> {
         Arc::new(ModelledPayload { id, config: self.config.clone() })
     }
@@ -150,14 +142,6 @@ impl Backend for ModelledBackend {
         self.is_modelled_fragment(shard) && shard.index < self.config.validator_count
     }
 
-    fn extract_sample(&self, shard: &Fragment) -> Option<Fragment> {
-        self.verify_shard(shard).then(|| shard.clone())
-    }
-
-    fn verify_sample(&self, sample: &Fragment) -> bool {
-        self.verify_shard(sample)
-    }
-
     fn split_shard_range(&self, range: &Fragment) -> Option<Vec<Fragment>> {
         let indices = self.config.find_shard_range(range.index).filter(|_| self.is_modelled_fragment(range))?;
         Some(indices.map(|index| Fragment { index, ..range.clone() }).collect())
@@ -169,19 +153,13 @@ impl Backend for ModelledBackend {
         };
         let is_whole = payload.chunks.len() == self.config.get_chunk_count(payload.id.length) as usize
             && payload.chunks.iter().zip(0..).all(is_expected);
-        self.encode_matching(payload.id).filter(|_| is_whole)
+        is_whole.then(|| self.create_payload(payload.id))
     }
 
     fn rebuild_payload(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
         let valid_shards = shards.iter().filter(|shard| shard.payload == id && self.verify_shard(shard));
-        let holders = valid_shards.map(|shard| NodeId(shard.index)).collect();
-        self.encode_matching(id).filter(|_| self.config.can_rebuild(&holders))
-    }
-
-    fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
-        let mut id = payload.id;
-        *id.commitment.0.last_chunk_mut().expect("a digest is longer than the suffix") = *MISCODED_SUFFIX;
-        self.create_payload(id)
+        let indices: slotsim_types::Bitmap = valid_shards.map(|shard| NodeId(shard.index)).collect();
+        (indices.len() >= self.config.get_witness_threshold()).then(|| self.create_payload(id))
     }
 
     fn get_payload_bytes(&self, _payload: &Payload) -> Vec<u8> {
@@ -247,10 +225,6 @@ impl EncodedPayload for ModelledPayload {
             id: self.id,
             chunks: (0..self.config.get_chunk_count(self.id.length)).map(|index| self.create_fragment(index)).collect(),
         }
-    }
-
-    fn is_codeword(&self) -> bool {
-        !self.id.commitment.0.ends_with(MISCODED_SUFFIX)
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {

@@ -1,6 +1,6 @@
 //! The mock prover: it consumes CPU time and computes nothing that a proof depends on.
 
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, SECOND};
 use std::{
     hint::black_box,
     sync::atomic::{AtomicBool, Ordering},
@@ -28,14 +28,17 @@ pub fn burn_cpu_time(cpu_time: Nanos, is_cancelled: &AtomicBool) -> Nanos {
 
 /// Returns the CPU time that the calling thread has used since it started.
 pub fn get_thread_cpu_time() -> Nanos {
-    cpu_time::ThreadTime::now().as_duration().as_nanos() as Nanos
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is a valid, writable `timespec`.
+    let status = unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    assert_eq!(status, 0, "clock_gettime(CLOCK_THREAD_CPUTIME_ID) failed");
+    time.tv_sec * SECOND + time.tv_nsec
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use slotsim_types::MILLISECOND;
-    use slotsim_types::SECOND;
 
     #[test]
     fn advances_thread_cpu_clock_by_requested_time() {

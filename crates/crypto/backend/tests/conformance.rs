@@ -1,10 +1,9 @@
 //! What both backends must accept and reject alike.
 
 use slotsim_backend::{ModelledBackend, RealBackend};
-use slotsim_fixtures::create_uniform_config;
 use slotsim_types::{
-    Aggregate, Backend, Bitmap, Blob, BlockRef, BlsSignature, Config, Digest, EncodedPayload, Fragment, NodeId,
-    Signature, SigningDomain, Slot, Statement, StatementKind, View,
+    Aggregate, Backend, Blob, BlockRef, BlsSignature, Config, Digest, EncodedPayload, Fragment, NodeId, Signature,
+    SigningDomain, Slot, Statement, StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -34,7 +33,7 @@ fn build_payload(backend: &dyn Backend, config: &Config, length: u32) -> Arc<dyn
 
 #[test]
 fn signature_binds_signer_domain_and_digest() {
-    for_each_backend(&create_uniform_config(4, 2), |backend| {
+    for_each_backend(&Config::new_uniform(4, 2), |backend| {
         let (signer, domain, digest) = (NodeId(5), SigningDomain::Bid, Digest([1; 32]));
         let signature = backend.sign(signer, domain, &digest);
         assert!(backend.verify(signer, domain, &digest, &signature));
@@ -54,7 +53,7 @@ fn signature_binds_signer_domain_and_digest() {
 
 #[test]
 fn signatures_bind_the_chain_id() {
-    let config = create_uniform_config(4, 1);
+    let config = Config::new_uniform(4, 1);
     let [first, second] = [config.clone(), Config { chain_id: Digest([1; 32]), ..config }].map(Arc::new);
     let backend_pairs: [[Box<dyn Backend>; 2]; 2] = [
         [first.clone(), second.clone()].map(|config| Box::new(ModelledBackend::new(config)) as _),
@@ -69,7 +68,7 @@ fn signatures_bind_the_chain_id() {
 
 #[test]
 fn aggregate_verifies_only_with_its_exact_signers() {
-    for_each_backend(&create_uniform_config(130, 1), |backend| {
+    for_each_backend(&Config::new_uniform(130, 1), |backend| {
         // In this order, the real backend derives each key sum from a different known sum.
         for signers in [0..1, 63..66, 0..130, 1..130, 20..107, 22..110, 100..130] {
             let aggregate = create_aggregate(backend, signers.clone());
@@ -86,7 +85,7 @@ fn aggregate_verifies_only_with_its_exact_signers() {
 
 #[test]
 fn aggregate_of_nearly_whole_groups_verifies_only_with_its_exact_signers() {
-    let config = create_uniform_config(400, 1);
+    let config = Config::new_uniform(400, 1);
     let groups = config.list_validator_groups();
     // Twelve whole groups, one with an absent member, and one member of another.
     let signers: Vec<u32> =
@@ -103,7 +102,7 @@ fn aggregate_of_nearly_whole_groups_verifies_only_with_its_exact_signers() {
 
 #[test]
 fn hint_verifies_only_its_own_valid_aggregate() {
-    for_each_backend(&create_uniform_config(4, 1), |backend| {
+    for_each_backend(&Config::new_uniform(4, 1), |backend| {
         let aggregate = create_aggregate(backend, 0..3);
         let hint = backend.compute_hint(&aggregate);
         assert!(!backend.verify_with_hint(&aggregate, &backend.compute_hint(&create_aggregate(backend, 1..4))));
@@ -124,7 +123,7 @@ fn hint_verifies_only_its_own_valid_aggregate() {
 
 #[test]
 fn aggregate_verifies_only_with_its_statement() {
-    for_each_backend(&create_uniform_config(4, 1), |backend| {
+    for_each_backend(&Config::new_uniform(4, 1), |backend| {
         let aggregate = create_aggregate(backend, 0..3);
         assert!(backend.verify_aggregate(&aggregate));
         let signed = aggregate.statement;
@@ -146,7 +145,7 @@ fn aggregate_verifies_only_with_its_statement() {
 
 #[test]
 fn combines_partial_aggregates_and_rejects_malformed_signatures() {
-    for_each_backend(&create_uniform_config(7, 1), |backend| {
+    for_each_backend(&Config::new_uniform(7, 1), |backend| {
         let parts = [0..2, 2..5].map(|signers| create_aggregate(backend, signers).signature);
         let whole = create_aggregate(backend, 0..5);
         assert_eq!(backend.combine_signatures(&parts), Some(whole.signature));
@@ -164,7 +163,7 @@ fn combines_partial_aggregates_and_rejects_malformed_signatures() {
 #[test]
 fn any_w_shards_rebuild_every_payload_size() {
     for validator_count in [1, 2, 3, 4, 5, 6, 7, 64, 100] {
-        let config = create_uniform_config(validator_count, 1);
+        let config = Config::new_uniform(validator_count, 1);
         let threshold = config.get_witness_threshold();
         for_each_backend(&config, |backend| {
             for length in [0, 1, 64, 65, 9_000, 65_536, 65_537, 200_000] {
@@ -190,7 +189,7 @@ fn any_w_shards_rebuild_every_payload_size() {
 
 #[test]
 fn rejects_malformed_fragments_and_incomplete_payloads() {
-    let config = create_uniform_config(10, 1);
+    let config = Config::new_uniform(10, 1);
     for_each_backend(&config, |backend| {
         let encoded = build_payload(backend, &config, 131_072);
         let mut payload = encoded.get_payload();
@@ -218,7 +217,7 @@ fn rejects_malformed_fragments_and_incomplete_payloads() {
 
 #[test]
 fn execution_is_deterministic_and_survives_a_snapshot() {
-    let config = create_uniform_config(4, 2);
+    let config = Config::new_uniform(4, 2);
     for_each_backend(&config, |backend| {
         let genesis = backend.create_genesis_state();
         assert_eq!(genesis.get_root(), backend.get_genesis_root());
@@ -244,7 +243,7 @@ fn execution_is_deterministic_and_survives_a_snapshot() {
 
 #[test]
 fn snapshot_pages_verify_and_join_to_the_snapshot() {
-    let config = create_uniform_config(4, 2);
+    let config = Config::new_uniform(4, 2);
     for_each_backend(&config, |backend| {
         let state = backend.create_genesis_state().execute(&build_payload(backend, &config, 10_000).get_payload());
         let pages: Vec<_> = (0..).map_while(|index| state.get_snapshot_page(index)).collect();
@@ -271,7 +270,7 @@ fn snapshot_pages_verify_and_join_to_the_snapshot() {
 #[test]
 fn shard_ranges_split_into_the_shards_and_reject_malformed_input() {
     for (validator_count, length) in [(3, 10), (7, 0), (32, 5000), (49, 100_000), (100, 100_000)] {
-        let config = Config { shard_message_limit: Some(6), ..create_uniform_config(validator_count, 1) };
+        let config = Config { shard_message_limit: Some(6), ..Config::new_uniform(validator_count, 1) };
         for_each_backend(&config, |backend| {
             let encoded = build_payload(backend, &config, length);
             for indices in config.iter_shard_ranges() {
@@ -283,76 +282,6 @@ fn shard_ranges_split_into_the_shards_and_reject_malformed_input() {
                 let data = Blob([&range.data.0[..], &[0]].concat().into());
                 assert_eq!(backend.split_shard_range(&Fragment { data, ..range.clone() }), None);
                 assert_eq!(backend.split_shard_range(&Fragment { index: validator_count, ..range }), None);
-            }
-        });
-    }
-}
-
-fn create_coding_config(validator_count: u32, data_shard_count: u32, custody_count: u32) -> Config {
-    let (data_shard_count, custody_count) = (Some(data_shard_count), Some(custody_count));
-    Config {
-        data_shard_count,
-        custody_count,
-        shard_message_limit: Some(6),
-        ..create_uniform_config(validator_count, 1)
-    }
-}
-
-#[test]
-fn holders_rebuild_exactly_if_they_have_k_distinct_shards() {
-    for (data_shard_count, custody_count) in [(1, 1), (4, 1), (8, 1), (4, 2), (6, 3), (8, 8)] {
-        let config = create_coding_config(8, data_shard_count, custody_count);
-        for_each_backend(&config, |backend| {
-            let encoded = build_payload(backend, &config, 1000);
-            for holders in (0..256).map(|bits| Bitmap::from_words(vec![bits])) {
-                let shards: Vec<_> = holders.iter().map(|holder| encoded.get_shard(holder)).collect();
-                let rebuilt = backend.rebuild_payload(encoded.get_id(), &shards).map(|rebuilt| rebuilt.get_payload());
-                assert_eq!(rebuilt, config.can_rebuild(&holders).then(|| encoded.get_payload()), "{holders:?}");
-            }
-        });
-    }
-}
-
-#[test]
-fn custody_and_its_sample_verify_alone_and_have_their_wire_sizes() {
-    for custody_count in [1, 2, 3, 5] {
-        let config = create_coding_config(21, 20, custody_count);
-        for_each_backend(&config, |backend| {
-            let encoded = build_payload(backend, &config, 5000);
-            let ranges = config.iter_shard_ranges().map(|range| encoded.get_shard_range(NodeId(range.start)));
-            for shard in ranges.flat_map(|range| backend.split_shard_range(&range).unwrap()) {
-                assert_eq!(shard, encoded.get_shard(NodeId(shard.index)));
-                let sample = backend.extract_sample(&shard).unwrap();
-                assert!(backend.verify_shard(&shard) && backend.verify_sample(&sample));
-                let alter_last_byte = |fragment: &Fragment| {
-                    let (last, rest) = fragment.data.0.split_last().unwrap_or((&0, &[]));
-                    Fragment { data: Blob([rest, &[!last]].concat().into()), ..*fragment }
-                };
-                assert!(!backend.verify_shard(&alter_last_byte(&shard)));
-                assert!(!backend.verify_sample(&alter_last_byte(&sample)));
-                let sizes = [&shard, &sample].map(|fragment| borsh::object_length(fragment).unwrap());
-                let expected = [shard.get_shard_wire_size(&config), sample.get_sample_wire_size(&config)];
-                assert!(shard.data.0.is_empty() || sizes == expected);
-            }
-        });
-    }
-}
-
-#[test]
-fn miscoded_fragments_verify_and_no_subset_rebuilds() {
-    for (data_shard_count, custody_count, length) in [(3, 1, 1000), (3, 1, 0), (4, 2, 70_000), (7, 1, 10)] {
-        let config = create_coding_config(7, data_shard_count, custody_count);
-        for_each_backend(&config, |backend| {
-            let original = build_payload(backend, &config, length).get_payload();
-            let miscoded = backend.miscode_payload(&original);
-            let payload = miscoded.get_payload();
-            assert_eq!(backend.get_payload_bytes(&payload), backend.get_payload_bytes(&original));
-            assert!(payload.chunks.iter().all(|chunk| backend.verify_chunk(chunk)));
-            assert!(backend.encode_payload(&payload).is_none());
-            let shards: Vec<_> = config.iter_validators().map(|validator| miscoded.get_shard(validator)).collect();
-            assert!(shards.iter().all(|shard| backend.verify_shard(shard)));
-            for subset in shards.windows(data_shard_count as usize) {
-                assert!(backend.rebuild_payload(payload.id, subset).is_none());
             }
         });
     }

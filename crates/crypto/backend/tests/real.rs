@@ -4,7 +4,6 @@ use slotsim_backend::{
     ACCOUNT_COUNT, BackendError, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, KeySet, MAX_RECEIPT_COUNT, PublicKeys,
     RealBackend, TRANSFER_BYTES, decode_transfers,
 };
-use slotsim_fixtures::create_uniform_config;
 use slotsim_types::{
     Account, Backend, Blob, Config, Digest, ExecutionState, Fragment, NodeId, Payload, SigningDomain, Slot, Transfer,
 };
@@ -35,7 +34,7 @@ fn list_accounts(state: &dyn ExecutionState) -> Vec<Account> {
 
 #[test]
 fn node_with_one_secret_key_signs_for_a_verifier_with_none() {
-    let config = Arc::new(create_uniform_config(4, 1));
+    let config = Arc::new(Config::new_uniform(4, 1));
     let keys = KeySet::generate(&config).unwrap();
     assert_ne!(keys.public_keys, KeySet::generate(&config).unwrap().public_keys);
     let public_keys: PublicKeys = serde_json::from_str(&serde_json::to_string(&keys.public_keys).unwrap()).unwrap();
@@ -47,12 +46,12 @@ fn node_with_one_secret_key_signs_for_a_verifier_with_none() {
     assert!(verifier.verify(NodeId(2), SigningDomain::Block, &Digest::default(), &signature));
 
     assert!(matches!(load(3, &config), Err(BackendError::SecretKeyMismatch(NodeId(3)))));
-    assert!(matches!(load(2, &Arc::new(create_uniform_config(5, 1))), Err(BackendError::KeyCount { expected: 6, .. })));
+    assert!(matches!(load(2, &Arc::new(Config::new_uniform(5, 1))), Err(BackendError::KeyCount { expected: 6, .. })));
 }
 
 #[test]
 fn fragments_have_their_wire_size_and_bind_every_byte_and_field() {
-    let mut config = create_uniform_config(10, 1);
+    let mut config = Config::new_uniform(10, 1);
     config.gossip.chunk_bytes = 3000;
     let backend = create_backend(&config);
     let encoded = backend.build_payload(&*backend.create_genesis_state(), Slot(1), NodeId(10), 14_000, &[]);
@@ -78,7 +77,7 @@ fn fragments_have_their_wire_size_and_bind_every_byte_and_field() {
 
 #[test]
 fn rebuild_detects_a_corrupt_shard() {
-    let backend = create_backend(&create_uniform_config(4, 1));
+    let backend = create_backend(&Config::new_uniform(4, 1));
     let encoded = backend.build_payload(&*backend.create_genesis_state(), Slot(1), NodeId(4), 1000, &[]);
     let mut shards = [1, 3].map(|index| encoded.get_shard(NodeId(index)));
     let mut data = shards[1].data.0.to_vec();
@@ -89,7 +88,7 @@ fn rebuild_detects_a_corrupt_shard() {
 
 #[test]
 fn generated_transfers_are_skewed_and_each_executes_once() {
-    let mut config = create_uniform_config(4, 2);
+    let mut config = Config::new_uniform(4, 2);
     config.gossip.chunk_bytes = 1001;
     let backend = create_backend(&config);
     let genesis = backend.create_genesis_state();
@@ -118,7 +117,7 @@ fn generated_transfers_are_skewed_and_each_executes_once() {
 
 #[test]
 fn executable_client_transfers_get_receipts() {
-    let backend = create_backend(&create_uniform_config(4, 2));
+    let backend = create_backend(&Config::new_uniform(4, 2));
     let first = Transfer { from: 1, to: 2, amount: 10, nonce: 0 };
     let second = Transfer { to: 1, nonce: 1, ..first };
     let rejected = [
@@ -143,7 +142,7 @@ fn executable_client_transfers_get_receipts() {
 
 #[test]
 fn oldest_receipts_expire_at_the_limit() {
-    let backend = create_backend(&create_uniform_config(4, 2));
+    let backend = create_backend(&Config::new_uniform(4, 2));
     let nonces = 0..MAX_RECEIPT_COUNT as u64 + 1;
     let transfers: Vec<_> = nonces.map(|nonce| Transfer { from: 0, to: 1, amount: 1, nonce }).collect();
     let mut state = backend.create_genesis_state();

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use slotsim_backend::PublicKeys;
 use slotsim_store::{Reader, StoreError};
-use slotsim_types::{Backend, Config, Input, NodeId, Payload, PayloadId, ProtocolTime, Slot, Snapshot, Status};
+use slotsim_types::{Backend, Config, Input, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status};
 use std::{
     convert::Infallible,
     path::PathBuf,
@@ -31,7 +31,7 @@ pub struct ApiOptions {
     /// Called for the first `/v1/genesis` request, so that a node need not keep the encoded keys in memory.
     pub get_public_keys: Box<dyn Fn() -> PublicKeys + Send + Sync>,
     /// Returns the reading of the run's clock. It is called only after the node has published a status.
-    pub get_time: Box<dyn Fn() -> ProtocolTime + Send + Sync>,
+    pub get_time: Box<dyn Fn() -> Nanos + Send + Sync>,
     /// Queues an [`Input::PayloadRequested`] or [`Input::TransferSubmitted`] for the node without blocking. Returns
     /// false if the queue is full.
     pub submit_input: Box<dyn Fn(Input) -> bool + Send + Sync>,

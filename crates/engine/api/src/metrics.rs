@@ -34,7 +34,7 @@ pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoR
         ("sent_messages", "Messages sent to peers", &counters.sent_messages),
         ("received_messages", "Messages received from peers", &counters.received_messages),
         ("dropped_messages", "Messages that the transport dropped", &counters.dropped_messages),
-        ("flushes", "Flushes started on the disk", &counters.flushes),
+        ("flushes", "Completed flushes of the disk", &counters.flushes),
         ("payload_retrievals", "Payload retrievals started for clients", &counters.payload_retrievals),
         ("http_rejected_connections", "Connections over the limit", &counters.rejected_connections),
     ] {

@@ -34,10 +34,6 @@ pub(crate) struct GenesisBody {
     slot_duration_ns: i64,
     /// The length of a payload chunk, which the commitment depends on.
     chunk_bytes: u32,
-    /// The number of shards that rebuild a payload, which the commitment depends on.
-    data_shard_count: usize,
-    /// The number of shards that each validator holds, which the commitment depends on.
-    custody_count: usize,
     /// `bls`: an uncompressed G2 point of 192 bytes for each validator. `ed25519`: 32 bytes for each validator, then
     /// for each builder.
     #[schema(value_type = Object)]
@@ -184,8 +180,6 @@ pub(crate) async fn get_genesis(State(shared): State<Arc<Shared>>) -> impl IntoR
             quorum: config.get_quorum(),
             slot_duration_ns: config.timing.slot_duration,
             chunk_bytes: config.gossip.chunk_bytes,
-            data_shard_count: config.get_data_shard_count(),
-            custody_count: config.get_custody_count(),
             public_keys: (shared.options.get_public_keys)(),
         };
         Bytes::from(serde_json::to_vec(&body).expect("the body is valid JSON"))

@@ -136,7 +136,7 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
         ready: progress.status.is_ready,
         slot: progress.current_slot.0,
         run_time_ms: (progress.current_slot > Slot::GENESIS)
-            .then(|| ((shared.options.get_time)().as_nanos() / MILLISECOND).max(0) as u64),
+            .then(|| ((shared.options.get_time)() / MILLISECOND).max(0) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
     })

@@ -1,6 +1,6 @@
 //! Timeouts on the run's clock, which need not keep pace with the wall clock.
 
-use slotsim_types::{Nanos, ProtocolTime};
+use slotsim_types::Nanos;
 use std::time::Duration;
 
 /// Bounds the polling of a clock that has stopped just before a deadline.
@@ -13,7 +13,7 @@ const MIN_SLEEP: Duration = Duration::from_millis(50);
 pub(crate) async fn wait_while_progressing<T>(
     future: impl Future<Output = T>,
     timeout: Duration,
-    get_time: impl Fn() -> ProtocolTime,
+    get_time: impl Fn() -> Nanos,
     get_progress: impl Fn() -> u64,
 ) -> Option<T> {
     let expiry = async {
@@ -46,7 +46,7 @@ mod tests {
     async fn measure_timeout(get_run_seconds: fn(u64) -> u64, get_progress: fn(u64) -> u64) -> Option<u64> {
         let start = Instant::now();
         let get_seconds = || start.elapsed().as_secs();
-        let get_time = || ProtocolTime::from_nanos(get_run_seconds(get_seconds()) as Nanos * SECOND);
+        let get_time = || get_run_seconds(get_seconds()) as Nanos * SECOND;
         let (future, timeout) = (sleep(Duration::from_secs(1000)), Duration::from_secs(10));
         wait_while_progressing(future, timeout, get_time, || get_progress(get_seconds()))
             .await

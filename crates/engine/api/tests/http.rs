@@ -7,9 +7,8 @@ use common::*;
 use serde_json::{Value, json};
 use slotsim_api::{ApiHandle, ApiOptions, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, RealBackend};
-use slotsim_fixtures::create_uniform_config;
 use slotsim_store::Store;
-use slotsim_types::{ProtocolTime, Write, *};
+use slotsim_types::{Write, *};
 use std::{
     io::{BufRead, BufReader, Read as _, Write as _},
     net::{SocketAddr, TcpListener, TcpStream},
@@ -45,7 +44,7 @@ impl TestNode {
     }
 
     fn start_with(node: NodeId, edit_options: impl FnOnce(&mut ApiOptions)) -> TestNode {
-        let config = Arc::new(Config { custody_retention_slots: Some(100), ..create_uniform_config(4, 1) });
+        let config = Arc::new(Config { custody_retention_slots: Some(100), ..Config::new_uniform(4, 1) });
         let backend = Arc::new(RealBackend::from_seed(config.clone()).unwrap());
         let state = backend.create_genesis_state();
         let build_payload =
@@ -74,7 +73,7 @@ impl TestNode {
             on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(move || public_keys.clone()),
-            get_time: Box::new(|| ProtocolTime::from_nanos(7_500_000_000)),
+            get_time: Box::new(|| 7_500_000_000),
             submit_input: Box::new(move |input| sender.send(input).is_ok()),
         };
         edit_options(&mut options);
@@ -358,7 +357,7 @@ fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
     let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(NodeId(0), |options| {
         let time = time.clone();
-        options.get_time = Box::new(move || ProtocolTime::from_nanos(time.load(Ordering::Relaxed)));
+        options.get_time = Box::new(move || time.load(Ordering::Relaxed));
     });
     node.publish_status(true, 70);
     let unanswered_payloads: Vec<_> =

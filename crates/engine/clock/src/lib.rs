@@ -12,15 +12,14 @@ mod scheduler;
 mod table;
 mod window;
 
-pub use rounds::{Batch, RoundMessage, RoundResult, Rounds};
+pub use rounds::{RoundMessage, RoundResult, Rounds};
 pub use scheduler::{Grant, NodeTimes, Scheduler};
 pub use table::ClockTable;
 pub use window::{Impact, Minima, Window};
 
 use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, SECOND, UnixTime};
-use std::time::SystemTime;
+use slotsim_types::{Nanos, SECOND};
 
 /// How protocol time relates to the wall clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -45,9 +44,4 @@ impl std::fmt::Display for ClockMode {
 pub fn get_monotonic_time() -> Nanos {
     let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has a monotonic clock");
     time.tv_sec() * SECOND + time.tv_nsec()
-}
-
-/// Returns `CLOCK_REALTIME`, the clock of kernel receive timestamps and the one that hosts have in common.
-pub fn get_unix_time() -> UnixTime {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(UnixTime::ZERO, |elapsed| UnixTime::from_nanos(elapsed.as_nanos() as Nanos))
 }

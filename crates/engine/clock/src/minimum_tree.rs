@@ -1,30 +1,22 @@
 //! The minima of every node's times, updated in logarithmic time.
 
 use crate::window::{Minima, Position};
-use slotsim_types::{NodeId, ProtocolTime};
+use slotsim_types::{Nanos, NodeId};
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Keys {
     pub minima: Minima,
     /// An idle node can run once the clock reads `due_time`, and the horizon or the gate has reached its value here.
-    pub due_time: ProtocolTime,
-    pub horizon: ProtocolTime,
-    pub gate: ProtocolTime,
-    /// It can also run once the silent horizon has reached this time.
-    pub silent_time: ProtocolTime,
+    pub due_time: Nanos,
+    pub horizon: Nanos,
+    pub gate: Nanos,
     /// The due node with the least rank runs first.
-    pub rank: ProtocolTime,
+    pub rank: Nanos,
 }
 
 impl Keys {
-    pub const NONE: Keys = Keys {
-        minima: Minima::NONE,
-        due_time: ProtocolTime::MAX,
-        horizon: ProtocolTime::MAX,
-        gate: ProtocolTime::MAX,
-        silent_time: ProtocolTime::MAX,
-        rank: ProtocolTime::MAX,
-    };
+    pub const NONE: Keys =
+        Keys { minima: Minima::NONE, due_time: Nanos::MAX, horizon: Nanos::MAX, gate: Nanos::MAX, rank: Nanos::MAX };
 
     fn merge(self, other: Keys) -> Keys {
         Keys {
@@ -32,14 +24,12 @@ impl Keys {
             due_time: self.due_time.min(other.due_time),
             horizon: self.horizon.min(other.horizon),
             gate: self.gate.min(other.gate),
-            silent_time: self.silent_time.min(other.silent_time),
             rank: self.rank.min(other.rank),
         }
     }
 
     fn is_due(&self, position: &Position) -> bool {
-        (self.due_time <= position.time && (self.horizon <= position.horizon || self.gate <= position.gate))
-            || self.silent_time <= position.silent_horizon
+        self.due_time <= position.time && (self.horizon <= position.horizon || self.gate <= position.gate)
     }
 }
 

@@ -4,7 +4,7 @@ use crate::inbox::Inbox;
 use crate::minimum_tree::{Keys, MinimumTree};
 use crate::window::{Impact, Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{MessageClasses, Nanos, NodeId, ProtocolTime};
+use slotsim_types::{Nanos, NodeId};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -12,47 +12,39 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
     /// The node may handle inputs up to this time.
-    pub horizon: ProtocolTime,
+    pub horizon: Nanos,
     /// Deadlines up to this time may fire, because the node has every message that precedes them (O1).
-    pub gate: ProtocolTime,
-    /// The timestamp of what clients have submitted, if the node has asked for one. It holds the clock during the grant.
-    pub input_time: Option<ProtocolTime>,
+    pub gate: Nanos,
+    /// The timestamp of what clients have submitted.
+    pub input_time: Nanos,
     /// When the node last started or continued. Whatever fell due before happens then.
-    pub resume_time: ProtocolTime,
+    pub resume_time: Nanos,
     pub tolerance: Nanos,
 }
 
 /// What a node has not finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeTimes {
-    pub next_time: ProtocolTime,
+    pub next_time: Nanos,
     /// The least [`Impact::get_hold_time`].
-    pub hold_time: ProtocolTime,
+    pub hold_time: Nanos,
     /// The earliest input that can lead to a message on which a frozen view depends.
-    pub active_time: ProtocolTime,
+    pub active_time: Nanos,
     /// Whether the input at `next_time` waits for the gate.
     pub is_gated: bool,
-    /// These messages hold only the watermark, and wait for the node's next grant.
-    pub silent_classes: MessageClasses,
 }
 
 impl NodeTimes {
-    pub const NONE: NodeTimes = NodeTimes {
-        next_time: ProtocolTime::MAX,
-        hold_time: ProtocolTime::MAX,
-        active_time: ProtocolTime::MAX,
-        is_gated: false,
-        silent_classes: MessageClasses::NONE,
-    };
+    pub const NONE: NodeTimes =
+        NodeTimes { next_time: Nanos::MAX, hold_time: Nanos::MAX, active_time: Nanos::MAX, is_gated: false };
 
     /// Adds an input of high impact.
-    pub fn with_input(self, time: ProtocolTime) -> NodeTimes {
+    pub fn with_input(self, time: Nanos) -> NodeTimes {
         NodeTimes {
             next_time: self.next_time.min(time),
             hold_time: self.hold_time.min(time),
             active_time: self.active_time.min(time),
             is_gated: self.is_gated && self.next_time <= time,
-            ..self
         }
     }
 }
@@ -80,10 +72,8 @@ struct Entry<M> {
     attachment: Attachment,
     activity: Activity,
     times: NodeTimes,
-    resume_time: ProtocolTime,
+    resume_time: Nanos,
     inbox: Inbox<M>,
-    /// Whether the next grant must have an `input_time`.
-    is_woken: bool,
     /// Increases whenever the node shows that it is not stuck.
     answer_count: u64,
 }
@@ -95,8 +85,8 @@ pub struct Scheduler<M> {
     tree: MinimumTree,
     position: Position,
     /// Another host's clock may read up to this time without hearing from this host again.
-    promised_time: ProtocolTime,
-    start_time: ProtocolTime,
+    promised_time: Nanos,
+    start_time: Nanos,
     woken_nodes: VecDeque<NodeId>,
     running_count: usize,
     blocked_count: usize,
@@ -110,9 +100,8 @@ impl<M> Scheduler<M> {
             attachment: Attachment::Down,
             activity: Activity::Idle,
             times: NodeTimes::NONE,
-            resume_time: ProtocolTime::ZERO,
+            resume_time: 0,
             inbox: Inbox::new(),
-            is_woken: false,
             answer_count: 0,
         };
         Scheduler {
@@ -120,8 +109,8 @@ impl<M> Scheduler<M> {
             tree: MinimumTree::new(window.get_node_count()),
             window,
             position: Position::START,
-            promised_time: ProtocolTime::from_nanos(-1),
-            start_time: ProtocolTime::ZERO,
+            promised_time: -1,
+            start_time: 0,
             woken_nodes: VecDeque::new(),
             running_count: 0,
             blocked_count: 0,
@@ -129,11 +118,11 @@ impl<M> Scheduler<M> {
         }
     }
 
-    pub fn get_time(&self) -> ProtocolTime {
+    pub fn get_time(&self) -> Nanos {
         self.position.time
     }
 
-    pub fn get_watermark(&self) -> ProtocolTime {
+    pub fn get_watermark(&self) -> Nanos {
         self.position.watermark
     }
 
@@ -142,33 +131,33 @@ impl<M> Scheduler<M> {
     }
 
     /// Returns the earliest timestamp that a new input can get. No node of any host has reached it.
-    pub fn get_input_time(&self) -> ProtocolTime {
+    pub fn get_input_time(&self) -> Nanos {
         (self.position.time.max(self.promised_time) + 1).max(self.start_time)
     }
 
     /// Sets the input time after all hosts have agreed that no clock has reached `start_time`.
-    pub fn set_start_time(&mut self, start_time: ProtocolTime) {
+    pub fn set_start_time(&mut self, start_time: Nanos) {
         (self.start_time, self.promised_time) = (start_time, self.position.time);
     }
 
     /// Returns what the clock would read after [`Scheduler::advance_clock`].
-    pub fn predict_time(&self, minima: Minima, limit: ProtocolTime) -> ProtocolTime {
+    pub fn predict_time(&self, minima: Minima, limit: Nanos) -> Nanos {
         self.window.compute_position(minima, limit).time.max(self.position.time)
     }
 
     /// Records that the other hosts are told this host's minima and `limit`.
-    pub fn promise_minima(&mut self, limit: ProtocolTime) {
+    pub fn promise_minima(&mut self, limit: Nanos) {
         self.promised_time = self.predict_time(self.get_minima(), limit);
     }
 
     /// Moves the clock as far as the `minima` of all hosts allow, but not beyond `limit`.
-    pub fn advance_clock(&mut self, minima: Minima, limit: ProtocolTime) {
+    pub fn advance_clock(&mut self, minima: Minima, limit: Nanos) {
         self.position = self.position.max(self.window.compute_position(minima, limit));
         self.promised_time = self.position.time;
     }
 
     /// Makes the clock wait for the next process of `node`, and returns the time at which that starts.
-    pub fn hold_node(&mut self, node: NodeId) -> ProtocolTime {
+    pub fn hold_node(&mut self, node: NodeId) -> Nanos {
         let time = self.get_input_time();
         self.set_activity(node, Activity::Idle);
         self.update_entry(node, |entry| {
@@ -202,28 +191,20 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| entry.attachment = Attachment::Paused);
     }
 
-    pub fn queue_message(
-        &mut self,
-        recipient: NodeId,
-        arrival: ProtocolTime,
-        impact: Impact,
-        class: MessageClasses,
-        message: M,
-    ) {
-        let watermark = self.position.watermark;
+    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, impact: Impact, message: M) {
+        let (tolerance, watermark) = (self.window.get_tolerance(), self.position.watermark);
         self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
                 entry.inbox.take_messages_before(watermark);
             }
             if entry.attachment != Attachment::Starting || arrival >= entry.resume_time {
-                entry.inbox.insert_message(arrival, impact, class, message);
+                entry.inbox.insert_message(arrival, impact, tolerance, message);
             }
         });
     }
 
-    /// Gives `node` a grant with an `input_time`, even if it has no input that is due.
+    /// Gives `node` a grant even if it has no input that is due.
     pub fn wake_node(&mut self, node: NodeId) {
-        self.entries[node.as_usize()].is_woken = true;
         self.woken_nodes.push_back(node);
     }
 
@@ -232,10 +213,9 @@ impl<M> Scheduler<M> {
         !self.woken_nodes.is_empty() || self.find_due_node().is_some()
     }
 
-    /// Returns whether no node runs or is due for a grant, and no blocked one holds the horizon.
+    /// Returns whether no node has a grant or is due for one.
     pub fn is_idle(&self) -> bool {
-        let is_held = self.blocked_count > 0 && self.get_minima().send_time <= self.position.horizon;
-        self.running_count == 0 && !is_held && self.find_due_node().is_none()
+        self.running_count + self.blocked_count == 0 && self.find_due_node().is_none()
     }
 
     /// Returns whether `node` has a grant that it has not answered.
@@ -253,9 +233,7 @@ impl<M> Scheduler<M> {
 
     /// Returns a node that may run, with its grant and the messages that arrive up to its horizon.
     pub fn take_grant(&mut self) -> Option<(NodeId, Grant, Vec<M>)> {
-        let can_run = |entry: &Entry<M>| {
-            entry.is_woken && (entry.attachment, entry.activity) == (Attachment::Attached, Activity::Idle)
-        };
+        let can_run = |entry: &Entry<M>| (entry.attachment, entry.activity) == (Attachment::Attached, Activity::Idle);
         let woken =
             std::iter::from_fn(|| self.woken_nodes.pop_front()).find(|node| can_run(&self.entries[node.as_usize()]));
         let node = woken.or_else(|| self.find_due_node())?;
@@ -264,9 +242,7 @@ impl<M> Scheduler<M> {
         let (input_time, tolerance) = (self.get_input_time(), self.window.get_tolerance());
         self.set_activity(node, Activity::Running);
         Some(self.update_entry(node, |entry| {
-            let input_time = std::mem::take(&mut entry.is_woken).then_some(input_time);
-            entry.times = entry.get_times(tolerance).with_input(input_time.unwrap_or(ProtocolTime::MAX));
-            entry.times.next_time = entry.times.next_time.min(entry.get_silent_time());
+            entry.times = entry.get_times().with_input(input_time);
             (
                 node,
                 Grant { horizon, gate, input_time, resume_time: entry.resume_time, tolerance },
@@ -276,16 +252,9 @@ impl<M> Scheduler<M> {
     }
 
     /// Records that `node` is alive, and needs no core until its disk or its prover has finished.
-    ///
-    /// With `remaining_times`, the inputs that it has handled hold only the watermark, because their events are not in its log.
-    pub fn block_node(&mut self, node: NodeId, remaining_times: Option<NodeTimes>) {
+    pub fn block_node(&mut self, node: NodeId) {
         if self.is_busy(node) {
             self.set_activity(node, Activity::Blocked);
-            if let Some(times) = remaining_times {
-                self.update_entry(node, |entry| {
-                    entry.set_times(NodeTimes { next_time: entry.times.next_time, ..times })
-                });
-            }
         }
     }
 
@@ -293,8 +262,7 @@ impl<M> Scheduler<M> {
     pub fn finish_grant(&mut self, node: NodeId, times: NodeTimes) {
         if self.is_busy(node) {
             self.set_activity(node, Activity::Idle);
-            self.update_entry(node, |entry| entry.set_times(times));
-            self.woken_nodes.extend(self.entries[node.as_usize()].is_woken.then_some(node));
+            self.update_entry(node, |entry| entry.times = times);
         }
     }
 
@@ -312,48 +280,36 @@ impl<M> Scheduler<M> {
     fn update_entry<T>(&mut self, node: NodeId, change: impl FnOnce(&mut Entry<M>) -> T) -> T {
         let entry = &mut self.entries[node.as_usize()];
         let result = change(entry);
-        self.tree.set_keys(node, entry.get_keys(self.window.get_lookahead(node), self.window.get_tolerance()));
+        self.tree.set_keys(node, entry.get_keys(self.window.get_lookahead(node)));
         result
     }
 }
 
 impl<M> Entry<M> {
-    fn set_times(&mut self, times: NodeTimes) {
-        self.times = times;
-        self.inbox.set_silent_classes(times.silent_classes);
-    }
-
-    fn get_silent_time(&self) -> ProtocolTime {
-        self.inbox.get_first_silent_arrival().max(self.resume_time)
-    }
-
-    /// Returns the node's own times, merged with those of the messages in its inbox that are not silent.
-    fn get_times(&self, tolerance: Nanos) -> NodeTimes {
-        let (mut times, mut hold_time) = (self.times, self.times.hold_time);
-        for impact in Impact::ALL {
-            let arrival = self.inbox.get_first_arrival(impact);
-            (times, hold_time) = (times.with_input(arrival), hold_time.min(impact.get_hold_time(arrival, tolerance)));
-        }
+    /// Returns the node's own times, merged with those of its inbox.
+    fn get_times(&self) -> NodeTimes {
+        let times = self.inbox.get_first_arrival().map_or(self.times, |arrival| self.times.with_input(arrival));
+        let hold_time = self.inbox.get_hold_time().min(self.times.hold_time);
         let [next_time, hold_time, active_time] =
             [times.next_time, hold_time, times.active_time].map(|time| time.max(self.resume_time));
         NodeTimes { next_time, hold_time, active_time, ..times }
     }
 
-    fn get_keys(&self, lookahead: Nanos, tolerance: Nanos) -> Keys {
+    fn get_keys(&self, lookahead: Nanos) -> Keys {
         if matches!(self.attachment, Attachment::Down | Attachment::Paused) {
             return Keys::NONE;
         }
-        let NodeTimes { next_time, hold_time, active_time, is_gated, .. } = self.get_times(tolerance);
+        let NodeTimes { next_time, hold_time, active_time, is_gated } = self.get_times();
         let [send_time, active_send_time] = [hold_time, active_time].map(|time| time.saturating_add(lookahead));
-        let silent_time = self.get_silent_time();
-        let minima = Minima { next_time: next_time.min(silent_time), send_time, active_send_time };
-        if (self.attachment, self.activity) != (Attachment::Attached, Activity::Idle) {
-            return Keys { minima, ..Keys::NONE };
-        }
-        let keys = Keys { minima, rank: send_time, due_time: next_time, silent_time, ..Keys::NONE };
-        match is_gated {
-            true => Keys { gate: next_time - lookahead, ..keys },
-            false => Keys { horizon: next_time - lookahead, ..keys },
+        let keys = Keys { minima: Minima { next_time, send_time, active_send_time }, ..Keys::NONE };
+        match (self.attachment, self.activity, is_gated) {
+            (Attachment::Attached, Activity::Idle, true) => {
+                Keys { rank: send_time, due_time: next_time, gate: next_time - lookahead, ..keys }
+            }
+            (Attachment::Attached, Activity::Idle, false) => {
+                Keys { rank: send_time, due_time: next_time, horizon: next_time - lookahead, ..keys }
+            }
+            _ => keys,
         }
     }
 }

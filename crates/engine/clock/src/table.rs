@@ -2,7 +2,7 @@
 
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use slotsim_types::{AtomicProtocolTime, Nanos, ProtocolTime, Slot};
+use slotsim_types::{Nanos, Slot};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -14,14 +14,14 @@ const SLOT_HISTORY_LENGTH: usize = 256;
 
 #[repr(C)]
 struct Fields {
-    time: AtomicProtocolTime,
-    watermark: AtomicProtocolTime,
+    time: AtomicI64,
+    watermark: AtomicI64,
     /// The reading to which the clock is about to move.
-    reserved_time: AtomicProtocolTime,
+    reserved_time: AtomicI64,
     /// The time of the next fault that the host agent must apply.
-    barrier: AtomicProtocolTime,
-    checker_limit: AtomicProtocolTime,
-    durable_bound: AtomicProtocolTime,
+    barrier: AtomicI64,
+    checker_limit: AtomicI64,
+    durable_bound: AtomicI64,
     /// The clock stands still while the coordinator has added more fault commands than the agent has passed on.
     added_command_count: AtomicU64,
     applied_command_count: AtomicU64,
@@ -71,55 +71,55 @@ impl ClockTable {
     }
 
     /// Returns the clock's reading. No node has handled a later input.
-    pub fn get_time(&self) -> ProtocolTime {
+    pub fn get_time(&self) -> Nanos {
         self.get_fields().time.load(SeqCst)
     }
 
-    pub fn raise_time(&self, time: ProtocolTime) {
+    pub fn raise_time(&self, time: Nanos) {
         self.get_fields().time.fetch_max(time, SeqCst);
     }
 
     /// Returns the time before which every node has finished its inputs, and has written their events to its log.
-    pub fn get_watermark(&self) -> ProtocolTime {
+    pub fn get_watermark(&self) -> Nanos {
         self.get_fields().watermark.load(SeqCst)
     }
 
-    pub fn raise_watermark(&self, time: ProtocolTime) {
+    pub fn raise_watermark(&self, time: Nanos) {
         self.get_fields().watermark.fetch_max(time, SeqCst);
     }
 
     /// Returns the latest reading that the barrier, the checker and the durable bound allow.
-    pub fn get_limit(&self) -> ProtocolTime {
+    pub fn get_limit(&self) -> Nanos {
         let fields = self.get_fields();
         // The agent lowers the barrier for a fault command before the checker's limit can pass that command.
         let limit = fields.checker_limit.load(SeqCst).min(fields.durable_bound.load(SeqCst));
         limit.min(self.get_barrier() - 1)
     }
 
-    pub fn get_barrier(&self) -> ProtocolTime {
+    pub fn get_barrier(&self) -> Nanos {
         self.get_fields().barrier.load(SeqCst)
     }
 
     /// Lets the clock run until just before `time`.
-    pub fn set_barrier(&self, time: ProtocolTime) {
+    pub fn set_barrier(&self, time: Nanos) {
         self.get_fields().barrier.store(time, SeqCst);
     }
 
-    pub fn get_checker_limit(&self) -> ProtocolTime {
+    pub fn get_checker_limit(&self) -> Nanos {
         self.get_fields().checker_limit.load(SeqCst)
     }
 
-    pub fn set_checker_limit(&self, time: ProtocolTime) {
+    pub fn set_checker_limit(&self, time: Nanos) {
         self.get_fields().checker_limit.store(time, SeqCst);
     }
 
     /// Lets the clock run until `time`, after which the host would continue if it lost power.
-    pub fn set_durable_bound(&self, time: ProtocolTime) {
+    pub fn set_durable_bound(&self, time: Nanos) {
         self.get_fields().durable_bound.store(time, SeqCst);
     }
 
     /// Announces the clock's next reading. Returns false if a fault command or a limit forbids it.
-    pub fn reserve_time(&self, time: ProtocolTime) -> bool {
+    pub fn reserve_time(&self, time: Nanos) -> bool {
         let fields = self.get_fields();
         fields.reserved_time.fetch_max(time, SeqCst);
         fields.applied_command_count.load(SeqCst) >= fields.added_command_count.load(SeqCst) && time <= self.get_limit()
@@ -127,7 +127,7 @@ impl ClockTable {
 
     /// Stops the clock of a single host until [`ClockTable::set_applied_command_count`] has reached `count`. Returns the
     /// latest time that it can read until then.
-    pub fn set_added_command_count(&self, count: usize) -> ProtocolTime {
+    pub fn set_added_command_count(&self, count: usize) -> Nanos {
         self.get_fields().added_command_count.store(count as u64, SeqCst);
         self.get_fields().reserved_time.load(SeqCst)
     }

@@ -1,64 +1,49 @@
 //! The rounds of several hosts, with messages that arrive in any order.
 
-use slotsim_clock::{Batch, Minima, Rounds};
-use slotsim_types::{Blob, Nanos, ProtocolTime, derive_index};
+use slotsim_clock::{Minima, Rounds};
+use slotsim_types::{Nanos, derive_index};
 
-fn create_minima(time: ProtocolTime) -> Minima {
+const HOST_COUNT: usize = 7;
+
+fn create_minima(time: Nanos) -> Minima {
     Minima { next_time: time, send_time: time, active_send_time: time }
 }
 
-fn create_batch(sender: usize, host_index: usize) -> Batch {
-    Batch { host_index, content: Blob(vec![sender as u8].into()) }
-}
-
-/// Returns the number of messages.
-fn deliver_messages(hosts: &mut [Rounds], seed: u64) -> u64 {
-    let (mut messages, mut message_count) = (Vec::from_iter(hosts.iter_mut().flat_map(Rounds::take_messages)), 0);
-    while !messages.is_empty() {
-        let (index, message) = messages.swap_remove(derive_index(seed, "order", &[message_count], messages.len()));
+/// Returns the most messages that one host has sent.
+fn deliver_messages(hosts: &mut [Rounds], seed: u64) -> usize {
+    let (mut messages, mut sent_counts) = (Vec::new(), [0; HOST_COUNT]);
+    for step in 0.. {
+        for (host, count) in hosts.iter_mut().zip(&mut sent_counts) {
+            messages.extend(host.take_messages().into_iter().inspect(|_| *count += 1));
+        }
+        if messages.is_empty() {
+            break;
+        }
+        let (index, message) = messages.swap_remove(derive_index(seed, "order", &[step], messages.len()));
         hosts[index].handle_message(message);
-        messages.extend(hosts[index].take_messages());
-        message_count += 1;
     }
-    message_count
-}
-
-/// Runs a round in which the first `sender_count` hosts send a batch to every host. Returns the number of messages.
-fn run_round(hosts: &mut [Rounds], sender_count: usize) -> u64 {
-    let (round, host_count, mut message_count) = (hosts[0].get_round(), hosts.len(), 0);
-    let time = ProtocolTime::from_nanos(1000 * round as Nanos);
-    for offset in 0..host_count {
-        assert!(hosts.iter_mut().all(|host| host.take_result().is_none()));
-        let sender = (offset + round as usize) % host_count;
-        let batches = (0..host_count).filter(|_| sender < sender_count).map(|index| create_batch(sender, index));
-        hosts[sender].report_minima(create_minima(time + sender as Nanos), time + offset as Nanos, batches.collect());
-        message_count += deliver_messages(hosts, round);
-    }
-    for (index, host) in hosts.iter_mut().enumerate() {
-        let mut result = host.take_result().unwrap();
-        result.batches.sort_by_key(|batch| batch.content.0[0]);
-        assert_eq!((result.minima, result.limit), (create_minima(time), time));
-        assert_eq!(result.batches, Vec::from_iter((0..sender_count).map(|sender| create_batch(sender, index))));
-    }
-    message_count
-}
-
-fn create_hosts(host_count: usize, group_count: usize) -> Vec<Rounds> {
-    (0..host_count).map(|index| Rounds::new((0..host_count).collect(), index, group_count)).collect()
+    sent_counts.into_iter().max().unwrap()
 }
 
 #[test]
-fn result_covers_every_host_and_holds_each_batch_once() {
-    for (host_count, group_count) in [(2, 2), (7, 1), (7, 3), (7, 7), (17, 4), (23, 4)] {
-        let mut hosts = create_hosts(host_count, group_count);
+fn result_covers_every_host_and_waits_for_the_batches_in_flight() {
+    for (leader_count, expected_message_count) in [(1, 6), (3, 4), (HOST_COUNT, 6)] {
+        let mut hosts: Vec<_> =
+            (0..HOST_COUNT).map(|index| Rounds::new((0..HOST_COUNT).collect(), index, leader_count)).collect();
         for round in 0..20 {
-            run_round(&mut hosts, derive_index(round, "senders", &[], host_count + 1));
+            let time = 100 * round as Nanos;
+            assert_eq!(hosts[2].record_sent_batch(5, create_minima(time)), round);
+            hosts[1..].iter_mut().for_each(|host| host.report_minima(create_minima(time + 1), time + 9));
+            deliver_messages(&mut hosts, round);
+            assert!(hosts.iter_mut().all(|host| host.take_result().is_none()));
+
+            hosts[0].report_minima(Minima::NONE, time + 8);
+            assert_eq!(deliver_messages(&mut hosts, round), expected_message_count);
+            assert_eq!(hosts[5].take_result(), None);
+            hosts[5].record_received_batch(round);
+            for result in hosts.iter_mut().map(|host| host.take_result().unwrap()) {
+                assert_eq!((result.minima, result.limit), (create_minima(time), time + 8));
+            }
         }
     }
-}
-
-#[test]
-fn message_count_follows_the_traffic_and_stays_far_below_all_pairs() {
-    let mut hosts = create_hosts(100, 10);
-    assert_eq!([100, 100, 0, 0].map(|sender_count| run_round(&mut hosts, sender_count)), [270, 1800, 1800, 270]);
 }

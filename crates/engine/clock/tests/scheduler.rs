@@ -1,19 +1,19 @@
 //! The scheduler of one host, with messages that are their own arrival times.
 
 use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler, Window};
-use slotsim_types::{MessageClasses, Nanos, NodeId, ProtocolTime};
+use slotsim_types::{Nanos, NodeId};
 use std::sync::Arc;
 
 const TOLERANCE: Nanos = 20;
 const LOOKAHEAD: Nanos = 3;
-const LIMIT: ProtocolTime = ProtocolTime::from_nanos(9999);
+const LIMIT: Nanos = 9999;
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
 
-fn create_times(time: ProtocolTime) -> NodeTimes {
+fn create_times(time: Nanos) -> NodeTimes {
     NodeTimes::NONE.with_input(time)
 }
 
-fn take_grants(scheduler: &mut Scheduler<Nanos>, limit: ProtocolTime) -> Vec<(NodeId, Grant, Vec<Nanos>)> {
+fn take_grants(scheduler: &mut Scheduler<Nanos>, limit: Nanos) -> Vec<(NodeId, Grant, Vec<Nanos>)> {
     scheduler.advance_clock(scheduler.get_minima(), limit);
     std::iter::from_fn(|| scheduler.take_grant()).collect()
 }
@@ -22,96 +22,62 @@ fn take_grants(scheduler: &mut Scheduler<Nanos>, limit: ProtocolTime) -> Vec<(No
 fn start_nodes(times: [NodeTimes; 2]) -> Scheduler<Nanos> {
     let mut scheduler = Scheduler::new(Arc::new(Window::new(TOLERANCE, vec![LOOKAHEAD; 2])), 2);
     for node in NODES {
-        assert_eq!(scheduler.hold_node(node), ProtocolTime::ZERO);
+        assert_eq!(scheduler.hold_node(node), 0);
         scheduler.attach_node(node);
     }
-    assert_eq!(take_grants(&mut scheduler, ProtocolTime::ZERO).len(), 2);
+    assert_eq!(take_grants(&mut scheduler, 0).len(), 2);
     NODES.into_iter().zip(times).for_each(|(node, times)| scheduler.finish_grant(node, times));
     scheduler
 }
 
 #[test]
 fn clock_never_passes_a_node_that_has_not_answered() {
-    let mut scheduler = start_nodes([100, 200].map(ProtocolTime::from_nanos).map(create_times));
+    let mut scheduler = start_nodes([100, 200].map(create_times));
     let [(node, grant, _)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
-    assert!((100..=100 + 2 * LOOKAHEAD + TOLERANCE).contains(&grant.horizon.as_nanos()));
-    scheduler.block_node(node, None);
-    assert_eq!(
-        (take_grants(&mut scheduler, LIMIT), scheduler.get_watermark()),
-        (vec![], ProtocolTime::from_nanos(100))
-    );
-    scheduler.finish_grant(node, create_times(ProtocolTime::from_nanos(500)));
+    assert!((100..=100 + 2 * LOOKAHEAD + TOLERANCE).contains(&grant.horizon));
+    scheduler.block_node(node);
+    assert_eq!((take_grants(&mut scheduler, LIMIT), scheduler.get_watermark()), (vec![], 100));
+    scheduler.finish_grant(node, create_times(500));
     assert_eq!(take_grants(&mut scheduler, LIMIT)[0].0, NODES[1]);
-}
-
-#[test]
-fn flush_that_delays_no_message_holds_only_the_watermark() {
-    let [flush_time, other_time, next_time] = [100, 200, 500].map(ProtocolTime::from_nanos);
-    let mut scheduler = start_nodes([flush_time, other_time].map(create_times));
-    assert_eq!(take_grants(&mut scheduler, LIMIT).len(), 1);
-    scheduler.block_node(NODES[0], Some(create_times(next_time)));
-    assert_eq!(take_grants(&mut scheduler, LIMIT)[0].0, NODES[1]);
-    scheduler.finish_grant(NODES[1], create_times(next_time + 100));
-    assert_eq!((take_grants(&mut scheduler, LIMIT), scheduler.get_watermark()), (vec![], flush_time));
 }
 
 #[test]
 fn deadline_waits_for_every_message_that_precedes_it() {
-    let deadline = NodeTimes {
-        next_time: ProtocolTime::from_nanos(110),
-        hold_time: ProtocolTime::from_nanos(110),
-        active_time: ProtocolTime::MAX,
-        is_gated: true,
-        ..NodeTimes::NONE
-    };
-    let mut scheduler = start_nodes([create_times(ProtocolTime::from_nanos(100)), deadline]);
+    let deadline = NodeTimes { next_time: 110, hold_time: 110, active_time: Nanos::MAX, is_gated: true };
+    let mut scheduler = start_nodes([create_times(100), deadline]);
     assert_eq!(take_grants(&mut scheduler, LIMIT).len(), 1);
-    [110, 300].into_iter().for_each(|arrival| {
-        scheduler.queue_message(
-            NODES[1],
-            ProtocolTime::from_nanos(arrival),
-            Impact::High,
-            MessageClasses::NONE,
-            arrival,
-        )
-    });
-    scheduler.finish_grant(NODES[0], create_times(ProtocolTime::from_nanos(500)));
+    [110, 300].into_iter().for_each(|arrival| scheduler.queue_message(NODES[1], arrival, Impact::High, arrival));
+    scheduler.finish_grant(NODES[0], create_times(500));
     let [(node, grant, messages)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
     assert_eq!((node, messages), (NODES[1], vec![110]));
-    assert!(grant.gate >= ProtocolTime::from_nanos(110));
+    assert!(grant.gate >= 110);
 }
 
 #[test]
 fn paused_node_keeps_its_messages_and_a_crashed_one_only_those_still_in_flight() {
-    let mut scheduler = start_nodes([100, 100].map(ProtocolTime::from_nanos).map(create_times));
+    let mut scheduler = start_nodes([100, 100].map(create_times));
     scheduler.pause_node(NODES[0]);
     scheduler.detach_node(NODES[1]);
     for (node, arrival) in NODES.into_iter().flat_map(|node| [(node, 300), (node, 505)]) {
-        scheduler.queue_message(node, ProtocolTime::from_nanos(arrival), Impact::High, MessageClasses::NONE, arrival);
+        scheduler.queue_message(node, arrival, Impact::High, arrival);
     }
-    assert_eq!(
-        (take_grants(&mut scheduler, ProtocolTime::from_nanos(499)), scheduler.get_watermark()),
-        (vec![], ProtocolTime::from_nanos(500))
-    );
-    assert_eq!(scheduler.hold_node(NODES[1]), ProtocolTime::from_nanos(500));
+    assert_eq!((take_grants(&mut scheduler, 499), scheduler.get_watermark()), (vec![], 500));
+    assert_eq!(scheduler.hold_node(NODES[1]), 500);
     NODES.into_iter().for_each(|node| scheduler.attach_node(node));
     let grants =
         take_grants(&mut scheduler, LIMIT).into_iter().map(|(_, grant, messages)| (grant.resume_time, messages));
-    assert_eq!(
-        grants.collect::<Vec<_>>(),
-        [(ProtocolTime::from_nanos(500), vec![300, 505]), (ProtocolTime::from_nanos(500), vec![505])]
-    );
+    assert_eq!(grants.collect::<Vec<_>>(), [(500, vec![300, 505]), (500, vec![505])]);
 }
 
 #[test]
 fn node_that_exits_restarts_after_every_time_that_any_host_can_have_reached() {
-    let mut scheduler = start_nodes([100, 700].map(ProtocolTime::from_nanos).map(create_times));
+    let mut scheduler = start_nodes([100, 700].map(create_times));
     take_grants(&mut scheduler, LIMIT);
-    scheduler.finish_grant(NODES[0], create_times(ProtocolTime::from_nanos(900)));
+    scheduler.finish_grant(NODES[0], create_times(900));
     scheduler.promise_minima(LIMIT);
     let remote_time = scheduler.predict_time(scheduler.get_minima(), LIMIT);
     let restart_time = scheduler.hold_node(NODES[1]);
-    assert!(restart_time > remote_time && remote_time > ProtocolTime::from_nanos(700));
+    assert!(restart_time > remote_time && remote_time > 700);
     assert_eq!((take_grants(&mut scheduler, LIMIT), scheduler.get_watermark()), (vec![], restart_time));
 }
 
@@ -120,41 +86,8 @@ fn input_of_low_impact_holds_the_horizon_less_and_the_gate_as_much() {
     for (impact, is_gated, expected_count) in
         [(Impact::High, false, 1), (Impact::Low, false, 2), (Impact::Low, true, 1)]
     {
-        let mut scheduler = start_nodes([
-            NodeTimes::NONE,
-            NodeTimes { is_gated, ..create_times(ProtocolTime::from_nanos(100 + 3 * TOLERANCE)) },
-        ]);
-        scheduler.queue_message(NODES[0], ProtocolTime::from_nanos(100), impact, MessageClasses::NONE, 100);
+        let mut scheduler = start_nodes([NodeTimes::NONE, NodeTimes { is_gated, ..create_times(100 + 3 * TOLERANCE) }]);
+        scheduler.queue_message(NODES[0], 100, impact, 100);
         assert_eq!(take_grants(&mut scheduler, LIMIT).len(), expected_count);
     }
-}
-
-/// Returns a scheduler in which a silent shard reaches the first node at 100, and the nodes' next inputs are at `times`.
-fn start_with_silent_shard(times: [Nanos; 2]) -> Scheduler<Nanos> {
-    let add_classes = |times| NodeTimes { silent_classes: MessageClasses::SHARDS, ..times };
-    let mut scheduler = start_nodes(times.map(ProtocolTime::from_nanos).map(create_times).map(add_classes));
-    scheduler.queue_message(NODES[0], ProtocolTime::from_nanos(100), Impact::Low, MessageClasses::SHARDS, 100);
-    scheduler
-}
-
-#[test]
-fn silent_message_holds_only_the_watermark_until_the_next_grant_or_a_limit() {
-    for limit in [LIMIT, ProtocolTime::from_nanos(600)] {
-        let mut scheduler = start_with_silent_shard([900, 500]);
-        let [(node, ..)] = take_grants(&mut scheduler, limit).try_into().unwrap();
-        assert_eq!((node, scheduler.get_watermark().as_nanos()), (NODES[1], 100));
-        scheduler.finish_grant(node, NodeTimes::NONE);
-        let [(node, _, messages)] = take_grants(&mut scheduler, limit).try_into().unwrap();
-        assert_eq!((node, messages), (NODES[0], vec![100]));
-        assert_eq!((take_grants(&mut scheduler, limit), scheduler.get_watermark().as_nanos()), (vec![], 100));
-    }
-}
-
-#[test]
-fn message_whose_class_is_no_longer_silent_holds_the_horizon_again() {
-    let mut scheduler = start_with_silent_shard([10, 500]);
-    assert_eq!(take_grants(&mut scheduler, LIMIT)[0].2, []);
-    scheduler.finish_grant(NODES[0], NodeTimes::NONE);
-    let [(node, _, messages)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
-    assert_eq!((node, messages), (NODES[0], vec![100]));
 }

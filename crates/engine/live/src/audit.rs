@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use slotsim_results::{Audit, DiskTime, find_chain_end};
 use slotsim_store::Reader;
-use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_json};
 
@@ -128,9 +128,7 @@ pub struct StoreAudit {
     config: Arc<Config>,
     pub stores: Arc<dyn Stores>,
     /// The reading of the run's clock when the check of the open slot began; `None` if the clock is not running.
-    pub clock_time: Option<ProtocolTime>,
-    /// Counts the searches for blocks and holders, which tells a long audit from one that hangs.
-    pub read_count: Arc<AtomicU64>,
+    pub clock_time: Option<Nanos>,
     /// The payload of the latest call of `get_shard_holders`, its holders, and the shards that were read ahead.
     payload: Option<PayloadId>,
     holders: Bitmap,
@@ -143,32 +141,26 @@ impl StoreAudit {
             config: config.clone(),
             stores,
             clock_time: None,
-            read_count: Arc::default(),
             payload: None,
             holders: Bitmap::default(),
             shards: HashMap::new(),
         }
     }
-
-    fn begin_read(&self) -> &dyn Stores {
-        self.read_count.fetch_add(1, Ordering::Relaxed);
-        &*self.stores
-    }
 }
 
 impl Audit for StoreAudit {
     fn read_chain(&mut self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
-        self.begin_read().read_chain(node, after_slot, limit)
+        self.stores.read_chain(node, after_slot, limit)
     }
 
     /// A validator that has not saved the slot has its shard only in its log. Logs are slow to search, so they are left
-    /// out once the archives alone show H holders beyond any third (P3).
+    /// out once the archives alone show W holders beyond any third (P3).
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap {
         let validators = self.config.iter_validators().collect();
-        let mut holders = self.begin_read().filter_holders(&validators, payload, ShardSearch::Archive);
-        if holders.len() < self.config.get_holder_threshold() + self.config.validator_count as usize / 3 {
+        let mut holders = self.stores.filter_holders(&validators, payload, ShardSearch::Archive);
+        if holders.len() < self.config.get_witness_threshold() + self.config.validator_count as usize / 3 {
             let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();
-            holders.union_with(&self.begin_read().filter_holders(&others, payload, ShardSearch::ArchiveAndLog));
+            holders.union_with(&self.stores.filter_holders(&others, payload, ShardSearch::ArchiveAndLog));
         }
         (self.payload, self.holders) = (Some(payload), holders.clone());
         self.shards.clear();
@@ -176,11 +168,11 @@ impl Audit for StoreAudit {
     }
 
     fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
-        self.begin_read().filter_holders(validators, payload, ShardSearch::Archive)
+        self.stores.filter_holders(validators, payload, ShardSearch::Archive)
     }
 
     fn filter_working_set_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
-        self.begin_read().filter_holders(validators, payload, ShardSearch::ArchiveAndLog)
+        self.stores.filter_holders(validators, payload, ShardSearch::ArchiveAndLog)
     }
 
     fn get_disk_time(&self) -> DiskTime {
@@ -210,7 +202,7 @@ impl Audit for StoreAudit {
         self.stores.list_snapshots(&self.config.iter_validators().collect())
     }
 
-    /// A rebuild reads up to H consecutive holders, so they are read together. One at a time, each costs a round trip.
+    /// A rebuild reads W consecutive holders, so they are read together. One at a time, each costs a round trip.
     fn read_shard(&mut self, validator: NodeId, payload: PayloadId) -> Option<Fragment> {
         if self.payload.replace(payload) != Some(payload) {
             (self.holders, self.shards) = Default::default();
@@ -218,7 +210,7 @@ impl Audit for StoreAudit {
         if !self.shards.contains_key(&validator) {
             let (later, earlier): (Vec<_>, Vec<_>) = self.holders.iter().partition(|&holder| holder > validator);
             let validators = [validator].into_iter().chain(later).chain(earlier);
-            let validators = validators.take(self.config.get_holder_threshold()).collect();
+            let validators = validators.take(self.config.get_witness_threshold()).collect();
             self.shards = self.stores.read_shards(&validators, payload).into_iter().collect();
         }
         self.shards.remove(&validator)

@@ -1,7 +1,7 @@
 //! The coordinator's thread that checks each slot after its end.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::thread::sleep;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use anyhow::Result;
 use slotsim_clock::ClockMode;
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
-use slotsim_types::{AtomicProtocolTime, Config, MILLISECOND, Nanos, ProtocolTime};
+use slotsim_types::{Config, MILLISECOND, Nanos};
 
 use crate::Notification;
 use crate::checking::StreamingCheck;
@@ -23,23 +23,24 @@ const MAX_UNCHECKED_SLOTS: u64 = 3;
 /// On the wall clock: the least time between the end of a slot and its check, for the nodes' log entries to arrive.
 const MIN_CHECK_LAG: Nanos = 300 * MILLISECOND;
 
-pub struct CheckLoop {
-    pub config: Arc<Config>,
-    pub scenario: Scenario,
+pub struct CheckLoop<'a> {
+    pub check: &'a mut StreamingCheck,
+    pub config: &'a Config,
+    pub scenario: &'a Scenario,
     pub plan: Plan,
     pub cluster_client: Option<Arc<ClusterClient>>,
-    pub interrupt: Arc<AtomicBool>,
-    /// The time at which every host had stopped; `ProtocolTime::MAX` while any runs.
-    pub stop_time: Arc<AtomicProtocolTime>,
+    pub interrupt: &'a AtomicBool,
+    /// The time at which every host had stopped; `Nanos::MAX` while any runs.
+    pub stop_time: &'a AtomicI64,
     /// What the supervisor has measured, each with its time.
-    pub measurements: Receiver<(ProtocolTime, Measurement)>,
+    pub measurements: Receiver<(Nanos, Measurement)>,
     pub notifications: Sender<Notification>,
 }
 
-impl CheckLoop {
+impl CheckLoop<'_> {
     /// Returns true once the run has ended, and false if it was interrupted.
-    pub fn check_slots(self, check: &mut StreamingCheck) -> Result<bool> {
-        let CheckLoop { config, scenario, plan, cluster_client, .. } = &self;
+    pub fn check_slots(self) -> Result<bool> {
+        let CheckLoop { check, config, scenario, plan, cluster_client, .. } = self;
         let (final_slot, end_time) = (plan.get_final_slot(config, scenario), plan.get_end_time(config, scenario));
         // Just after the observation deadline the check competes with neither proofs nor votes.
         let wall_lag = (config.timing.observation_deadline + config.timing.slot_duration / 20).max(MIN_CHECK_LAG);
@@ -62,8 +63,7 @@ impl CheckLoop {
                     plan.get_time() >= Some(slot_end + wall_lag) && check.has_entries_until(slot_end + MIN_CHECK_LAG)
                 }
             };
-            let is_clock_stopped =
-                stop_time < ProtocolTime::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;
+            let is_clock_stopped = stop_time < Nanos::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;
             if stop_time < slot_end || (is_clock_stopped && !has_entries) {
                 break;
             }

@@ -1,7 +1,6 @@
 //! Runs the checker over the nodes' event logs and stores, one slot at a time.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
 use slotsim_backend::RealBackend;
@@ -11,13 +10,13 @@ use slotsim_results::{
     RecorderOptions, RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, ProtocolTime, Slot};
+use slotsim_types::{Backend, Config, Nanos, Slot};
 
 use crate::audit::{LocalStores, StoreAudit, Stores};
+use crate::injection::SharedPlan;
 use crate::layout::{Layout, iter_nodes};
 use crate::probe::RetrievalProbe;
 use crate::remote::{ClusterClient, RemoteEvents};
-use crate::shared_plan::SharedPlan;
 use crate::tail::{EventSource, LogTail};
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
@@ -97,11 +96,6 @@ impl StreamingCheck {
         self.recorder.get_findings()
     }
 
-    /// See [`StoreAudit::read_count`].
-    pub fn get_read_count(&self) -> Arc<AtomicU64> {
-        self.audit.read_count.clone()
-    }
-
     /// Prepares for running beside the nodes: audits on one thread, and samples payloads over HTTP.
     pub fn start_following(&mut self, genesis: Arc<Genesis>, plan: Arc<SharedPlan>) {
         self.audit.stores.set_parallel(false);
@@ -114,23 +108,19 @@ impl StreamingCheck {
         self.probe = None;
     }
 
-    pub fn has_entries_until(&mut self, time: ProtocolTime) -> bool {
+    pub fn has_entries_until(&mut self, time: Nanos) -> bool {
         self.tail.has_entries_until(time)
     }
 
-    /// Checks the open slot, which must have ended, and makes its recording durable.
+    /// Checks the open slot, which must have ended.
     pub fn check_open_slot(&mut self) -> Result<()> {
-        self.record_open_slot()?;
-        Ok(self.recorder.sync_recording()?)
-    }
-
-    fn record_open_slot(&mut self) -> Result<()> {
         let slot = self.get_open_slot();
         let slot_end = self.config.get_slot_start(slot + 1);
         self.tail.feed_until(slot_end, &mut self.collector)?;
         self.sample_retrievals(slot);
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
-        Ok(self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?)
+        self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?;
+        Ok(self.recorder.sync_recording()?)
     }
 
     /// Records the retrievals that ended by the end of `slot`, and requests the next ones.
@@ -150,16 +140,15 @@ impl StreamingCheck {
 
     /// Reads the logs of stopped nodes to their end, and returns the latest time that they cover. The slot that
     /// contains that time stays open.
-    pub fn drain_logs(&mut self) -> Result<ProtocolTime> {
+    pub fn drain_logs(&mut self) -> Result<Nanos> {
         while self.tail.feed_until(self.config.get_slot_start(self.get_open_slot() + 1), &mut self.collector)? {
-            self.record_open_slot()?;
+            self.check_open_slot()?;
         }
-        self.recorder.sync_recording()?;
-        Ok(self.tail.get_latest_time().max(self.recorder.get_watermark()).max(ProtocolTime::ZERO))
+        Ok(self.tail.get_latest_time().max(self.recorder.get_watermark()).max(0))
     }
 
     /// Records what the coordinator has measured at `time`, or in the open slot if that is later.
-    pub fn record_measurement(&mut self, time: ProtocolTime, measurement: Measurement) {
+    pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
         self.collector.record_measurement(time.max(self.recorder.get_watermark()), measurement);
     }
 

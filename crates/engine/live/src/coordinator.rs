@@ -1,6 +1,6 @@
 //! The coordinator: starts the hosts, chooses the start time, checks the run as it goes and ends it.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -10,25 +10,24 @@ use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_node::Genesis;
 use slotsim_results::{EngineReport, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::{AtomicProtocolTime, MILLISECOND, Nanos, ProtocolTime, SECOND};
+use slotsim_types::{MILLISECOND, Nanos, SECOND};
 
 use crate::check_loop::CheckLoop;
 use crate::checking::StreamingCheck;
 use crate::duration::{estimate_cluster_ratio, estimate_duration};
 use crate::figures::create_engine_report;
 use crate::hosts::{Hosts, LocalHost};
-use crate::injection::serve_fault_changes;
+use crate::injection::{SharedPlan, serve_fault_changes};
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
 use crate::process::lower_thread_priority;
 use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
-use crate::shared_plan::SharedPlan;
 use crate::stopwatch::Stopwatch;
 use crate::supervision::{ProtocolSupervisor, Reaction, Supervisor, WallSupervisor};
 use crate::{Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// How long the checker gets to finish its slot, and then hosts to stop their nodes, after a failure has ended the run.
+/// How long hosts get to stop their nodes, after a failure has ended the run.
 const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(12);
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
 const START_LEAD: Nanos = 200 * MILLISECOND;
@@ -41,6 +40,7 @@ pub struct Coordinator<'a> {
     pub scenario: Scenario,
     pub genesis: Arc<Genesis>,
     pub faults: SharedFaultSchedule,
+    pub check: StreamingCheck,
     /// `None` on one machine.
     pub cluster_client: Option<Arc<ClusterClient>>,
     pub options: RunOptions<'a>,
@@ -75,48 +75,36 @@ impl ObservedHosts {
 
 impl Coordinator<'_> {
     /// Runs `plan` to its end. Without a `launcher`, the user starts the hosts that the plan names.
-    pub fn run_plan(mut self, mut plan: Plan, check: StreamingCheck, launcher: Option<&Launcher>) -> Result<Summary> {
+    pub fn run_plan(mut self, mut plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
         if plan.clock != ClockMode::Wall {
             let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
             plan.clock_table_path = self.cluster_client.is_none().then(|| table.get_path());
             plan.clock_table = Some(table);
         }
-        let cluster_client = self.cluster_client.clone();
-        let send_to_hosts = move |plan: &Plan| cluster_client.iter().for_each(|client| client.set_plan(plan));
-        let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone(), send_to_hosts)?;
+        let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone(), self.cluster_client.clone())?;
         let config = self.genesis.config.clone();
-        serve_fault_changes(
-            shared_plan.clone(),
-            self.cluster_client.clone(),
-            self.scenario.clone(),
-            config,
-            self.faults.clone(),
-        )?;
+        serve_fault_changes(shared_plan.clone(), self.scenario.clone(), config, self.faults.clone())?;
         // A power loss can leave a report empty.
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default().into_totals();
-        let initial_states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
-        let mut hosts = ObservedHosts {
-            hosts: self.launch_hosts(&shared_plan, launcher, &initial_states)?,
-            states: initial_states.clone(),
-            stop_cause: None,
-        };
+        let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
+        let mut hosts =
+            ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states, stop_cause: None };
 
         let cluster_client = self.cluster_client.clone();
-        let result = self.run_hosts(check, &shared_plan, &mut hosts).and_then(|(check, has_ended)| {
+        let result = self.run_hosts(&shared_plan, &mut hosts).and_then(|has_ended| {
             // Several hosts may have run for longer than any coordinator.
             let get_duration = |state: &HostState| {
-                if plan.clock == ClockMode::Wall { state.time.as_nanos() } else { state.measured_wall_duration }
+                if plan.clock == ClockMode::Wall { state.time } else { state.measured_wall_duration }
             };
             let clock_seconds = hosts.states.iter().map(get_duration).max().unwrap_or(0) as f64 / SECOND as f64;
-            let wall_seconds = self.started_at.elapsed().as_secs_f64()
-                + shared_plan.get_copy().get_previous_wall_seconds(&initial_states);
+            let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
             report.failures.extend(hosts.stop_cause.clone());
             let host_indices = shared_plan.get_copy().list_node_hosts(&self.genesis.config);
             let get_address = |index: usize| plan.hosts.get(index).map_or("localhost".into(), ToString::to_string);
             report.node_hosts = host_indices.into_iter().map(get_address).collect();
             let wall_seconds = if cluster_client.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
-            check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
+            self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
         });
         let is_stopped = hosts.stop_cause.is_some() || self.options.interrupt.load(Ordering::Relaxed);
         let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
@@ -132,22 +120,16 @@ impl Coordinator<'_> {
         result
     }
 
-    /// Returns `check`, with true once the run has ended, and false if it was interrupted.
-    fn run_hosts(
-        &mut self,
-        check: StreamingCheck,
-        shared_plan: &Arc<SharedPlan>,
-        hosts: &mut ObservedHosts,
-    ) -> Result<(StreamingCheck, bool)> {
+    /// Returns true once the run has ended, and false if it was interrupted.
+    fn run_hosts(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
         let has_started =
             shared_plan.get_copy().genesis_unix_nanos.is_some() || self.start_clock(shared_plan, hosts)?;
         if !has_started && self.cluster_client.is_some() {
-            return Ok((check, false));
+            return Ok(false);
         }
         lower_thread_priority();
-        let (mut check, has_ended) =
-            if has_started { self.follow_slots(check, shared_plan, hosts)? } else { (check, false) };
-        check.stop_following();
+        let has_ended = has_started && self.follow_slots(shared_plan, hosts)?;
+        self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
         shared_plan.update(|plan| {
             (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended);
@@ -155,9 +137,9 @@ impl Coordinator<'_> {
         })?;
         self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
         if has_ended || self.cluster_client.is_none() {
-            check.drain_logs()?;
+            self.check.drain_logs()?;
         }
-        Ok((check, has_ended))
+        Ok(has_ended)
     }
 
     fn launch_hosts(
@@ -187,7 +169,6 @@ impl Coordinator<'_> {
     /// Chooses the start time once every node listens. Returns false if the run was interrupted first.
     fn start_clock(&mut self, shared_plan: &SharedPlan, hosts: &mut ObservedHosts) -> Result<bool> {
         let mut plan = shared_plan.get_copy();
-        let was_placement_pending = plan.is_placement_pending;
         while !plan.iter_remaining_hosts().all(|index| hosts.states[index].get_phase(&plan) == HostPhase::Listening) {
             if self.is_interrupted() {
                 return Ok(false);
@@ -197,17 +178,14 @@ impl Coordinator<'_> {
             sleep(POLL_INTERVAL);
             hosts.read_states(self.options.on_notification)?;
         }
-        if was_placement_pending {
-            self.genesis = Arc::new(Genesis::read_file(&self.layout.get_genesis_path())?);
-        }
         let config = &self.genesis.config;
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.
         let start_time = match plan.interrupted_at {
             Some(_) => config.get_slot_start(plan.get_start_slot(config)),
             None if self.cluster_client.is_some() => {
-                ProtocolTime::ZERO - REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos
+                -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos
             }
-            None => ProtocolTime::ZERO - START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
+            None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
         };
         shared_plan.update(|plan| plan.start_clock(&self.layout, start_time))?;
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
@@ -219,78 +197,78 @@ impl Coordinator<'_> {
         Ok(true)
     }
 
-    /// Supervises the hosts while another thread checks the slots. It returns what `run_hosts` does.
-    fn follow_slots(
-        &mut self,
-        mut check: StreamingCheck,
-        shared_plan: &Arc<SharedPlan>,
-        hosts: &mut ObservedHosts,
-    ) -> Result<(StreamingCheck, bool)> {
-        let (config, plan) = (self.genesis.config.clone(), shared_plan.get_copy());
-        let (attempt, host_count) = (plan.attempt, plan.get_host_count());
+    /// Supervises the hosts while another thread checks the slots. Returns true once the run has ended, and false if it
+    /// was interrupted.
+    fn follow_slots(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
+        let (config, plan, interrupt) = (&self.genesis.config, shared_plan.get_copy(), &**self.options.interrupt);
         let mut supervisor: Box<dyn Supervisor> = match plan.clock {
-            ClockMode::Wall => Box::new(WallSupervisor::new(config.clone(), host_count)),
-            _ => Box::new(ProtocolSupervisor::new(
-                config.clone(),
-                self.faults.clone(),
-                host_count,
-                check.get_read_count(),
-            )),
+            ClockMode::Wall => Box::new(WallSupervisor::new(config.clone(), plan.get_host_count())),
+            _ => Box::new(ProtocolSupervisor::new(config.clone(), self.faults.clone(), plan.get_host_count())),
         };
-        if plan.get_time() < Some(plan.get_end_time(&config, &self.scenario)) {
-            check.start_following(self.genesis.clone(), shared_plan.clone());
+        if plan.get_time() < Some(plan.get_end_time(config, &self.scenario)) {
+            self.check.start_following(self.genesis.clone(), shared_plan.clone());
         }
         let ((measurement_sender, measurements), (notifications, progress)) = (mpsc::channel(), mpsc::channel());
-        let stop_time = Arc::new(AtomicProtocolTime::new(ProtocolTime::MAX));
+        let (stop_time, cluster_client, attempt) =
+            (&AtomicI64::new(Nanos::MAX), self.cluster_client.clone(), plan.attempt);
+        let (check, scenario, notify) = (&mut self.check, &self.scenario, &mut *self.options.on_notification);
         let check_loop = CheckLoop {
+            check,
             config,
-            scenario: self.scenario.clone(),
+            scenario,
             plan,
-            cluster_client: self.cluster_client.clone(),
-            interrupt: self.options.interrupt.clone(),
-            stop_time: stop_time.clone(),
+            cluster_client,
+            interrupt,
+            stop_time,
             measurements,
             notifications,
         };
-        // The thread owns its data, so that the run can end without it if it hangs.
-        let thread = thread::spawn(move || {
-            lower_thread_priority();
-            check_loop.check_slots(&mut check).map(|has_ended| (check, has_ended))
-        });
-        let notify = &mut *self.options.on_notification;
-        let mut supervise_hosts = || -> Result<()> {
-            while !thread.is_finished() && hosts.stop_cause.is_none() {
-                let have_stopped = hosts.hosts.have_stopped()?;
-                hosts.read_states(notify)?;
-                if have_stopped {
-                    let times = hosts.states.iter().map(|state| state.time);
-                    stop_time.store(times.fold(ProtocolTime::ZERO, ProtocolTime::max), Ordering::Relaxed);
-                }
-                let mut states = hosts.states.iter().filter(|state| state.attempt == attempt);
-                hosts.stop_cause = states.find_map(|state| state.stop_cause.clone());
-                for reaction in supervisor.supervise_hosts(&*hosts.hosts, &hosts.states, shared_plan)? {
-                    match reaction {
-                        Reaction::Notify(notification) => notify(notification),
-                        Reaction::Record(time, measurement) => _ = measurement_sender.send((time, measurement)),
-                        Reaction::Stop(cause) => hosts.stop_cause = Some(cause),
-                    }
-                }
-                sleep(POLL_INTERVAL);
-                progress.try_iter().for_each(&mut *notify);
-            }
-            Ok(())
-        };
-        let result = supervise_hosts();
-        if let Some(cause) = &hosts.stop_cause {
-            notify(Notification::Warning(format!("the run stops, because {cause}")));
-        }
-        if !thread.is_finished() {
-            stop_time.store(ProtocolTime::MIN, Ordering::Relaxed);
+        let stop_check_loop = || {
+            stop_time.store(Nanos::MIN, Ordering::Relaxed);
             self.cluster_client.iter().for_each(|cluster_client| cluster_client.abandon_waits());
-        }
-        let check_result = join_checker(thread);
-        progress.try_iter().for_each(notify);
-        result.and(check_result)
+        };
+        thread::scope(|scope| {
+            let thread = scope.spawn(|| {
+                lower_thread_priority();
+                check_loop.check_slots()
+            });
+            let mut supervise_hosts = || -> Result<()> {
+                while !thread.is_finished() && hosts.stop_cause.is_none() {
+                    let have_stopped = hosts.hosts.have_stopped()?;
+                    hosts.read_states(notify)?;
+                    if have_stopped {
+                        stop_time
+                            .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);
+                    }
+                    hosts.stop_cause = hosts
+                        .states
+                        .iter()
+                        .filter(|state| state.attempt == attempt)
+                        .find_map(|state| state.stop_cause.clone());
+                    for reaction in supervisor.supervise_hosts(&*hosts.hosts, &hosts.states, shared_plan)? {
+                        match reaction {
+                            Reaction::Notify(notification) => notify(notification),
+                            Reaction::Record(time, measurement) => _ = measurement_sender.send((time, measurement)),
+                            Reaction::Stop(cause) => hosts.stop_cause = Some(cause),
+                        }
+                    }
+                    sleep(POLL_INTERVAL);
+                    progress.try_iter().for_each(&mut *notify);
+                }
+                Ok(())
+            };
+            let result = supervise_hosts();
+            if !thread.is_finished() {
+                stop_check_loop();
+            }
+            hosts
+                .stop_cause
+                .iter()
+                .for_each(|cause| notify(Notification::Warning(format!("the run stops, because {cause}"))));
+            let has_ended = thread.join().expect("the checker does not panic");
+            progress.try_iter().for_each(notify);
+            result.and(has_ended)
+        })
     }
 
     fn wait_for_stop(&mut self, hosts: &mut ObservedHosts, host_timeout: Duration) -> Result<()> {
@@ -303,16 +281,4 @@ impl Coordinator<'_> {
         }
         hosts.read_states(self.options.on_notification)
     }
-}
-
-fn join_checker<T>(thread: thread::JoinHandle<Result<T>>) -> Result<T> {
-    let mut stopwatch = Stopwatch::start();
-    while !thread.is_finished() {
-        ensure!(
-            stopwatch.read_time() < FAILED_STOP_TIMEOUT,
-            "the checker has not stopped within {FAILED_STOP_TIMEOUT:?}"
-        );
-        sleep(POLL_INTERVAL);
-    }
-    thread.join().expect("the checker does not panic")
 }

@@ -4,17 +4,15 @@ use std::time::Duration;
 
 use slotsim_clock::ClockMode;
 use slotsim_scenario::Scenario;
-use slotsim_switch::{count_round_hops, count_round_peers};
-use slotsim_types::{Config, MICROSECOND, Nanos, SECOND, Slot};
+use slotsim_switch::count_round_hops;
+use slotsim_types::{Config, Nanos, SECOND, Slot};
 
 use crate::plan::HostState;
 
 /// The rounds of the protocol clock in a slot.
-const ROUND_COUNT: f64 = 50.0;
-/// What each peer adds to a host's round: the CPU time of a frame in each direction, and the chance that it is the slowest.
-const ROUND_TIME_PER_PEER: Nanos = 150 * MICROSECOND;
+const ROUND_COUNT: f64 = 55.0;
 /// The core time of a slot at 1,000 validators, idle time included, divided by the CPU time that the wall clock requires.
-const CORE_TIME_FACTOR: f64 = 0.55;
+const CORE_TIME_FACTOR: f64 = 0.7;
 /// That factor grows with this power of the validator count.
 const CORE_TIME_EXPONENT: f64 = 0.25;
 /// The part of a slot that more cores do not shorten: these seconds, and this share of the proving time.
@@ -62,7 +60,6 @@ pub fn estimate_cluster_ratio(hosts: &[&HostState], slot_duration: Nanos) -> f64
         .filter_map(|host| host.clock.filter(|clock| clock.sample_count > 0))
         .map(|clock| clock.min_round_trip)
         .max();
-    let round_time = Nanos::from(count_round_hops(hosts.len())) * round_trip.unwrap_or(0)
-        + count_round_peers(hosts.len()) as Nanos * ROUND_TIME_PER_PEER;
-    work_ratio + ROUND_COUNT * round_time as f64 / slot_duration as f64
+    work_ratio
+        + ROUND_COUNT * f64::from(count_round_hops(hosts.len())) * round_trip.unwrap_or(0) as f64 / slot_duration as f64
 }

@@ -7,8 +7,8 @@ use slotsim_clock::ClockMode;
 use slotsim_results::EngineReport;
 use slotsim_types::{Config, MILLISECOND, Nanos};
 
-use crate::plan::ClockFigures;
 use crate::plan::HostState;
+use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
 
 fn convert_to_milliseconds(duration: Nanos) -> f64 {

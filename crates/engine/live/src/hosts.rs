@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_clock::ClockTable;
-use slotsim_types::ProtocolTime;
+use slotsim_types::Nanos;
 
+use crate::injection::SharedPlan;
 use crate::layout::Layout;
 use crate::membership::Membership;
 use crate::plan::{HostState, Plan};
 use crate::process::create_child_command;
-use crate::shared_plan::SharedPlan;
 
 /// The run stops when its agent has been killed this often without the clock moving in between.
 const MAX_RESTART_COUNT: usize = 5;
@@ -49,7 +49,7 @@ pub struct LocalHost {
     /// `None` on the wall clock, where a killed agent is not started again.
     clock_table: Option<Arc<ClockTable>>,
     /// The clock's watermark at each restart.
-    restart_times: Vec<ProtocolTime>,
+    restart_times: Vec<Nanos>,
 }
 
 fn spawn_agent(layout: &Layout) -> Result<Child> {
@@ -64,7 +64,7 @@ impl LocalHost {
     }
 
     /// Returns the watermark at which an agent that a signal has ended starts again.
-    fn find_restart_time(&mut self) -> Result<Option<ProtocolTime>> {
+    fn find_restart_time(&mut self) -> Result<Option<Nanos>> {
         let is_killed = self.child.try_wait()?.is_some_and(|status| status.code().is_none());
         let time = self.clock_table.as_ref().filter(|_| is_killed).map(|table| table.get_watermark());
         Ok(time.filter(|time| self.restart_times.iter().filter(|&earlier| earlier == time).count() < MAX_RESTART_COUNT))

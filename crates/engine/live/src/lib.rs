@@ -26,10 +26,8 @@ mod job_control;
 mod layout;
 mod membership;
 mod migration;
-mod options;
 mod plan;
 mod preflight;
-mod prepared_run;
 mod probe;
 mod process;
 mod recheck;
@@ -37,35 +35,221 @@ mod remote;
 mod resources;
 mod resume;
 mod setup;
-mod shared_plan;
 mod stopwatch;
 mod supervision;
 mod tail;
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use slotsim_node::Genesis;
-use slotsim_results::RunDirectory;
-use slotsim_types::Backend;
+use slotsim_results::{Findings, Progress, RunDirectory, Summary};
+use slotsim_scenario::Scenario;
+use slotsim_types::{Backend, Slot};
 
-use crate::checking::create_backend;
+use crate::checking::{StreamingCheck, create_backend};
+use crate::coordinator::Coordinator;
+use crate::duration::estimate_duration;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
 pub use crate::job_control::install_job_control;
-use crate::layout::Layout;
-pub use crate::options::{
-    DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, DeploymentChanges, Notification, RunOptions, StartError,
-};
+use crate::layout::{Durability, Layout, iter_nodes, write_json};
 use crate::plan::Plan;
+use crate::preflight::Preflight;
 pub use crate::preflight::limit_allocator_arenas;
-pub use crate::prepared_run::PreparedRun;
 pub use crate::recheck::check;
-pub use crate::resume::resume;
-pub use process::bind_to_parent;
+use crate::remote::{Bundle, ClusterClient, ClusterSettings, Launcher, assign_addresses};
+pub use crate::resume::{DeploymentChanges, resume};
+use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
 pub use slotsim_clock::ClockMode;
 
 pub use slotsim_results::LIVE_ENGINE_NAME as ENGINE_NAME;
+
+pub const DEFAULT_HOST_TIMEOUT: Duration = Duration::from_secs(120);
+pub const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What the coordinator tells its caller during a run.
+#[derive(Clone, Debug)]
+pub enum Notification {
+    /// `bundle.json` is written. Without a `launcher`, the user starts the hosts.
+    StartingHosts {
+        launcher: Option<String>,
+    },
+    Listening {
+        node_count: usize,
+        duration: Duration,
+        /// How long the remaining slots are expected to take on several hosts.
+        estimate: Option<Duration>,
+    },
+    /// `slot` has been checked. It exceeds `final_slot` while nodes still save blocks or recover.
+    Progress {
+        slot: Slot,
+        final_slot: Slot,
+        results: Progress,
+        findings: Box<Findings>,
+    },
+    /// The protocol clock stands still, and waits for this.
+    Waiting(String),
+    Warning(String),
+    Stopping,
+}
+
+/// The cause for which the nodes were not started, such as an invalid option or a host's failed preflight.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct StartError(String);
+
+impl From<anyhow::Error> for StartError {
+    fn from(error: anyhow::Error) -> StartError {
+        StartError(format!("{error:#}"))
+    }
+}
+
+pub struct RunOptions<'a> {
+    pub on_notification: &'a mut dyn FnMut(Notification),
+    /// Once it is true, the nodes are stopped and the run is marked incomplete.
+    pub interrupt: &'a Arc<AtomicBool>,
+}
+
+/// The machines of a run. The default is this machine's loopback interface.
+#[derive(Clone, Debug, Default)]
+pub struct Deployment {
+    pub clock: ClockMode,
+    pub hosts: Vec<String>,
+    /// The share of the nodes that each of `hosts` runs. Empty for equal shares.
+    pub host_weights: Vec<u8>,
+    /// The first port on each of `hosts`.
+    pub first_port: u16,
+    /// A shell command that runs its arguments once on every host, such as `srun`.
+    pub launcher: Option<String>,
+    /// Where the hosts that `launcher` starts keep their data. The default is in the run directory.
+    pub host_directory: Option<PathBuf>,
+    /// How long the run waits for anything that does not answer. The default is [`DEFAULT_HOST_TIMEOUT`].
+    pub host_timeout: Option<Duration>,
+    /// How long a node or host may not answer before it is replaced. The default is [`DEFAULT_FAILOVER_TIMEOUT`].
+    pub failover_timeout: Option<Duration>,
+    /// Whether to run on the wall clock with fewer cores than the preflight's estimate.
+    pub is_overload_allowed: bool,
+}
+
+impl Deployment {
+    fn create_plan(&self) -> Plan {
+        Plan {
+            clock: self.clock,
+            hosts: self.hosts.clone(),
+            host_weights: self.host_weights.clone(),
+            host_timeout: self.host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT),
+            failover_timeout: self.failover_timeout.unwrap_or(DEFAULT_FAILOVER_TIMEOUT),
+            is_overload_allowed: self.is_overload_allowed,
+            ..Plan::default()
+        }
+    }
+}
+
+/// Fails if the slots from `first_slot` on cannot run on this machine alone, with their data in `directory`.
+fn check_local_host(
+    scenario: &Scenario,
+    clock: ClockMode,
+    first_slot: Slot,
+    directory: &Path,
+    is_overload_allowed: bool,
+) -> Result<Preflight> {
+    let nodes: Vec<_> = iter_nodes(&create_unkeyed_config(scenario)).collect();
+    let preflight = Preflight::estimate(scenario, &nodes, clock, first_slot, directory)?;
+    preflight.check_requirements(is_overload_allowed)?;
+    Ok(preflight)
+}
+
+/// A run that has passed its preflight and holds its ports, and has written nothing yet.
+pub struct PreparedRun {
+    scenario: Scenario,
+    deployment: Deployment,
+    addresses: Vec<slotsim_node::NodeAddress>,
+    /// `None` for several hosts, each of which runs its own preflight.
+    local: Option<(Preflight, slotsim_node::PortReservation)>,
+    cluster: Option<ClusterSettings>,
+    started_at: Instant,
+}
+
+impl PreparedRun {
+    /// `output_directory` need not exist. It selects the file system whose free space counts.
+    pub fn new(scenario: Scenario, mut deployment: Deployment, output_directory: &Path) -> Result<PreparedRun> {
+        if deployment.clock != ClockMode::Wall {
+            scenario.require_link_model()?;
+        }
+        // The protocol clock waits for a host with too few cores.
+        deployment.is_overload_allowed |= deployment.clock != ClockMode::Wall;
+        let (config, started_at) = (create_unkeyed_config(&scenario), Instant::now());
+        let (addresses, local, cluster) = if deployment.hosts.is_empty() {
+            let preflight = check_local_host(
+                &scenario,
+                deployment.clock,
+                Slot::GENESIS,
+                output_directory,
+                deployment.is_overload_allowed,
+            )?;
+            let ports = reserve_loopback_ports(&config)?;
+            (ports.get_addresses().to_vec(), Some((preflight, ports)), None)
+        } else {
+            let (host_count, weight_count) = (deployment.hosts.len(), deployment.host_weights.len());
+            ensure!(
+                [0, host_count].contains(&weight_count),
+                "--host-weights has {weight_count} values for {host_count} hosts"
+            );
+            let (cluster, addresses) = assign_addresses(
+                &deployment.create_plan().list_initial_hosts(&config),
+                &deployment.hosts,
+                deployment.first_port,
+            )?;
+            (addresses, None, Some(cluster))
+        };
+        Ok(PreparedRun { scenario, deployment, addresses, local, cluster, started_at })
+    }
+
+    /// Returns the estimated bytes of the nodes' data on this machine.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.local.as_ref().map_or(0, |(preflight, _)| preflight.get_disk_bytes())
+    }
+
+    /// Returns the estimated wall time of the run. For several hosts it comes with [`Notification::Listening`].
+    pub fn estimate_duration(&self) -> Option<Duration> {
+        let (preflight, _) = self.local.as_ref()?;
+        Some(estimate_duration(&self.scenario, self.deployment.clock, Slot::GENESIS, preflight.estimate_time_ratio()))
+    }
+
+    /// Runs to the end, and writes the results into `directory`, which was created with [`ENGINE_NAME`].
+    pub fn run(self, directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
+        let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
+        let (plan, Deployment { launcher, host_directory, .. }) = (deployment.create_plan(), deployment);
+        let layout = Layout::new(directory.get_path())?;
+        let launcher = launcher.map(|command| Launcher { command, host_directory });
+        match &local {
+            Some((preflight, _)) => {
+                write_json(&layout.get_root().join(preflight::FILE_NAME), preflight, Durability::Unsynced)?
+            }
+            None => Launcher::record(launcher.as_ref(), &layout)?,
+        }
+        let (genesis, secrets) = create_genesis(&scenario, addresses)?;
+        let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
+        write_node_files(&layout, &genesis, own_nodes)?;
+        let mut cluster_client = None;
+        if let Some(cluster) = cluster {
+            cluster_client =
+                Some(ClusterClient::new(cluster.clone(), &plan, &genesis.config, options.interrupt.clone())?);
+            Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets }.write_file(&layout)?;
+            let launcher = launcher.as_ref().map(|launcher| launcher.command.clone());
+            (options.on_notification)(Notification::StartingHosts { launcher });
+        }
+        let faults = scenario.create_shared_fault_schedule();
+        let check =
+            StreamingCheck::open(directory, &scenario, &genesis, faults.clone(), cluster_client.as_ref(), false)?;
+        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, cluster_client, options, started_at }
+            .run_plan(plan, launcher.as_ref())
+    }
+}
 
 /// Returns the clock of the run in `directory`; `None` unless a live run has written its plan there.
 pub fn read_clock_mode(directory: &RunDirectory) -> Result<Option<ClockMode>> {

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use slotsim_node::NodeAddress;
-use slotsim_types::{Nanos, NodeId, ProtocolTime};
+use slotsim_types::{Nanos, NodeId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
@@ -22,14 +22,14 @@ pub struct Membership {
     /// `None` until every member has accepted.
     pub start: Option<EpochStart>,
     /// The hosts that have left the run for good, each with the time at which its nodes started elsewhere.
-    pub lost_hosts: BTreeMap<usize, Option<ProtocolTime>>,
+    pub lost_hosts: BTreeMap<usize, Option<Nanos>>,
     /// Every move since the start of the run, in order.
     pub moves: Vec<NodeMove>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EpochStart {
-    pub time: ProtocolTime,
+    pub time: Nanos,
     /// For how long the clock stood still.
     pub wall_time_lost: Nanos,
 }
@@ -47,7 +47,7 @@ pub struct Acceptance {
     pub epoch: u64,
     pub proposal_id: u64,
     /// A time that no node of any host has reached, as far as this host knows.
-    pub time: ProtocolTime,
+    pub time: Nanos,
     /// Whether `time` is from a clock that ran until now. Otherwise it is from the disk, which may be old or empty.
     pub is_running: bool,
 }
@@ -70,13 +70,13 @@ impl Membership {
     }
 
     /// Iterates over the nodes whose move has not started before `time`, so that no host may have reported them as unrepaired.
-    pub fn iter_moving_nodes(&self, time: ProtocolTime) -> impl Iterator<Item = NodeId> {
+    pub fn iter_moving_nodes(&self, time: Nanos) -> impl Iterator<Item = NodeId> {
         let is_recent = move |it: &&NodeMove| self.lost_hosts[&it.from_host].is_none_or(|moved_at| moved_at >= time);
         self.moves.iter().filter(is_recent).map(|node_move| node_move.node)
     }
 
     /// Returns the lost host from which `node` moved at `time`, if it did.
-    pub fn find_previous_host(&self, node: NodeId, time: ProtocolTime) -> Option<usize> {
+    pub fn find_previous_host(&self, node: NodeId, time: Nanos) -> Option<usize> {
         let host = self.moves.iter().rfind(|node_move| node_move.node == node)?.from_host;
         (self.lost_hosts.get(&host) == Some(&Some(time))).then_some(host)
     }
@@ -100,9 +100,9 @@ impl Membership {
 
 /// Returns the time at which an epoch starts. Any running host bounds every clock, because no round ends without it.
 /// If none is running, the time follows every disk's and `min_time`.
-pub fn select_start_time(acceptances: &[Acceptance], min_time: ProtocolTime) -> ProtocolTime {
+pub fn select_start_time(acceptances: &[Acceptance], min_time: Nanos) -> Nanos {
     let iter_times = |is_running| acceptances.iter().filter(move |it| it.is_running == is_running).map(|it| it.time);
-    iter_times(true).min().unwrap_or_else(|| iter_times(false).fold(min_time, ProtocolTime::max))
+    iter_times(true).min().unwrap_or_else(|| iter_times(false).fold(min_time, Nanos::max))
 }
 
 #[cfg(test)]
@@ -111,16 +111,11 @@ mod tests {
 
     #[test]
     fn start_time_is_that_of_a_running_host_or_else_of_the_latest_disk() {
-        let create_acceptance = |(time, is_running)| Acceptance {
-            epoch: 0,
-            proposal_id: 0,
-            time: ProtocolTime::from_nanos(time),
-            is_running,
-        };
+        let create_acceptance = |(time, is_running)| Acceptance { epoch: 0, proposal_id: 0, time, is_running };
         let acceptances = [(0, false), (900, false), (700, true), (500, true)].map(create_acceptance);
-        assert_eq!(select_start_time(&acceptances, ProtocolTime::from_nanos(400)), ProtocolTime::from_nanos(500));
-        assert_eq!(select_start_time(&acceptances[..2], ProtocolTime::from_nanos(400)), ProtocolTime::from_nanos(900));
-        assert_eq!(select_start_time(&acceptances[..1], ProtocolTime::from_nanos(400)), ProtocolTime::from_nanos(400));
+        assert_eq!(select_start_time(&acceptances, 400), 500);
+        assert_eq!(select_start_time(&acceptances[..2], 400), 900);
+        assert_eq!(select_start_time(&acceptances[..1], 400), 400);
     }
 
     #[test]

@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use slotsim_clock::{ClockMode, ClockTable, get_unix_time};
+use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
-use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, SECOND, Slot, UnixTime};
+use slotsim_types::{Config, Nanos, NodeId, SECOND, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_json};
 use crate::membership::{Acceptance, Membership, list_initial_hosts};
+use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
 
 /// The most slots that a run continues past its `extra_slots` while nodes still save blocks or recover.
@@ -31,22 +32,19 @@ pub struct Plan {
     /// Empty if every host has the weight 1.
     #[serde(default)]
     pub host_weights: Vec<u8>,
-    /// The coordinator sets `host_weights` once every host has reported its capacity. No host starts a node before.
-    #[serde(default)]
-    pub is_placement_pending: bool,
     /// The hosts' services, which `resume` may have moved since a host got its bundle. Empty in the first attempt.
     #[serde(default)]
     pub host_addresses: Vec<SocketAddr>,
     /// What `slotsim fault` has added to the scenario's faults, or ended.
     pub fault_commands: Vec<FaultCommand>,
     /// The time at which the previous attempt was last active; `None` in the first attempt.
-    pub interrupted_at: Option<ProtocolTime>,
+    pub interrupted_at: Option<Nanos>,
     /// Set in an attempt that starts the nodes of several hosts again.
     #[serde(default)]
     pub restart: Option<Restart>,
     /// The start of slot 0. It is chosen once every node listens, and has a file of its own.
     #[serde(skip)]
-    pub genesis_unix_nanos: Option<UnixTime>,
+    pub genesis_unix_nanos: Option<i64>,
     #[serde(default = "get_unrecorded_clock")]
     pub clock: ClockMode,
     /// The protocol clock, in the processes of a host. The coordinator of several hosts has a mirror of their clocks.
@@ -68,7 +66,7 @@ pub struct Plan {
     #[serde(default)]
     pub failover_timeout: Duration,
     pub is_overload_allowed: bool,
-    /// The time for which earlier attempts ran, on the slot clock.
+    /// The time for which earlier attempts ran the slot clock.
     pub previous_wall_seconds: f64,
 }
 
@@ -84,7 +82,7 @@ fn get_unrecorded_clock() -> ClockMode {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restart {
     /// The checker has the events before this time.
-    pub watermark: ProtocolTime,
+    pub watermark: Nanos,
     /// The indices of the hosts that may start without their data.
     pub lost_hosts: Vec<usize>,
     /// Until every host has reported its last time, `interrupted_at` is not set for this attempt and no node starts.
@@ -103,8 +101,8 @@ impl Plan {
     ///
     /// The file is published before it is synced. A sync can take seconds on a busy disk, and slots would pass meanwhile
     /// with no node running.
-    pub fn start_clock(&mut self, layout: &Layout, start_time: ProtocolTime) -> Result<()> {
-        self.genesis_unix_nanos = Some(get_unix_time() - start_time.as_nanos());
+    pub fn start_clock(&mut self, layout: &Layout, start_time: Nanos) -> Result<()> {
+        self.genesis_unix_nanos = Some(get_unix_nanos() - start_time);
         self.write_clock(layout)
     }
 
@@ -160,21 +158,11 @@ impl Plan {
     }
 
     /// Records that the previous attempt was active until `time`. Returns `interrupted_at`, which never decreases.
-    pub fn set_interruption_time(&mut self, time: ProtocolTime) -> ProtocolTime {
-        let previous_time = self.interrupted_at.unwrap_or(ProtocolTime::ZERO);
+    pub fn set_interruption_time(&mut self, time: Nanos) -> Nanos {
+        let previous_time = self.interrupted_at.unwrap_or(0);
         self.previous_wall_seconds += (time - previous_time).max(0) as f64 / SECOND as f64;
         self.restart.iter_mut().for_each(|restart| restart.is_interruption_time_pending = false);
         *self.interrupted_at.insert(time.max(previous_time))
-    }
-
-    /// Returns the wall time of the run before this coordinator, at whose start the hosts' stored reports were `states`.
-    pub fn get_previous_wall_seconds(&self, states: &[HostState]) -> f64 {
-        let measured_duration = states.iter().map(|state| state.measured_wall_duration).max().unwrap_or(0);
-        if self.clock == ClockMode::Wall {
-            self.previous_wall_seconds
-        } else {
-            measured_duration as f64 / SECOND as f64
-        }
     }
 
     /// Makes the hosts stop their nodes and exit.
@@ -228,7 +216,7 @@ impl Plan {
     }
 
     /// Returns the time at which a host stops without being asked to.
-    pub fn get_end_time(&self, config: &Config, scenario: &Scenario) -> ProtocolTime {
+    pub fn get_end_time(&self, config: &Config, scenario: &Scenario) -> Nanos {
         config.get_slot_start(self.get_final_slot(config, scenario) + MAX_SETTLING_SLOTS + 1)
     }
 
@@ -238,13 +226,17 @@ impl Plan {
     }
 
     /// Returns the time on the slot clock; `None` until the start time is chosen and the protocol clock is open.
-    pub fn get_time(&self) -> Option<ProtocolTime> {
+    pub fn get_time(&self) -> Option<Nanos> {
         self.genesis_unix_nanos.and_then(|genesis| match &self.clock_table {
             // The watermark is the greater only at the agent's barrier.
             Some(table) => Some(table.get_time().max(table.get_watermark())),
-            None => (self.clock == ClockMode::Wall).then(|| get_unix_time().to_protocol_time(genesis)),
+            None => (self.clock == ClockMode::Wall).then(|| get_unix_nanos() - genesis),
         })
     }
+}
+
+pub fn get_unix_nanos() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_nanos() as i64)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -272,7 +264,7 @@ pub struct HostState {
     pub attempt: u32,
     pub phase: HostPhase,
     /// The latest time on the slot clock at which the host ran.
-    pub time: ProtocolTime,
+    pub time: Nanos,
     /// The time from the start of the host's process until all of its nodes listened.
     pub startup_seconds: f64,
     /// The wall time that the preflight expects the host's own work to take, divided by the protocol time.
@@ -299,7 +291,7 @@ pub struct HostState {
     /// On the wall clock: the nodes that are stopped without a `pause` fault.
     pub stopped_nodes: Vec<NodeId>,
     /// On the wall clock: the start and the end of the latest stop of the agent itself, as by Ctrl-Z.
-    pub suspension: Option<(ProtocolTime, ProtocolTime)>,
+    pub suspension: Option<(Nanos, Nanos)>,
     /// The longest delay between the scheduled time of a crash or pause and its signal.
     pub max_signal_delay: Nanos,
     pub max_validator_memory_bytes: u64,
@@ -340,33 +332,5 @@ impl HostState {
 
     pub fn get_phase(&self, plan: &Plan) -> HostPhase {
         if self.attempt == plan.attempt { self.phase } else { HostPhase::Starting }
-    }
-}
-
-/// What a host has measured against the coordinator since its process started.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ClockFigures {
-    /// How far the host's system clock is ahead. The error is at most half of `min_round_trip`.
-    pub offset: Nanos,
-    pub min_round_trip: Nanos,
-    pub mean_round_trip: Nanos,
-    pub max_round_trip: Nanos,
-    pub sample_count: i64,
-    /// The largest step of the slot clock while nodes ran.
-    pub max_correction: Nanos,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn protocol_time_of_an_earlier_attempt_is_not_wall_time() {
-        let states = [7, 9].map(|seconds| HostState { measured_wall_duration: seconds * SECOND, ..Default::default() });
-        for (clock, expected_seconds) in [(ClockMode::Fast, 9.0), (ClockMode::Wall, 100.0)] {
-            let mut plan = Plan { clock, ..Plan::default() };
-            plan.set_interruption_time(ProtocolTime::from_nanos(100 * SECOND));
-            assert_eq!(plan.get_previous_wall_seconds(&states), expected_seconds);
-        }
     }
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
-use slotsim_types::{Backend, Nanos, NodeId, PayloadId, ProtocolTime, Slot, derive_index};
+use slotsim_types::{Backend, Nanos, NodeId, PayloadId, Slot, derive_index};
 
 use crate::audit::StoreAudit;
-use crate::shared_plan::SharedPlan;
+use crate::injection::SharedPlan;
 
 /// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
@@ -32,8 +32,8 @@ pub struct RetrievalProbe {
     clients: Vec<SyncSender<(Slot, u64)>>,
     plan: Arc<SharedPlan>,
     request_count: u64,
-    receiver: Receiver<Vec<(ProtocolTime, Measurement)>>,
-    results: Vec<(ProtocolTime, Measurement)>,
+    receiver: Receiver<Vec<(Nanos, Measurement)>>,
+    results: Vec<(Nanos, Measurement)>,
 }
 
 impl RetrievalProbe {
@@ -69,7 +69,7 @@ impl RetrievalProbe {
     }
 
     /// Returns the time on the run's clock.
-    pub fn get_time(&self) -> Option<ProtocolTime> {
+    pub fn get_time(&self) -> Option<Nanos> {
         self.plan.get_copy().get_time()
     }
 
@@ -80,7 +80,7 @@ impl RetrievalProbe {
     }
 
     /// Returns the measurements of the retrievals that ended before `time`, each with that end.
-    pub fn take_results(&mut self, time: ProtocolTime) -> Vec<(ProtocolTime, Measurement)> {
+    pub fn take_results(&mut self, time: Nanos) -> Vec<(Nanos, Measurement)> {
         self.results.extend(self.receiver.try_iter().flatten());
         self.results.extract_if(.., |(ended_at, _)| *ended_at < time).collect()
     }
@@ -97,7 +97,7 @@ struct Client {
 
 impl Client {
     /// Returns `None` if the node that `counters` draw is down, or has no proven block near the drawn slot.
-    fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<Vec<(ProtocolTime, Measurement)>> {
+    fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<Vec<(Nanos, Measurement)>> {
         let config = self.genesis.config.clone();
         let draw_index = |purpose, count: u64| derive_index(config.seed, purpose, &counters, count as usize) as u64;
         let node = NodeId(draw_index("probe-node", config.get_node_count() as u64) as u32);
@@ -137,7 +137,7 @@ impl Client {
         let shards: Vec<_> = (self.audit.get_shard_holders(payload).iter())
             .filter_map(|validator| self.audit.read_shard(validator, payload))
             .filter(|shard| self.backend.verify_shard(shard))
-            .take(config.get_holder_threshold())
+            .take(config.get_witness_threshold())
             .collect();
         Some(self.backend.get_payload_bytes(&self.backend.rebuild_payload(payload, &shards)?.get_payload()))
     }
@@ -153,7 +153,7 @@ fn fetch_url(
     url: &str,
     size_limit: u64,
     timeout: Duration,
-    get_time: impl Fn() -> Option<ProtocolTime>,
+    get_time: impl Fn() -> Option<Nanos>,
 ) -> Result<(bool, Vec<u8>), ureq::Error> {
     let deadline = get_time().map(|time| time + timeout.as_nanos() as Nanos);
     let mut wall_timeout = timeout;
@@ -201,7 +201,7 @@ mod tests {
             });
         });
         let (agent, time) = (ureq::Agent::config_builder().proxy(None).build().new_agent(), Cell::new(0));
-        let get_time = || Some(ProtocolTime::from_nanos(time.replace(time.get() + clock_step)));
+        let get_time = || Some(time.replace(time.get() + clock_step));
         fetch_url(&agent, &url, 10, Duration::from_millis(200), get_time).map(|(_, body)| body)
     }
 

@@ -1,12 +1,15 @@
 //! `slotsim resume` on the live engine.
 
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation};
 use slotsim_results::{FailureKind, Measurement, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_types::SECOND;
 
 use crate::checking::StreamingCheck;
 use crate::coordinator::Coordinator;
@@ -17,8 +20,43 @@ use crate::plan::{HostPhase, HostState, Plan, Restart};
 use crate::remote::{Bundle, ClusterClient, Launcher, find_running_plan, release_hosts};
 use crate::setup::{parse_scenario, reserve_loopback_ports};
 use crate::{
-    Deployment, DeploymentChanges, Notification, PreparedRun, RunOptions, StartError, prepared_run::check_local_host,
+    DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
+    check_local_host,
 };
+
+/// What differs from the previous attempt when the nodes start again. The default changes nothing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct DeploymentChanges {
+    pub hosts: Option<Vec<String>>,
+    pub first_port: Option<u16>,
+    /// `Some(None)` if the user starts the hosts from now on.
+    pub launcher: Option<Option<String>>,
+    pub host_directory: Option<PathBuf>,
+    /// The indices of the hosts that may start without their data.
+    pub lost_hosts: Vec<usize>,
+    pub is_overload_allowed: bool,
+    pub host_timeout: Option<Duration>,
+    pub failover_timeout: Option<Duration>,
+}
+
+impl DeploymentChanges {
+    fn update_plan(&self, plan: &mut Plan) {
+        // The plan of an earlier version may have no timeout.
+        let select_timeout = |change: Option<_>, stored: Duration, default| {
+            change.unwrap_or(if stored.is_zero() { default } else { stored })
+        };
+        plan.host_timeout = select_timeout(self.host_timeout, plan.host_timeout, DEFAULT_HOST_TIMEOUT);
+        plan.failover_timeout = select_timeout(self.failover_timeout, plan.failover_timeout, DEFAULT_FAILOVER_TIMEOUT);
+        plan.is_overload_allowed |= self.is_overload_allowed;
+    }
+
+    /// Returns whether any change applies only to a run over several hosts.
+    pub fn has_host_options(&self) -> bool {
+        let DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, .. } = *self;
+        *self
+            != DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, ..DeploymentChanges::default() }
+    }
+}
 
 /// Finishes an interrupted run.
 ///
@@ -82,6 +120,9 @@ impl InterruptedRun<'_, '_> {
         let time = check.drain_logs()?.max(state.time);
         let bound = if state.phase == HostPhase::Stopped { time } else { read_time_bound(&self.layout)? };
         self.plan.set_interruption_time(time.max(bound));
+        if self.plan.clock != ClockMode::Wall {
+            self.plan.previous_wall_seconds = state.measured_wall_duration as f64 / SECOND as f64;
+        }
         let wall_time_lost = HostState::measure_age(&self.layout, 0);
         for node in iter_nodes(&config) {
             let failure = Measurement::UnplannedFailure {
@@ -162,7 +203,6 @@ impl InterruptedRun<'_, '_> {
             ensure!(*index < host_count, "--lost-hosts names host {index}, and the run has 0 to {}", host_count - 1);
         }
         ensure!(!(0..host_count).all(|index| changes.lost_hosts.contains(&index)), "--lost-hosts names every host");
-        bundle.adopt_placement(&self.plan)?;
         bundle.relocate(hosts, changes.first_port)?;
         (self.plan.hosts, self.plan.host_addresses) = (hosts.clone(), bundle.cluster.host_addresses.clone());
         self.genesis.addresses.clone_from(&bundle.genesis.addresses);
@@ -193,7 +233,7 @@ impl InterruptedRun<'_, '_> {
         launcher: Option<&Launcher>,
     ) -> Result<Summary> {
         let InterruptedRun { layout, scenario, genesis, plan, options, started_at, .. } = self;
-        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, cluster_client, options, started_at }
-            .run_plan(plan, check, launcher)
+        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, cluster_client, options, started_at }
+            .run_plan(plan, launcher)
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_node::{EventLogReader, LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
-use slotsim_types::{Config, Event, NodeId, ProtocolTime, Slot};
+use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
 use crate::layout::Layout;
 
@@ -23,7 +23,7 @@ impl NodeLog {
     ///
     /// If the node has restarted at a time that the checker had passed, the checker has not seen that start. If the log was
     /// erased or cut short while no coordinator read it, the checker has not been told that later entries are missing.
-    fn skip_until(&mut self, watermark: ProtocolTime, config: &Config) -> Result<()> {
+    fn skip_until(&mut self, watermark: Nanos, config: &Config) -> Result<()> {
         // Every node logs its first start before slot 1.
         let (mut start_time, mut is_unobserved) = (None, watermark >= config.get_slot_start(Slot(1)));
         self.consume_until(watermark, |entry| match entry.item {
@@ -40,7 +40,7 @@ impl NodeLog {
     }
 
     /// Passes each unread entry to `consume_entry`, up to the first whose time is `watermark` or later.
-    fn consume_until(&mut self, watermark: ProtocolTime, mut consume_entry: impl FnMut(LogEntry)) -> Result<()> {
+    fn consume_until(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(LogEntry)) -> Result<()> {
         loop {
             if self.pending.is_empty() {
                 self.pending = self.reader.read_entries(READ_ENTRY_LIMIT)?.into();
@@ -56,13 +56,13 @@ impl NodeLog {
 /// Where the checker gets the nodes' events.
 pub trait EventSource {
     /// Returns whether the entries before `time`, which has passed, can be fed without waiting for a host.
-    fn has_entries_until(&mut self, time: ProtocolTime) -> bool;
+    fn has_entries_until(&mut self, time: Nanos) -> bool;
 
     /// Records every entry before `watermark`. Returns whether any log holds a later entry.
-    fn feed_until(&mut self, watermark: ProtocolTime, collector: &mut EventCollector) -> Result<bool>;
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool>;
 
     /// Returns the highest timestamp that was recorded.
-    fn get_latest_time(&self) -> ProtocolTime;
+    fn get_latest_time(&self) -> Nanos;
 }
 
 pub fn record_entry(collector: &mut EventCollector, node: NodeId, LogEntry { time, item }: LogEntry) {
@@ -78,7 +78,7 @@ pub fn record_entry(collector: &mut EventCollector, node: NodeId, LogEntry { tim
 /// A read position in the event logs of some nodes.
 pub struct LogTail {
     logs: Vec<NodeLog>,
-    latest_time: ProtocolTime,
+    latest_time: Nanos,
 }
 
 impl LogTail {
@@ -87,7 +87,7 @@ impl LogTail {
         layout: &Layout,
         config: &Config,
         nodes: impl Iterator<Item = NodeId>,
-        watermark: ProtocolTime,
+        watermark: Nanos,
     ) -> Result<LogTail> {
         let create_log = |node| {
             let reader = EventLogReader::new(layout.get_node_arguments(config, node).event_log);
@@ -95,7 +95,7 @@ impl LogTail {
         };
         let mut logs: Vec<NodeLog> = nodes.map(create_log).collect();
         logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark, config))?;
-        Ok(LogTail { logs, latest_time: ProtocolTime::MIN })
+        Ok(LogTail { logs, latest_time: Nanos::MIN })
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -107,11 +107,7 @@ impl LogTail {
     }
 
     /// Passes every entry before `watermark` to `consume_entry`. Returns whether any log holds a later entry.
-    pub fn consume_until(
-        &mut self,
-        watermark: ProtocolTime,
-        mut consume_entry: impl FnMut(NodeId, LogEntry),
-    ) -> Result<bool> {
+    pub fn consume_until(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> Result<bool> {
         for log in &mut self.logs {
             let node = log.node;
             log.consume_until(watermark, |entry| {
@@ -124,40 +120,39 @@ impl LogTail {
 }
 
 impl EventSource for LogTail {
-    fn has_entries_until(&mut self, _time: ProtocolTime) -> bool {
+    fn has_entries_until(&mut self, _time: Nanos) -> bool {
         true
     }
 
-    fn feed_until(&mut self, watermark: ProtocolTime, collector: &mut EventCollector) -> Result<bool> {
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool> {
         self.consume_until(watermark, |node, entry| record_entry(collector, node, entry))
     }
 
-    fn get_latest_time(&self) -> ProtocolTime {
+    fn get_latest_time(&self) -> Nanos {
         self.latest_time
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use slotsim_fixtures::create_uniform_config;
     use slotsim_node::EventLogWriter;
 
     use super::*;
 
     const NODE: NodeId = NodeId(0);
-    const WATERMARK: ProtocolTime = ProtocolTime::from_nanos(100 * slotsim_types::SECOND);
+    const WATERMARK: Nanos = 100 * slotsim_types::SECOND;
 
-    fn create_start(time: ProtocolTime) -> LogEntry {
+    fn create_start(time: Nanos) -> LogEntry {
         LogEntry { time, item: LogItem::Event(Event::Started { saved_slot: Slot(0), is_restart: true }) }
     }
 
-    fn create_entry(time: ProtocolTime, create_measurement: fn(NodeId) -> Measurement) -> LogEntry {
+    fn create_entry(time: Nanos, create_measurement: fn(NodeId) -> Measurement) -> LogEntry {
         LogEntry { time, item: LogItem::Measurement(create_measurement(NODE)) }
     }
 
     /// Returns what a tail from [`WATERMARK`] on yields for a log of `entries`.
     fn read_tail(entries: &[LogEntry]) -> Vec<LogEntry> {
-        let (directory, config) = (tempfile::tempdir().unwrap(), create_uniform_config(4, 1));
+        let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
         let layout = Layout::new(directory.path()).unwrap();
         std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
         let mut log = EventLogWriter::open(&layout.get_node_arguments(&config, NODE).event_log).unwrap();
@@ -165,30 +160,21 @@ mod tests {
         log.write_frames().unwrap();
         let (mut tail, mut consumed) =
             (LogTail::open(&layout, &config, [NODE].into_iter(), WATERMARK).unwrap(), Vec::new());
-        tail.consume_until(ProtocolTime::MAX, |_, entry| consumed.push(entry)).unwrap();
+        tail.consume_until(Nanos::MAX, |_, entry| consumed.push(entry)).unwrap();
         consumed
     }
 
     #[test]
     fn last_start_before_the_watermark_is_not_skipped_silently() {
-        let expected = [create_entry(ProtocolTime::from_nanos(20), Measurement::SkippedStart), create_start(WATERMARK)];
-        assert_eq!(
-            read_tail(&[ProtocolTime::from_nanos(10), ProtocolTime::from_nanos(20), WATERMARK].map(create_start)),
-            expected
-        );
+        let expected = [create_entry(20, Measurement::SkippedStart), create_start(WATERMARK)];
+        assert_eq!(read_tail(&[10, 20, WATERMARK].map(create_start)), expected);
     }
 
     #[test]
     fn node_whose_log_was_erased_or_cut_short_is_unobserved_from_the_watermark() {
-        let (loss, restart) = (
-            create_entry(WATERMARK, Measurement::NodeUnobserved),
-            create_start(ProtocolTime::from_nanos(2 * WATERMARK.as_nanos())),
-        );
+        let (loss, restart) = (create_entry(WATERMARK, Measurement::NodeUnobserved), create_start(2 * WATERMARK));
         assert_eq!(read_tail(std::slice::from_ref(&restart)), [loss.clone(), restart]);
-        let entries = [
-            create_start(ProtocolTime::from_nanos(10)),
-            create_entry(ProtocolTime::from_nanos(20), Measurement::NodeUnobserved),
-        ];
-        assert_eq!(read_tail(&entries), [create_entry(ProtocolTime::from_nanos(10), Measurement::SkippedStart), loss]);
+        let entries = [create_start(10), create_entry(20, Measurement::NodeUnobserved)];
+        assert_eq!(read_tail(&entries), [create_entry(10, Measurement::SkippedStart), loss]);
     }
 }

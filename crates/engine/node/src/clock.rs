@@ -1,12 +1,13 @@
 //! True time, measured from genesis. A node's own clock adds its modelled error to it.
 
+use crate::sys;
 use slotsim_clock::{ClockTable, get_monotonic_time};
-use slotsim_types::{AtomicUnixTime, Config, Nanos, ProtocolTime, Slot, UnixTime};
+use slotsim_types::{Config, Nanos, Slot};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 /// The start of slot 0 on the host's clock. It is shared, so that a correction reaches every thread.
-static GENESIS_UNIX_TIME: AtomicUnixTime = AtomicUnixTime::new(UnixTime::ZERO);
+static GENESIS_UNIX_TIME: AtomicI64 = AtomicI64::new(0);
 
 /// The source of true time.
 #[derive(Clone, Debug)]
@@ -18,9 +19,9 @@ pub enum Clock {
 }
 
 impl Clock {
-    pub fn get_time(&self) -> ProtocolTime {
+    pub fn get_time(&self) -> Nanos {
         match self {
-            Clock::Wall => convert_from_unix(slotsim_clock::get_unix_time()),
+            Clock::Wall => convert_from_unix(sys::get_unix_time()),
             Clock::Protocol(table) => table.get_time(),
         }
     }
@@ -34,7 +35,7 @@ impl Clock {
     }
 
     /// Returns when something happened that the model puts at `modelled_time`, and `get_actual_time` on the wall clock.
-    pub fn select_time<T>(&self, modelled_time: T, get_actual_time: impl FnOnce() -> T) -> T {
+    pub fn select_time(&self, modelled_time: Nanos, get_actual_time: impl FnOnce() -> Nanos) -> Nanos {
         match self {
             Clock::Wall => get_actual_time(),
             Clock::Protocol(_) => modelled_time,
@@ -43,14 +44,14 @@ impl Clock {
 }
 
 /// Starts or corrects the wall clock.
-pub fn set_genesis(genesis_unix_time: UnixTime) {
+pub fn set_genesis(genesis_unix_time: Nanos) {
     GENESIS_UNIX_TIME.store(genesis_unix_time, Ordering::Relaxed);
 }
 
-pub fn convert_from_unix(unix_time: UnixTime) -> ProtocolTime {
-    unix_time.to_protocol_time(GENESIS_UNIX_TIME.load(Ordering::Relaxed))
+pub fn convert_from_unix(unix_time: Nanos) -> Nanos {
+    unix_time - GENESIS_UNIX_TIME.load(Ordering::Relaxed)
 }
 
-pub fn convert_to_unix(time: ProtocolTime) -> UnixTime {
-    time.to_unix_time(GENESIS_UNIX_TIME.load(Ordering::Relaxed))
+pub fn convert_to_unix(time: Nanos) -> Nanos {
+    time.saturating_add(GENESIS_UNIX_TIME.load(Ordering::Relaxed))
 }

@@ -14,7 +14,6 @@ pub fn get_fragment_data(message: &mut Message) -> Option<&mut Blob> {
         Message::Gossip(GossipMessage::Chunk(fragment))
         | Message::Shard(fragment)
         | Message::ShardRange(fragment)
-        | Message::Sample(fragment)
         | Message::Repair(RepairMessage::Shard(fragment))
         | Message::PayloadChunk(fragment) => Some(&mut fragment.data),
         Message::ProofGossip(gossip) => match &mut gossip.message {

@@ -7,7 +7,7 @@ use slotsim_link::{NetworkConditions, Topology};
 use slotsim_scenario::{
     FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule, TraceFilter,
 };
-use slotsim_types::{Backend, Config, Nanos, Node, NodeId, ProtocolTime};
+use slotsim_types::{Backend, Config, Nanos, Node, NodeId};
 use std::sync::Arc;
 
 /// Every method takes a true time.
@@ -48,9 +48,7 @@ impl Environment {
     }
 
     pub fn create_node(&self) -> Box<dyn Node> {
-        let (protocol, id, genesis) = (self.protocol.clone(), self.node, self.protocol.genesis.get_ref());
-        let create_node = move || slotsim_core::create_node(&protocol, id);
-        let node = slotsim_faults::wrap_node(create_node, id, &self.shared_schedule, genesis, &self.protocol.workload);
+        let node = slotsim_faults::create_node(&self.protocol, &self.shared_schedule, self.node);
         slotsim_results::add_message_tracing(node, self.node, self.trace_filter.as_ref())
     }
 
@@ -69,36 +67,36 @@ impl Environment {
         Ok(())
     }
 
-    pub fn get_network_conditions(&mut self, time: ProtocolTime) -> &NetworkConditions {
+    pub fn get_network_conditions(&mut self, time: Nanos) -> &NetworkConditions {
         self.network_conditions.get_value(&self.schedule, time, FaultSchedule::get_network_conditions)
     }
 
     /// Returns how far the node's clock is ahead of true time.
-    pub fn get_clock_offset(&mut self, time: ProtocolTime) -> Nanos {
+    pub fn get_clock_offset(&mut self, time: Nanos) -> Nanos {
         self.clock_skew + self.get_local_faults(time).clock_offset
     }
 
     /// Returns the first time within two slots after `time` at which the node's clock steps.
-    pub fn find_clock_step(&self, time: ProtocolTime) -> Option<ProtocolTime> {
+    pub fn find_clock_step(&self, time: Nanos) -> Option<Nanos> {
         let get_offset = |time| self.schedule.get_local_faults(self.node, time).clock_offset;
         let (offset, end_time) = (get_offset(time), time + 2 * self.protocol.config.timing.slot_duration);
         self.schedule.iter_change_times(time..end_time).find(|&change_time| get_offset(change_time) != offset)
     }
 
-    pub fn is_disk_full(&mut self, time: ProtocolTime) -> bool {
+    pub fn is_disk_full(&mut self, time: Nanos) -> bool {
         self.get_local_faults(time).is_disk_full
     }
 
     /// Returns the modelled duration of an fsync that starts at `time`.
-    pub fn get_fsync_duration(&mut self, time: ProtocolTime) -> Nanos {
+    pub fn get_fsync_duration(&mut self, time: Nanos) -> Nanos {
         scale_duration(FSYNC_DURATION, self.work_time_factor) + self.get_flush_delay(time)
     }
 
-    pub fn get_flush_delay(&mut self, time: ProtocolTime) -> Nanos {
+    pub fn get_flush_delay(&mut self, time: Nanos) -> Nanos {
         self.get_local_faults(time).disk_delay
     }
 
-    fn get_local_faults(&mut self, time: ProtocolTime) -> LocalFaults {
+    fn get_local_faults(&mut self, time: Nanos) -> LocalFaults {
         *self.local_faults.get_value(&self.schedule, time, |schedule, time| schedule.get_local_faults(self.node, time))
     }
 }

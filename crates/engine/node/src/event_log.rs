@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use codec::EntryCodec;
 use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
 use slotsim_results::Measurement;
-use slotsim_types::{Event, ProtocolTime};
+use slotsim_types::{Event, Nanos};
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -31,7 +31,7 @@ const MAX_FRAME_BYTES: usize = 128 * 1024;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LogEntry {
     /// The host's time since genesis, without the node's modelled clock error.
-    pub time: ProtocolTime,
+    pub time: Nanos,
     pub item: LogItem,
 }
 
@@ -170,13 +170,6 @@ pub struct EventLogWriter {
     is_sync_requested: bool,
 }
 
-/// The end of the entries that a writer has not written yet.
-#[derive(Clone, Copy, Debug)]
-pub struct BufferPosition {
-    frame_bytes: usize,
-    entry_bytes: usize,
-}
-
 impl EventLogWriter {
     /// Opens or creates the log at `path`, and truncates it after its last valid frame.
     pub fn open(path: &Path) -> Result<EventLogWriter, EventLogError> {
@@ -217,17 +210,6 @@ impl EventLogWriter {
         if self.entries.len() >= FRAME_TARGET_BYTES {
             self.finish_frame();
         }
-    }
-
-    pub fn get_position(&self) -> BufferPosition {
-        BufferPosition { frame_bytes: self.frames.len(), entry_bytes: self.entries.len() }
-    }
-
-    /// Removes the unwritten entries after `position`, and earlier ones in a frame that has been finished since. No entry may
-    /// be appended afterwards, because the codec refers to the removed ones.
-    pub fn discard_entries(&mut self, position: BufferPosition) {
-        self.entries.truncate(if self.frames.len() == position.frame_bytes { position.entry_bytes } else { 0 });
-        self.frames.truncate(position.frame_bytes);
     }
 
     /// Makes the next [`EventLogWriter::write_frames`] sync the log.

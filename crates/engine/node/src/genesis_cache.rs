@@ -108,12 +108,11 @@ impl DecodedGenesis {
 mod tests {
     use super::*;
     use slotsim_backend::{KeySet, RealBackend};
-    use slotsim_fixtures::create_uniform_config;
     use slotsim_types::NodeId;
 
     #[test]
     fn cache_holds_the_genesis_and_a_truncated_one_is_refused() {
-        let mut config = create_uniform_config(10, 2);
+        let mut config = Config::new_uniform(10, 2);
         config.placements[3] = Placement { region: 2, uplink_bits_per_second: 7 };
         let KeySet { public_keys, secret_keys } = KeySet::derive(&config, 1);
         let get_address = |port| ([127, 0, 0, 1], port).into();

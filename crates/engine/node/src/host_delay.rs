@@ -1,7 +1,7 @@
 //! Measures how much later messages reached the node than they would have on hosts without load.
 
 use slotsim_results::Measurement;
-use slotsim_types::{Announcement, BlockRef, Message, Nanos, ProtocolTime, Slot};
+use slotsim_types::{Announcement, BlockRef, Message, Nanos, Slot};
 use std::{collections::BTreeMap, mem};
 
 /// Blocks whose proofs are tracked at once. Proofs of further blocks are not measured.
@@ -11,7 +11,7 @@ const MAX_BLOCK_COUNT: usize = 64;
 #[derive(Clone, Copy)]
 pub struct Receipt {
     /// The message's timestamp.
-    pub due: ProtocolTime,
+    pub due: Nanos,
     /// How much later the latest timestamp was that the node had handled before.
     pub order_delay: Nanos,
     /// The total that hosts added to the message and to those that caused it, `order_delay` included.
@@ -23,15 +23,15 @@ pub struct Receipt {
 pub struct HostDelays {
     /// Several relays send each proof, and only its first arrival affects a view (O1). These are the earliest actual
     /// arrival, and the earliest one without host delay. They may be of different copies.
-    proof_arrivals: BTreeMap<BlockRef, (ProtocolTime, ProtocolTime)>,
+    proof_arrivals: BTreeMap<BlockRef, (Nanos, Nanos)>,
     max_payload_delay: Option<Nanos>,
     max_vote_delay: Option<Nanos>,
-    latest_deadline: Option<ProtocolTime>,
+    latest_deadline: Option<Nanos>,
     has_input_after_deadline: bool,
 }
 
 impl HostDelays {
-    pub fn record_deadline(&mut self, due: ProtocolTime) {
+    pub fn record_deadline(&mut self, due: Nanos) {
         self.latest_deadline = Some(due);
     }
 
@@ -47,9 +47,7 @@ impl HostDelays {
                 None => return,
             },
             (Message::Gossip(gossip), _) if gossip.is_bulk() => raise_delay(&mut self.max_payload_delay),
-            (Message::Shard(shard) | Message::ShardRange(shard) | Message::Sample(shard), _)
-                if shard.payload.slot >= slot =>
-            {
+            (Message::Shard(shard) | Message::ShardRange(shard), _) if shard.payload.slot >= slot => {
                 raise_delay(&mut self.max_payload_delay)
             }
             (_, Some(Block(_) | BlockWithEvidence(..) | PrevoteCertificate(..) | VoteCertificate(..))) => {
@@ -65,7 +63,7 @@ impl HostDelays {
     fn record_proof(&mut self, block: BlockRef, Receipt { due, order_delay, host_delay }: Receipt) {
         if self.proof_arrivals.len() < MAX_BLOCK_COUNT {
             let time = due + order_delay;
-            let (actual, modelled) = self.proof_arrivals.entry(block).or_insert((ProtocolTime::MAX, ProtocolTime::MAX));
+            let (actual, modelled) = self.proof_arrivals.entry(block).or_insert((Nanos::MAX, Nanos::MAX));
             (*actual, *modelled) = (time.min(*actual), time.saturating_sub(host_delay).min(*modelled));
         }
     }
@@ -74,7 +72,7 @@ impl HostDelays {
     pub fn take_measurements(&mut self) -> impl Iterator<Item = Measurement> + use<> {
         let taken = mem::replace(self, HostDelays { latest_deadline: self.latest_deadline, ..HostDelays::default() });
         (taken.proof_arrivals.into_values())
-            .map(|(actual, modelled)| Measurement::ProofHostDelay(actual.signed_duration_since(modelled)))
+            .map(|(actual, modelled)| Measurement::ProofHostDelay(actual.saturating_sub(modelled)))
             .chain(taken.max_payload_delay.map(Measurement::PayloadHostDelay))
             .chain(taken.max_vote_delay.map(Measurement::VoteHostDelay))
             .chain(taken.has_input_after_deadline.then_some(Measurement::InputAfterDeadline))
@@ -94,14 +92,8 @@ mod tests {
     #[test]
     fn compares_first_actual_arrival_of_a_proof_with_first_modelled_one() {
         let mut delays = HostDelays::default();
-        delays.record_proof(
-            BlockRef::default(),
-            Receipt { due: ProtocolTime::from_nanos(100), order_delay: 0, host_delay: 1 },
-        );
-        delays.record_proof(
-            BlockRef::default(),
-            Receipt { due: ProtocolTime::from_nanos(130), order_delay: 10, host_delay: 45 },
-        );
+        delays.record_proof(BlockRef::default(), Receipt { due: 100, order_delay: 0, host_delay: 1 });
+        delays.record_proof(BlockRef::default(), Receipt { due: 130, order_delay: 10, host_delay: 45 });
         assert_eq!(delays.take_measurements().collect::<Vec<_>>(), [Measurement::ProofHostDelay(5)]);
         assert_eq!(delays.take_measurements().count(), 0);
     }
@@ -109,20 +101,12 @@ mod tests {
     #[test]
     fn reports_the_longest_payload_delay_and_an_input_after_a_later_deadline() {
         let mut delays = HostDelays::default();
-        delays.record_deadline(ProtocolTime::from_nanos(900));
+        delays.record_deadline(900);
         for (slot, due, host_delay) in [(5, 900, 7), (5, 950, 3), (4, 800, 99)] {
-            delays.record_message(
-                &create_shard(slot),
-                Slot(5),
-                Receipt { due: ProtocolTime::from_nanos(due), order_delay: 0, host_delay },
-            );
+            delays.record_message(&create_shard(slot), Slot(5), Receipt { due, order_delay: 0, host_delay });
         }
         assert_eq!(delays.take_measurements().collect::<Vec<_>>(), [Measurement::PayloadHostDelay(7)]);
-        delays.record_message(
-            &create_shard(5),
-            Slot(5),
-            Receipt { due: ProtocolTime::from_nanos(899), order_delay: 1, host_delay: 1 },
-        );
+        delays.record_message(&create_shard(5), Slot(5), Receipt { due: 899, order_delay: 1, host_delay: 1 });
         assert_eq!(delays.take_measurements().last(), Some(Measurement::InputAfterDeadline));
     }
 }

@@ -2,13 +2,12 @@
 
 use crate::disk::DiskTask;
 use slotsim_backend::FlushTimer;
-use slotsim_clock::Impact;
-use slotsim_types::{BlockRef, Nanos, ProtocolTime, Slot};
+use slotsim_types::{BlockRef, Nanos, Slot};
 use std::collections::VecDeque;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Job {
-    pub modelled_finish: ProtocolTime,
+    pub modelled_finish: Nanos,
     /// The delay that hosts added before the job started.
     pub host_delay: Nanos,
 }
@@ -30,30 +29,18 @@ pub struct PendingJobs {
 
 impl PendingJobs {
     /// Returns the earliest timestamp of a completion that is not in the queue yet.
-    pub fn get_next_time(&self) -> ProtocolTime {
+    pub fn get_next_time(&self) -> Nanos {
         self.get_flush_time().min(self.get_active_time())
     }
 
-    pub fn get_flush_time(&self) -> ProtocolTime {
-        get_first_finish(&self.flushes)
+    pub fn get_flush_time(&self) -> Nanos {
+        self.flushes.front().map_or(Nanos::MAX, |job| job.modelled_finish)
     }
 
     /// The same without flushes, which lead only to attestations and records.
-    pub fn get_active_time(&self) -> ProtocolTime {
-        self.get_foreground_time().min(get_first_finish(&self.background))
+    pub fn get_active_time(&self) -> Nanos {
+        let proofs = self.proofs.iter().map(|(_, job)| job);
+        let jobs = self.reads.front().into_iter().chain(self.background.front()).chain(proofs);
+        jobs.map(|job| job.modelled_finish).min().unwrap_or(Nanos::MAX)
     }
-
-    /// Returns the least [`Impact::get_hold_time`] of the completions.
-    pub fn get_hold_time(&self, tolerance: Nanos) -> ProtocolTime {
-        let background_time = Impact::Background.get_hold_time(get_first_finish(&self.background), tolerance);
-        self.get_flush_time().min(self.get_foreground_time()).min(background_time)
-    }
-
-    fn get_foreground_time(&self) -> ProtocolTime {
-        self.proofs.iter().map(|(_, job)| job.modelled_finish).fold(get_first_finish(&self.reads), ProtocolTime::min)
-    }
-}
-
-fn get_first_finish(jobs: &VecDeque<Job>) -> ProtocolTime {
-    jobs.front().map_or(ProtocolTime::MAX, |job| job.modelled_finish)
 }

@@ -9,7 +9,6 @@
 
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::FaultCommand;
-use slotsim_types::UnixTime;
 use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 pub const READY_PREFIX: &str = "ready ";
@@ -75,9 +74,9 @@ impl NodeArguments {
 pub enum Command {
     /// Starts the protocol. `is_restart` is false only for the first start of a run, which precedes slot 1. A node
     /// on the protocol clock does not use `genesis_unix_nanos`.
-    Start { genesis_unix_nanos: UnixTime, is_restart: bool },
+    Start { genesis_unix_nanos: i64, is_restart: bool },
     /// Moves the start of slot 0, after the host's clock has drifted from the other hosts' clocks.
-    CorrectClock { genesis_unix_nanos: UnixTime },
+    CorrectClock { genesis_unix_nanos: i64 },
     /// Lists every change to the scenario's fault schedule so far, so each list extends the previous one. A restarted
     /// node needs it again, before `Start`.
     SetFaults { commands: Vec<FaultCommand> },

@@ -22,7 +22,6 @@ mod protocol_loop;
 mod prover;
 mod queue;
 mod startup;
-mod store_fingerprint;
 mod sys;
 mod urgency;
 mod wall;

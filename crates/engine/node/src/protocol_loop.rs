@@ -10,18 +10,19 @@ use crate::urgency::Urgency;
 use crate::{Command, NodeError, sys};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use slotsim_clock::{Grant, NodeTimes, get_monotonic_time};
 use slotsim_switch::{
     Body, DeliveredBodies, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, Sharing, ToNode,
 };
-use slotsim_types::{
-    Availability, Config, GossipMessage, Message, MessageClasses, Nanos, NodeId, ProtocolTime, StoredState,
-};
+use slotsim_types::{Availability, Config, GossipMessage, Message, Nanos, NodeId, StoredState};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::{mem, sync::Arc};
+
+/// A node that waits for its prover shows the switch this often that it is not stuck.
+const HEARTBEAT_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 pub struct ProtocolLoop {
     /// Standard input is the socket to the switch.
@@ -31,7 +32,7 @@ pub struct ProtocolLoop {
     delivered_bodies: DeliveredBodies,
     proof_padding: Bytes,
     /// When the previous start of the node in this process ended.
-    restart_time: ProtocolTime,
+    restart_time: Nanos,
 }
 
 impl EventLoop for ProtocolLoop {
@@ -54,9 +55,7 @@ impl EventLoop for ProtocolLoop {
             for packet in packets {
                 driver.queue_arrival(decode_packet(&packet)?, packet.route.arrival, 0);
             }
-            if let Some(time) = grant.input_time {
-                driver.queue_client_inputs(time);
-            }
+            driver.queue_client_inputs(grant.input_time);
             let result = self.handle_due_items(driver, grant).and_then(|()| driver.run_maintenance());
             // The messages that precede a failed write still leave, and that failure matters more than a later one.
             let report_result = self.send_report(driver, grant.tolerance, matches!(result, Ok(Some(_))));
@@ -73,14 +72,7 @@ impl ProtocolLoop {
     pub fn new(config: &Config) -> ProtocolLoop {
         sys::use_batch_scheduling();
         let ((reader, writer, delivered_bodies), proof_padding) = (Default::default(), create_proof_padding(config));
-        ProtocolLoop {
-            socket: io::stdin(),
-            reader,
-            writer,
-            delivered_bodies,
-            proof_padding,
-            restart_time: ProtocolTime::ZERO,
-        }
+        ProtocolLoop { socket: io::stdin(), reader, writer, delivered_bodies, proof_padding, restart_time: 0 }
     }
 
     fn read_frame(&mut self) -> Result<Option<(ToNode, Vec<Packet>)>> {
@@ -120,8 +112,8 @@ impl ProtocolLoop {
 
     /// Handles items in order, and finishes each job before the items that the model puts after it. It returns early
     /// rather than keep other nodes waiting for messages that are ready.
-    fn handle_due_items(&mut self, driver: &mut Driver, grant: Grant) -> Result<(), NodeError> {
-        let (Grant { horizon, gate, tolerance, .. }, start) = (grant, get_monotonic_time());
+    fn handle_due_items(&mut self, driver: &mut Driver, Grant { horizon, gate, .. }: Grant) -> Result<(), NodeError> {
+        let start = get_monotonic_time();
         loop {
             let jobs = &mut driver.jobs;
             for task in [&mut jobs.unstarted_reads, &mut jobs.unstarted_background].map(mem::take).into_iter().flatten()
@@ -138,22 +130,39 @@ impl ProtocolLoop {
             } else if has_messages || job_time > horizon.min(driver.queue.get_next_time()) {
                 return Ok(());
             } else if job_time == driver.jobs.get_flush_time() {
-                driver.complete_flush(gate, |driver| {
-                    let is_silent = driver.process.network.outbox.is_empty();
-                    self.send_frame(FromNode::Blocked(is_silent.then(|| get_node_times(driver, tolerance))), &[])
-                })?;
+                self.send_frame(FromNode::Blocked, &[])?;
+                let task = driver.take_flush_task().expect("a flush is pending");
+                driver.queue_completion(task(), driver.now)?;
             } else {
                 // Messages that precede the proof can reach the switch meanwhile, and the next grant brings them.
-                return Ok(driver.wait_for_proof(|| self.send_frame(FromNode::Blocked(None), &[]))?);
+                return Ok(self.wait_for_proof(driver)?);
             }
         }
+    }
+
+    fn wait_for_proof(&mut self, driver: &mut Driver) -> Result<()> {
+        let (notifier, proof_count) = (driver.process.notifier.clone(), driver.jobs.proofs.len());
+        while driver.jobs.proofs.len() == proof_count {
+            self.send_frame(FromNode::Blocked, &[])?;
+            retry_on_intr(|| poll(&mut [PollFd::new(&*notifier, PollFlags::IN)], Some(&HEARTBEAT_INTERVAL)))?;
+            notifier.clear_readable();
+            driver.queue_finished_proofs();
+        }
+        Ok(())
     }
 
     /// Ends the grant. A node that `is_restarting` asks for the next one at once.
     fn send_report(&mut self, driver: &mut Driver, tolerance: Nanos, is_restarting: bool) -> Result<(), NodeError> {
         let messages = driver.release_effects()?;
-        let restart_time = if is_restarting { driver.now } else { ProtocolTime::MAX };
-        let (times, status) = (get_node_times(driver, tolerance).with_input(restart_time), driver.published_status);
+        let (queue, jobs, status) = (&driver.queue, &driver.jobs, driver.published_status);
+        let restart_time = if is_restarting { driver.now } else { Nanos::MAX };
+        let job_time = jobs.get_next_time().min(restart_time);
+        let times = NodeTimes {
+            next_time: queue.get_next_time().min(job_time),
+            hold_time: queue.get_hold_time(tolerance).min(job_time),
+            active_time: queue.get_active_time().min(jobs.get_active_time()).min(restart_time),
+            is_gated: queue.peek().is_some_and(|(due, item)| due < job_time && item.is_gated()),
+        };
         let report = NodeReport { times, is_caught_up: status.is_caught_up, is_ready: status.is_ready };
         Ok(self.send_frame(
             FromNode::Report(report),
@@ -166,8 +175,7 @@ impl ProtocolLoop {
         let mut bodies = HashMap::new();
         let encode_packet = |Outgoing { to, stamp: Stamp { arrival, host_delay }, mut message }| {
             let padding = message.get_proof().map(|_| self.proof_padding.clone());
-            let impact = Urgency::classify_message(&message, arrival, config).get_impact();
-            let class = MessageClasses::from_message(&message, config);
+            let impact = Urgency::classify_message(&message, config).get_impact();
             let sharing = match message {
                 Message::Gossip(GossipMessage::Chunk(_)) if config.availability == Availability::Full => {
                     Sharing::Broadcast
@@ -180,21 +188,9 @@ impl ProtocolLoop {
             let body = bodies.entry(key).or_insert_with_key(|key| {
                 Arc::new(self.delivered_bodies.replace_with_reference(Body::new(key.0.clone(), data, sharing)))
             });
-            Packet { route: Route { from, to, arrival, host_delay, impact, class }, body: body.clone() }
+            Packet { route: Route { from, to, arrival, host_delay, impact }, body: body.clone() }
         };
         messages.into_iter().map(encode_packet).collect()
-    }
-}
-
-fn get_node_times(driver: &Driver, tolerance: Nanos) -> NodeTimes {
-    let Driver { queue, jobs, node, .. } = driver;
-    let job_time = jobs.get_next_time();
-    NodeTimes {
-        next_time: queue.get_next_time().min(job_time),
-        hold_time: queue.get_hold_time(tolerance).min(jobs.get_hold_time(tolerance)),
-        active_time: driver.get_active_time(),
-        is_gated: queue.peek().is_some_and(|(due, item)| due < job_time && item.is_gated()),
-        silent_classes: node.get_silent_classes(),
     }
 }
 

@@ -5,7 +5,6 @@ use crate::driver::{Driver, LoopExit};
 use crate::event_loop::EventLoop;
 use crate::process::Process;
 use crate::protocol_loop::ProtocolLoop;
-use crate::store_fingerprint::update_store_fingerprint;
 use crate::wall::WallLoop;
 use crate::{Command, DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
 use anyhow::{Context, Result, anyhow};
@@ -13,8 +12,10 @@ use slotsim_clock::ClockTable;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
 use slotsim_types::{Availability, NodeId, Slot, Status};
+use std::fs;
 use std::io::{self, Write};
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 /// Gossip holds the payloads of this many slots. Their memory is touched before slot 1, so that the first slots do
@@ -59,8 +60,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
     let Some(mut is_restart) = wait_for_start(&mut process, &mut *event_loop)? else { return Ok(()) };
     process.is_store_replaced =
-        update_store_fingerprint(&arguments.data_directory, &arguments.event_log.with_extension("store"))
-            .context("cannot record the fingerprint of the store")?;
+        update_store_fingerprint(arguments).context("cannot record the fingerprint of the store")?;
 
     loop {
         let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
@@ -80,6 +80,16 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         (store, recovered) = open_store()?;
         is_restart = true;
     }
+}
+
+/// Keeps the inode and the change time of the store's `identity` file beside the event log. No copy of the file has both.
+/// Returns whether they differ from those of the previous start.
+fn update_store_fingerprint(arguments: &NodeArguments) -> io::Result<bool> {
+    let metadata = fs::metadata(arguments.data_directory.join("identity"))?;
+    let fingerprint = format!("{} {}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+    let path = arguments.event_log.with_extension("store");
+    let is_replaced = path.exists() && fs::read(&path)? != fingerprint.as_bytes();
+    fs::write(path, fingerprint).map(|()| is_replaced)
 }
 
 /// Returns whether this is a restart, or `None` if standard input ends first.

@@ -13,16 +13,21 @@ use rustix::io::Errno;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
-use slotsim_clock::get_unix_time;
-use slotsim_types::{AtomicUnixTime, MILLISECOND, Nanos, SECOND, UnixTime};
+use slotsim_types::{Nanos, SECOND};
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::SystemTime;
 
 /// The most datagrams that one call receives.
 pub const RECEIVE_BATCH_SIZE: usize = 16;
+
+/// Returns `CLOCK_REALTIME`, the clock of kernel receive timestamps and the one that hosts have in common.
+pub fn get_unix_time() -> Nanos {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_nanos() as Nanos)
+}
 
 /// Makes the allocator keep freed memory, so that the chunks of each slot reuse the pages of earlier slots without
 /// page faults, and makes all threads share one arena.
@@ -72,7 +77,7 @@ pub fn use_idle_scheduling() {
     unsafe { libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, DEFAULT_BEST_EFFORT_PRIORITY) };
 }
 
-static RESUME_TIME: AtomicUnixTime = AtomicUnixTime::new(UnixTime::ZERO);
+static RESUME_TIME: AtomicI64 = AtomicI64::new(0);
 
 /// Installs the `SIGCONT` handler that [`get_resume_time`] relies on.
 pub fn watch_resumption() {
@@ -84,7 +89,7 @@ pub fn watch_resumption() {
 }
 
 /// Returns the Unix time at which the process last continued after `SIGSTOP`, or 0.
-pub fn get_resume_time() -> UnixTime {
+pub fn get_resume_time() -> Nanos {
     RESUME_TIME.load(Ordering::Relaxed)
 }
 
@@ -106,8 +111,8 @@ impl WakeTimer {
     }
 
     /// Makes the descriptor unreadable until `unix_time`, and readable from then on.
-    pub fn set_expiry(&self, unix_time: UnixTime) -> io::Result<()> {
-        let it_value = Timespec { tv_sec: unix_time.as_nanos() / SECOND, tv_nsec: unix_time.as_nanos() % SECOND };
+    pub fn set_expiry(&self, unix_time: Nanos) -> io::Result<()> {
+        let it_value = Timespec { tv_sec: unix_time / SECOND, tv_nsec: unix_time % SECOND };
         timerfd_settime(
             &self.0,
             TimerfdTimerFlags::ABSTIME,
@@ -154,9 +159,9 @@ pub fn enable_receive_timestamps(socket: &impl AsFd) -> io::Result<()> {
 }
 
 /// Returns the timestamp that the kernel attached to `message`, or else the current time.
-fn get_receipt_time(message: &RecvMsg<()>) -> UnixTime {
+fn get_receipt_time(message: &RecvMsg<()>) -> Nanos {
     match message.cmsgs().ok().and_then(|mut controls| controls.next()) {
-        Some(ControlMessageOwned::ScmTimestampns(time)) => UnixTime::from_nanos(time.num_nanoseconds()),
+        Some(ControlMessageOwned::ScmTimestampns(time)) => time.num_nanoseconds(),
         _ => get_unix_time(),
     }
 }
@@ -166,7 +171,7 @@ fn get_receipt_time(message: &RecvMsg<()>) -> UnixTime {
 pub fn receive_datagrams(
     socket: &impl AsRawFd,
     buffer: &mut [u8],
-    mut on_datagram: impl FnMut(&[u8], UnixTime),
+    mut on_datagram: impl FnMut(&[u8], Nanos),
 ) -> io::Result<usize> {
     let mut parts: Vec<_> =
         buffer.chunks_exact_mut(buffer.len() / RECEIVE_BATCH_SIZE).map(|part| [IoSliceMut::new(part)]).collect();
@@ -193,22 +198,10 @@ pub fn send_datagrams<'a>(
 }
 
 /// Reads from a stream into `buffers`, in order. Returns the number of bytes, and the receipt time of the last.
-pub fn receive_stream(socket: &impl AsRawFd, buffers: [&mut [u8]; 2]) -> io::Result<(usize, UnixTime)> {
+pub fn receive_stream(socket: &impl AsRawFd, buffers: [&mut [u8]; 2]) -> io::Result<(usize, Nanos)> {
     let (mut slices, mut control) = (buffers.map(IoSliceMut::new), cmsg_space!(TimeSpec));
     let message = recvmsg(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
     Ok((message.bytes, get_receipt_time(&message)))
-}
-
-/// Returns when a TCP socket last received data in order, as a Unix time that is exact to one kernel tick.
-pub fn get_in_order_receipt_time(socket: &impl AsRawFd) -> io::Result<UnixTime> {
-    // SAFETY: `tcp_info` consists of integers, for which zero is valid.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (pointer, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
-    // SAFETY: `pointer` is valid for writes of `length` bytes.
-    nix::Error::result(unsafe {
-        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length)
-    })?;
-    Ok(get_unix_time() - Nanos::from(info.tcpi_last_data_recv) * MILLISECOND)
 }
 
 #[cfg(test)]
@@ -232,7 +225,7 @@ mod tests {
             socket.send_to(&[1], socket.local_addr().unwrap()).unwrap();
             sender.write_all(&[1]).unwrap();
             let read_time = get_unix_time();
-            let mut receipt_times = [UnixTime::MAX, receive_stream(&receiver, [&mut [], &mut [0]]).unwrap().1];
+            let mut receipt_times = [Nanos::MAX, receive_stream(&receiver, [&mut [], &mut [0]]).unwrap().1];
             let _ = receive_datagrams(&socket, &mut [0; RECEIVE_BATCH_SIZE], |_, time| receipt_times[0] = time);
             if receipt_times.iter().all(|time| (read_time - SECOND..read_time).contains(time)) {
                 return;

@@ -4,7 +4,7 @@ use clap::Parser;
 use slotsim_backend::KeySet;
 use slotsim_node::*;
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Digest, Event, Record, Slot, UnixTime};
+use slotsim_types::{Digest, Event, Record, Slot};
 use std::io::{BufRead, BufReader, Read};
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
@@ -45,7 +45,7 @@ fn run_node_process() {
 struct Cluster {
     children: Vec<Child>,
     directory: tempfile::TempDir,
-    genesis_unix_nanos: UnixTime,
+    genesis_unix_nanos: i64,
     _ports: PortReservation,
 }
 
@@ -58,7 +58,7 @@ impl Cluster {
         let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), NODE_COUNT as usize).unwrap();
         let genesis = Genesis { config, scenario: text, public_keys, addresses: ports.get_addresses().into() };
         let directory = tempfile::tempdir().unwrap();
-        let cluster = Cluster { children: Vec::new(), directory, genesis_unix_nanos: UnixTime::ZERO, _ports: ports };
+        let cluster = Cluster { children: Vec::new(), directory, genesis_unix_nanos: 0, _ports: ports };
         genesis.write_file(&cluster.get_arguments(0).genesis).unwrap();
         let transport_key = TransportKey::generate().unwrap();
         for (signing_keys, id) in secret_keys.into_iter().zip(0..) {
@@ -74,7 +74,7 @@ impl Cluster {
             let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
             assert!(lines.any(|line| line.unwrap().contains(READY_PREFIX)));
         }
-        cluster.genesis_unix_nanos = UnixTime::from_nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64);
+        cluster.genesis_unix_nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64;
         (0..NODE_COUNT as usize).for_each(|index| cluster.send_start(index, false));
         cluster
     }

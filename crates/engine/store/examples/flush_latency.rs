@@ -6,13 +6,14 @@
 #[path = "../tests/common/mod.rs"]
 mod common;
 
-use nix::fcntl::{FallocateFlags, OFlag, fallocate};
-use slotsim_fixtures::create_uniform_config;
 use slotsim_store::Store;
 use slotsim_types::{Config, NodeId, Write};
 use std::{
     fs::File,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, OpenOptionsExt},
+    },
     path::Path,
     sync::{Arc, Barrier},
     time::{Duration, Instant},
@@ -54,7 +55,8 @@ fn create_file_writer(mode: &str, path: &Path) -> Writer {
     let (is_direct, is_circular) = (mode == "direct", matches!(mode, "zeroed" | "direct"));
     match mode {
         "append" => {}
-        "fallocate" => fallocate(&file, FallocateFlags::empty(), 0, 4 * FILE_BYTES as i64).unwrap(),
+        // SAFETY: the descriptor is open, and the call takes no pointer.
+        "fallocate" => assert_eq!(unsafe { libc::fallocate(file.as_raw_fd(), 0, 0, 4 * FILE_BYTES as i64) }, 0),
         "zeroed" | "direct" => {
             (0..FILE_BYTES).step_by(PAGE_BYTES).for_each(|offset| file.write_all_at(&[0; PAGE_BYTES], offset).unwrap())
         }
@@ -62,7 +64,7 @@ fn create_file_writer(mode: &str, path: &Path) -> Writer {
     }
     file.sync_all().unwrap();
     if is_direct {
-        file = File::options().write(true).custom_flags((OFlag::O_DIRECT | OFlag::O_DSYNC).bits()).open(path).unwrap();
+        file = File::options().write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC).open(path).unwrap();
     }
     let (mut buffer, mut offset) = (Box::new(AlignedBuffer([0; 4 * PAGE_BYTES])), 0);
     Box::new(move |writes| {
@@ -118,7 +120,7 @@ fn main() {
     let [_, directory, writer_count, slot_count, modes @ ..] = &arguments[..] else {
         return eprintln!("usage: flush_latency DIRECTORY WRITER_COUNT SLOT_COUNT MODE...");
     };
-    let config = Arc::new(create_uniform_config(1000, 40));
+    let config = Arc::new(Config::new_uniform(1000, 40));
     let chain = common::create_proven_chain(&config, slot_count.parse().unwrap(), config.max_payload_bytes);
     let batches: Vec<_> = chain.iter().flat_map(|block| common::create_slot_writes(&config, block)).collect();
     for mode in modes {

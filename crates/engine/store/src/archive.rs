@@ -7,7 +7,6 @@ use crate::{
     layout::{Layout, sync_path},
     table::{Table, TableKind, sync_table_file},
 };
-use slotsim_spec::SnapshotRules;
 use slotsim_types::{Fragment, PayloadId, Slot};
 use std::{fs, path::PathBuf, sync::Arc};
 

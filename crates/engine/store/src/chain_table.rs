@@ -98,7 +98,7 @@ impl ChainTable {
             if let Some(CommittedBlock { block, prevote_certificate: Some(prevote_certificate), vote_certificate }) =
                 self.get_block(Slot(slot))?
             {
-                return Ok(Some(ChainSegment { blocks: [block].into(), prevote_certificate, vote_certificate }));
+                return Ok(Some(ChainSegment { blocks: vec![block], prevote_certificate, vote_certificate }));
             }
         }
         Ok(None)

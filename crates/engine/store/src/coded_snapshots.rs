@@ -5,7 +5,6 @@ use crate::{
     layout::Layout,
     table::{Table, TableKind},
 };
-use slotsim_spec::storage::apply_snapshot_write;
 use slotsim_types::{Fragment, Slot, SnapshotCertificate, SnapshotCustody, SnapshotWrite};
 use std::{fs, path::PathBuf, sync::Arc};
 
@@ -49,9 +48,7 @@ impl CodedSnapshots {
             custody.shards.extend(self.get_shard(slot)?);
         }
         for (slot, _) in list_files(&self.layout, TableKind::SnapshotCertificates)? {
-            self.get_certificate(slot)?
-                .into_iter()
-                .for_each(|it| apply_snapshot_write(&mut custody, SnapshotWrite::Certificate(it)));
+            self.get_certificate(slot)?.into_iter().for_each(|it| custody.apply(SnapshotWrite::Certificate(it)));
         }
         Ok(custody)
     }

@@ -216,11 +216,10 @@ impl BlockCodec {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_fixtures::create_uniform_config;
 
     #[test]
     fn order_of_signers_is_that_of_existing_stores() {
-        let mut config = create_uniform_config(8, 1);
+        let mut config = Config::new_uniform(8, 1);
         config.placements[2].region = 1;
         let codec = BlockCodec::get_shared(&Arc::new(config));
         assert_eq!(codec.ordered_validators, [1, 3, 4, 6, 0, 7, 5, 2].map(NodeId));
@@ -228,7 +227,7 @@ mod tests {
 
     #[test]
     fn any_signers_survive_and_take_no_more_than_their_bitmap() {
-        let codec = BlockCodec::get_shared(&Arc::new(create_uniform_config(1000, 1)));
+        let codec = BlockCodec::get_shared(&Arc::new(Config::new_uniform(1000, 1)));
         for (run_length, phase) in [1, 2, 32, 200, 999, 1000].into_iter().flat_map(|length| [(length, 0), (length, 1)])
         {
             let signers: Bitmap =

@@ -4,7 +4,6 @@ use crate::{
     layout::{CHECKSUM_BYTES, PAGE_BYTES, get_log_capacity},
     table::{INDEX_ENTRY_BYTES, TableKind},
 };
-use slotsim_spec::SnapshotRules;
 use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, SNAPSHOT_BYTES, Slot};
 
 /// Returns the bytes that the store of `node` occupies after `slot_count` slots, if every slot is proven and
@@ -19,7 +18,7 @@ pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_
         let payload = PayloadId { slot: Slot::GENESIS, commitment: Digest::default(), length: mean_payload_bytes };
         let shard_bytes = Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64;
         let slots_per_file = TableKind::Shards.get_slots_per_file(config);
-        let snapshot_shard_bytes = u64::from(config.get_custody_length(SNAPSHOT_BYTES));
+        let snapshot_shard_bytes = u64::from(config.get_shard_length(SNAPSHOT_BYTES));
         // A snapshot is replaced within half an interval of the next snapshot block, and deleted at the next
         // checkpoint. With few validators its shard is large, and a log file that holds two of them is doubled.
         let interval = config.get_snapshot_interval();

@@ -129,7 +129,7 @@ impl Flusher {
 
     fn check_writable(&self, tail: &mut Tail) -> Result<()> {
         if tail.is_disk_full && tail.failure.is_none() {
-            let result: io::Result<()> = Err(nix::errno::Errno::ENOSPC.into());
+            let result: io::Result<()> = Err(io::Error::from_raw_os_error(libc::ENOSPC));
             tail.failure = result.add_context("write", &self.0.layout.get_log_path(tail.file_index)).err();
         }
         tail.failure.clone().map_or(Ok(()), Err)

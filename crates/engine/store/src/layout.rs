@@ -3,7 +3,6 @@
 use crate::compact_block::BlockCodec;
 use crate::error::{IoContext, Result, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_spec::SnapshotRules;
 use slotsim_types::{Config, Digest, NodeId, Slot};
 use std::{
     fs::{self, File},
@@ -31,7 +30,7 @@ pub fn is_custody_expired(config: &Config, slot: Slot, saved_slot: Slot) -> bool
 
 /// Returns the bytes that each of the two log files has before its first use: at least four of the largest shards.
 pub(crate) fn get_log_capacity(config: &Config, node: NodeId) -> u64 {
-    let shard_bytes = if config.is_validator(node) { config.get_custody_length(config.max_payload_bytes) } else { 0 };
+    let shard_bytes = if config.is_validator(node) { config.get_shard_length(config.max_payload_bytes) } else { 0 };
     (4 * u64::from(shard_bytes)).clamp(256 << 10, 8 << 20).next_multiple_of(PAGE_BYTES)
 }
 

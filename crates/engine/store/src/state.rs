@@ -5,8 +5,7 @@ use crate::{
     error::{Result, StoreError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_spec::storage::{CustodyChange, apply_write};
-use slotsim_types::{ChainSegment, PayloadId, Slot, WorkingSet, Write};
+use slotsim_types::{ChainSegment, CustodyChange, PayloadId, Slot, WorkingSet, Write};
 use std::collections::BTreeSet;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -40,7 +39,7 @@ impl State {
             _ => {}
         }
         let mut changes = Vec::new();
-        apply_write(&mut self.working_set, write, |change| changes.push(change));
+        self.working_set.apply(write, |change| changes.push(change));
         let (layout, tip_slot) = (archive.layout.clone(), self.get_tip_slot());
         let mut found_shards = Vec::new();
         for change in changes {

@@ -12,7 +12,6 @@
 #![forbid(unsafe_code)]
 
 mod bridge;
-mod bulk_queue;
 mod connection;
 mod data_cache;
 mod forwarding;
@@ -20,12 +19,10 @@ mod frame;
 mod memory_file;
 mod pace;
 mod packet;
-mod routed_batches;
-mod shared_bridge;
 mod switch;
 mod worker;
 
-pub use bridge::{Epoch, RemoteHosts, count_round_hops, count_round_peers};
+pub use bridge::{Epoch, RemoteHosts, count_round_hops};
 pub use forwarding::DeliveredBodies;
 pub use frame::{FrameReader, FrameWriter};
 pub use memory_file::MAX_MEMORY_FILE_COUNT;

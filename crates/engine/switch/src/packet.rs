@@ -3,8 +3,8 @@
 use crate::memory_file::MemoryFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_clock::{Grant, Impact, Minima, NodeTimes, Scheduler, Window};
-use slotsim_types::{Digest, MessageClasses, Nanos, NodeId, ProtocolTime};
+use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler};
+use slotsim_types::{Digest, Nanos, NodeId};
 use std::sync::{Arc, OnceLock};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,11 +12,10 @@ pub struct Route {
     pub from: NodeId,
     pub to: NodeId,
     /// The modelled arrival at the recipient's downlink.
-    pub arrival: ProtocolTime,
+    pub arrival: Nanos,
     /// The delay that hosts added to this message and to those that caused it.
     pub host_delay: Nanos,
     pub impact: Impact,
-    pub class: MessageClasses,
 }
 
 /// How the data of a message reaches other hosts.
@@ -76,12 +75,8 @@ pub struct Packet {
 }
 
 impl Packet {
-    pub(crate) fn get_minima(&self, window: &Window) -> Minima {
-        window.get_input_minima(self.route.to, self.route.arrival, self.route.impact)
-    }
-
     pub(crate) fn queue_in(self, scheduler: &mut Scheduler<Packet>) {
-        scheduler.queue_message(self.route.to, self.route.arrival, self.route.impact, self.route.class, self);
+        scheduler.queue_message(self.route.to, self.route.arrival, self.route.impact, self);
     }
 }
 
@@ -99,8 +94,8 @@ pub enum ToNode {
 pub enum FromNode {
     /// Ends a grant. The frame holds the messages that the node sent.
     Report(NodeReport),
-    /// The node is alive, and waits for its disk or its prover. It gives its remaining inputs if the wait delays no message.
-    Blocked(Option<NodeTimes>),
+    /// The node is alive, and waits for its disk or its prover.
+    Blocked,
     /// A client has submitted an input, which needs a timestamp.
     GrantRequest,
 }

@@ -1,31 +1,31 @@
 //! The state that a switch's threads share, and the host agent's interface to it.
 
-use crate::bridge::{Epoch, HostBridge, RemoteHosts};
+use crate::bridge::{BridgeEvent, Epoch, HostBridge, RemoteHosts};
 use crate::connection::Connection;
 use crate::pace::Pace;
 use crate::packet::{NodeReport, Packet, ToNode};
-use crate::shared_bridge::SharedBridge;
 use crate::worker::{WAKE_TOKEN, run_worker};
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, eventfd};
 use slotsim_clock::{ClockTable, Minima, Scheduler, Window, get_monotonic_time};
-use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
+use slotsim_types::{Nanos, NodeId, Slot};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::mpsc::{self, Sender};
 use std::{io, thread};
 
 /// More nodes than cores have a grant, so that a core has work while the switch prepares the next one. With still
 /// more, each grant would end at an earlier horizon, and more grants would be needed.
 const RUNNING_NODES_PER_CORE: usize = 2;
+const CORES_PER_WORKER: usize = 4;
 
-/// Returns the number of threads that serve the nodes' sockets. More would only wake more often (`journal/one-machine.md`).
+/// Returns the number of threads that serve the nodes' sockets.
 pub fn count_workers(core_count: usize) -> usize {
-    core_count.isqrt()
+    core_count.div_ceil(CORES_PER_WORKER)
 }
 
 pub struct SwitchSettings {
@@ -45,9 +45,6 @@ pub struct SwitchSettings {
 pub struct SwitchFigures {
     pub grant_count: u64,
     pub round_count: u64,
-    /// The frames to other hosts that held only the clock's reports, and the others.
-    pub clock_frame_count: u64,
-    pub data_frame_count: u64,
 }
 
 pub(crate) struct State {
@@ -62,8 +59,6 @@ pub(crate) struct State {
     pub reports: Vec<Option<NodeReport>>,
     pub pace: Option<Pace>,
     pub figures: SwitchFigures,
-    /// That of [`Switch::wait_for_time`].
-    awaited_time: ProtocolTime,
 }
 
 #[derive(Default)]
@@ -78,12 +73,11 @@ pub struct Switch {
     pub(crate) settings: SwitchSettings,
     /// A thread that needs both locks takes that of a port first.
     pub(crate) state: Mutex<State>,
-    awaited_time_reached: Condvar,
     pub(crate) ports: Vec<Port>,
     pub(crate) poller: OwnedFd,
     waker: OwnedFd,
     /// `None` in a run on one machine.
-    pub(crate) bridge: Option<SharedBridge>,
+    pub(crate) bridge: Option<Sender<BridgeEvent>>,
 }
 
 impl Switch {
@@ -92,6 +86,7 @@ impl Switch {
         let (poller, waker) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
         epoll::add(&poller, &waker, EventData::new_u64(WAKE_TOKEN), EventFlags::IN | EventFlags::ET)?;
         let (node_count, core_count) = (settings.window.get_node_count(), settings.core_count);
+        let (sender, events) = mpsc::channel();
         let switch = Arc::new(Switch {
             state: Mutex::new(State {
                 scheduler: Scheduler::new(settings.window.clone(), RUNNING_NODES_PER_CORE * core_count),
@@ -101,24 +96,20 @@ impl Switch {
                 reports: vec![None; node_count],
                 pace: None,
                 figures: SwitchFigures::default(),
-                awaited_time: ProtocolTime::MAX,
             }),
-            awaited_time_reached: Condvar::new(),
             ports: (0..node_count).map(|_| Port::default()).collect(),
-            bridge: remote_hosts.map(|hosts| SharedBridge::new(HostBridge::new(hosts, settings.slot_duration))),
+            bridge: remote_hosts.is_some().then_some(sender),
             settings,
             poller,
             waker,
         });
         for index in 0..count_workers(core_count) {
             let switch = switch.clone();
-            thread::Builder::new()
-                .name("switch".into())
-                .spawn(move || run_worker(&switch, index == 0 && switch.bridge.is_none()))?;
+            thread::Builder::new().name("switch".into()).spawn(move || run_worker(&switch, index == 0))?;
         }
-        if switch.bridge.is_some() {
-            let switch = switch.clone();
-            thread::Builder::new().name("bridge".into()).spawn(move || switch.poll_bridge())?;
+        if let Some(remote_hosts) = remote_hosts {
+            let bridge = HostBridge::new(switch.clone(), remote_hosts);
+            thread::Builder::new().name("bridge".into()).spawn(move || bridge.run_to_end(&events))?;
         }
         Ok(switch)
     }
@@ -165,6 +156,7 @@ impl Switch {
     /// Makes the switch read the limits in the table now, instead of within a millisecond.
     pub fn notify_change(&self) {
         self.wake_worker();
+        self.send_event(BridgeEvent::Changed);
     }
 
     /// Returns the latest report of each node's current process, indexed by node.
@@ -172,19 +164,12 @@ impl Switch {
         self.state.lock().reports.clone()
     }
 
-    /// Waits until the clock has reached `time`, or for `timeout`. Only one thread may call it.
-    pub fn wait_for_time(&self, time: ProtocolTime, timeout: Duration) {
-        let mut state = self.state.lock();
-        state.awaited_time = time;
-        self.awaited_time_reached.wait_while_for(&mut state, |_| self.settings.table.get_time() < time, timeout);
-    }
-
     pub fn get_figures(&self) -> SwitchFigures {
         self.state.lock().figures
     }
 
     /// Stops the clock, and returns a time that no node of any host has reached or can reach in the current epoch.
-    pub fn end_epoch(&self) -> ProtocolTime {
+    pub fn end_epoch(&self) -> Nanos {
         let mut state = self.state.lock();
         state.epoch = None;
         state.scheduler.get_input_time()
@@ -202,19 +187,12 @@ impl Switch {
 
     /// Takes what [`RemoteHosts::send_frame`] was given on the host `host_index`.
     pub fn handle_frame(&self, host_index: usize, frame: Bytes) {
-        self.update_bridge(Some((host_index, frame)));
+        self.send_event(BridgeEvent::Frame(host_index, frame));
     }
 
-    pub(crate) fn update_bridge(&self, frame: Option<(usize, Bytes)>) {
-        if self.bridge.as_ref().is_some_and(|bridge| bridge.update_bridge(self, frame)) {
-            self.send_grants();
-        }
-    }
-
-    fn poll_bridge(&self) {
-        while let Some(bridge) = &self.bridge {
-            bridge.wait_for_poll();
-            self.update_bridge(None);
+    pub(crate) fn send_event(&self, event: BridgeEvent) {
+        if let Some(bridge) = &self.bridge {
+            bridge.send(event).expect("the bridge runs until the process ends");
         }
     }
 
@@ -226,7 +204,7 @@ impl Switch {
     pub(crate) fn advance_local_clock(&self, state: &mut State) {
         if state.epoch.as_ref().is_some_and(|epoch| epoch.members.len() == 1) {
             let table = &self.settings.table;
-            let limit = state.pace.map_or(ProtocolTime::MAX, |pace| pace.get_limit()).min(table.get_limit());
+            let limit = state.pace.map_or(Nanos::MAX, |pace| pace.get_limit()).min(table.get_limit());
             let (minima, time) = (state.scheduler.get_minima(), state.scheduler.get_time());
             let next_time = state.scheduler.predict_time(minima, limit);
             let is_allowed = next_time > time && table.reserve_time(next_time);
@@ -235,20 +213,17 @@ impl Switch {
     }
 
     /// Moves the clock, and publishes it in the table.
-    pub(crate) fn advance_clock(&self, state: &mut State, minima: Minima, limit: ProtocolTime) {
+    pub(crate) fn advance_clock(&self, state: &mut State, minima: Minima, limit: Nanos) {
         let (scheduler, SwitchSettings { table, slot_duration, on_barrier, .. }) =
             (&mut state.scheduler, &self.settings);
         let (previous_time, previous_watermark) = (scheduler.get_time(), scheduler.get_watermark());
         scheduler.advance_clock(minima, limit.max(previous_time));
         let (time, watermark) = (scheduler.get_time(), scheduler.get_watermark());
-        if time.as_nanos().div_euclid(*slot_duration) > previous_time.as_nanos().div_euclid(*slot_duration) {
-            table.record_slot_start(Slot((time.as_nanos() / slot_duration) as u64), get_monotonic_time());
+        if time.div_euclid(*slot_duration) > previous_time.div_euclid(*slot_duration) {
+            table.record_slot_start(Slot((time / slot_duration) as u64), get_monotonic_time());
         }
         if time > previous_time {
             table.raise_time(time);
-            if time >= state.awaited_time {
-                self.awaited_time_reached.notify_one();
-            }
         }
         if watermark > previous_watermark {
             table.raise_watermark(watermark);

@@ -1,8 +1,8 @@
 //! The threads that read the nodes' reports and write their grants.
 
+use crate::bridge::BridgeEvent;
 use crate::packet::{FromNode, Packet, ToNode};
-use crate::switch::{State, Switch};
-use parking_lot::MutexGuard;
+use crate::switch::Switch;
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
 use rustix::io::retry_on_intr;
@@ -21,9 +21,6 @@ const GRANTS_PER_WAKE: usize = 4;
 /// How often one worker reads the limits that other processes and the wall clock move.
 const LIMIT_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: MILLISECOND };
 
-/// About 30 microseconds of attempts, which is longer than a worker holds the lock.
-const LOCK_ATTEMPT_COUNT: usize = 1000;
-
 pub fn run_worker(switch: &Switch, should_poll_limits: bool) {
     let (mut events, timeout) =
         (Vec::with_capacity(MAX_EVENT_COUNT), should_poll_limits.then_some(&LIMIT_POLL_INTERVAL));
@@ -34,17 +31,10 @@ pub fn run_worker(switch: &Switch, should_poll_limits: bool) {
             switch.serve_connection(NodeId(token as u32));
         }
         switch.send_grants();
-        switch.update_bridge(None);
     }
 }
 
 impl Switch {
-    /// Spins first, because a worker that yields its core waits for a node's whole time slice.
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        let mut attempts = (0..LOCK_ATTEMPT_COUNT).inspect(|_| std::hint::spin_loop());
-        attempts.find_map(|_| self.state.try_lock()).unwrap_or_else(|| self.state.lock())
-    }
-
     pub(crate) fn serve_connection(&self, node: NodeId) {
         if let Some(connection) = &mut *self.ports[node.as_usize()].connection.lock() {
             connection.write_frames(&self.poller);
@@ -56,10 +46,11 @@ impl Switch {
 
     fn handle_node_frame(&self, node: NodeId, header: FromNode, packets: Vec<Packet>) {
         if self.bridge.is_some() {
-            // The workers hash in parallel, and only one thread at a time runs the bridge.
+            // The workers hash in parallel, and the bridge has one thread.
             packets.iter().for_each(|packet| _ = packet.body.get_digest());
         }
-        let state = &mut *self.lock_state();
+        let state = &mut *self.state.lock();
+        let was_outbox_empty = state.outbox.is_empty();
         for mut packet in packets {
             packet.route.from = node;
             match state.node_hosts[packet.route.to.as_usize()] == self.settings.host_index {
@@ -72,14 +63,17 @@ impl Switch {
                 state.scheduler.finish_grant(node, report.times);
                 state.reports[node.as_usize()] = Some(report);
             }
-            FromNode::Blocked(remaining_times) => state.scheduler.block_node(node, remaining_times),
+            FromNode::Blocked => state.scheduler.block_node(node),
             FromNode::GrantRequest => state.scheduler.wake_node(node),
+        }
+        if self.bridge.is_some() && (was_outbox_empty != state.outbox.is_empty() || state.scheduler.is_idle()) {
+            self.send_event(BridgeEvent::Changed);
         }
     }
 
-    pub(crate) fn send_grants(&self) {
+    fn send_grants(&self) {
         for grant_count in 1.. {
-            let mut state = self.lock_state();
+            let mut state = self.state.lock();
             self.advance_local_clock(&mut state);
             let Some((node, grant, packets)) = state.scheduler.take_grant() else { return };
             state.figures.grant_count += 1;

@@ -4,10 +4,9 @@
 //! reads back exactly what its own disk committed, also if no other disk did.
 
 use rangemap::RangeSet;
-use slotsim_spec::snapshots::compute_custody_start;
-use slotsim_spec::storage::{CustodyChange, apply_snapshot_write};
 use slotsim_types::{
-    Aggregate, Blob, Block, ChainSegment, Config, Fragment, NodeId, PayloadId, Slot, SnapshotCustody, SnapshotWrite,
+    Aggregate, Blob, Block, ChainSegment, Config, CustodyChange, Fragment, NodeId, PayloadId, Slot, SnapshotCustody,
+    SnapshotWrite,
 };
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -149,7 +148,7 @@ impl Archive {
     }
 
     pub fn apply_snapshot_write(&mut self, write: SnapshotWrite) {
-        apply_snapshot_write(Arc::make_mut(self.snapshot_custody.get_or_insert_default()), write);
+        Arc::make_mut(self.snapshot_custody.get_or_insert_default()).apply(write);
     }
 
     /// Loses the shards of coded snapshots, and the certificate, whose slot satisfies the respective predicate.
@@ -172,9 +171,7 @@ impl Archive {
     /// The disk deletes a shard as soon as C4 allows it.
     fn get_custody_start(&self) -> Slot {
         let custody = self.get_snapshot_custody().zip(self.retention_slot_count);
-        custody.map_or(Slot::GENESIS, |(custody, slot_count)| {
-            compute_custody_start(self.tip_slot, custody.get_certified_slot(), slot_count)
-        })
+        custody.map_or(Slot::GENESIS, |(custody, slot_count)| custody.get_custody_start(self.tip_slot, slot_count))
     }
 
     /// Keeps the longest chain of at most `max_length` blocks that ends in a vote certificate, and returns its tip.
@@ -316,7 +313,6 @@ impl Archive {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_fixtures::create_uniform_config;
     use slotsim_types::{BlockRef, Digest, Hashed, Header, Proof, ProofClaim, Signature};
 
     /// Returns a commit of one block whose parent is proven. `variant` selects among blocks of the same slot.
@@ -336,7 +332,7 @@ mod tests {
         block.bid.header = Hashed::new(header);
         let certificate = Arc::new(Aggregate::new_genesis_certificate(block_ref));
         ChainSegment {
-            blocks: [Arc::new(block)].into(),
+            blocks: vec![Arc::new(block)],
             prevote_certificate: certificate.clone(),
             vote_certificate: Some(certificate),
         }
@@ -344,7 +340,7 @@ mod tests {
 
     #[test]
     fn forked_disk_reads_back_its_own_blocks_and_shards() {
-        let (config, mut shared) = (create_uniform_config(4, 1), SharedChain::default());
+        let (config, mut shared) = (Config::new_uniform(4, 1), SharedChain::default());
         let forks = [[0, 0, 0], [0, 1, 1]].map(|variants| {
             let commits: Vec<_> = (1..).zip(variants).map(|(slot, it)| create_commit(&config, slot, it)).collect();
             let mut archive = Archive::new(&config, NodeId(0));
@@ -353,7 +349,7 @@ mod tests {
         });
         for (index, (archive, commits)) in forks.iter().enumerate() {
             let segment = archive.read_chain(&shared, Slot(0), 10, &commits[2].prevote_certificate).unwrap();
-            assert_eq!(segment.blocks[..], commits.iter().map(|commit| commit.blocks[0].clone()).collect::<Vec<_>>());
+            assert_eq!(segment.blocks, commits.iter().map(|commit| commit.blocks[0].clone()).collect::<Vec<_>>());
             assert_eq!(segment.vote_certificate, commits[2].vote_certificate);
             let has_shard = |fork_index: usize| {
                 archive.read_shard(&shared, forks[fork_index].1[1].blocks[0].get_payload_id()).is_some()
@@ -364,7 +360,7 @@ mod tests {
 
     #[test]
     fn lost_shard_is_missing_until_it_is_restored() {
-        let (config, mut shared) = (create_uniform_config(4, 1), SharedChain::default());
+        let (config, mut shared) = (Config::new_uniform(4, 1), SharedChain::default());
         let mut archive = Archive::new(&config, NodeId(2));
         (1..5).for_each(|slot| archive.append_segment(&mut shared, &create_commit(&config, slot, 0)));
         let shard = archive.read_shard(&shared, archive.get_proven_payload(&shared, 1).unwrap()).unwrap();

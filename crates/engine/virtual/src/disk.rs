@@ -3,11 +3,10 @@
 use crate::archive::{Archive, SharedChain};
 use parking_lot::Mutex;
 use slotsim_backend::FlushTimer;
-use slotsim_prefetch::{INITIAL_BUFFER_CAPACITY, pop_and_rewind, prefetch_queue, prefetch_value, prefetch_vector};
-use slotsim_spec::storage::{CustodyChange, apply_write};
 use slotsim_types::{
-    Aggregate, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, PrefetchStage, ProtocolTime, Read, ReadResult,
-    SafetyState, Slot, Snapshot, StateParts, StoredState, WorkingSet, Write, derive_index,
+    Aggregate, ChainSegment, Config, CustodyChange, Fragment, INITIAL_BUFFER_CAPACITY, Nanos, NodeId, PayloadId,
+    PrefetchStage, Read, ReadResult, SafetyState, Slot, Snapshot, StoredState, WorkingSet, Write, derive_index,
+    prefetch_queue, prefetch_value, prefetch_vector,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -70,11 +69,10 @@ impl Disk {
         self.journal.unsynced_writes.push_back(write);
     }
 
+    /// Starts loading what a write and a flush touch, or with `completes_flush` what the end of a flush does.
     #[inline(always)]
-    pub fn prefetch_state(&self, parts: StateParts, stage: PrefetchStage) {
-        let completes_flush = parts.contains(StateParts::FLUSHES);
+    pub fn prefetch_state(&self, stage: PrefetchStage, completes_flush: bool) {
         match stage {
-            _ if !parts.contains(StateParts::WRITES) => {}
             PrefetchStage::Fields => {
                 prefetch_value(&self.journal);
                 if completes_flush {
@@ -84,8 +82,8 @@ impl Disk {
             }
             PrefetchStage::Buffers => {
                 prefetch_queue(&self.journal.unsynced_writes, 3);
+                prefetch_queue(&self.journal.flush_targets, 1);
                 if completes_flush {
-                    prefetch_queue(&self.journal.flush_targets, 1);
                     self.working_set.tip.iter().for_each(|tip| prefetch_vector(&tip.blocks));
                     prefetch_vector(&self.working_set.blocks);
                     prefetch_vector(&self.working_set.certificates);
@@ -103,7 +101,7 @@ impl Disk {
     /// Returns when a flush requested at `now` completes. The disk runs one fsync at a time, and the flushes
     /// that wait for the next one share it.
     #[inline]
-    pub fn start_flush(&mut self, now: ProtocolTime, fsync_duration: Nanos) -> ProtocolTime {
+    pub fn start_flush(&mut self, now: Nanos, fsync_duration: Nanos) -> Nanos {
         self.journal.flush_targets.push_back(self.journal.synced_count + self.journal.unsynced_writes.len() as u64);
         self.journal.flush_timer.start_flush(now, fsync_duration)
     }
@@ -118,7 +116,7 @@ impl Disk {
     #[inline]
     fn sync_writes(&mut self, write_count: u64, shared: &Mutex<SharedChain>) {
         while self.journal.synced_count < write_count
-            && let Some(write) = pop_and_rewind(&mut self.journal.unsynced_writes)
+            && let Some(write) = self.journal.unsynced_writes.pop_front()
         {
             self.journal.synced_count += 1;
             let is_commit = matches!(write, Write::Commit(_));
@@ -127,10 +125,14 @@ impl Disk {
                 Write::Snapshot(write) => self.archive.apply_snapshot_write(write.clone()),
                 _ => {}
             }
-            apply_write(&mut self.working_set, write, |change| match change {
+            self.working_set.apply(write, |change| match change {
                 CustodyChange::Keep(shard) if !is_commit => self.archive.restore_shard(&shared.lock(), shard),
                 change => self.archive.apply_custody_change(change),
             });
+        }
+        if self.journal.unsynced_writes.is_empty() {
+            // This rewinds the ring buffer, so that the next writes reuse the same cache lines.
+            self.journal.unsynced_writes.clear();
         }
     }
 
@@ -284,7 +286,7 @@ fn append_commit(
         Some(commit)
             if commit.blocks[0].slot > after_slot && synced_blocks.len() + commit.blocks.len() <= limit as usize =>
         {
-            Some(ChainSegment { blocks: [synced_blocks, &commit.blocks].concat().into(), ..commit.clone() })
+            Some(ChainSegment { blocks: [synced_blocks, &commit.blocks].concat(), ..commit.clone() })
         }
         _ => synced,
     }

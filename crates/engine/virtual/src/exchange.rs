@@ -1,16 +1,13 @@
 //! How the workers of a parallel run trade messages and agree on the next round.
 //!
-//! Workers proceed in rounds. In each round a worker publishes its outgoing messages and the first bucket of
-//! the events that it still holds or has just sent, then reads the same from every other worker. That is the only
+//! Workers proceed in rounds. In each round a worker publishes its outgoing messages and a lower bound of the time of
+//! every event that it still holds or has just sent, then reads the same from every other worker. That is the only
 //! synchronization. A worker can be at most one round ahead of another, so two sets of buffers suffice.
 
-use crate::{
-    outbox::Outbox,
-    window::{BucketNumber, NO_BUCKET},
-};
+use crate::event::Outbox;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use slotsim_prefetch::prefetch_line_for_write;
+use slotsim_types::{Nanos, prefetch_line_for_write};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 /// The most workers of a run: one bit each in `Bulletin::recipients`.
@@ -22,7 +19,7 @@ const SPIN_COUNT: u32 = 2000;
 #[derive(Default)]
 struct Bulletin {
     round: AtomicU64,
-    next_bucket: AtomicI64,
+    next_time: AtomicI64,
     recipients: AtomicU64,
     requests_stop: AtomicBool,
 }
@@ -30,8 +27,8 @@ struct Bulletin {
 /// What a worker publishes in a round, and what all workers together have published.
 #[derive(Clone, Copy)]
 pub struct Notice {
-    /// No pending event is in an earlier bucket.
-    pub next_bucket: BucketNumber,
+    /// The window of no pending event starts earlier.
+    pub next_time: Nanos,
     /// Every worker returns after this round.
     pub requests_stop: bool,
 }
@@ -63,7 +60,7 @@ impl Exchange {
     pub fn publish(&self, worker: usize, round: u64, notice: Notice, outboxes: &mut [Outbox]) {
         let parity = round as usize % 2;
         let mut recipients = 0;
-        for (recipient, _) in outboxes.iter().enumerate().filter(|(_, outbox)| !outbox.is_empty()) {
+        for (recipient, _) in outboxes.iter().enumerate().filter(|(_, outbox)| !outbox.keys.is_empty()) {
             prefetch_line_for_write(self.get_mailbox(worker, recipient, parity));
             recipients |= 1 << recipient;
         }
@@ -71,23 +68,24 @@ impl Exchange {
             std::mem::swap(&mut *self.get_mailbox(worker, recipient, parity).lock(), &mut outboxes[recipient]);
         }
         let bulletin = &self.bulletins[worker][parity];
-        bulletin.next_bucket.store(notice.next_bucket, Ordering::Relaxed);
+        bulletin.next_time.store(notice.next_time, Ordering::Relaxed);
         bulletin.requests_stop.store(notice.requests_stop, Ordering::Relaxed);
         bulletin.recipients.store(recipients, Ordering::Relaxed);
         bulletin.round.store(round, Ordering::Release);
-        iter_workers(recipients).for_each(|recipient| outboxes[recipient].clear());
+        iter_workers(recipients).for_each(|recipient| outboxes[recipient].prefetch_free_entry(0));
     }
 
     fn get_mailbox(&self, sender: usize, recipient: usize, parity: usize) -> &Mutex<Outbox> {
         &self.mailboxes[sender * self.bulletins.len() + recipient][parity]
     }
 
-    /// Passes the outboxes of `round` for `worker` to `receive`, and returns the combined notices.
+    /// Passes the outboxes of `round` for `worker` to `receive`, which empties them, and
+    /// returns the combined notices.
     /// Returns `None` if the exchange was closed before every worker had published.
-    pub fn collect(&self, worker: usize, round: u64, mut receive: impl FnMut(&Outbox)) -> Option<Notice> {
+    pub fn collect(&self, worker: usize, round: u64, mut receive: impl FnMut(&mut Outbox)) -> Option<Notice> {
         let (parity, worker_count) = (round as usize % 2, self.bulletins.len());
         let mut pending_senders = u64::MAX >> (64 - worker_count);
-        let mut notice = Notice { next_bucket: NO_BUCKET, requests_stop: false };
+        let mut notice = Notice { next_time: Nanos::MAX, requests_stop: false };
         let mut attempt_count = 0;
         loop {
             let was_closed = attempt_count > SPIN_COUNT && self.is_closed.load(Ordering::Acquire);
@@ -99,7 +97,7 @@ impl Exchange {
                     continue;
                 }
                 pending_senders &= !(1 << sender);
-                notice.next_bucket = notice.next_bucket.min(bulletin.next_bucket.load(Ordering::Relaxed));
+                notice.next_time = notice.next_time.min(bulletin.next_time.load(Ordering::Relaxed));
                 notice.requests_stop |= bulletin.requests_stop.load(Ordering::Relaxed);
                 if bulletin.recipients.load(Ordering::Relaxed) >> worker & 1 == 1 {
                     prefetch_line_for_write(self.get_mailbox(sender, worker, parity));
@@ -108,8 +106,8 @@ impl Exchange {
             }
             let iter_outboxes =
                 || iter_workers(ready_senders).map(|sender| self.get_mailbox(sender, worker, parity).lock());
-            iter_outboxes().for_each(|outbox| outbox.prefetch_entries());
-            iter_outboxes().for_each(|outbox| receive(&outbox));
+            iter_outboxes().for_each(|outbox| outbox.prefetch_events());
+            iter_outboxes().for_each(|mut outbox| receive(&mut outbox));
             if pending_senders == 0 {
                 return Some(notice);
             } else if was_closed {

@@ -1,7 +1,7 @@
 //! The virtual engine: runs every node's handlers on every message in simulated time.
 //!
 //! ```text
-//! Partition (one per thread): Schedule -> Machine: core, prover, link, Disk -> outputs -> Router -> Schedule or Exchange
+//! Partition (one per thread): Schedule -> Machine: core, prover, link, Disk -> outputs -> Schedule or Exchange
 //!                             reports -> EventCollector, disks -> PartitionImage, once a slot -> Recorder (the checker)
 //! ```
 //!
@@ -12,28 +12,22 @@
 
 mod archive;
 mod audit;
-mod bucket;
 mod disk;
 mod error;
 mod event;
 mod exchange;
 mod governor;
 mod machine;
-mod outbox;
 mod parallel;
 mod partition;
 mod placement;
-mod pool;
 mod queue;
 mod replicas;
 mod resume;
-mod router;
-mod schedule;
 mod setup;
 mod simulation;
-mod supervisor;
+mod slab;
 mod wheel;
-mod window;
 
 pub use error::{Error, Result};
 pub use partition::Observer;
@@ -102,7 +96,7 @@ pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> 
 /// Checks the five promises again from the recording in `directory`.
 pub fn check(directory: &RunDirectory) -> Result<Summary> {
     let backend = create_run_backend(directory)?;
-    let stores = Err("the virtual engine's disks end with its process; the run's own audit is in the recording".into());
+    let stores = Err("the virtual engine's disks end with its process; the run's own audit is in the evidence".into());
     Ok(slotsim_results::check_run(directory, backend, CheckSources { stores, scenario_text: None })?)
 }
 

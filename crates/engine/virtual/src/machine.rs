@@ -1,13 +1,9 @@
 //! The simulated machine of one node: its process, clock, cores, link and disk.
 
-use crate::{
-    disk::Disk,
-    event::{EventClass, PendingEvent},
-    setup::Setup,
-};
+use crate::{disk::Disk, event::EventClass, queue::EventKey, setup::Setup};
 use slotsim_link::{Downlink, FairQueue, SocketQueues, Uplink};
 use slotsim_scenario::TimedNodeAction;
-use slotsim_types::{BlockRef, Input, Nanos, Node, NodeId, ProtocolTime, derive_random, mix_bits};
+use slotsim_types::{BlockRef, Input, Message, Nanos, Node, NodeId, derive_random, mix_bits};
 use std::collections::VecDeque;
 
 /// A paused node keeps this many inputs and drops later messages, as full socket buffers would.
@@ -19,9 +15,9 @@ pub struct Machine {
     /// `None` while the node is down.
     pub process: Option<Box<dyn Node>>,
     /// When the node's core has finished all work so far.
-    pub busy_until: ProtocolTime,
+    pub busy_until: Nanos,
     /// The time of the next crash among the loaded actions. Nothing that the node would do from then on happens.
-    pub crash_time: ProtocolTime,
+    pub crash_time: Nanos,
     /// The node's clock minus the true time.
     pub clock_offset: Nanos,
     pub disk: Box<Disk>,
@@ -31,15 +27,10 @@ pub struct Machine {
     pub is_paused: bool,
     pub is_disk_full: bool,
     pub is_crashed: bool,
-    /// The node has restarted, and has not been caught up since.
-    pub is_catching_up: bool,
     pub downlink: Downlink,
     /// Counts the node's events from a seeded start, and so orders simultaneous ones.
     event_counter: u64,
     pub uplink: Uplink,
-    /// What the node has sent during the slot.
-    pub sent_byte_count: u64,
-    pub sent_message_count: u64,
     pub fsync_duration: Nanos,
     pub cold: Box<ColdState>,
 }
@@ -47,12 +38,11 @@ pub struct Machine {
 /// The part of a machine that only faults, proving, repair, large messages and `whole` gossip use.
 #[derive(Default)]
 pub struct ColdState {
-    pub fair_queue: FairQueue<PendingEvent>,
-    /// Holds indices into the schedule's pool of messages.
-    pub sockets: SocketQueues<u32>,
+    pub fair_queue: FairQueue<EventKey>,
+    pub sockets: SocketQueues<Message>,
     pub prover_jobs: Vec<ProverJob>,
     /// When the latest background job finishes.
-    pub background_finish_time: ProtocolTime,
+    pub background_finish_time: Nanos,
     /// The inputs that wait for the end of a pause.
     pub held_inputs: Vec<Input>,
     /// The node's fault actions that have been loaded and have not happened yet, earliest first.
@@ -63,7 +53,7 @@ pub struct ColdState {
 pub struct ProverJob {
     pub block: BlockRef,
     pub cpu_time: Nanos,
-    pub finish_time: ProtocolTime,
+    pub finish_time: Nanos,
 }
 
 impl Machine {
@@ -71,8 +61,8 @@ impl Machine {
         Machine {
             // The node and its disk are allocated together, so that they share memory pages.
             process: Some(setup.create_node(id)),
-            busy_until: ProtocolTime::MIN,
-            crash_time: ProtocolTime::MAX,
+            busy_until: Nanos::MIN,
+            crash_time: Nanos::MAX,
             event_counter: derive_random(setup.config.seed, "event-order", &[id.0.into()]),
             id,
             incarnation: 0,
@@ -80,12 +70,9 @@ impl Machine {
             is_paused: false,
             is_disk_full: false,
             is_crashed: false,
-            is_catching_up: false,
             fsync_duration: setup.fsync_duration,
             downlink: Downlink::new(id),
             uplink: Uplink::new(id),
-            sent_byte_count: 0,
-            sent_message_count: 0,
             disk: Box::new(Disk::new(&setup.config, id)),
             cold: Box::default(),
         }

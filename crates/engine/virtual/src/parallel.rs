@@ -1,6 +1,7 @@
 //! Runs partitions on several threads in conservative rounds, with the checker on the calling thread.
 //!
-//! A round handles one bucket, whose windows are independent (see [`crate::window`]). Buckets without events are skipped.
+//! No message between partitions is faster than the lookahead. A round is a window no longer than that, so every
+//! partition can handle the nodes' windows that start in it without hearing from the others. Rounds without events are skipped.
 
 use crate::{
     audit::PartitionImage,
@@ -8,13 +9,13 @@ use crate::{
     exchange::{Exchange, Notice},
     governor::{ContentionMonitor, ThreadGovernor},
     partition::Partition,
+    queue::WindowLength,
     setup::Setup,
-    supervisor::Supervisor,
-    window::NO_BUCKET,
+    simulation::Supervisor,
 };
 use crossbeam_channel::{Receiver, Sender};
 use slotsim_results::EventCollector;
-use slotsim_types::Slot;
+use slotsim_types::{Nanos, Slot};
 use std::{thread, time::Instant};
 
 /// The workers may be this many slots ahead of the checker.
@@ -36,7 +37,7 @@ struct Lane<'a> {
     spare_batches: Receiver<SlotBatch>,
 }
 
-pub fn run_partitions(partitions: Vec<Partition>, supervisor: &mut Supervisor) -> Result<()> {
+pub fn run_partitions(partitions: Vec<Partition>, lookahead: Nanos, supervisor: &mut Supervisor) -> Result<()> {
     let setup = supervisor.setup;
     let (mut lanes, mut channels) = (Vec::new(), Vec::new());
     for (index, partition) in partitions.into_iter().enumerate() {
@@ -50,7 +51,7 @@ pub fn run_partitions(partitions: Vec<Partition>, supervisor: &mut Supervisor) -
         channels.push((finished_receiver, spare_sender));
     }
     thread::scope(|scope| {
-        scope.spawn(move || run_epochs(lanes, setup));
+        scope.spawn(move || run_epochs(lanes, setup, lookahead));
         // Dropping the channels on return stops the workers.
         let channels = channels;
         loop {
@@ -71,7 +72,7 @@ pub fn run_partitions(partitions: Vec<Partition>, supervisor: &mut Supervisor) -
 }
 
 /// Simulates the whole run, in epochs that each have a fixed number of threads.
-fn run_epochs(mut lanes: Vec<Lane>, setup: &Setup) {
+fn run_epochs(mut lanes: Vec<Lane>, setup: &Setup, lookahead: Nanos) {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let mut governor = ThreadGovernor::new(lanes.len().min(core_count));
     while lanes[0].slot < setup.end_slot {
@@ -79,7 +80,7 @@ fn run_epochs(mut lanes: Vec<Lane>, setup: &Setup) {
         let lanes_per_thread = lanes.len().div_ceil(governor.get_thread_count());
         let contention_flags: Option<Vec<bool>> = thread::scope(|scope| {
             let workers: Vec<_> = (lanes.chunks_mut(lanes_per_thread))
-                .map(|lanes| scope.spawn(|| run_worker(lanes, &exchange, setup, governor.create_monitor())))
+                .map(|lanes| scope.spawn(|| run_worker(lanes, &exchange, setup, lookahead, governor.create_monitor())))
                 .collect();
             workers.into_iter().map(|worker| worker.join().expect("a worker thread panicked")).collect()
         });
@@ -98,22 +99,29 @@ impl Drop for ExchangeGuard<'_> {
 }
 
 /// Simulates `lanes` for one epoch. Returns whether this thread lacked a core, or `None` if the checker ended the run.
-fn run_worker(lanes: &mut [Lane], exchange: &Exchange, setup: &Setup, mut monitor: ContentionMonitor) -> Option<bool> {
+fn run_worker(
+    lanes: &mut [Lane],
+    exchange: &Exchange,
+    setup: &Setup,
+    lookahead: Nanos,
+    mut monitor: ContentionMonitor,
+) -> Option<bool> {
     let _guard = ExchangeGuard(exchange);
     let (mut round, mut is_stopping) = (0, false);
     while lanes[0].slot < setup.end_slot && !is_stopping {
         round += 1;
         let requests_stop = monitor.poll_epoch_end();
         for lane in lanes.iter_mut() {
-            let notice = Notice { next_bucket: lane.partition.take_next_bucket(), requests_stop };
-            exchange.publish(lane.index, round, notice, &mut lane.partition.router.outboxes);
+            let notice = Notice { next_time: lane.partition.get_next_window_start(), requests_stop };
+            exchange.publish(lane.index, round, notice, &mut lane.partition.outboxes);
         }
         for lane in lanes.iter_mut() {
             let notice = exchange.collect(lane.index, round, |outbox| lane.partition.receive_outbox(outbox))?;
             is_stopping = notice.requests_stop;
-            if notice.next_bucket != NO_BUCKET {
-                lane.partition.run_bucket(notice.next_bucket);
-            } else {
+            let slot_end = setup.config.get_slot_start(lane.slot + 1);
+            let horizon = WindowLength::from_latency(lookahead).get_end(notice.next_time).min(slot_end);
+            lane.partition.run_until(horizon);
+            if horizon == slot_end {
                 let mut batch = monitor.run_blocking(|| lane.spare_batches.recv()).ok()?;
                 lane.partition.finish_slot(lane.slot, &mut batch.image);
                 std::mem::swap(&mut batch.collector, &mut lane.partition.collector);

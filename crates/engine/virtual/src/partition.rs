@@ -11,42 +11,38 @@ mod uplink;
 use crate::{
     archive::SharedChain,
     audit::{NodeImage, PartitionImage},
-    event::{EventKind, PendingEvent},
+    event::{EventKind, Outbox, Schedule, fill_input},
     machine::{Machine, ProverJob},
-    outbox::Outbox,
     placement::{Location, Placement},
-    queue::EventQueue,
+    queue::{EventKey, EventQueue, WindowLength},
     replicas::Replicas,
-    router::Router,
-    schedule::Schedule,
     setup::Setup,
-    window::{BucketNumber, NO_BUCKET},
 };
 use parking_lot::Mutex;
 use slotsim_link::NetworkConditions;
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_scenario::{IntervalCache, NodeActionCursor};
-use slotsim_types::{BackgroundResult, BlockRef, Context, Event, Input, NodeId, Output, ProtocolTime, Slot};
+use slotsim_types::{BackgroundResult, BlockRef, Context, Event, Input, Message, Nanos, NodeId, Output, Slot};
 use std::sync::Arc;
 
 /// Receives the node, the true time and the event of every report.
-pub type Observer<'a> = &'a mut (dyn FnMut(NodeId, ProtocolTime, &Event) + Send);
+pub type Observer<'a> = &'a mut (dyn FnMut(NodeId, Nanos, &Event) + Send);
 
 pub struct Partition<'a> {
     setup: &'a Setup,
     locations: &'a [Location],
+    window_lengths: &'a [Vec<WindowLength>],
     index: u32,
     machines: Vec<Machine>,
     schedule: Schedule,
     /// The time of the event being handled. It may decrease between nodes.
-    now: ProtocolTime,
+    now: Nanos,
     outputs: Vec<Output>,
-    /// The recipients of the message being sent.
-    recipients: Vec<NodeId>,
-    pub router: Router<'a>,
+    /// Messages for other partitions, indexed by partition.
+    pub outboxes: Vec<Outbox>,
     node_actions: NodeActionCursor,
     /// The machines have their fault actions up to this time.
-    fault_horizon: ProtocolTime,
+    fault_horizon: Nanos,
     network_conditions: IntervalCache<NetworkConditions>,
     replicas: Replicas,
     chain: Arc<Mutex<SharedChain>>,
@@ -54,6 +50,8 @@ pub struct Partition<'a> {
     pub collector: EventCollector,
     observer: Option<Observer<'a>>,
     event_count: u64,
+    /// The bytes and the messages that each machine has sent during the slot.
+    sent_counts: Vec<(u64, u64)>,
 }
 
 impl<'a> Partition<'a> {
@@ -67,18 +65,18 @@ impl<'a> Partition<'a> {
         let mut partition = Partition {
             setup,
             locations: &placement.locations,
+            window_lengths: &placement.window_lengths,
             index: index as u32,
             machines: placement.partitions[index].iter().map(|&node| Machine::new(setup, node)).collect(),
             schedule: Schedule::new(EventQueue::new(
-                placement.windows[index].clone(),
-                ProtocolTime::ZERO..ProtocolTime::from_nanos(setup.config.timing.slot_duration),
+                placement.window_lengths[index].clone(),
+                0..setup.config.timing.slot_duration,
             )),
-            now: ProtocolTime::ZERO,
+            now: 0,
             outputs: Vec::new(),
-            recipients: Vec::new(),
-            router: Router::new(placement, index as u32),
+            outboxes: placement.partitions.iter().map(|_| Outbox::default()).collect(),
             node_actions: NodeActionCursor::new(setup.faults.clone()),
-            fault_horizon: ProtocolTime::ZERO,
+            fault_horizon: 0,
             network_conditions: IntervalCache::default(),
             replicas: Replicas::default(),
             chain: Arc::default(),
@@ -86,58 +84,48 @@ impl<'a> Partition<'a> {
             collector,
             observer,
             event_count: 0,
+            sent_counts: vec![(0, 0); placement.partitions[index].len()],
         };
         partition.schedule_starts_and_faults();
         partition
     }
 
-    /// Handles every event of the current slot. There must be no other partition.
-    pub fn run_slot(&mut self) {
-        while let Some(number) = self.schedule.queue.find_next_bucket() {
-            self.run_bucket(number);
-        }
-    }
-
-    /// Handles the events of bucket `number`. No partition may have an event in an earlier bucket.
-    pub fn run_bucket(&mut self, number: BucketNumber) {
-        if !self.schedule.queue.load_bucket(number) {
-            return;
-        }
-        if self.machines.len() >= prefetch::MIN_NODE_COUNT {
-            for visit_index in (0..).step_by(prefetch::BATCH_LENGTH) {
-                self.prefetch_batches(visit_index);
-                match self.schedule.queue.current.get_visits().get(visit_index + prefetch::BATCH_LENGTH - 1) {
-                    Some(visit) => self.handle_events(visit.end_index as usize),
-                    None => break,
-                }
+    /// Handles the current slot's events in every window that starts before `horizon`, which is within the slot or its end.
+    pub fn run_until(&mut self, horizon: Nanos) {
+        while self.schedule.queue.start_visit(horizon) {
+            self.prefetch_visits();
+            while let Some(key) = self.schedule.queue.pop_key() {
+                self.now = key.time;
+                self.event_count += 1;
+                self.handle_event(key);
             }
         }
-        self.handle_events(usize::MAX);
     }
 
-    /// Returns the first bucket of the events that this partition holds, or has put in outboxes since the last call.
-    pub fn take_next_bucket(&mut self) -> BucketNumber {
-        let own_bucket = self.schedule.queue.find_next_bucket().unwrap_or(NO_BUCKET);
-        std::mem::replace(&mut self.router.first_outbox_bucket, NO_BUCKET).min(own_bucket)
+    /// Returns the lowest start of a window among the events that this partition holds or has put in `outboxes`.
+    pub fn get_next_window_start(&self) -> Nanos {
+        let starts = self.outboxes.iter().zip(self.window_lengths).flat_map(|(outbox, window_lengths)| {
+            outbox.keys.iter().map(|key| window_lengths[key.node_index as usize].get_start(key.time))
+        });
+        starts.fold(self.schedule.queue.get_next_window_start(), Nanos::min)
     }
 
-    pub fn receive_outbox(&mut self, outbox: &Outbox) {
-        for (event, message) in outbox.iter() {
-            let value_index =
-                self.schedule.insert_message(&self.setup.config, &mut self.replicas.copy_message(message));
-            self.schedule.queue.push(PendingEvent { value_index, ..*event });
+    pub fn receive_outbox(&mut self, outbox: &mut Outbox) {
+        for (key, event) in outbox.keys.drain(..).zip(outbox.events.drain(..)) {
+            let input = self.schedule.push(key.time, key.order, key.node_index, event.kind);
+            fill_input(input, event.input);
+            self.replicas.localize_input(input);
         }
     }
 
     /// Records the traffic of `slot`, all of whose events have been handled, and copies the nodes' state to `image`.
     pub fn finish_slot(&mut self, slot: Slot, image: &mut PartitionImage) {
         let slot_start = self.setup.config.get_slot_start(slot);
-        for machine in &mut self.machines {
-            let byte_count = std::mem::take(&mut machine.sent_byte_count);
-            let message_count = std::mem::take(&mut machine.sent_message_count);
+        for (machine, counts) in self.machines.iter().zip(&mut self.sent_counts) {
+            let (byte_count, message_count) = std::mem::take(counts);
             self.collector.record_traffic(machine.id, slot_start, byte_count, message_count);
         }
-        self.schedule.queue.start_slot(self.setup.config.get_slot_start(slot + 2));
+        self.schedule.queue.start_interval(self.setup.config.get_slot_start(slot + 2));
         self.load_fault_actions(self.setup.config.get_slot_start(slot + 1));
         self.expire_client_requests(slot);
         self.schedule_client_requests(slot + 1);
@@ -151,66 +139,72 @@ impl<'a> Partition<'a> {
         }));
     }
 
-    /// Handles the events of the current bucket whose index is below `end_index`.
-    #[inline(never)]
-    fn handle_events(&mut self, end_index: usize) {
-        while let Some(event) = self.schedule.queue.current.pop_event(end_index) {
-            self.now = event.time;
-            self.event_count += 1;
-            let delivers_message = match event.kind {
-                EventKind::Arrival => self.handle_arrival(event),
-                EventKind::Delivery => true,
-                kind => {
-                    self.handle_machine_event(kind, event.node_index, event.value_index, event.origin);
-                    kind == EventKind::FairDelivery
-                }
-            };
-            if delivers_message {
-                self.deliver_message(event);
-            }
+    #[inline(always)]
+    fn handle_event(&mut self, key: EventKey) {
+        let machine = &mut self.machines[key.node_index as usize];
+        let event = self.schedule.get_event(&key);
+        if let Input::Message { received_at, .. } = &mut event.input {
+            *received_at = key.time + machine.clock_offset;
         }
-    }
-
-    /// Does all that an event requires, apart from passing on a message.
-    #[inline(never)]
-    fn handle_machine_event(&mut self, kind: EventKind, node_index: u32, value_index: u32, incarnation: u32) {
-        let machine = &mut self.machines[node_index as usize];
-        let is_awaited = incarnation == machine.incarnation;
-        match kind {
-            EventKind::Timer => {
-                let timer = self.schedule.take_timer(value_index);
-                if is_awaited {
-                    self.deliver_input(node_index, |_| Input::Timer(timer));
+        let is_delivered = match event.kind {
+            EventKind::Arrival { .. } if machine.process.is_none() => false,
+            EventKind::Arrival { wire_size, .. } if self.setup.topology.has_fair_downlinks() => {
+                return self.push_fair_queue(key, wire_size);
+            }
+            EventKind::Arrival { wire_size, priority } => {
+                match machine.downlink.receive_message(&self.setup.topology, key.time, wire_size as usize, priority) {
+                    Some(time) if time > key.time => {
+                        event.kind = EventKind::Delivery;
+                        return self.schedule.queue.push(EventKey { time, ..key });
+                    }
+                    Some(_) => true,
+                    None => {
+                        if let Input::Message { message, .. } = &event.input {
+                            record_queue_drop(&mut self.collector, machine.id, key.time, message);
+                        }
+                        false
+                    }
                 }
             }
-            EventKind::Flush if is_awaited => {
-                machine.disk.complete_flush(&self.chain);
-                self.deliver_input(node_index, |_| Input::Flushed);
-            }
-            EventKind::Result => {
-                let input = self.schedule.take_result(value_index);
-                if is_awaited && self.apply_result(node_index, &input) {
-                    self.deliver_input(node_index, |_| input);
-                }
-            }
-            EventKind::FairDelivery => self.pop_fair_queue(node_index),
-            EventKind::UplinkTurn => self.handle_uplink_turn(node_index),
-            EventKind::Start => self.start_node(node_index, false),
-            EventKind::Fault => self.apply_fault_action(node_index),
-            EventKind::ClientRequest => self.request_payload(node_index),
-            EventKind::Arrival | EventKind::Delivery | EventKind::Flush => {}
-        }
-    }
-
-    /// Ends the job that `input` reports, and returns whether the node receives `input`.
-    fn apply_result(&mut self, node_index: u32, input: &Input) -> bool {
-        match input {
-            Input::BackgroundCompleted(BackgroundResult::ShardsStored(shards)) => {
-                self.machines[node_index as usize].disk.restore_shards(&self.chain.lock(), shards);
+            EventKind::Delivery => true,
+            EventKind::FairDelivery => {
+                self.pop_fair_queue(key.node_index);
                 true
             }
-            &Input::ProofComputed(block) => self.finish_proof(node_index, block),
-            _ => true,
+            EventKind::Completion { incarnation } if incarnation != machine.incarnation => false,
+            EventKind::Completion { .. } => match event.input {
+                Input::Flushed => {
+                    machine.disk.complete_flush(&self.chain);
+                    true
+                }
+                Input::BackgroundCompleted(BackgroundResult::ShardsStored(ref shards)) => {
+                    machine.disk.restore_shards(&self.chain.lock(), shards);
+                    true
+                }
+                Input::ProofComputed(block) => self.finish_proof(key.node_index, block),
+                _ => true,
+            },
+            EventKind::UplinkTurn => {
+                self.pop_socket_queues(key.node_index, key.time);
+                false
+            }
+            EventKind::Start => {
+                self.start_node(key.node_index, false);
+                false
+            }
+            EventKind::Fault => {
+                self.apply_fault_action(key.node_index);
+                false
+            }
+            EventKind::ClientRequest => {
+                self.request_payload(key.node_index);
+                false
+            }
+        };
+        if is_delivered {
+            self.deliver_input(key.node_index, |schedule| schedule.take_input(&key));
+        } else {
+            self.schedule.take_input(&key);
         }
     }
 
@@ -233,17 +227,19 @@ impl<'a> Partition<'a> {
         };
         machine.busy_until = machine.busy_until.max(self.now);
         let mut context = Context {
-            now: machine.busy_until.to_node_time(machine.clock_offset),
+            now: machine.busy_until + machine.clock_offset,
             node: machine.id,
             config: &self.setup.config,
             backend: &*self.setup.backend,
             outputs: &mut self.outputs,
         };
         process.handle_input(&mut context, take_input(&mut self.schedule));
-        let is_catching_up = machine.is_catching_up;
         self.apply_outputs(node_index);
-        if is_catching_up {
-            self.record_catch_up(node_index);
-        }
     }
+}
+
+#[cold]
+fn record_queue_drop(collector: &mut EventCollector, node: NodeId, time: Nanos, message: &Message) {
+    let retrieval_slot = message.get_retrieval_slot();
+    collector.record_measurement(time, Measurement::QueueDrops { node, retrieval_slot, message_count: 1 });
 }

@@ -1,9 +1,15 @@
-//! Assigns nodes to partitions so that the partitions are equally busy in every round.
+//! Assigns nodes to partitions so that messages between partitions are slow and the partitions are equally large.
 
-use crate::{exchange::MAX_WORKER_COUNT, window::Windows};
+use crate::{exchange::MAX_WORKER_COUNT, queue::WindowLength};
 use slotsim_link::Topology;
 use slotsim_types::{Nanos, NodeId};
 use std::cmp::Reverse;
+
+/// Larger clusters give a longer lookahead, but their nodes are busy at the same times, which unbalances the rounds.
+const MIN_CLUSTERS_PER_PARTITION: usize = 2;
+
+/// Clusters must multiply the lookahead by this much to make up for that imbalance.
+const MIN_LOOKAHEAD_FACTOR: Nanos = 2;
 
 /// Where a node is simulated. It takes four bytes, because every send looks one up at random.
 #[derive(Clone, Copy, Default)]
@@ -32,33 +38,128 @@ pub struct Placement {
     /// Indexed by [`NodeId`].
     pub locations: Vec<Location>,
     /// Indexed like `partitions`.
-    pub windows: Vec<Vec<Windows>>,
-    /// The length of the shortest window. It is positive, and no message takes less.
-    pub min_latency: Nanos,
+    pub window_lengths: Vec<Vec<WindowLength>>,
+    /// No message between two partitions takes less. It is positive.
+    pub lookahead: Nanos,
 }
 
 impl Placement {
-    /// `partition_count` must be between 1 and the node count.
+    /// Joins the nearest nodes into clusters until one would grow too large, then packs the clusters into at most
+    /// `partition_count` partitions. The latency at which the joining stopped is the lookahead. If that gains
+    /// less than [`MIN_LOOKAHEAD_FACTOR`], the nodes are assigned one by one.
     pub fn new(topology: &Topology, partition_count: usize) -> Placement {
-        let mut nodes: Vec<_> = (0..topology.get_node_count() as u32).map(NodeId).collect();
-        // Nodes of one region and link class are busy at the same times, so they are assigned round-robin.
-        nodes.sort_by_key(|node| {
-            let placement = topology.get_placements()[node.as_usize()];
-            (Reverse(placement.uplink_bits_per_second), placement.region)
-        });
-        let min_lookahead = nodes.iter().map(|&node| topology.get_lookahead(node)).min().expect("a run has a node");
-        let mut placement = Placement {
-            partitions: vec![Vec::new(); partition_count],
-            locations: vec![Location::default(); nodes.len()],
-            windows: vec![Vec::new(); partition_count],
-            min_latency: 2 * min_lookahead,
-        };
-        for (rank, node) in nodes.into_iter().enumerate() {
-            let partition = rank % partition_count;
-            placement.partitions[partition].push(node);
-            placement.locations[node.as_usize()] = Location::new(partition as u32, (rank / partition_count) as u32);
-            placement.windows[partition].push(Windows::new(topology.get_lookahead(node), min_lookahead));
+        let node_count = topology.get_node_count();
+        let nodes = (0..node_count as u32).map(NodeId);
+        if partition_count <= 1 {
+            return Placement::from_partitions(topology, vec![nodes.collect()], Nanos::MAX);
         }
-        placement
+        let max_cluster_size = node_count.div_ceil(partition_count * MIN_CLUSTERS_PER_PARTITION);
+        // The spanning tree takes quadratic time, so it starts with only the nodes that have the lowest latencies.
+        let min_latency = topology.get_min_latency();
+        let mut latency_limit = min_latency;
+        let (mut clusters, mut lookahead) = loop {
+            latency_limit = latency_limit.saturating_mul(2);
+            if let Some(result) = join_clusters(topology, max_cluster_size, latency_limit) {
+                break result;
+            }
+        };
+        if lookahead < MIN_LOOKAHEAD_FACTOR * min_latency {
+            (clusters, lookahead) = (nodes.map(|node| vec![node]).collect(), min_latency);
+        }
+        clusters.retain(|cluster| !cluster.is_empty());
+        // Nodes of one region and link class are busy at the same times, so they are dealt out in turn.
+        clusters.sort_by_key(|cluster| {
+            let placement = topology.get_placements()[cluster[0].as_usize()];
+            (Reverse(cluster.len()), Reverse(placement.uplink_bits_per_second), placement.region)
+        });
+        let mut partitions = vec![Vec::new(); partition_count];
+        for cluster in clusters {
+            partitions.iter_mut().min_by_key(|nodes| nodes.len()).expect("partition_count > 1").extend(cluster);
+        }
+        partitions.retain(|nodes| !nodes.is_empty());
+        Placement::from_partitions(topology, partitions, lookahead)
+    }
+
+    fn from_partitions(topology: &Topology, partitions: Vec<Vec<NodeId>>, lookahead: Nanos) -> Placement {
+        let mut locations = vec![Location::default(); partitions.iter().map(Vec::len).sum()];
+        for (nodes, partition) in partitions.iter().zip(0..) {
+            for (node, node_index) in nodes.iter().zip(0..) {
+                locations[node.as_usize()] = Location::new(partition, node_index);
+            }
+        }
+        let get_length = |&node: &NodeId| WindowLength::from_latency(topology.get_min_node_latency(node));
+        let window_lengths = partitions.iter().map(|nodes| nodes.iter().map(get_length).collect()).collect();
+        Placement { partitions, locations, window_lengths, lookahead }
+    }
+}
+
+/// Returns the clusters, some of them empty, and the latency at which one would have exceeded `max_cluster_size`.
+/// Returns `None` if that latency is not below `latency_limit` and some node's latencies all reach that limit.
+fn join_clusters(
+    topology: &Topology,
+    max_cluster_size: usize,
+    latency_limit: Nanos,
+) -> Option<(Vec<Vec<NodeId>>, Nanos)> {
+    let node_count = topology.get_node_count();
+    let nodes = (0..node_count as u32).map(NodeId);
+    let near_nodes: Vec<_> =
+        nodes.clone().filter(|&node| topology.get_min_node_latency(node) < latency_limit).collect();
+    let is_complete = near_nodes.len() == node_count;
+    let mut clusters: Vec<Vec<NodeId>> = nodes.map(|node| vec![node]).collect();
+    let mut cluster_indices: Vec<usize> = (0..node_count).collect();
+    for (latency, left, right) in compute_spanning_tree(topology, &near_nodes) {
+        let (kept, merged) = (cluster_indices[left.as_usize()], cluster_indices[right.as_usize()]);
+        if clusters[kept].len() + clusters[merged].len() > max_cluster_size {
+            return (is_complete || latency < latency_limit).then_some((clusters, latency));
+        }
+        for node in std::mem::take(&mut clusters[merged]) {
+            cluster_indices[node.as_usize()] = kept;
+            clusters[kept].push(node);
+        }
+    }
+    is_complete.then_some((clusters, Nanos::MAX))
+}
+
+/// Returns the edges of a minimum spanning tree of `nodes` by increasing latency (Prim's algorithm).
+fn compute_spanning_tree(topology: &Topology, nodes: &[NodeId]) -> Vec<(Nanos, NodeId, NodeId)> {
+    let Some((&(mut newest), other_nodes)) = nodes.split_first() else { return Vec::new() };
+    let mut candidates: Vec<_> = other_nodes.iter().map(|&node| (Nanos::MAX, newest, node)).collect();
+    let mut edges = Vec::with_capacity(candidates.len());
+    while !candidates.is_empty() {
+        let mut nearest = (Nanos::MAX, 0);
+        for (index, candidate) in candidates.iter_mut().enumerate() {
+            let node = candidate.2;
+            let latency = topology.get_latency(newest, node).min(topology.get_latency(node, newest));
+            *candidate = (*candidate).min((latency, newest, node));
+            nearest = nearest.min((candidate.0, index));
+        }
+        let edge = candidates.swap_remove(nearest.1);
+        newest = edge.2;
+        edges.push(edge);
+    }
+    edges.sort_unstable();
+    edges
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_scenario::{Overrides, Scenario};
+
+    #[test]
+    fn lookahead_is_the_lowest_latency_between_partitions_or_less() {
+        let scenario = Scenario::load("standard", &Overrides::default(), &["view-merge"]).unwrap();
+        let topology = scenario.get_topology();
+        for (partition_count, has_clusters) in [(2, true), (5, true), (16, false), (24, false)] {
+            let Placement { partitions, lookahead, .. } = Placement::new(topology, partition_count);
+            let max_cluster_size = topology.get_node_count().div_ceil(partition_count * MIN_CLUSTERS_PER_PARTITION);
+            let cluster_latency = join_clusters(topology, max_cluster_size, Nanos::MAX).unwrap().1;
+            assert_eq!(lookahead, if has_clusters { cluster_latency } else { topology.get_min_latency() });
+            for (index, nodes) in partitions.iter().enumerate() {
+                for &other in partitions[..index].iter().flatten() {
+                    assert!(nodes.iter().all(|&node| topology.get_latency(node, other) >= lookahead));
+                }
+            }
+        }
     }
 }

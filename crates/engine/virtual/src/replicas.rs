@@ -5,7 +5,7 @@
 
 use crate::exchange::MAX_WORKER_COUNT;
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Aggregate, Announcement, Block, Message, Proof, VerificationHint};
+use slotsim_types::{Aggregate, Announcement, Block, Input, Message, Proof, VerificationHint};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The latest distinct values that are kept of each type.
@@ -26,41 +26,34 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    /// Returns a copy of `message` whose announcement, if any, this partition owns.
+    /// Replaces the announcement in `input`, if any, by an equal one that this partition owns.
     #[inline]
-    pub fn copy_message(&mut self, message: &Message) -> Message {
-        match message {
-            Message::Announcement(announcement) => Message::Announcement(self.copy_announcement(announcement)),
-            Message::Relay { id, announcement, skipped } => {
-                Message::Relay { id: *id, announcement: self.copy_announcement(announcement), skipped: skipped.clone() }
-            }
-            message => message.clone(),
-        }
-    }
-
-    fn copy_announcement(&mut self, announcement: &Announcement) -> Announcement {
-        let mut copy_hint = |hint: &Option<_>| hint.as_ref().map(|hint| copy_value(&mut self.hints, hint));
+    pub fn localize_input(&mut self, input: &mut Input) {
+        let Input::Message {
+            message: Message::Announcement(announcement) | Message::Relay { announcement, .. }, ..
+        } = input
+        else {
+            return;
+        };
         match announcement {
-            Announcement::Block(block) => Announcement::Block(copy_value(&mut self.blocks, block)),
-            Announcement::BlockWithEvidence(block, evidence) => {
-                Announcement::BlockWithEvidence(copy_value(&mut self.blocks, block), evidence.clone())
+            Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => {
+                localize_value(&mut self.blocks, block)
             }
-            Announcement::PrevoteCertificate(certificate, hint) => {
-                Announcement::PrevoteCertificate(copy_value(&mut self.certificates, certificate), copy_hint(hint))
+            Announcement::PrevoteCertificate(certificate, hint) | Announcement::VoteCertificate(certificate, hint) => {
+                localize_value(&mut self.certificates, certificate);
+                hint.iter_mut().for_each(|hint| localize_value(&mut self.hints, hint))
             }
-            Announcement::VoteCertificate(certificate, hint) => {
-                Announcement::VoteCertificate(copy_value(&mut self.certificates, certificate), copy_hint(hint))
-            }
-            Announcement::Proof(proof) => Announcement::Proof(copy_value(&mut self.proofs, proof)),
-            Announcement::ObservationRequest(_) | Announcement::Observations(_) => announcement.clone(),
+            Announcement::Proof(proof) => localize_value(&mut self.proofs, proof),
+            Announcement::ObservationRequest(_) | Announcement::Observations(_) => {}
         }
     }
 }
 
-fn copy_value<T: Eq + BorshSerialize + BorshDeserialize>(cache: &mut VecDeque<Replica<T>>, value: &Arc<T>) -> Arc<T> {
+fn localize_value<T: Eq + BorshSerialize + BorshDeserialize>(cache: &mut VecDeque<Replica<T>>, value: &mut Arc<T>) {
     if let Some(replica) = cache.iter().find(|replica| replica.sources.iter().any(|source| Arc::ptr_eq(source, value)))
     {
-        return replica.value.clone();
+        *value = replica.value.clone();
+        return;
     }
     let index = cache.iter().position(|replica| replica.value == *value).unwrap_or_else(|| {
         // Unlike `clone`, this also copies what `value` holds through an `Arc`.
@@ -72,6 +65,5 @@ fn copy_value<T: Eq + BorshSerialize + BorshDeserialize>(cache: &mut VecDeque<Re
     });
     let replica = &mut cache[index];
     replica.sources.truncate(MAX_WORKER_COUNT);
-    replica.sources.push(value.clone());
-    replica.value.clone()
+    replica.sources.push(std::mem::replace(value, replica.value.clone()));
 }

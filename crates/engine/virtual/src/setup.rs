@@ -3,10 +3,10 @@
 use crate::error::{Error, Result};
 use slotsim_backend::{FSYNC_DURATION, ModelledBackend, READ_DURATION, RealBackend, scale_duration};
 use slotsim_core::Protocol;
-use slotsim_link::{NetworkConditions, Topology};
+use slotsim_link::Topology;
 use slotsim_results::RecorderOptions;
-use slotsim_scenario::{FaultSchedule, IntervalCache, Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Digest, Nanos, Node, NodeId, ProtocolTime, Slot, Work};
+use slotsim_scenario::{FaultKind, FaultSchedule, Scenario, SharedFaultSchedule};
+use slotsim_types::{Backend, Config, Digest, Nanos, Node, NodeId, Slot, Work};
 use std::sync::Arc;
 
 /// Replaces or wraps a node each time that it starts. Tests use it to inject bugs.
@@ -21,7 +21,7 @@ pub struct Setup {
     pub slot_count: u64,
     /// The first slot that is never simulated, and its start.
     pub end_slot: Slot,
-    pub end_time: ProtocolTime,
+    pub end_time: Nanos,
     pub fsync_duration: Nanos,
     pub read_duration: Nanos,
     ticks_per_work_nanosecond: f64,
@@ -62,30 +62,20 @@ impl Setup {
 
     pub fn create_node(&self, id: NodeId) -> Box<dyn Node> {
         // No fault is injected into a virtual run, so an honest validator needs no wrapper, which would hide its state
-        // from the prefetcher.
-        let protocol = self.protocol.clone();
-        let create_node = move || slotsim_core::create_node(&protocol, id);
-        let node = if self.faults.needs_wrapper(id) {
-            let genesis = self.protocol.genesis.get_ref();
-            slotsim_faults::wrap_node(create_node, id, &self.shared_faults, genesis, &self.protocol.workload)
+        // from the prefetcher. The wrapper also joins the parts of a `split-view` proof.
+        let needs_wrapper = self.config.is_builder(id)
+            || self.faults.is_byzantine_validator(id)
+            || self.faults.has_fault(FaultKind::SplitView);
+        let node = if needs_wrapper {
+            slotsim_faults::create_node(&self.protocol, &self.shared_faults, id)
         } else {
-            create_node()
+            slotsim_core::create_node(&self.protocol, id)
         };
         let node = slotsim_results::add_message_tracing(node, id, self.scenario.get_trace_filter());
         match &self.node_wrapper {
             Some(wrap_node) => wrap_node(id, node),
             None => node,
         }
-    }
-
-    /// Returns the links at `time`.
-    #[inline]
-    pub fn get_topology<'a>(
-        &'a self,
-        cache: &'a mut IntervalCache<NetworkConditions>,
-        time: ProtocolTime,
-    ) -> &'a Topology {
-        cache.get_value(&self.faults, time, FaultSchedule::get_network_conditions).select_topology(&self.topology)
     }
 
     #[inline]

@@ -1,16 +1,60 @@
 //! Drives the partitions and the checker from time 0 to the end of a run.
 
-use crate::supervisor::Supervisor;
 use crate::{
-    RunOptions, RunOutcome, audit::ClusterImage, error::Result, exchange::MAX_WORKER_COUNT, parallel,
+    RunOptions, RunOutcome, RunProgress, audit::ClusterImage, error::Result, exchange::MAX_WORKER_COUNT, parallel,
     partition::Partition, placement::Placement, setup::Setup,
 };
-use slotsim_results::{EngineReport, Recorder};
+use slotsim_results::{EngineReport, EventCollector, Recorder};
 use slotsim_types::Slot;
-use std::time::Instant;
+use std::{
+    ops::ControlFlow,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Instant,
+};
 
 /// By default a worker thread gets at least this many nodes. With fewer, synchronization costs more than it gains.
 const MIN_NODES_PER_WORKER: usize = 64;
+
+/// Checks each finished slot, reports progress and decides when the run ends.
+pub struct Supervisor<'a> {
+    pub setup: &'a Setup,
+    /// The nodes at the end of the slot being checked.
+    pub image: ClusterImage<'a>,
+    recorder: Recorder,
+    next_slot: Slot,
+    on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
+    interrupt: Option<&'a AtomicBool>,
+}
+
+impl Supervisor<'_> {
+    pub fn create_collector(&self) -> EventCollector {
+        self.recorder.create_collector()
+    }
+
+    /// Checks the next slot, whose inputs are in `collectors` and whose end `self.image` shows.
+    pub fn check_slot<'c>(
+        &mut self,
+        collectors: impl IntoIterator<Item = &'c mut EventCollector>,
+    ) -> Result<ControlFlow<()>> {
+        let slot = self.next_slot;
+        self.next_slot = slot + 1;
+        self.recorder.advance(collectors, self.setup.config.get_slot_start(self.next_slot), &mut self.image)?;
+        self.image.deduplicate_chains();
+        if let Some(on_progress) = &mut self.on_progress {
+            on_progress(RunProgress {
+                slot,
+                final_slot: self.setup.end_slot - 1,
+                results: self.recorder.get_progress(),
+            });
+        }
+        let is_interrupted = self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed));
+        Ok(if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    }
+
+    fn is_complete(&self) -> bool {
+        self.next_slot == self.setup.end_slot
+    }
+}
 
 /// Returns the number of partitions. With more than one, the checker takes one of the threads.
 fn choose_partition_count(thread_count: Option<usize>, node_count: usize) -> usize {
@@ -48,7 +92,7 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
         run_partition(partition, &mut supervisor)?;
         thread_clock.elapsed()
     } else {
-        parallel::run_partitions(partitions, &mut supervisor)?;
+        parallel::run_partitions(partitions, placement.lookahead, &mut supervisor)?;
         process_clock.elapsed()
     };
 
@@ -64,7 +108,7 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
     report.figures.insert("events_per_slot".into(), (event_count as f64 / simulated_slot_count).round().into());
     report.figures.insert("partition_count".into(), partition_count.into());
     if partition_count > 1 {
-        report.figures.insert("lookahead_ms".into(), (placement.min_latency as f64 / 1e6).into());
+        report.figures.insert("lookahead_ms".into(), (placement.lookahead as f64 / 1e6).into());
     }
     let (summary, rows) = supervisor.recorder.finish_with_rows([], &mut supervisor.image, report)?;
     Ok(RunOutcome { summary, rows, statuses: supervisor.image.list_statuses() })
@@ -74,7 +118,7 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
 fn run_partition(partition: &mut Partition, supervisor: &mut Supervisor) -> Result<()> {
     loop {
         let slot = supervisor.next_slot;
-        partition.run_slot();
+        partition.run_until(supervisor.setup.config.get_slot_start(slot + 1));
         partition.finish_slot(slot, &mut supervisor.image.partitions[0]);
         if supervisor.check_slot([&mut partition.collector])?.is_break() {
             return Ok(());

@@ -96,35 +96,3 @@ fn fault_of_one_builder_labels_its_slots_also_if_the_proposers_clock_is_ahead() 
     assert_eq!(outcome.rows.iter().map(|row| &*row.fault).collect::<Vec<_>>(), ["withhold-proof"; 6]);
     assert_eq!(outcome.summary.slots.fault_free.slot_count, 0);
 }
-
-#[test]
-fn late_proposer_loses_its_slot_only_after_the_prevote_deadline_and_is_not_byzantine() {
-    let outcome = run_faults(
-        "256B",
-        "{ kind = 'late-proposer', validators = 'all', slots = '2', amount = '200ms' },
-         { kind = 'late-proposer', validators = 'proposer', slots = '4', amount = '310ms' }",
-    );
-    let [on_time, delayed, _, late, ..] = &outcome.rows[..] else { panic!("the run has 6 rows") };
-    assert!(delayed.block_id.is_some() && (200.0..240.0).contains(&delayed.block_p50_ms.unwrap()), "{delayed:?}");
-    assert!(delayed.messages < on_time.messages * 11 / 10, "the delay caused retries");
-    assert_eq!(late.reason, slotsim_results::Reason::BlockLate);
-    assert!(outcome.summary.fault_model_excesses.is_empty());
-}
-
-#[test]
-fn drifting_clocks_miss_the_prevote_deadline_once_their_error_exceeds_it() {
-    let outcome = run_faults("256B", "{ kind = 'clock-drift', validators = '0-9', slots = '1-5', amount = '80ms' }");
-    assert_eq!(outcome.rows.iter().map(|row| row.prevote_count).collect::<Vec<_>>(), [200, 200, 200, 190, 190, 200]);
-}
-
-#[test]
-fn bandwidth_limit_makes_the_payload_late_only_during_its_slots() {
-    let outcome = run_faults(
-        "256B",
-        "{ kind = 'bandwidth', validators = 'slowest:20', slots = '2', downlink = '30kbit/s' },
-         { kind = 'bandwidth', builders = '0', slots = '6', uplink = '1Mbit/s' }",
-    );
-    assert_eq!([0, 1, 4].map(|index| outcome.rows[index].timely_count), [200, 180, 200]);
-    // At ten times the real-world rate, one copy of 50 kB takes 40 ms.
-    assert!(outcome.rows[5].payload_p10_ms.unwrap() > outcome.rows[4].payload_p10_ms.unwrap() + 30.0);
-}

@@ -6,7 +6,7 @@ mod common;
 use common::format_fault;
 use slotsim_results::RunDirectory;
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Event, Nanos, NodeId, ProtocolTime, SECOND, Slot};
+use slotsim_types::{Event, Nanos, NodeId, SECOND, Slot};
 use slotsim_virtual::{ENGINE_NAME, RunOptions, RunProgress, run};
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -47,7 +47,7 @@ struct Timeline {
     /// The heap size and the highest saved slot at the end of each slot.
     samples: Vec<(isize, Slot)>,
     /// The true time at which validator 0 last reported each slot as saved.
-    save_times: Vec<ProtocolTime>,
+    save_times: Vec<Nanos>,
 }
 
 impl Timeline {
@@ -66,7 +66,7 @@ fn record_timeline(validator_count: u32, slot_count: usize, faults: &str) -> Tim
     let output_directory = tempfile::tempdir().unwrap();
     let directory = RunDirectory::create(Some(output_directory.path()), "test", ENGINE_NAME, &text).unwrap();
     let sample_count = scenario.get_final_slot().0 as usize + 1;
-    let (mut samples, mut save_times) = (Vec::with_capacity(sample_count), vec![ProtocolTime::MAX; sample_count]);
+    let (mut samples, mut save_times) = (Vec::with_capacity(sample_count), vec![Nanos::MAX; sample_count]);
     let mut on_progress = |progress: RunProgress| samples.push((HEAP_BYTES.get(), progress.results.saved_slot));
     let mut observer = |node, time, event: &Event| {
         if let (NodeId(0), Event::Saved(record)) = (node, event) {
@@ -102,7 +102,7 @@ fn long_partition_needs_bounded_memory_and_finality_resumes() {
         assert_eq!(timeline.samples[610].1 > Slot(10), has_quorum, "minority {minority}");
         // Validator 0, of the minority, saves nothing new until the partition heals, and everything within 5 slots.
         for slot in [11, 611] {
-            let save_slot = timeline.save_times[slot].as_nanos() / SLOT_DURATION;
+            let save_slot = timeline.save_times[slot] / SLOT_DURATION;
             assert!((611..616).contains(&save_slot), "minority {minority}: slot {slot} saved in slot {save_slot}");
         }
     }
@@ -112,7 +112,7 @@ fn long_partition_needs_bounded_memory_and_finality_resumes() {
 fn empty_disk_syncs_at_the_rate_of_50_000_records_in_30_seconds() {
     let timeline = record_timeline(10, 5100, &format_fault("crash", "5001", "validators = \"0\"\ndisk = \"empty\""));
     let restart_time = 5002 * SLOT_DURATION;
-    assert!(timeline.save_times[1].as_nanos() > restart_time);
+    assert!(timeline.save_times[1] > restart_time);
     let duration = timeline.save_times[5000] - restart_time;
-    assert!(duration <= ProtocolTime::from_nanos(3 * SECOND), "5,000 records took {duration} ns");
+    assert!(duration <= 3 * SECOND, "5,000 records took {duration} ns");
 }

@@ -7,7 +7,7 @@ use slotsim_results::PromiseStatus;
 use slotsim_scenario::Scenario;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Context, Event, Input, MILLISECOND, Nanos, Node, NodeId, Output, ProtocolTime, Slot, StatementKind, Status, Write,
+    Context, Event, Input, MILLISECOND, Nanos, Node, NodeId, Output, Slot, StatementKind, Status, Write,
 };
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 use std::{ops::Range, sync::Arc};
@@ -15,7 +15,7 @@ use std::{ops::Range, sync::Arc};
 const SLOT_DURATION: Nanos = 1200 * MILLISECOND;
 
 /// Runs `scenario`, requires a full recovery, and returns the reports of validator 0 with their true times.
-fn observe_first_validator(scenario: &Scenario) -> Vec<(ProtocolTime, Event)> {
+fn observe_first_validator(scenario: &Scenario) -> Vec<(Nanos, Event)> {
     let mut reports = Vec::new();
     let mut observer = |node, time, event: &Event| reports.extend((node == NodeId(0)).then(|| (time, event.clone())));
     let outcome = run_in_memory(scenario, RunOptions { observer: Some(&mut observer), ..Default::default() }).unwrap();
@@ -27,28 +27,24 @@ fn observe_first_validator(scenario: &Scenario) -> Vec<(ProtocolTime, Event)> {
     reports
 }
 
-fn observe_fault(kind: &str, slots: &str, parameters: &str) -> Vec<(ProtocolTime, Event)> {
+fn observe_fault(kind: &str, slots: &str, parameters: &str) -> Vec<(Nanos, Event)> {
     let fault = format_fault(kind, slots, &format!("validators = \"0\"\n{parameters}"));
     observe_first_validator(&create_scenario(1, 10, &fault))
 }
 
-fn list_restarts(reports: &[(ProtocolTime, Event)]) -> Vec<(ProtocolTime, u64)> {
-    let get_restart = |(time, event): &(ProtocolTime, Event)| match event {
+fn list_restarts(reports: &[(Nanos, Event)]) -> Vec<(Nanos, u64)> {
+    let get_restart = |(time, event): &(Nanos, Event)| match event {
         Event::Started { saved_slot, is_restart: true } => Some((*time, saved_slot.0)),
         _ => None,
     };
     reports.iter().filter_map(get_restart).collect()
 }
 
-fn count_reports(reports: &[(ProtocolTime, Event)], times: Range<ProtocolTime>) -> usize {
+fn count_reports(reports: &[(Nanos, Event)], times: Range<Nanos>) -> usize {
     reports.iter().filter(|(time, _)| times.contains(time)).count()
 }
 
-fn find_attestation_time(
-    reports: &[(ProtocolTime, Event)],
-    is_kind: fn(StatementKind) -> bool,
-    slot: u64,
-) -> ProtocolTime {
+fn find_attestation_time(reports: &[(Nanos, Event)], is_kind: fn(StatementKind) -> bool, slot: u64) -> Nanos {
     let is_match = |event: &Event| matches!(event, Event::Attested(it) if is_kind(it.kind) && it.slot.0 == slot);
     reports.iter().find(|(_, event)| is_match(event)).expect("the validator attested").0
 }
@@ -78,15 +74,9 @@ fn restart_finds_what_the_disk_mode_leaves() {
         [("keep", 18..19), ("drop-unsynced", 18..19), ("stale", 0..18), ("corrupt", 0..19), ("empty", 0..1)]
     {
         let reports = observe_fault("crash", "20-24", &format!("disk = \"{disk_mode}\""));
-        assert_eq!(
-            count_reports(
-                &reports,
-                ProtocolTime::from_nanos(20 * SLOT_DURATION)..ProtocolTime::from_nanos(25 * SLOT_DURATION)
-            ),
-            0
-        );
+        assert_eq!(count_reports(&reports, 20 * SLOT_DURATION..25 * SLOT_DURATION), 0);
         let [(time, saved_slot)] = list_restarts(&reports)[..] else { panic!("{disk_mode}: expected one restart") };
-        assert_eq!(time, ProtocolTime::from_nanos(25 * SLOT_DURATION));
+        assert_eq!(time, 25 * SLOT_DURATION);
         assert!(saved_slots.contains(&saved_slot), "{disk_mode}: saved_slot {saved_slot}");
     }
 }
@@ -100,11 +90,7 @@ fn unsynced_writes_survive_a_crash_only_with_a_kept_disk() {
                 format_fault("crash", "21-22", &format!("validators = \"0\"\ndisk = \"{disk_mode}\"")),
             ];
             let reports = observe_first_validator(&create_scenario(seed, 10, &faults.concat()));
-            assert_eq!(
-                list_restarts(&reports),
-                [(ProtocolTime::from_nanos(23 * SLOT_DURATION), saved_slot)],
-                "{disk_mode}, seed {seed}"
-            );
+            assert_eq!(list_restarts(&reports), [(23 * SLOT_DURATION, saved_slot)], "{disk_mode}, seed {seed}");
         }
     }
 }
@@ -112,27 +98,15 @@ fn unsynced_writes_survive_a_crash_only_with_a_kept_disk() {
 #[test]
 fn paused_node_is_silent_and_continues_without_a_restart() {
     let reports = observe_fault("pause", "10-12", "");
-    assert_eq!(
-        count_reports(
-            &reports,
-            ProtocolTime::from_nanos(10 * SLOT_DURATION)..ProtocolTime::from_nanos(13 * SLOT_DURATION)
-        ),
-        0
-    );
+    assert_eq!(count_reports(&reports, 10 * SLOT_DURATION..13 * SLOT_DURATION), 0);
     assert_eq!(list_restarts(&reports), []);
 }
 
 #[test]
 fn full_disk_stops_the_node_until_the_fault_ends() {
     let reports = observe_fault("disk-full", "10-12", "");
-    assert_eq!(
-        count_reports(
-            &reports,
-            ProtocolTime::from_nanos(11 * SLOT_DURATION)..ProtocolTime::from_nanos(13 * SLOT_DURATION)
-        ),
-        0
-    );
-    assert_eq!(list_restarts(&reports), [(ProtocolTime::from_nanos(13 * SLOT_DURATION), 8)]);
+    assert_eq!(count_reports(&reports, 11 * SLOT_DURATION..13 * SLOT_DURATION), 0);
+    assert_eq!(list_restarts(&reports), [(13 * SLOT_DURATION, 8)]);
 }
 
 #[test]
@@ -149,8 +123,7 @@ fn clock_offset_moves_the_observation_deadline() {
     let reports = observe_fault("clock-offset", "10-14", "amount = \"100ms\"");
     let get_offset = |slot| {
         let is_view = |event: &Event| matches!(event, Event::ViewFrozen(view) if view.block.slot.0 == slot);
-        reports.iter().find(|(_, event)| is_view(event)).expect("the validator froze a view").0.as_nanos()
-            % SLOT_DURATION
+        reports.iter().find(|(_, event)| is_view(event)).expect("the validator froze a view").0 % SLOT_DURATION
     };
     assert_eq!(get_offset(5) - get_offset(12), 100 * MILLISECOND);
 }

@@ -29,9 +29,9 @@ fn compute_median(mut values: Vec<f64>) -> f64 {
     values[(values.len() - 1) / 2].midpoint(values[values.len() / 2])
 }
 
-fn compute_relative_errors(directory: &Path, model_assignments: &[&str]) -> [f64; 4] {
-    let assignments = ["network.transport=tcp", "network.time_scale=1"].iter().chain(model_assignments);
-    let overrides = Overrides { assignments: assignments.map(ToString::to_string).collect(), ..Overrides::default() };
+fn compute_relative_errors(directory: &Path) -> [f64; 4] {
+    let assignments = ["network.transport=tcp", "network.time_scale=1", "network.uplink_buffer=50ms"];
+    let overrides = Overrides { assignments: assignments.map(String::from).into(), ..Overrides::default() };
     let text = fs::read_to_string(directory.join("scenario.toml")).unwrap();
     let scenario = Scenario::parse("test", &text, &overrides, &slotsim_core::voting::list_rule_names()).unwrap();
     let modelled_rows = serde_json::to_value(run_in_memory(&scenario, RunOptions::default()).unwrap().rows).unwrap();
@@ -41,27 +41,22 @@ fn compute_relative_errors(directory: &Path, model_assignments: &[&str]) -> [f64
 }
 
 #[track_caller]
-fn assert_calibrated(algorithm: &str, assignments: &[&str], figure_count: usize, max_miss_count: usize) {
+fn assert_calibrated(algorithm: &str) {
     let entries =
         fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/real-networks")).unwrap().map(Result::unwrap);
     let runs = entries.filter(|entry| entry.file_name().to_string_lossy().contains(algorithm));
-    let errors: Vec<f64> = runs.flat_map(|entry| compute_relative_errors(&entry.path(), assignments)).collect();
-    assert_eq!(errors.len(), figure_count);
-    assert!(errors.iter().filter(|&&error| error > 0.2).count() <= max_miss_count, "{errors:.2?}");
+    let errors: Vec<f64> = runs.flat_map(|entry| compute_relative_errors(&entry.path())).collect();
+    assert_eq!(errors.len(), 36);
+    assert!(errors.iter().filter(|&&error| error > 0.2).count() <= 4, "{errors:.2?}");
     assert!(compute_median(errors) < 0.1);
 }
 
 #[test]
-fn cubic_is_within_20_percent_in_49_of_56_figures() {
-    assert_calibrated("cubic", &[], 56, 7);
+fn cubic_is_within_20_percent_in_32_of_36_figures() {
+    assert_calibrated("cubic");
 }
 
 #[test]
-fn cubic_with_a_router_is_within_20_percent_in_50_of_56_figures() {
-    assert_calibrated("cubic", &["network.uplink_buffer=50ms"], 56, 6);
-}
-
-#[test]
-fn bbr_with_a_router_is_within_20_percent_in_47_of_52_figures() {
-    assert_calibrated("bbr", &["network.uplink_buffer=50ms"], 52, 5);
+fn bbr_is_within_20_percent_in_32_of_36_figures() {
+    assert_calibrated("bbr");
 }

@@ -4,7 +4,6 @@ mod common;
 
 use common::{create_scenario, format_fault};
 use slotsim_results::{ExcessCause, PromiseStatus, Reason, RowOutcome, StallCause, Summary};
-use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{BackgroundJob, Context, Input, Message, Node, Output, Slot, Status};
 use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
 use std::sync::Arc;
@@ -218,45 +217,5 @@ fn stall_has_its_full_length_and_its_cause() {
         let stall = summary.stalls.iter().max_by_key(|stall| stall.last_slot - stall.first_slot).unwrap();
         assert!(stall.cause == cause && last_slots.contains(&stall.last_slot), "{summary}");
         assert!(summary.finality_stalls.slot_count + 2 >= summary.slots.outcomes.empty, "{summary}");
-    }
-}
-
-/// A node that claims to be caught up from its start on, against R1.
-struct AlwaysCaughtUpNode(Box<dyn Node>);
-
-impl Node for AlwaysCaughtUpNode {
-    fn handle_input(&mut self, context: &mut Context, input: Input) {
-        self.0.handle_input(context, input);
-    }
-
-    fn get_status(&self) -> Status {
-        Status { is_caught_up: true, ..self.0.get_status() }
-    }
-}
-
-#[test]
-fn validator_that_is_caught_up_without_its_unflushed_record_violates_order() {
-    let faults = [format_fault("crash", "9", "validators = '0-0'\noffset = '600ms'\ndisk = 'drop-unsynced'")];
-    assert_eq!(run_faults(&faults, None).get_exit_status(), 0);
-    let summary = run_faults(&faults, Some(Arc::new(|_, node| Box::new(AlwaysCaughtUpNode(node)))));
-    assert!(summary.to_string().contains("was caught up at slot 7, and it had reported slot 8"), "{summary}");
-}
-
-#[test]
-fn stale_disk_on_a_slow_clock_is_a_rollback_outside_the_fault_model() {
-    let run_case = |assignment: &str| {
-        let (text, rule_names) =
-            (include_str!("cases/stale-disk-on-slow-clock.toml"), slotsim_core::voting::list_rule_names());
-        let overrides = Overrides { assignments: vec![assignment.into()], ..Overrides::default() };
-        let scenario = Scenario::parse("test", text, &overrides, &rule_names).unwrap();
-        run_in_memory(&scenario, RunOptions::default()).unwrap().summary
-    };
-    let summary = run_case("faults.2.disk=stale");
-    assert!(summary.to_string().contains("rollback: builder 1 was caught up"), "{summary}");
-    let excess = &summary.fault_model_excesses[0];
-    assert_eq!((summary.get_exit_status(), excess.cause, excess.first_slot), (1, ExcessCause::RecoveryClocks, 49));
-    assert!(excess.message.contains("lost disk (builders 0-2)"), "{summary}");
-    for summary in ["faults.2.disk=keep", "faults.1.amount=-570ms"].map(run_case) {
-        assert_eq!((summary.get_exit_status(), summary.fault_model_exceeded_in_slot), (0, None), "{summary}");
     }
 }

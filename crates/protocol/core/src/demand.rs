@@ -4,9 +4,9 @@
 //! request take three hops, so the request reaches every validator by the deadline.
 
 use crate::chain::Chain;
-use crate::timers::set_periodic_timer;
-use slotsim_spec::{ProposerRules, views};
-use slotsim_types::{Context, Message, Slot, Timer};
+use crate::follower::set_periodic_timer;
+use slotsim_spec::ProposerRules;
+use slotsim_types::{Context, Message, Nanos, Slot, Timer};
 
 /// The previous, the current and the next slot, as far as their observations have been requested.
 #[derive(Default)]
@@ -24,16 +24,19 @@ impl RequestedSlots {
     }
 }
 
+/// The next proposer is earlier than the others, so that its request spares them their demands if a proof is late for all.
+fn get_demand_time(context: &Context, slot: Slot) -> Nanos {
+    let config = context.config;
+    let lead_time = if config.is_proposer_candidate(slot + 1, context.node) { config.timing.relay_timeout } else { 0 };
+    (config.get_observation_deadline(slot) - config.get_delay_bound() - lead_time).max(config.get_slot_start(slot))
+}
+
 pub fn set_timer(context: &mut Context, slot: Slot) {
-    set_periodic_timer(
-        context,
-        views::get_demand_time(context.config, context.node, slot),
-        Timer::ObservationDemand(slot),
-    );
+    set_periodic_timer(context, get_demand_time(context, slot), Timer::ObservationDemand(slot));
 }
 
 pub fn handle_timer(context: &mut Context, chain: &Chain, slot: Slot) {
-    if views::check_demand(context.config, context.now, context.node, slot, chain.is_slot_complete(slot)).is_ok() {
+    if !chain.is_slot_complete(slot) && context.now >= get_demand_time(context, slot) {
         for proposer in context.config.iter_proposers(slot + 1, chain.tree.get_expected_parent(slot + 1)) {
             context.send(proposer, Message::ObservationDemand(slot));
         }

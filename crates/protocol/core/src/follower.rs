@@ -2,18 +2,14 @@
 
 use crate::chain::{Chain, ChainChange};
 use crate::demand::{self, RequestedSlots};
-use crate::payloads::Payloads;
+use crate::payloads::{Payloads, Requester};
 use crate::proof_receiver::{ProofInput, ProofReceiver};
-use crate::timers::set_periodic_timer;
 use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
-use slotsim_spec::SnapshotRules;
-use slotsim_spec::encoding;
 use slotsim_spec::recovery;
-use slotsim_spec::views;
 use slotsim_types::{
-    Announcement, BlockRef, Context, Event, Message, NodeId, NodeTime, PayloadId, ProofTimer, ReadResult, Slot,
-    StatementKind, Status, StoredState, Timer,
+    Announcement, Context, Event, Input, Message, Nanos, NodeId, ReadPurpose, ReadResult, Slot, StatementKind, Status,
+    StoredState, Timer,
 };
 use std::sync::Arc;
 
@@ -87,7 +83,7 @@ impl Follower {
 
     pub fn update_readiness(&mut self) {
         self.restart_slot
-            .take_if(|restart_slot| recovery::check_catch_up(*restart_slot, self.chain.get_visible_tip_slot()).is_ok());
+            .take_if(|restart_slot| recovery::is_caught_up(*restart_slot, self.chain.get_visible_tip_slot()));
     }
 
     /// Does the work of every observation deadline that does not depend on the role.
@@ -120,9 +116,9 @@ impl Follower {
 
     /// O5: returns whether, as far as this node knows, no node needs the observations of `slot`.
     pub fn can_omit_observations(&self, config: &slotsim_types::Config, slot: Slot) -> bool {
-        let (is_complete, is_requested) =
-            (self.chain.is_slot_complete(slot), self.requested_observations.contains(slot));
-        views::check_omission(config, self.protocol.voting_rule, slot, is_complete, is_requested).is_ok()
+        self.protocol.voting_rule.observes_on_demand(config)
+            && self.chain.is_slot_complete(slot)
+            && !self.requested_observations.contains(slot)
     }
 
     pub fn is_timer_obsolete(&self, timer: Timer) -> bool {
@@ -140,14 +136,14 @@ impl Follower {
 
     /// Returns the next change of the chain, after starting or ending the transfers that it concerns.
     pub fn poll_change(&mut self, context: &mut Context) -> Option<ChainChange> {
-        let change = slotsim_prefetch::pop_and_rewind(&mut self.chain.changes)?;
+        let change = self.chain.changes.pop_front()?;
         match change {
             ChainChange::Imported { block, payload, builder } if payload.slot + 1 >= context.get_slot() => {
                 let completion = self.payloads.gossip.expect_payload(context, payload, builder);
                 self.handle_completion(context, completion);
                 // Two bids of one builder can name one payload, and the first block may have left the tree.
                 if self.payloads.gossip.get_payload(&payload).is_some() {
-                    self.accept_payload(context, &payload, context.now);
+                    self.chain.tree.mark_payload_received(&payload, context.now);
                 }
                 if let Some(gossip) = &mut self.proof_receiver.gossip {
                     gossip.expect_proof(context, block, builder);
@@ -158,7 +154,7 @@ impl Follower {
             }
             // P4: nothing keeps requesting a no-op's payload.
             ChainChange::Discarded(payload) => self.payloads.finish_retrieval(context, &payload),
-            ChainChange::Imported { .. } | ChainChange::Proven(_) => {}
+            _ => {}
         }
         Some(change)
     }
@@ -166,27 +162,16 @@ impl Follower {
     /// Returns whether there was a completion.
     pub fn handle_completion(&mut self, context: &mut Context, completion: Option<Completion>) -> bool {
         let Some(Completion { payload, received_at }) = completion else { return false };
-        self.accept_payload(context, &payload, received_at);
+        self.chain.tree.mark_payload_received(&payload, received_at);
         self.payloads.finish_retrieval(context, &payload);
         true
-    }
-
-    /// Counts a payload that gossip has delivered, unless P7 has this node check its encoding and the check fails.
-    fn accept_payload(&mut self, context: &mut Context, payload: &PayloadId, received_at: NodeTime) {
-        let config = context.config;
-        let is_codeword = || self.payloads.get_payload(payload).and_then(|it| context.encode_payload(&it)).is_some();
-        if encoding::check_received_encoding(config, is_codeword).is_ok() {
-            self.chain.tree.mark_payload_received(payload, received_at);
-        } else if let Some(entry) = self.chain.tree.find_payload_entry(payload) {
-            context.report(Event::EncodingRejected(entry.reference));
-        }
     }
 
     pub fn import_announcement(
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: NodeTime,
+        received_at: Nanos,
         announcement: Announcement,
     ) {
         match announcement {
@@ -207,24 +192,57 @@ impl Follower {
         }
     }
 
-    pub fn receive_proof(&mut self, context: &mut Context, from: NodeId, received_at: NodeTime, input: ProofInput) {
+    pub fn receive_proof(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, input: ProofInput) {
         self.proof_receiver.receive_input(context, &self.protocol.groups, &mut self.chain, (from, received_at), input);
     }
 
-    pub fn handle_proof_offer(&mut self, context: &mut Context, from: NodeId, block: &BlockRef) {
-        proofs::handle_offer(context, &self.protocol.groups, &mut self.chain, from, block);
+    /// Handles the inputs that both roles treat alike, and ignores the rest.
+    pub fn handle_input(&mut self, context: &mut Context, input: Input) {
+        match input {
+            Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
+            Input::Timer(Timer::Gossip(timer)) => self.payloads.gossip.handle_timer(context, timer),
+            Input::Timer(Timer::ObservationDemand(slot)) => demand::handle_timer(context, &self.chain, slot),
+            Input::Timer(Timer::Sync(request_id)) => self.chain.handle_sync_timer(context, request_id),
+            Input::Timer(Timer::Proof(timer, slot)) => {
+                self.proof_receiver.handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)
+            }
+            Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
+            Input::Timer(Timer::Uploads) => self.chain.uploads.handle_timer(context),
+            Input::PayloadRequested(payload) => self.payloads.retrieve(context, payload, Requester::Client, &[]),
+            Input::ReadCompleted { purpose: ReadPurpose::Serve(peer), result } => match result {
+                ReadResult::Chain(Some(segment)) => context.send(peer, Message::SyncResponse(Arc::new(segment))),
+                ReadResult::Shard(Some(shard)) => context.send(peer, Message::Shard(shard)),
+                ReadResult::Chain(None) | ReadResult::Shard(None) => {}
+            },
+            _ => {}
+        }
     }
 
-    pub fn handle_proof_timer(&mut self, context: &mut Context, timer: ProofTimer, slot: Slot) {
-        self.proof_receiver.handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot);
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, message: Message) {
+        match message {
+            Message::SyncRequest { after_slot, target } => {
+                self.chain.serve_sync_request(context, from, after_slot, &target)
+            }
+            Message::SyncResponse(segment) => self.chain.handle_sync_response(context, from, &segment, received_at),
+            Message::ProofRequest(block) => self.chain.serve_proof_request(context, from, &block),
+            Message::ProofQuery(block) => proofs::handle_query(context, &mut self.chain, from, &block),
+            Message::ProofGossip(gossip) => self.receive_proof(context, from, received_at, ProofInput::Gossip(gossip)),
+            Message::ProofOffer(block) => {
+                proofs::handle_offer(context, &self.protocol.groups, &mut self.chain, from, &block)
+            }
+            Message::PayloadRequest { payload, part } => {
+                self.payloads.handle_payload_request(context, from, payload, part)
+            }
+            Message::RebuildStarted(payload) => self.payloads.handle_rebuild_started(context, from, &payload),
+            Message::PayloadChunk(chunk) => self.payloads.handle_chunk(context, from, chunk),
+            Message::Shard(shard) => self.payloads.handle_shard(context, from, &shard),
+            _ => {}
+        }
     }
 }
 
-/// Sends `peer` the data that was read for it, if the disk had any.
-pub fn send_read_result(context: &mut Context, peer: NodeId, result: ReadResult) {
-    match result {
-        ReadResult::Chain(Some(segment)) => context.send(peer, Message::SyncResponse(Arc::new(segment))),
-        ReadResult::Shard(Some(shard)) => context.send(peer, Message::Shard(shard)),
-        ReadResult::Chain(None) | ReadResult::Shard(None) => {}
-    }
+/// Sets a timer whose handler sets the next one. It fires within a slot, because a clock that reads hours before
+/// genesis would otherwise suspend the sequence for hours after its correction.
+pub fn set_periodic_timer(context: &mut Context, at: Nanos, timer: Timer) {
+    context.set_timer(at.min(context.now + context.config.timing.slot_duration), timer);
 }

@@ -15,10 +15,11 @@ mod payloads;
 mod proof_receiver;
 mod proofs;
 mod protocol;
-mod samples;
 mod shard_relay;
 mod state_download;
-mod timers;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod uploads;
 mod validator;
 
 pub use protocol::Protocol;

@@ -4,9 +4,9 @@ use crate::aggregation::Groups;
 use crate::chain::Chain;
 use crate::{Protocol, proofs};
 use slotsim_gossip::ProofGossip;
-use slotsim_spec::{blocks, forwarding};
+use slotsim_spec::blocks;
 use slotsim_types::{
-    Blob, Context, GossipMessage, GossipMode, NodeId, NodeTime, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
+    Blob, Context, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -26,7 +26,7 @@ pub struct ProofReceiver {
     /// `None` unless [`slotsim_types::Config::has_gossiped_proofs`].
     pub gossip: Option<Box<ProofGossip>>,
     /// The sender and the end of the verification of each input. Each has one timer, and they fire in this order.
-    pending_inputs: VecDeque<(NodeId, NodeTime, ProofInput)>,
+    pending_inputs: VecDeque<(NodeId, Nanos, ProofInput)>,
 }
 
 impl ProofReceiver {
@@ -40,19 +40,21 @@ impl ProofReceiver {
         context: &mut Context,
         groups: &Groups,
         chain: &mut Chain,
-        (from, received_at): (NodeId, NodeTime),
+        (from, received_at): (NodeId, Nanos),
         mut input: ProofInput,
     ) {
         let config = context.config;
-        let (mut gossip_message, mut max_pending_count) = (None, MAX_PENDING_COPY_COUNT);
+        let (mut delay, mut max_pending_count) = (config.proof_verification_time, MAX_PENDING_COPY_COUNT);
         if let ProofInput::Gossip(gossip) = &mut input {
             if let GossipMessage::Chunk(chunk) = &mut gossip.message {
                 chunk.data = Blob::default();
             }
             max_pending_count *= config.get_chunk_count(config.proof_wire_bytes) as usize;
-            gossip_message = Some(&gossip.message);
+            // Under `whole` the last chunk causes the forwarding. Under `announced` each chunk is forwarded unverified.
+            if config.gossip.mode != GossipMode::Whole || !gossip.message.is_bulk() {
+                delay = 0;
+            }
         }
-        let delay = forwarding::get_verification_delay(config, gossip_message);
         if delay == 0 {
             self.apply_input(context, groups, chain, (from, received_at), input);
         } else if self.pending_inputs.iter().filter(|(sender, ..)| *sender == from).count() < max_pending_count {
@@ -77,10 +79,7 @@ impl ProofReceiver {
             }
             (ProofTimer::GossipHeartbeat, Some(gossip)) => gossip.handle_heartbeat(context),
             (ProofTimer::GossipRepair, Some(gossip)) => gossip.handle_repair_timer(context, slot),
-            (ProofTimer::GossipHeartbeat | ProofTimer::GossipRepair, None) => unreachable!("{timer:?} without gossip"),
-            (ProofTimer::Forward | ProofTimer::Query | ProofTimer::Request, _) => {
-                proofs::handle_timer(context, groups, chain, timer, slot)
-            }
+            _ => proofs::handle_timer(context, groups, chain, timer, slot),
         }
     }
 
@@ -89,7 +88,7 @@ impl ProofReceiver {
         context: &mut Context,
         groups: &Groups,
         chain: &mut Chain,
-        (from, received_at): (NodeId, NodeTime),
+        (from, received_at): (NodeId, Nanos),
         input: ProofInput,
     ) {
         match input {
@@ -123,9 +122,9 @@ impl ProofReceiver {
         context: &mut Context,
         chain: &mut Chain,
         from: NodeId,
-        received_at: NodeTime,
+        received_at: Nanos,
         message: ProofGossipMessage,
-    ) -> Option<(Arc<Proof>, NodeTime)> {
+    ) -> Option<(Arc<Proof>, Nanos)> {
         let (gossip, proof) = (self.gossip.as_mut()?, message.proof.clone());
         if let Some(proof) = proof.as_ref().filter(|&proof| gossip.find_proof(proof.claim.block) != Some(proof)) {
             let entry = chain.tree.find_entry_mut(&proof.claim.block)?;

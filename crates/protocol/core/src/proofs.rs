@@ -6,12 +6,31 @@
 
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
+use crate::uploads::UploadQueue;
 use slotsim_spec::ProposerRules;
-use slotsim_spec::forwarding::{self, ProofStatus};
 use slotsim_types::{
-    Announcement, BlockRef, Config, Context, Message, NodeId, NodeTime, Proof, ProofTimer, Slot, Timer,
+    Announcement, BlockRef, Config, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
 };
 use std::sync::Arc;
+
+/// The validators that a builder or the next proposer asks for a missing proof. If a quorum is timely, all of them are
+/// late once in 6,561.
+const URGENT_QUERY_COUNT: u32 = 8;
+const VALIDATOR_QUERY_COUNT: u32 = 2;
+
+/// A node's part in spreading the proof of one block.
+#[derive(Default)]
+pub struct Forwarding {
+    /// This node has relayed the proof, or has handed it to the relays.
+    is_forwarded: bool,
+    /// Another member of this validator's group has sent the proof.
+    is_received_from_group: bool,
+    /// The peers whose `ProofQuery` waits for the proof.
+    waiting_peers: Vec<NodeId>,
+    /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
+    offering_peers: Vec<NodeId>,
+    is_request_scheduled: bool,
+}
 
 /// F1: relays a proof for its builder. It is sent before its signature is checked, as it may precede its block.
 pub fn relay_published_proof(
@@ -19,16 +38,22 @@ pub fn relay_published_proof(
     groups: &Groups,
     chain: &mut Chain,
     proof: Arc<Proof>,
-    received_at: NodeTime,
+    received_at: Nanos,
 ) {
     let block = proof.claim.block;
-    if find_status(context, groups, chain, &block).is_some_and(|status| forwarding::check_relaying(status).is_err()) {
+    // A retry asks further members, which is needless where the first relays were only slow.
+    let is_redundant = chain.tree.find_entry(&block).is_some_and(|entry| {
+        let forwarding = &entry.forwarding;
+        let is_relay = find_relay_index(context, groups, chain, block.slot).is_some();
+        entry.proof.is_some() && if is_relay { forwarding.is_forwarded } else { forwarding.is_received_from_group }
+    });
+    if is_redundant {
         return;
     }
     send_to_group(context, groups, &proof);
     chain.import_proof(context, proof.clone(), received_at);
     if let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) {
-        answer_queries(context, entry);
+        answer_queries(context, &mut chain.uploads, entry);
         entry.forwarding.is_forwarded = true;
         offer_to_other_groups(context, groups, chain, &proof);
     }
@@ -41,7 +66,7 @@ pub fn receive_proof(
     chain: &mut Chain,
     from: NodeId,
     proof: Arc<Proof>,
-    received_at: NodeTime,
+    received_at: Nanos,
 ) {
     let block = proof.claim.block;
     let was_held = chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some());
@@ -49,14 +74,13 @@ pub fn receive_proof(
     let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) else {
         return;
     };
-    answer_queries(context, entry);
+    answer_queries(context, &mut chain.uploads, entry);
     if context.config.has_gossiped_proofs() {
         // F6: the next proposer counts on a relay's copies (A2).
-        let is_relay = || find_relay_index(context, groups, chain, block.slot).is_some();
-        if !was_held
-            && let Ok(time) = forwarding::check_gossip_fallback(context.config, block.slot, received_at, is_relay)
-        {
-            context.set_timer(time.max(context.now), Timer::Proof(ProofTimer::Forward, block.slot));
+        let deadline = context.config.get_observation_deadline(block.slot);
+        let is_recent = !was_held && received_at + context.config.get_delay_bound() > deadline;
+        if is_recent && find_relay_index(context, groups, chain, block.slot).is_some() {
+            context.set_timer(deadline.max(context.now), Timer::Proof(ProofTimer::Forward, block.slot));
         }
         return;
     }
@@ -76,25 +100,14 @@ pub fn schedule_forwarding(context: &mut Context, slot: Slot) {
     context.set_timer(context.now + context.config.timing.relay_timeout, Timer::Proof(ProofTimer::Forward, slot));
 }
 
-fn find_status(context: &Context, groups: &Groups, chain: &Chain, block: &BlockRef) -> Option<ProofStatus> {
-    chain.tree.find_entry(block).map(|entry| ProofStatus {
-        slot: block.slot,
-        is_relay: find_relay_index(context, groups, chain, block.slot).is_some(),
-        has_proof: entry.proof.is_some(),
-        is_forwarded: entry.forwarding.is_forwarded,
-        is_received_from_group: entry.forwarding.is_received_from_group,
-    })
-}
-
 fn forward_proof(context: &mut Context, groups: &Groups, chain: &mut Chain, block: &BlockRef) {
-    let Some(status) = find_status(context, groups, chain, block) else { return };
+    let is_relay = find_relay_index(context, groups, chain, block.slot).is_some();
     let Some(Entry { proof: Some((proof, _)), forwarding, .. }) = chain.tree.find_entry_mut(block) else { return };
-    if forwarding::check_forwarding(status).is_err() {
+    if (forwarding.is_received_from_group && !is_relay) || std::mem::replace(&mut forwarding.is_forwarded, true) {
         return;
     }
-    forwarding.is_forwarded = true;
     let proof = proof.clone();
-    if status.is_relay {
+    if is_relay {
         send_to_group(context, groups, &proof);
     } else {
         let group_index = groups.get_group_index(context.node).unwrap_or(context.node.as_usize() % groups.groups.len());
@@ -129,7 +142,7 @@ fn offer_to_other_groups(context: &mut Context, groups: &Groups, chain: &Chain, 
     let Some(group_index) = groups.get_group_index(context.node) else { return };
     let slot = proof.claim.block.slot;
     let own_index = find_relay_index(context, groups, chain, slot);
-    for successor in forwarding::iter_successor_groups(group_index, groups.groups.len()) {
+    for successor in groups.iter_successors(group_index) {
         for (index, relay) in list_relays(groups, chain, successor, slot).into_iter().enumerate() {
             // The alternation joins the two sets of relays into one graph.
             if own_index.is_none_or(|own_index| index == (own_index + successor) % 2) {
@@ -139,8 +152,9 @@ fn offer_to_other_groups(context: &mut Context, groups: &Groups, chain: &Chain, 
     }
 }
 
+/// F4: a large proof is sent only on request, because most recipients have it or are about to.
 fn offer_proof(context: &mut Context, peer: NodeId, proof: &Arc<Proof>) {
-    if forwarding::check_proof_push(context.config).is_ok() {
+    if context.config.has_small_proofs() {
         context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
     } else {
         context.send(peer, Message::ProofOffer(proof.claim.block));
@@ -178,14 +192,29 @@ fn request_offered_proof(context: &mut Context, entry: &mut Entry) {
     }
 }
 
-/// Asks a few validators for the proof of `entry`, unless this node has it.
+/// F3: asks a few validators for the proof of `entry`, unless this node has it. Each validator asks the next ones by
+/// id, so that a sole holder is asked too.
 pub fn query_proof(context: &mut Context, entry: &Entry) {
-    let block = entry.reference;
-    if entry.proof.is_none() {
-        for validator in forwarding::iter_proof_sources(context.config, context.node, block.slot) {
-            context.send(validator, Message::ProofQuery(block));
-        }
+    let (config, node, block) = (context.config, context.node, entry.reference);
+    if entry.proof.is_some() {
+        return;
     }
+    let validator_count = config.validator_count;
+    let (first_index, query_count) = if !is_urgent_requester(config, node, block.slot) {
+        (node.0 + 1, VALIDATOR_QUERY_COUNT.min(validator_count - 1))
+    } else {
+        let index = derive_index(config.seed, "proof source", &[node.0.into(), block.slot.0], validator_count as usize);
+        (index as u32, URGENT_QUERY_COUNT.min(validator_count))
+    };
+    for index in first_index..first_index + query_count {
+        context.send(NodeId(index % validator_count), Message::ProofQuery(block));
+    }
+}
+
+/// Returns whether `node` has no time for an offer and a request, because its bid or its block must follow the proof of
+/// `slot`. A small proof reaches the proposer inside the bids.
+fn is_urgent_requester(config: &Config, node: NodeId, slot: Slot) -> bool {
+    config.is_builder(node) || (!config.has_small_proofs() && config.is_proposer_candidate(slot + 1, node))
 }
 
 /// F5: at the deadline of `slot`, a proof relay asks the next proposer for a large proof that it lacks, and that proposer
@@ -205,9 +234,8 @@ pub fn query_large_proof(context: &mut Context, groups: &Groups, chain: &Chain, 
 }
 
 pub fn is_large_proof_relay(config: &Config, groups: &Groups, chain: &Chain, node: NodeId, slot: Slot) -> bool {
-    let is_relay =
-        || groups.get_group_index(node).is_some_and(|index| list_relays(groups, chain, index, slot).contains(&node));
-    forwarding::check_proposer_query(config, slot, is_relay).is_ok()
+    !config.has_small_proofs()
+        && groups.get_group_index(node).is_some_and(|index| list_relays(groups, chain, index, slot).contains(&node))
 }
 
 pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
@@ -215,15 +243,15 @@ pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, bloc
         && !entry.forwarding.waiting_peers.contains(&peer)
     {
         entry.forwarding.waiting_peers.push(peer);
-        answer_queries(context, entry);
+        answer_queries(context, &mut chain.uploads, entry);
     }
 }
 
-fn answer_queries(context: &mut Context, entry: &mut Entry) {
+fn answer_queries(context: &mut Context, uploads: &mut UploadQueue, entry: &mut Entry) {
     let Some((proof, _)) = &entry.proof else { return };
     for peer in entry.forwarding.waiting_peers.drain(..) {
-        if forwarding::is_urgent_requester(context.config, peer, entry.reference.slot) {
-            context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
+        if is_urgent_requester(context.config, peer, entry.reference.slot) {
+            uploads.send_answer(context, peer, Message::Announcement(Announcement::Proof(proof.clone())));
         } else {
             offer_proof(context, peer, proof);
         }
@@ -234,7 +262,7 @@ fn answer_queries(context: &mut Context, entry: &mut Entry) {
 /// late arrives before it.
 pub fn schedule_query(context: &mut Context, chain: &Chain) {
     let head = chain.tree.get_head();
-    if forwarding::check_proof_query(head.reference.slot, head.proof.is_some()).is_ok() {
+    if head.proof.is_none() && head.reference.slot != Slot::GENESIS {
         let at = context.now + context.config.timing.relay_timeout;
         context.set_timer(at, Timer::Proof(ProofTimer::Query, head.reference.slot));
     }

@@ -11,7 +11,7 @@ pub struct Protocol {
     pub config: Arc<Config>,
     pub genesis: Arc<Block>,
     pub(crate) groups: Groups,
-    pub overlay: Arc<Overlay>,
+    pub(crate) overlay: Arc<Overlay>,
     pub(crate) proof_overlay: Option<ProofOverlay>,
     pub(crate) voting_rule: &'static dyn VotingRule,
     pub workload: Arc<dyn Workload>,

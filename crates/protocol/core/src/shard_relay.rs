@@ -1,14 +1,14 @@
 //! P6: the builder sends each range of shards to one of its validators, which passes the others their shards.
 
-use slotsim_spec::payloads;
-use slotsim_types::{Bitmap, Context, EncodedPayload, Fragment, Message, NodeId, Work};
+use slotsim_types::{Bitmap, Context, EncodedPayload, Fragment, Message, NodeId, Work, derive_random};
+use std::ops::Range;
 
 /// Sends every shard of `encoded`. Relays are chosen among `responsive`.
 pub fn publish_shards(context: &mut Context, encoded: &dyn EncodedPayload, responsive: &Bitmap) {
     let config = context.config;
     let first_shard = encoded.get_shard(NodeId(0));
     for range in config.iter_shard_ranges() {
-        match payloads::choose_range_relay(config, context.node, range.clone(), &first_shard, responsive) {
+        match choose_relay(context, range.clone(), &first_shard, responsive) {
             Some(relay) => context.send(relay, Message::ShardRange(encoded.get_shard_range(relay))),
             None => range.map(NodeId).for_each(|validator| {
                 context.send(validator, Message::Shard(encoded.get_shard(validator)));
@@ -17,12 +17,36 @@ pub fn publish_shards(context: &mut Context, encoded: &dyn EncodedPayload, respo
     }
 }
 
-/// Forwards the shards of `range` unverified, and returns this validator's own. Returns `None` for an invalid range.
+/// Draws a responsive validator that can upload `range`, whose shards are as long as `shard`, in an eighth of the relay
+/// timeout. It prefers the builder's region, so that each shard crosses between regions at most once.
+fn choose_relay(context: &Context, range: Range<u32>, shard: &Fragment, responsive: &Bitmap) -> Option<NodeId> {
+    if range.len() == 1 {
+        return None;
+    }
+    let config = context.config;
+    let byte_count = range.len() * shard.get_shard_wire_size(config);
+    let is_fast = |validator| config.get_upload_time(validator, byte_count) <= config.timing.relay_timeout / 8;
+    let get_region = |node: NodeId| config.placements[node.as_usize()].region;
+    range.map(NodeId).filter(|&validator| responsive.contains(validator) && is_fast(validator)).min_by_key(
+        |&validator| {
+            let rank = derive_random(config.seed, "shard relay", &[shard.payload.slot.0, validator.0.into()]);
+            (get_region(validator) != get_region(context.node), rank)
+        },
+    )
+}
+
+/// Forwards the shards of `range` unverified, and returns this validator's own. Ignores a range that is not this
+/// validator's, or that no builder sent for a current slot.
 pub fn forward_shards(context: &mut Context, from: NodeId, range: &Fragment) -> Option<Fragment> {
     let (config, payload) = (context.config, range.payload);
-    payloads::check_shard_range(config, context.get_slot(), context.node, from, range).ok()?;
+    if !config.is_builder(from)
+        || payload.slot.0.abs_diff(context.get_slot().0) > 1
+        || range.index != config.get_shard_range(context.node).start
+    {
+        return None;
+    }
     let mut shards = context.backend.split_shard_range(range)?;
-    context.charge_work(Work::Hashing { byte_count: shards.len() as u32 * config.get_custody_length(payload.length) });
+    context.charge_work(Work::Hashing { byte_count: shards.len() as u32 * config.get_shard_length(payload.length) });
     let own_shard = shards.swap_remove((context.node.0 - range.index) as usize);
     shards.into_iter().for_each(|shard| context.send(NodeId(shard.index), Message::Shard(shard)));
     Some(own_shard)

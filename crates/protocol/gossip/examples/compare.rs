@@ -8,7 +8,6 @@ use harness::{
     Release, Simulation, SlotReport,
     networks::{Third, add_network_effect, create_global_network, create_scaled_global_network},
 };
-use slotsim_fixtures::create_uniform_config;
 use slotsim_gossip::Overlay;
 use slotsim_link::NetworkEffect;
 use slotsim_types::{Config, GossipMode, MILLISECOND, NodeId, TransportModel};
@@ -73,7 +72,7 @@ fn main() {
 
     println!();
     for validator_count in [1000, 10_000] {
-        let config = create_global_network(create_uniform_config(validator_count, 40)).config;
+        let config = create_global_network(Config::new_uniform(validator_count, 40)).config;
         let started_at = Instant::now();
         std::hint::black_box(Overlay::new(&config));
         println!("Overlay::new for {validator_count} validators: {:.1?} of wall time", started_at.elapsed());
@@ -81,7 +80,7 @@ fn main() {
 }
 
 fn create_config() -> Config {
-    Config { transport: TransportModel::Tcp, ..create_uniform_config(1000, 40) }
+    Config { transport: TransportModel::Tcp, ..Config::new_uniform(1000, 40) }
 }
 
 /// Runs slots up to the last of `printed_slots`, which count from 1.

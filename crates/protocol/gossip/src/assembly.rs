@@ -36,19 +36,14 @@ impl Assembly {
 
     /// Stores a verified chunk that is missing and whose `index` is below `chunk_count`.
     #[inline]
-    pub fn insert_chunk(&mut self, index: u32, data: &Blob) {
+    pub fn insert_chunk(&mut self, index: u32, data: Blob) {
         debug_assert!(index < self.chunk_count && !self.has_chunk(index));
         self.held_words[index as usize / 64] |= 1 << (index % 64);
         self.missing_count -= 1;
         if !data.0.is_empty() {
-            self.store_data(index, data);
+            self.data.resize_with(self.chunk_count as usize, Blob::default);
+            self.data[index as usize] = data;
         }
-    }
-
-    #[inline(never)]
-    fn store_data(&mut self, index: u32, data: &Blob) {
-        self.data.resize_with(self.chunk_count as usize, Blob::default);
-        self.data[index as usize] = data.clone();
     }
 
     /// Sends the held chunk `index` to `to`.

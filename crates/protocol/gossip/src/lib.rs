@@ -17,15 +17,15 @@ mod segmented;
 mod whole;
 
 pub use proofs::{ProofGossip, ProofOverlay};
-pub use router::Completion;
 
 use announced::Announced;
 use members::Members;
 use mesh::Graph;
-use router::{Router, Topic};
+use router::Router;
 use segmented::{Forest, Segmented};
 use slotsim_types::{
-    Config, Context, GossipMessage, GossipMode, GossipTimer, NodeId, NodeTime, Payload, PayloadId, Slot, StripeMask,
+    Config, Context, Fragment, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, Nanos, NodeId,
+    Payload, PayloadId, PrefetchStage, Slot, prefetch_value,
 };
 use std::sync::Arc;
 use whole::Whole;
@@ -46,6 +46,36 @@ impl Overlay {
             GossipMode::Whole => Tables::Whole(Graph::new(config)),
             GossipMode::Announced => Tables::Announced(Graph::new(config)),
         })
+    }
+}
+
+/// A node has obtained a whole payload. There is one per payload, and none for a payload that the node published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Completion {
+    pub payload: PayloadId,
+    /// The arrival time of the last chunk.
+    pub received_at: Nanos,
+}
+
+/// What a router's messages hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Topic {
+    Payloads,
+    Proofs,
+}
+
+impl Topic {
+    /// [`ProofGossip`] passes on only the chunks of authentic proofs.
+    #[inline]
+    fn verify_chunk(self, context: &mut Context, chunk: &Fragment) -> bool {
+        self == Topic::Proofs || context.verify_chunk(chunk)
+    }
+
+    fn get_max_length(self, config: &Config) -> u32 {
+        match self {
+            Topic::Payloads => config.max_payload_bytes,
+            Topic::Proofs => config.proof_wire_bytes,
+        }
     }
 }
 
@@ -108,7 +138,7 @@ impl PayloadGossip {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: NodeTime,
+        received_at: Nanos,
         message: GossipMessage,
     ) -> Option<Completion> {
         dispatch!(&mut self.0, router => router.handle_message(context, from, received_at, message))
@@ -121,11 +151,6 @@ impl PayloadGossip {
     /// Returns whether `timer` will have no effect.
     pub fn is_timer_obsolete(&self, timer: GossipTimer) -> bool {
         dispatch!(&self.0, router => router.is_timer_obsolete(timer))
-    }
-
-    /// Returns the stripes whose chunks lead to no message or timer until some other call.
-    pub fn get_silent_stripes(&self) -> StripeMask {
-        dispatch!(&self.0, router => router.get_silent_stripes())
     }
 
     fn mark_missed_if_empty(&mut self, payload: &PayloadId) {
@@ -143,10 +168,15 @@ impl PayloadGossip {
         dispatch!(&mut self.0, router => router.prune(context, below))
     }
 
-    /// Starts loading into the cache the state of the latest payload, or with `includes_all` that of every payload.
+    /// See [`slotsim_types::Node::prefetch_state`].
     #[inline]
-    pub fn prefetch_entries(&self, includes_all: bool) {
-        dispatch!(&self.0, router => router.prefetch_entries(includes_all))
+    pub fn prefetch_state(&self, input: &Input, stage: PrefetchStage) {
+        // A timer visits every payload in memory, and a message nearly always names the latest.
+        let entry_count = if matches!(input, Input::Timer(_)) { INITIAL_BUFFER_CAPACITY } else { 1 };
+        match stage {
+            PrefetchStage::Fields => prefetch_value(self),
+            PrefetchStage::Buffers => dispatch!(&self.0, router => router.prefetch_entries(entry_count)),
+        }
     }
 
     /// Returns the number of payloads in memory, complete or not.

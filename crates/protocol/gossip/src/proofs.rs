@@ -6,7 +6,7 @@
 use crate::{Overlay, PayloadGossip, Topic};
 use slotsim_types::{
     Availability, Blob, BlockRef, Config, Context, Fragment, GossipMessage, GossipTimer, MAX_CHUNK_BYTES, Message,
-    NodeId, NodeTime, Output, Payload, PayloadId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
+    Nanos, NodeId, Output, Payload, PayloadId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -90,9 +90,9 @@ impl ProofGossip {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: NodeTime,
+        received_at: Nanos,
         gossip: ProofGossipMessage,
-    ) -> Option<NodeTime> {
+    ) -> Option<Nanos> {
         if let GossipMessage::Chunk(chunk) = &gossip.message {
             let proof =
                 gossip.proof.filter(|proof| chunk.payload == get_message_id(context.config, proof.claim.block))?;

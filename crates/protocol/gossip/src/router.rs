@@ -1,44 +1,10 @@
 //! What all gossip modes share: admission and verification of chunks, buffering, completion and pruning.
 
-use crate::assembly::Assembly;
-use slotsim_prefetch::{INITIAL_BUFFER_CAPACITY, prefetch_bytes, prefetch_value};
-use slotsim_types::{
-    Config, Context, Event, Fragment, GossipMessage, GossipTimer, NodeId, NodeTime, Payload, PayloadId, Slot,
-    StripeMask,
-};
+use crate::{Completion, Topic, assembly::Assembly};
+use slotsim_types::{Context, Event, Fragment, GossipMessage, GossipTimer, Nanos, NodeId, Payload, PayloadId, Slot};
 
 /// The most payloads that a node buffers before a block names them. Each sender may open one per slot.
 const MAX_UNEXPECTED_PAYLOAD_COUNT: usize = 8;
-
-/// A node has obtained a whole payload. There is one per payload, and none for a payload that the node published.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Completion {
-    pub payload: PayloadId,
-    /// The arrival time of the last chunk.
-    pub received_at: NodeTime,
-}
-
-/// What a router's messages hold.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Topic {
-    Payloads,
-    Proofs,
-}
-
-impl Topic {
-    /// [`ProofGossip`] passes on only the chunks of authentic proofs.
-    #[inline]
-    pub fn verify_chunk(self, context: &mut Context, chunk: &Fragment) -> bool {
-        self == Topic::Proofs || context.verify_chunk(chunk)
-    }
-
-    pub fn get_max_length(self, config: &Config) -> u32 {
-        match self {
-            Topic::Payloads => config.max_payload_bytes,
-            Topic::Proofs => config.proof_wire_bytes,
-        }
-    }
-}
 
 /// One payload at one node.
 pub(crate) struct Entry<State> {
@@ -48,7 +14,7 @@ pub(crate) struct Entry<State> {
     /// The sender of the first chunk, if that preceded the block.
     first_sender: Option<NodeId>,
     /// The latest arrival time of a new chunk.
-    pub last_received_at: NodeTime,
+    pub last_received_at: Nanos,
     /// Gossip had delivered no chunk when the payload arrived outside it, after its observation deadline.
     pub is_missed: bool,
     unreported_duplicate_bytes: u32,
@@ -93,10 +59,6 @@ pub(crate) trait Strategy {
         false
     }
 
-    fn get_silent_stripes(&self, _entries: &[Entry<Self::State>]) -> StripeMask {
-        0
-    }
-
     /// The observation deadline of `slot` has come. `entries` includes those about to be pruned.
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<Self::State>], slot: Slot);
 }
@@ -111,7 +73,12 @@ pub(crate) struct Router<S: Strategy> {
 
 impl<S: Strategy> Router<S> {
     pub fn new(strategy: S, topic: Topic) -> Self {
-        Router { entries: Vec::with_capacity(INITIAL_BUFFER_CAPACITY), pruned_below: Slot::GENESIS, topic, strategy }
+        Router {
+            entries: Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
+            pruned_below: Slot::GENESIS,
+            topic,
+            strategy,
+        }
     }
 
     pub fn start(&mut self, context: &mut Context) {
@@ -139,7 +106,7 @@ impl<S: Strategy> Router<S> {
         entry.builder = Some(context.node);
         for chunk in &payload.chunks {
             if !entry.assembly.has_chunk(chunk.index) {
-                entry.assembly.insert_chunk(chunk.index, &chunk.data);
+                entry.assembly.insert_chunk(chunk.index, chunk.data.clone());
             }
         }
         self.strategy.handle_published(context, entry);
@@ -150,30 +117,25 @@ impl<S: Strategy> Router<S> {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: NodeTime,
+        received_at: Nanos,
         message: GossipMessage,
     ) -> Option<Completion> {
-        if let GossipMessage::Chunk(chunk) = &message {
+        if let GossipMessage::Chunk(chunk) = message {
             return self.handle_chunk(context, from, received_at, chunk);
         }
-        self.handle_control(context, from, message);
-        None
-    }
-
-    #[inline(never)]
-    fn handle_control(&mut self, context: &mut Context, from: NodeId, message: GossipMessage) {
         let entry_index = message.get_payload_id().and_then(|id| self.find_entry(id));
         let entry = entry_index.map(|index| &mut self.entries[index]).filter(|entry| entry.builder.is_some());
         self.strategy.handle_control(context, entry, from, message);
+        None
     }
 
-    #[inline(never)]
+    #[inline]
     fn handle_chunk(
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: NodeTime,
-        chunk: &Fragment,
+        received_at: Nanos,
+        chunk: Fragment,
     ) -> Option<Completion> {
         let entry_index = match self.find_entry(&chunk.payload) {
             Some(entry_index) => {
@@ -184,13 +146,13 @@ impl<S: Strategy> Router<S> {
                     self.strategy.handle_chunk(context, entry, from, chunk.index, false);
                     return None;
                 }
-                (chunk.index < entry.assembly.chunk_count && self.topic.verify_chunk(context, chunk))
+                (chunk.index < entry.assembly.chunk_count && self.topic.verify_chunk(context, &chunk))
                     .then_some(entry_index)?
             }
-            None => self.admit_unexpected(context, from, chunk)?,
+            None => self.admit_unexpected(context, from, &chunk)?,
         };
         let entry = &mut self.entries[entry_index];
-        entry.assembly.insert_chunk(chunk.index, &chunk.data);
+        entry.assembly.insert_chunk(chunk.index, chunk.data);
         entry.last_received_at = entry.last_received_at.max(received_at);
         self.strategy.handle_chunk(context, entry, from, chunk.index, true);
         report_if_complete(context, entry)
@@ -214,10 +176,6 @@ impl<S: Strategy> Router<S> {
 
     pub fn is_timer_obsolete(&self, timer: GossipTimer) -> bool {
         self.strategy.is_timer_obsolete(&self.entries, timer)
-    }
-
-    pub fn get_silent_stripes(&self) -> StripeMask {
-        self.strategy.get_silent_stripes(&self.entries)
     }
 
     /// Sets [`Entry::is_missed`] if this node holds no chunk of `id`.
@@ -247,12 +205,8 @@ impl<S: Strategy> Router<S> {
     }
 
     #[inline]
-    pub fn prefetch_entries(&self, includes_all: bool) {
-        if includes_all {
-            prefetch_bytes(self.entries.as_ptr(), INITIAL_BUFFER_CAPACITY * size_of::<Entry<S::State>>());
-        } else if let Some(entry) = self.entries.last() {
-            prefetch_value(entry);
-        }
+    pub fn prefetch_entries(&self, entry_count: usize) {
+        self.entries.iter().rev().take(entry_count).for_each(slotsim_types::prefetch_value);
     }
 
     #[inline]
@@ -271,7 +225,7 @@ impl<S: Strategy> Router<S> {
             assembly: Assembly::new(context.config, id),
             builder: None,
             first_sender,
-            last_received_at: NodeTime::MIN,
+            last_received_at: Nanos::MIN,
             is_missed: false,
             unreported_duplicate_bytes: 0,
             state: S::State::default(),

@@ -6,7 +6,6 @@ use harness::{
     Release, Simulation, SlotReport,
     networks::{Third, add_network_effect, create_global_network},
 };
-use slotsim_fixtures::create_uniform_config;
 use slotsim_link::NetworkEffect;
 use slotsim_types::{Availability, Config, GossipMode, MILLISECOND, NodeId, TransportModel};
 
@@ -14,13 +13,13 @@ const PAYLOAD_BYTES: u32 = 2_000_000;
 const MODES: [GossipMode; 3] = [GossipMode::Segmented, GossipMode::Whole, GossipMode::Announced];
 
 fn create_config(mode: GossipMode, validator_count: u32, builder_count: u32) -> Config {
-    let mut config = create_uniform_config(validator_count, builder_count);
+    let mut config = Config::new_uniform(validator_count, builder_count);
     config.gossip.mode = mode;
     config
 }
 
 fn create_standard_network(seed: u64) -> Simulation {
-    create_global_network(Config { seed, ..create_uniform_config(1000, 40) })
+    create_global_network(Config { seed, ..Config::new_uniform(1000, 40) })
 }
 
 /// Runs a slot, and asserts that every running node but the publisher completes within `limit_ms`.
@@ -53,7 +52,7 @@ fn fault_free_slot_costs_one_copy_one_timer_and_no_control_message() {
 }
 
 fn create_tcp_network() -> Simulation {
-    create_global_network(Config { transport: TransportModel::Tcp, ..create_uniform_config(1000, 40) })
+    create_global_network(Config { transport: TransportModel::Tcp, ..Config::new_uniform(1000, 40) })
 }
 
 #[test]
@@ -111,7 +110,7 @@ fn survives_sudden_failure_of_any_third() {
 #[test]
 fn survives_failure_of_a_third_and_of_the_other_builders_in_small_networks() {
     for (validator_count, third) in (1..=64).flat_map(|count| Third::ALL.map(|third| (count, third))) {
-        let config = Config { seed: validator_count.into(), ..create_uniform_config(validator_count, 40) };
+        let config = Config { seed: validator_count.into(), ..Config::new_uniform(validator_count, 40) };
         let other_builders: Vec<NodeId> = config.iter_builders().filter(|node| node.0 != validator_count + 1).collect();
         let mut simulation = create_global_network(config);
         other_builders.into_iter().for_each(|node| simulation.stop_node(node));
@@ -133,7 +132,7 @@ fn survives_a_third_that_offers_chunks_and_never_sends_them() {
 
 #[test]
 fn subscriptions_replace_failed_parents_until_they_return() {
-    let mut simulation = create_global_network(create_uniform_config(300, 4));
+    let mut simulation = create_global_network(Config::new_uniform(300, 4));
     let failed = stop_third(&mut simulation, Third::Random);
     let repaired = assert_delivery(&mut simulation, PAYLOAD_BYTES, 600.0);
     assert!(repaired.control_message_count > 4 * simulation.get_running_count());
@@ -161,7 +160,7 @@ fn subscriptions_replace_failed_parents_until_they_return() {
 fn repairs_lost_messages_with_any_chunk_count() {
     // The last case has more chunks in a stripe than one request can name.
     for (chunk_bytes, payload_bytes) in [(65_536, 100), (65_536, PAYLOAD_BYTES), (1024, 300_000)] {
-        let mut config = create_uniform_config(200, 4);
+        let mut config = Config::new_uniform(200, 4);
         config.gossip.chunk_bytes = chunk_bytes;
         let mut simulation = create_global_network(config);
         add_network_effect(&mut simulation, NetworkEffect::Loss { parts_per_billion: 50_000_000 });
@@ -187,7 +186,7 @@ fn requests_for_a_withheld_payload_are_bounded_and_end() {
     assert!(withheld.completion_times.is_empty());
     assert!(withheld.control_message_count <= 17 * simulation.get_running_count());
     assert_eq!([simulation.run_empty_slot(), simulation.run_empty_slot()], [(); 2].map(|_| SlotReport::default()));
-    assert_eq!(simulation.count_buffered_items(), 0);
+    assert!(simulation.nodes.iter().flatten().all(|node| node.get_buffered_item_count() == 0));
 }
 
 #[test]

@@ -1,11 +1,10 @@
 //! One node's responses to early, malformed and excessive input, with real bytes and commitments.
 
 use slotsim_backend::RealBackend;
-use slotsim_fixtures::create_uniform_config;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
 use slotsim_types::{
     Backend, Config, Context, Digest, Event, Fragment, GossipMessage, GossipMode, GossipsubLibrary, MILLISECOND,
-    Message, NodeId, NodeTime, Output, Payload, PayloadId, Slot,
+    Message, Nanos, NodeId, Output, Payload, PayloadId, Slot,
 };
 use std::sync::Arc;
 
@@ -19,13 +18,13 @@ struct Fixture {
     config: Arc<Config>,
     backend: RealBackend,
     gossip: PayloadGossip,
-    now: NodeTime,
+    now: Nanos,
     outputs: Vec<Output>,
 }
 
 impl Fixture {
     fn new(mode: GossipMode) -> Fixture {
-        let mut config = create_uniform_config(VALIDATOR_COUNT, 20);
+        let mut config = Config::new_uniform(VALIDATOR_COUNT, 20);
         config.gossip.mode = mode;
         let config = Arc::new(config);
         let gossip = PayloadGossip::new(Arc::new(Overlay::new(&config)), &config, NodeId(0));

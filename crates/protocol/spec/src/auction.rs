@@ -1,8 +1,7 @@
 //! A2 to A4: whether a proposer proposes, which bid it takes, and how long it waits for a better one.
 
-use crate::{require, voting::VotingRule};
-use ProposalRejection::*;
-use slotsim_types::{Config, Header, Nanos, NodeId, NodeTime, Slot, View};
+use crate::voting::VotingRule;
+use slotsim_types::{Config, Header, Nanos, Slot, View};
 
 /// After this many slots without a certified block, a proposer waits until a quorum of validators is reachable.
 /// Otherwise every slot of a partition would add a block, a view and a shard that no node may drop (P3).
@@ -66,30 +65,17 @@ pub fn get_support(
     }
 }
 
-/// Why a proposer signs no block, or not yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ProposalRejection {
-    TooEarly { now: NodeTime, earliest_time: NodeTime },
-    DeadlinePassed { now: NodeTime, deadline: NodeTime },
-    NotProposer { node: NodeId, slot: Slot },
-    ProofUnavailable { parent_slot: Slot },
-    NoQuorum { slot: Slot, head_slot: Slot },
-}
-
-/// A3: the proposer of `slot` signs a block before the prevote deadline, and after a long gap only if `has_quorum`
-/// returns that it has Q observations of the previous slot.
-pub fn check_proposal(
+/// A3: returns whether the proposer of `slot` may sign a block at `now`. `has_quorum` returns whether it has Q
+/// observations of the previous slot.
+pub fn may_propose(
     config: &Config,
-    now: NodeTime,
+    now: Nanos,
     slot: Slot,
     head_slot: Slot,
     has_quorum: impl FnOnce() -> bool,
-) -> Result<(), ProposalRejection> {
-    let (earliest_time, deadline) = (config.get_slot_start(slot), config.get_prevote_deadline(slot));
-    require!(now >= earliest_time, TooEarly { now, earliest_time });
-    require!(now < deadline, DeadlinePassed { now, deadline });
-    require!(slot <= head_slot + MAX_SLOTS_WITHOUT_QUORUM || has_quorum(), NoQuorum { slot, head_slot });
-    Ok(())
+) -> bool {
+    (config.get_slot_start(slot)..config.get_prevote_deadline(slot)).contains(&now)
+        && (slot <= head_slot + MAX_SLOTS_WITHOUT_QUORUM || has_quorum())
 }
 
 /// A4: returns how long a proposer waits for evidence, and for a bid that agrees with its evidence. After the first, a

@@ -1,8 +1,8 @@
-//! A1 and A7: which outcomes of its head an honest builder bids, and which blocks it publishes.
+//! A1: which outcomes of its head an honest builder bids.
 
+use crate::views::Arrivals;
 use crate::voting::{Ballot, VotingRule};
-use crate::{require, views::Arrivals};
-use slotsim_types::{Config, NodeId, PayloadId, View};
+use slotsim_types::{Config, View};
 
 /// What a builder knows about its head.
 pub struct HeadStatus {
@@ -44,22 +44,4 @@ pub fn choose_outcomes(config: &Config, rule: &'static dyn VotingRule, head: &He
     let is_open = rule.has_evidence(config) && (!head.is_conclusive || head.has_late_evidence);
     let bids_proven = head.can_extend_proof && may_prove;
     BidOutcomes { bids_proven, bids_noop: is_open || !bids_proven }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PublicationRejection {
-    OtherBuilder { builder: NodeId },
-    UnknownPayload { payload: PayloadId },
-}
-
-/// A7: `node` publishes and proves every block that is made from one of its bids. Returns the payload's contents, which
-/// `find_contents` looks up among those bids.
-pub fn check_publication<T>(
-    node: NodeId,
-    builder: NodeId,
-    payload: PayloadId,
-    find_contents: impl FnOnce(&PayloadId) -> Option<T>,
-) -> Result<T, PublicationRejection> {
-    require!(builder == node, PublicationRejection::OtherBuilder { builder });
-    find_contents(&payload).ok_or(PublicationRejection::UnknownPayload { payload })
 }

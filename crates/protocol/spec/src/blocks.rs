@@ -10,7 +10,6 @@ use slotsim_types::{
 pub trait Verifier<'a> {
     fn get_config(&self) -> &'a Config;
 
-    /// B3: `signature` covers the chain id and `domain`, besides `digest`.
     fn verify_signature(
         &mut self,
         signer: NodeId,

@@ -5,25 +5,16 @@
 
 #![forbid(unsafe_code)]
 
-mod arrivals;
 pub mod auction;
 pub mod bidding;
 pub mod blocks;
-pub mod encoding;
-pub mod estimates;
-pub mod forwarding;
-pub mod payloads;
-pub mod proposers;
+mod proposers;
 pub mod recovery;
 pub mod signing;
-pub mod snapshots;
-pub mod storage;
-pub mod supply;
 pub mod views;
 pub mod voting;
 
 pub use proposers::ProposerRules;
-pub use snapshots::SnapshotRules;
 
 /// Returns `Err($rejection)` from the enclosing function unless `$condition` holds.
 macro_rules! require {

@@ -1,7 +1,6 @@
 //! S1 to S4: which validator proposes a slot.
 
-use crate::require;
-use slotsim_types::{Announcement, Config, Header, NodeId, Slot, derive_index};
+use slotsim_types::{Config, Header, NodeId, Slot, derive_index};
 
 /// The candidates of a slot under `skip-absent`. Each further one divides the slots lost to absent
 /// proposers by 3, and lets Byzantine proposers pass the role among themselves 1.5 times as long
@@ -15,14 +14,15 @@ pub trait ProposerRules {
     /// Iterates over the validators that propose `slot` on some chain, in order of precedence. One may occur twice.
     fn iter_proposer_candidates(&self, slot: Slot) -> impl Iterator<Item = NodeId>;
 
+    /// S4: relays serve every validator for which this holds.
     fn is_proposer_candidate(&self, slot: Slot, node: NodeId) -> bool;
 
     /// Returns whether S3 applies: one of the two slots before `slot` is empty on the chain of `parent`, whose
     /// certificate is then too old to show which validators are up.
     fn allows_takeover(&self, slot: Slot, parent: &Header) -> bool;
 
-    /// S2: iterates over the validators that may sign a child of `parent` in `slot`, in order of precedence. There is
-    /// at least one, and exactly one unless S3 applies.
+    /// Iterates over the validators that may sign a child of `parent` in `slot`, in order of precedence. There is at
+    /// least one, and exactly one unless S3 applies.
     ///
     /// S2 reads the certificate inside `parent`, which the parent's id covers. The parent's own certificate would be
     /// one slot more recent, but a block can have several.
@@ -56,53 +56,6 @@ impl ProposerRules for Config {
             (self.iter_proposer_candidates(slot).position(|candidate| signers.contains(candidate)).unwrap_or(0), 1)
         };
         self.iter_proposer_candidates(slot).skip(first_rank).take(count)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ProposerRejection {
-    NotCandidate { node: NodeId, slot: Slot },
-    EarlierCandidateIsUp { slot: Slot },
-}
-
-/// S3: where any candidate may sign, one that has received an earlier candidate's heartbeat does not.
-pub fn check_takeover(
-    config: &Config,
-    slot: Slot,
-    parent: &Header,
-    has_heartbeat: bool,
-) -> Result<(), ProposerRejection> {
-    require!(
-        !(has_heartbeat && config.allows_takeover(slot, parent)),
-        ProposerRejection::EarlierCandidateIsUp { slot }
-    );
-    Ok(())
-}
-
-/// S4: a relay forwards the `announcement` of any candidate, because without the parent it cannot tell which is the
-/// proposer.
-pub fn check_origin(
-    config: &Config,
-    clock_slot: Slot,
-    origin: NodeId,
-    announcement: &Announcement,
-) -> Result<(), ProposerRejection> {
-    let check_candidate = |slot| {
-        require!(config.is_proposer_candidate(slot, origin), ProposerRejection::NotCandidate { node: origin, slot });
-        Ok(())
-    };
-    match announcement {
-        Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => check_candidate(block.slot),
-        Announcement::PrevoteCertificate(certificate, _) | Announcement::VoteCertificate(certificate, _) => {
-            check_candidate(certificate.statement.slot)
-        }
-        Announcement::Proof(_) if config.is_builder(origin) => Ok(()),
-        // A5: the proposer's clock may already be in the next slot.
-        Announcement::Proof(_) => check_candidate(clock_slot).or_else(|_| check_candidate(clock_slot + 1)),
-        Announcement::ObservationRequest(slot) => check_candidate(*slot + 1),
-        Announcement::Observations(aggregates) => {
-            aggregates.iter().try_for_each(|aggregate| check_candidate(aggregate.statement.slot + 1))
-        }
     }
 }
 

@@ -1,13 +1,7 @@
 //! R1 to R4: what a node waits for after a start, because its disk may be stale or empty.
 
-use crate::{require, signing::SigningState};
+use crate::signing::SigningState;
 use slotsim_types::{BlockRef, Config, SafetyState, Slot, Statement, View};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RecoveryRejection {
-    NotAboveRestart { slot: Slot, restart_slot: Slot },
-    AboveHead { block_slot: Slot, head_slot: Slot },
-}
 
 /// R1: returns r, the last slot in which the node may have signed. The extra slot allows for a clock that lags.
 pub fn compute_restart_slot(clock_slot: Slot, stored_lease_slot: Slot) -> Slot {
@@ -15,27 +9,18 @@ pub fn compute_restart_slot(clock_slot: Slot, stored_lease_slot: Slot) -> Slot {
 }
 
 /// R1: a node observes only slots above r. `restart_slot` is `None` once it is caught up.
-pub fn check_observation(restart_slot: Option<Slot>, slot: Slot) -> Result<(), RecoveryRejection> {
-    let Some(restart_slot) = restart_slot else { return Ok(()) };
-    require!(slot > restart_slot, RecoveryRejection::NotAboveRestart { slot, restart_slot });
-    Ok(())
+pub fn may_observe(restart_slot: Option<Slot>, slot: Slot) -> bool {
+    restart_slot.is_none_or(|restart_slot| slot > restart_slot)
 }
 
-/// R2: an `observation` counts toward the quorum if its slot is above r. The lock rises to the head, whose certificate
-/// is verified, so any block up to `head_slot` may be named.
-pub fn check_recovery_observation(
-    observation: &Statement,
-    restart_slot: Slot,
-    head_slot: Slot,
-) -> Result<(), RecoveryRejection> {
-    let (slot, block_slot) = (observation.slot, observation.block.slot);
-    check_observation(Some(restart_slot), slot)?;
-    require!(block_slot <= head_slot, RecoveryRejection::AboveHead { block_slot, head_slot });
-    Ok(())
+/// R2: returns whether `observation` counts toward the quorum. The lock rises to the head, whose certificate is
+/// verified, so any block up to `head_slot` may be named.
+pub fn counts_toward_recovery(observation: &Statement, restart_slot: Slot, head_slot: Slot) -> bool {
+    observation.slot > restart_slot && observation.block.slot <= head_slot
 }
 
 /// R2: returns t once the head is at least as high as any lock that the validator may have lost. `observer_counts` has
-/// the number of validators in each slot whose observations pass [`check_recovery_observation`].
+/// the number of validators in each slot for whose observations [`counts_toward_recovery`] holds.
 pub fn find_recovery_slot(
     config: &Config,
     restart_slot: Slot,
@@ -49,12 +34,8 @@ pub fn find_recovery_slot(
 }
 
 /// R3: a node is caught up once it shows the records of a vote certificate above r.
-pub fn check_catch_up(restart_slot: Slot, visible_tip_slot: Slot) -> Result<(), RecoveryRejection> {
-    require!(
-        visible_tip_slot > restart_slot,
-        RecoveryRejection::NotAboveRestart { slot: visible_tip_slot, restart_slot }
-    );
-    Ok(())
+pub fn is_caught_up(restart_slot: Slot, visible_tip_slot: Slot) -> bool {
+    visible_tip_slot > restart_slot
 }
 
 /// R4: returns the view of a block that was stored as `timely`, together with its proof.

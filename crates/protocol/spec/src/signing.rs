@@ -1,7 +1,7 @@
 //! V1 to V7: when a validator prevotes and votes, what must be durable first, and what a certificate saves.
 
 use crate::require;
-use slotsim_types::{BlockRef, Config, NodeTime, PrevoteRefusal, SafetyState, Slot, StatementKind, View};
+use slotsim_types::{BlockRef, Config, Nanos, PrevoteRefusal, SafetyState, Slot, StatementKind, View};
 
 /// What a validator's earlier statements leave it free to sign. Only `safety` is written to disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,7 +32,7 @@ pub struct Proposal {
 pub enum PrevoteRejection {
     AlreadyPrevoted { slot: Slot, prevoted_slot: Slot },
     Recovering { slot: Slot, first_slot: Slot },
-    DeadlinePassed { now: NodeTime, deadline: NodeTime },
+    DeadlinePassed { now: Nanos, deadline: Nanos },
     BelowLock { parent_slot: Slot, lock_slot: Slot },
     BelowTip { parent_slot: Slot, tip_slot: Slot },
     OutcomeRejected { claimed_view: View, own_view: View },
@@ -46,7 +46,7 @@ pub enum VoteRejection {
     Recovering { slot: Slot, first_slot: Slot },
     BelowPrevote { slot: Slot, prevoted_slot: Slot },
     BelowLock { slot: Slot, lock_slot: Slot },
-    DeadlinePassed { now: NodeTime, deadline: NodeTime },
+    DeadlinePassed { now: Nanos, deadline: Nanos },
 }
 
 impl SigningState {
@@ -54,7 +54,7 @@ impl SigningState {
     pub fn check_prevote(
         &self,
         config: &Config,
-        now: NodeTime,
+        now: Nanos,
         tip_slot: Slot,
         proposal: &Proposal,
         check_outcome: impl FnOnce() -> Result<(), PrevoteRejection>,
@@ -100,7 +100,7 @@ impl SigningState {
 
     /// V4, for the certified block of the current `slot`.
     #[inline]
-    pub fn check_vote(&self, config: &Config, now: NodeTime, slot: Slot) -> Result<(), VoteRejection> {
+    pub fn check_vote(&self, config: &Config, now: Nanos, slot: Slot) -> Result<(), VoteRejection> {
         use VoteRejection::*;
         let (prevoted_slot, lock_slot) = (self.prevoted_block.slot, self.safety.lock.slot);
         let deadline = config.get_observation_deadline(slot);

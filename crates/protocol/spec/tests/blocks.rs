@@ -1,6 +1,5 @@
 //! Each condition of B1 and B2 rejects the block that violates only that condition.
 
-use slotsim_fixtures::create_uniform_config;
 use slotsim_spec::blocks::{self, BlockRejection, CertificateRejection, ProofRejection, Verifier};
 use slotsim_types::{
     Aggregate, Bid, Block, Config, Digest, Hashed, Header, NodeId, Proof, ProofClaim, Signature, SigningDomain, Slot,
@@ -37,7 +36,7 @@ fn find_rejection(
     invalid_domain: Option<SigningDomain>,
     modify: impl FnOnce(&mut Header, &mut ProofClaim),
 ) -> Option<BlockRejection> {
-    let config = &create_uniform_config(4, 1);
+    let config = &Config::new_uniform(4, 1);
     let create_block =
         |header| Block { bid: Bid { header: Hashed::new(header), signature: SIGNATURE }, signature: SIGNATURE };
     let parent =
@@ -105,7 +104,7 @@ fn rejects_a_proof_of_anything_else() {
 #[test]
 fn certificate_needs_a_quorum_in_the_slot_of_its_block() {
     use CertificateRejection::*;
-    let config = &create_uniform_config(4, 1);
+    let config = &Config::new_uniform(4, 1);
     let validate = |signers: std::ops::Range<u32>, slot, invalid_domain| {
         let mut certificate = Aggregate::new_genesis_certificate(Default::default());
         (certificate.signers, certificate.statement.slot) = (signers.map(NodeId).collect(), Slot(slot));

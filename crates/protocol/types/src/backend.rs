@@ -34,25 +34,15 @@ pub trait Backend: Send + Sync {
 
     fn verify_shard(&self, shard: &Fragment) -> bool;
 
-    /// Returns the first of the C shards in a validator's `shard`, which is all of it if C is 1; `None` if it is malformed.
-    fn extract_sample(&self, shard: &Fragment) -> Option<Fragment>;
-
-    /// Verifies the result of [`Self::extract_sample`].
-    fn verify_sample(&self, sample: &Fragment) -> bool;
-
     /// Returns the unverified shards in the result of [`EncodedPayload::get_shard_range`]; `None` if it is malformed.
     fn split_shard_range(&self, range: &Fragment) -> Option<Vec<Fragment>>;
 
     /// Derives the shards of `payload`. Returns `None` if they do not match its commitment.
     fn encode_payload(&self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>>;
 
-    /// Decodes the verified `shards` of validators. Returns `None` if they hold fewer than K distinct ones, or if the
-    /// result does not match the commitment.
+    /// Decodes verified `shards` with distinct indices. Returns `None` if they are fewer than W or if the result does
+    /// not match the commitment.
     fn rebuild_payload(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>>;
-
-    /// Commits anew to the chunks of `payload` and to shards that are no codeword, for the `bad-encoding` fault. Every
-    /// chunk and shard of the result verifies.
-    fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload>;
 
     /// Returns the `payload.id.length` bytes of `payload`; none if it is modelled.
     fn get_payload_bytes(&self, payload: &Payload) -> Vec<u8>;
@@ -90,9 +80,6 @@ pub trait EncodedPayload: Send + Sync {
     fn get_id(&self) -> PayloadId;
 
     fn get_payload(&self) -> Payload;
-
-    /// Returns whether the shards are the encoding of the payload.
-    fn is_codeword(&self) -> bool;
 
     fn get_shard(&self, validator: NodeId) -> Fragment;
 

@@ -1,6 +1,6 @@
 //! Sets of validators.
 
-use crate::{NodeId, derive_index};
+use crate::NodeId;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A set of validators: validator `i` is bit `i % 64` of word `i / 64`. Absent words are zero.
@@ -24,11 +24,6 @@ impl Bitmap {
 
     fn count_members(&mut self) {
         self.member_count = self.words.iter().map(|word| word.count_ones() as usize).sum();
-    }
-
-    /// Returns the member that [`derive_index`] selects, or `None` if the set is empty.
-    pub fn draw_member(&self, seed: u64, stream: &str, counters: &[u64]) -> Option<NodeId> {
-        self.iter().nth(derive_index(seed, stream, counters, self.len()))
     }
 
     /// Adds `node` and returns whether it was absent.
@@ -68,8 +63,7 @@ impl Bitmap {
 
     /// Returns the members that are not in `other`.
     pub fn subtract(&self, other: &Bitmap) -> Bitmap {
-        let other_words = other.words.iter().chain(std::iter::repeat(&0));
-        Bitmap::from_words(self.words.iter().zip(other_words).map(|(left, right)| left & !right).collect())
+        self.iter().filter(|&node| !other.contains(node)).collect()
     }
 
     /// Returns whether every member is below `validator_count` and no word lies wholly beyond it.

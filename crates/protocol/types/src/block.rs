@@ -1,9 +1,15 @@
 //! Blocks, bids and proofs.
 
-use crate::{Aggregate, BlockRef, Config, Digest, Hashable, Hashed, Nanos, NodeId, PayloadId, Slot, View};
+use crate::{Aggregate, Config, Digest, Hashable, Hashed, Nanos, NodeId, PayloadId, Slot, View};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::io;
 use std::sync::Arc;
+
+/// Names a block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockRef {
+    pub slot: Slot,
+    pub id: Digest,
+}
 
 /// An Ed25519 signature of a builder or proposer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,13 +32,6 @@ pub struct ProofClaim {
     pub commitment: Digest,
     pub proving_cost: Nanos,
     pub post_state: Digest,
-}
-
-impl ProofClaim {
-    pub fn for_block(chain_id: Digest, block: &Block, post_state: Digest) -> ProofClaim {
-        let (pre_state, commitment, proving_cost) = (block.pre_state, block.commitment, block.proving_cost);
-        ProofClaim { chain_id, block: block.get_ref(), pre_state, commitment, proving_cost, post_state }
-    }
 }
 
 impl Hashable for ProofClaim {
@@ -155,23 +154,11 @@ impl std::ops::Deref for Block {
 /// Consecutive certified blocks in increasing slots; never empty unless a faulty peer sent it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChainSegment {
-    #[borsh(serialize_with = "serialize_blocks", deserialize_with = "deserialize_blocks")]
-    pub blocks: BlockList,
+    pub blocks: Vec<Arc<Block>>,
     /// The prevote certificate of the last block.
     pub prevote_certificate: Arc<Aggregate>,
     /// The highest known vote certificate of one of the blocks.
     pub vote_certificate: Option<Arc<Aggregate>>,
-}
-
-/// A commit nearly always has one block, which then needs no allocation.
-pub type BlockList = smallvec::SmallVec<[Arc<Block>; 1]>;
-
-fn serialize_blocks(blocks: &BlockList, writer: &mut impl io::Write) -> io::Result<()> {
-    BorshSerialize::serialize(&blocks[..], writer)
-}
-
-fn deserialize_blocks(reader: &mut impl io::Read) -> io::Result<BlockList> {
-    Vec::deserialize_reader(reader).map(BlockList::from_vec)
 }
 
 impl ChainSegment {

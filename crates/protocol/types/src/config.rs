@@ -1,10 +1,8 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{CongestionControl, Digest, Nanos, NodeId, Slot, SlotTimeBase, Time, TransportModel};
+use crate::{CongestionControl, Digest, Nanos, NodeId, Slot, TransportModel};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-pub const MAX_CHUNK_BYTES: u32 = 65_536;
 
 /// The protocol parameters of a run. A scenario resolves to one `Config`, which the genesis file holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,14 +21,6 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "is_default")]
     pub observation_mode: ObservationMode,
     pub availability: Availability,
-    /// K, the shards that rebuild a payload (P1); `None` for W.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub data_shard_count: Option<u32>,
-    /// C, the shards that each validator holds: at most K; `None` for 1.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub custody_count: Option<u32>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub encoding_check: EncodingCheck,
     /// Relays per group that a broadcast starts with. Each also aggregates the group's attestations.
     pub relay_count: u32,
     /// The most messages in which a builder sends the shards of a payload (P6); `None` for the default.
@@ -134,17 +124,6 @@ pub enum Availability {
     Sampling { sample_count: u32 },
 }
 
-/// Who checks that the shards in a commitment are the encoding of its payload (P7).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EncodingCheck {
-    #[default]
-    Proof,
-    /// Every node that gets the whole payload encodes it again, which keeps the encoding out of the proof's statement. It is
-    /// off because it costs each an encoding a slot, and protects no validator that samples. Use it to compare the two
-    /// (journal/bad-encoding.md).
-    Recipients,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GossipMode {
     Segmented,
@@ -158,7 +137,7 @@ pub enum GossipMode {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GossipConfig {
     pub mode: GossipMode,
-    /// At most [`MAX_CHUNK_BYTES`].
+    /// At most [`crate::MAX_CHUNK_BYTES`].
     pub chunk_bytes: u32,
     /// Trees over which `segmented` spreads the chunks of a payload: 1 to [`crate::MAX_STRIPE_COUNT`].
     pub stripe_count: u32,
@@ -254,26 +233,26 @@ impl Config {
     }
 
     /// Returns the slot that contains `time`; slot 0 for any earlier time.
-    pub fn get_slot_at(&self, time: Time<impl SlotTimeBase>) -> Slot {
-        Slot((time.as_nanos().max(0) / self.timing.slot_duration) as u64)
+    pub fn get_slot_at(&self, time: Nanos) -> Slot {
+        Slot((time.max(0) / self.timing.slot_duration) as u64)
     }
 
     /// Returns the start of `slot`. It saturates low enough that offsets can be added to the result.
-    pub fn get_slot_start<B: SlotTimeBase>(&self, slot: Slot) -> Time<B> {
-        Time::from_nanos(slot.0.saturating_mul(self.timing.slot_duration as u64).min(Nanos::MAX as u64 / 2) as Nanos)
+    pub fn get_slot_start(&self, slot: Slot) -> Nanos {
+        slot.0.saturating_mul(self.timing.slot_duration as u64).min(Nanos::MAX as u64 / 2) as Nanos
     }
 
     /// Returns `time` in thousandths of a slot, to the nearest. A random draw that depends on the time takes this as its
     /// counter, so that it is the same at every slot length.
-    pub fn get_time_counter(&self, time: Time<impl SlotTimeBase>) -> u64 {
-        (time.as_nanos() as f64 * 1000.0 / self.timing.slot_duration as f64).round() as u64
+    pub fn get_time_counter(&self, time: Nanos) -> u64 {
+        (time as f64 * 1000.0 / self.timing.slot_duration as f64).round() as u64
     }
 
-    pub fn get_prevote_deadline<B: SlotTimeBase>(&self, slot: Slot) -> Time<B> {
+    pub fn get_prevote_deadline(&self, slot: Slot) -> Nanos {
         self.get_slot_start(slot) + self.timing.prevote_deadline
     }
 
-    pub fn get_observation_deadline<B: SlotTimeBase>(&self, slot: Slot) -> Time<B> {
+    pub fn get_observation_deadline(&self, slot: Slot) -> Nanos {
         self.get_slot_start(slot) + self.timing.observation_deadline
     }
 
@@ -311,6 +290,64 @@ impl Config {
     /// Returns the payload bytes in chunk `index` of a payload of `length` bytes.
     pub fn get_chunk_length(&self, length: u32, index: u32) -> u32 {
         length.saturating_sub(index.saturating_mul(self.gossip.chunk_bytes)).min(self.gossip.chunk_bytes)
+    }
+
+    /// Returns the coded bytes in each shard of a payload of `length` bytes: a positive multiple of 64.
+    pub fn get_shard_length(&self, length: u32) -> u32 {
+        length.div_ceil(self.get_witness_threshold() as u32).max(1).div_ceil(64).saturating_mul(64)
+    }
+
+    /// Returns the standard protocol parameters with every node in one region, for tests.
+    pub fn new_uniform(validator_count: u32, builder_count: u32) -> Config {
+        let slot_duration = 1200 * crate::MILLISECOND;
+        let placement = Placement { region: 0, uplink_bits_per_second: 10_000_000_000 };
+        Config {
+            chain_id: Digest::compute("chain", &(validator_count, builder_count)),
+            seed: 1,
+            validator_count,
+            builder_count,
+            timing: Timing {
+                slot_duration,
+                prevote_deadline: slot_duration / 4,
+                observation_deadline: slot_duration * 3 / 4,
+                bid_cutoff: slot_duration / 10,
+                relay_timeout: slot_duration / 20,
+                aggregator_timeout: slot_duration / 50,
+            },
+            voting_rule: VotingRuleConfig {
+                name: "view-merge".into(),
+                committee_size: validator_count.min(512),
+                committee_threshold: validator_count.min(512) / 2 + 1,
+                parameters: BTreeMap::new(),
+            },
+            proposer_selection: ProposerSelection::Scheduled,
+            observation_mode: ObservationMode::default(),
+            availability: Availability::Full,
+            relay_count: 1,
+            shard_message_limit: None,
+            max_payload_bytes: 2_000_000,
+            proof_wire_bytes: 256,
+            proof_verification_time: 0,
+            custody_retention_slots: None,
+            gossip: GossipConfig {
+                mode: GossipMode::Segmented,
+                chunk_bytes: crate::MAX_CHUNK_BYTES,
+                stripe_count: 4,
+                peer_count: 20,
+                mesh_degree: 8,
+                mesh_degree_low: 6,
+                mesh_degree_high: 12,
+                lazy_degree: 6,
+                heartbeat: slot_duration * 7 / 120,
+                forward_timeout: slot_duration / 12,
+                library: GossipsubLibrary::Rust,
+                has_flood_publishing: true,
+                round_trip_time: 0,
+            },
+            transport: TransportModel::Ideal,
+            congestion_control: CongestionControl::Reno,
+            placements: vec![placement; (validator_count + builder_count) as usize],
+        }
     }
 }
 

@@ -1,9 +1,8 @@
 //! What a node's handlers can reach during one call.
 
 use crate::{
-    Aggregate, Backend, BlsSignature, Config, Digest, EncodedPayload, Event, Fragment, Message, Nanos, NodeId,
-    NodeTime, Output, Payload, PayloadId, Signature, SigningDomain, Slot, Statement, Timer, VerificationHint, Work,
-    Write,
+    Aggregate, Backend, BlsSignature, Config, Digest, EncodedPayload, Event, Fragment, Message, Nanos, NodeId, Output,
+    Payload, PayloadId, Signature, SigningDomain, Slot, Statement, Timer, VerificationHint, Work, Write,
 };
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use std::sync::Arc;
 /// The methods that call the backend also report their cost as [`Output::Work`].
 pub struct Context<'a> {
     /// The node's clock when the call started. It may step in either direction between calls.
-    pub now: NodeTime,
+    pub now: Nanos,
     pub node: NodeId,
     pub config: &'a Config,
     pub backend: &'a dyn Backend,
@@ -25,8 +24,8 @@ impl Context<'_> {
     }
 
     /// Returns whether `timeout` has passed since `started_at`, or the clock has stepped back to before `started_at`.
-    pub fn has_timed_out(&self, started_at: NodeTime, timeout: Nanos) -> bool {
-        !(0..timeout).contains(&self.now.signed_duration_since(started_at))
+    pub fn has_timed_out(&self, started_at: Nanos, timeout: Nanos) -> bool {
+        !(0..timeout).contains(&self.now.saturating_sub(started_at))
     }
 
     #[inline]
@@ -34,7 +33,7 @@ impl Context<'_> {
         self.outputs.push(Output::Send { to, message });
     }
 
-    pub fn set_timer(&mut self, at: NodeTime, timer: Timer) {
+    pub fn set_timer(&mut self, at: Nanos, timer: Timer) {
         self.outputs.push(Output::SetTimer { at, timer });
     }
 
@@ -97,29 +96,18 @@ impl Context<'_> {
     }
 
     pub fn verify_shard(&mut self, shard: &Fragment) -> bool {
-        self.charge_work(Work::Hashing { byte_count: self.config.get_custody_length(shard.payload.length) });
+        self.charge_work(Work::Hashing { byte_count: self.config.get_shard_length(shard.payload.length) });
         self.backend.verify_shard(shard)
     }
 
-    pub fn extract_sample(&mut self, shard: &Fragment) -> Option<Fragment> {
-        self.charge_work(Work::Hashing { byte_count: self.config.get_custody_length(shard.payload.length) });
-        self.backend.extract_sample(shard)
-    }
-
-    pub fn verify_sample(&mut self, sample: &Fragment) -> bool {
-        self.charge_work(Work::Hashing { byte_count: self.config.get_shard_length(sample.payload.length) });
-        self.backend.verify_sample(sample)
-    }
-
     pub fn encode_payload(&mut self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>> {
-        self.charge_work(Work::Encoding { byte_count: self.config.get_coding_work_bytes(payload.id.length) });
+        self.charge_work(Work::Encoding { byte_count: payload.id.length });
         self.backend.encode_payload(payload)
     }
 
     pub fn rebuild_payload(&mut self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
-        let byte_count = self.config.get_coding_work_bytes(id.length);
-        self.charge_work(Work::Decoding { byte_count });
-        self.charge_work(Work::Encoding { byte_count });
+        self.charge_work(Work::Decoding { byte_count: id.length });
+        self.charge_work(Work::Encoding { byte_count: id.length });
         self.backend.rebuild_payload(id, shards)
     }
 }

@@ -1,7 +1,7 @@
 //! What nodes report about their own actions. The checker and the result tables are built from these events.
 
 use crate::{
-    Aggregate, Block, BlockRef, MessageSummary, NodeId, NodeTime, PayloadId, Proof, Record, Slot, Statement, View,
+    Aggregate, Block, BlockRef, MessageSummary, Nanos, NodeId, PayloadId, Proof, Record, Slot, Statement, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -36,12 +36,12 @@ pub enum Event {
     /// A validator obtained a valid proof after the observation deadline, at `received_at` on its clock.
     LateProofReceived {
         block: BlockRef,
-        received_at: NodeTime,
+        received_at: Nanos,
     },
     /// Gossip delivered a whole payload at `received_at` on the node's clock, which may be after the deadline.
     PayloadReceived {
         payload: PayloadId,
-        received_at: NodeTime,
+        received_at: Nanos,
     },
     /// Gossip received `byte_count` bytes of chunks that the node already had. A slot's reports add up.
     DuplicatesReceived {
@@ -85,12 +85,6 @@ pub enum Event {
     },
     /// The next proposer requested the observations of this block only after its deadline (O5, O6).
     OmittedObservationsRequested(BlockRef),
-    /// A builder that withholds or miscodes its payload has sent the first chunk or shard.
-    PayloadPartlyReleased(BlockRef),
-    /// That builder has sent enough to rebuild the payload, within the block's slot.
-    PayloadRebuildable(BlockRef),
-    /// P7: the prover, or a recipient of the whole payload, found that the shards are not the payload's encoding.
-    EncodingRejected(BlockRef),
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.
@@ -98,11 +92,11 @@ pub enum Event {
 pub struct FrozenView {
     pub block: BlockRef,
     pub view: View,
-    pub block_received_at: NodeTime,
+    pub block_received_at: Nanos,
     /// When the validator had the whole payload or, in sampling mode, its shard and its samples.
-    pub payload_received_at: Option<NodeTime>,
+    pub payload_received_at: Option<Nanos>,
     /// When a valid proof arrived.
-    pub proof_received_at: Option<NodeTime>,
+    pub proof_received_at: Option<Nanos>,
     pub has_invalid_proof: bool,
 }
 

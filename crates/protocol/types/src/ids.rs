@@ -1,9 +1,15 @@
-//! The identifiers of slots, nodes and blocks.
+//! Slots, node identifiers and time units.
 
-use crate::Digest;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops};
+
+/// A duration, or an instant measured from the start of slot 0, in nanoseconds.
+pub type Nanos = i64;
+
+pub const MICROSECOND: Nanos = 1_000;
+pub const MILLISECOND: Nanos = 1_000_000;
+pub const SECOND: Nanos = 1_000_000_000;
 
 /// A slot number. Slot 0 holds the genesis block. Arithmetic saturates, because peers and clients supply slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,11 +57,4 @@ impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(formatter)
     }
-}
-
-/// Names a block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct BlockRef {
-    pub slot: Slot,
-    pub id: Digest,
 }

@@ -3,13 +3,10 @@
 //! [`Node`] documents what an engine must do for a node. [`Backend`] hides whether bytes and signatures are real or
 //! modelled.
 
-#![forbid(unsafe_code)]
-
 mod attestation;
 mod backend;
 mod bitmap;
 mod block;
-mod coding;
 mod config;
 mod context;
 mod digest;
@@ -17,28 +14,22 @@ mod event;
 mod gossip;
 mod ids;
 mod message;
-mod message_classes;
 mod message_summary;
 mod node;
-mod output;
 mod payload;
+mod prefetch;
 mod random;
 mod record;
 mod repair;
 mod retention;
 mod shard_range;
-mod state_parts;
 mod store;
-mod time;
-mod timer;
 mod transport;
-mod work;
 
 pub use attestation::*;
 pub use backend::*;
 pub use bitmap::*;
 pub use block::*;
-pub use coding::*;
 pub use config::*;
 pub use context::*;
 pub use digest::*;
@@ -46,19 +37,14 @@ pub use event::*;
 pub use gossip::*;
 pub use ids::*;
 pub use message::*;
-pub use message_classes::*;
 pub use message_summary::MessageSummary;
 pub use node::*;
-pub use output::*;
 pub use payload::*;
+pub use prefetch::*;
 pub use random::*;
 pub use record::*;
 pub use repair::*;
 pub use retention::*;
 pub use shard_range::*;
-pub use state_parts::*;
 pub use store::*;
-pub use time::*;
-pub use timer::*;
 pub use transport::*;
-pub use work::*;

@@ -2,7 +2,7 @@
 
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, GossipMode, Header, NodeId, PayloadId, Priority, Proof, ProofGossipMessage, RepairMessage, Slot,
+    GossipMessage, GossipMode, Header, NodeId, PayloadId, Proof, ProofGossipMessage, RepairMessage, Slot,
     SnapshotCertificate, SnapshotPage, Statement, Transfer, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -64,10 +64,9 @@ pub enum Message {
     Gossip(GossipMessage),
     /// A builder's push of the recipient's shard, or the response to a request.
     Shard(Fragment),
-    /// Requests the recipient's own shard, for a rebuild or, if C is 1, as a sample.
+    /// Requests the recipient's own shard, as a sample or for a rebuild.
     ShardRequest(PayloadId),
-    /// Asks for the sample that `validator` holds: a builder if that validator did not answer, or the validator itself if
-    /// C is above 1. A validator that names itself gets all of its shards.
+    /// Asks a builder for the shard of `validator`, which did not answer a request for a sample.
     SampleRequest {
         payload: PayloadId,
         validator: NodeId,
@@ -127,12 +126,17 @@ pub enum Message {
     ObservationDemand(Slot),
     /// F6: gossip of a large proof.
     ProofGossip(Box<ProofGossipMessage>),
-    /// The response to a `SampleRequest` if C is above 1.
-    Sample(Fragment),
-    /// A proof that only the members of a coalition may have. Their wrappers handle this message and the next.
-    SecretProof(Arc<Proof>),
-    /// Between the second nodes that the members of a coalition run during a `fork`.
-    Twin(Box<Message>),
+}
+
+/// The queue of a link that a message uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Small messages, which overtake bulk data.
+    Control,
+    /// Payload data and large proofs on the slot path.
+    Bulk,
+    /// Sync, retrieval and repair data, which yields to the slot path.
+    Background,
 }
 
 impl Config {
@@ -199,7 +203,6 @@ impl Message {
                 Message::Aggregate(aggregate) => aggregate.get_wire_size(),
                 Message::Gossip(message) => message.get_wire_size(config),
                 Message::Shard(shard) => shard.get_shard_wire_size(config),
-                Message::Sample(sample) => sample.get_sample_wire_size(config),
                 Message::ShardRange(range) => range.get_shard_range_wire_size(config),
                 Message::ShardRequest(_) | Message::PayloadRequest { .. } | Message::RebuildStarted(_) => {
                     PayloadId::WIRE_SIZE
@@ -226,17 +229,14 @@ impl Message {
                 Message::Heartbeat(_) | Message::ObservationDemand(_) => size_of::<Slot>(),
                 Message::ShardPushRequest { validators, .. } => PayloadId::WIRE_SIZE + validators.get_wire_size(),
                 Message::Repair(message) => message.get_wire_size(config),
-                Message::SecretProof(proof) => Announcement::Proof(proof.clone()).get_wire_size(config),
-                Message::Twin(message) => message.get_wire_size(config) - FRAME_OVERHEAD_BYTES,
             }
     }
 
     pub fn get_priority(&self, config: &Config) -> Priority {
         match self {
             _ if self.is_gossip_chunk() => Priority::Bulk,
-            Message::Shard(_) | Message::ShardRange(_) | Message::Sample(_) => Priority::Bulk,
+            Message::Shard(_) | Message::ShardRange(_) => Priority::Bulk,
             Message::Repair(message) => message.get_priority(),
-            Message::Twin(message) => message.get_priority(config),
             Message::PayloadChunk(_) | Message::Snapshot(_) => Priority::Background,
             Message::SyncResponse(segment) if segment.blocks.len() > 8 => Priority::Background,
             _ if self.get_proof().is_some() && !config.has_small_proofs() => Priority::Bulk,
@@ -276,9 +276,7 @@ impl Message {
     /// Returns the proof whose bytes this message carries, outside a bid or a block.
     pub fn get_proof(&self) -> Option<&Arc<Proof>> {
         match (self, self.get_announcement()) {
-            (Message::ProofPrefix(proof) | Message::SecretProof(proof), _) | (_, Some(Announcement::Proof(proof))) => {
-                Some(proof)
-            }
+            (Message::ProofPrefix(proof), _) | (_, Some(Announcement::Proof(proof))) => Some(proof),
             _ => None,
         }
     }

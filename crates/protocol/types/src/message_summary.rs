@@ -40,7 +40,7 @@ fn summarize_message(message: &Message) -> MessageSummary {
         Message::Aggregate(aggregate) => summarize_aggregate(aggregate, "_aggregate"),
         Message::Gossip(GossipMessage::Chunk(chunk)) => summarize_fragment("chunk", chunk),
         Message::Gossip(message) => create_summary("gossip_control", message.get_payload_id().map(|id| id.slot)),
-        Message::Shard(shard) | Message::Sample(shard) => summarize_fragment("shard", shard),
+        Message::Shard(shard) => summarize_fragment("shard", shard),
         Message::ShardRange(range) => summarize_fragment("shard_range", range),
         Message::ShardRequest(payload)
         | Message::SampleRequest { payload, .. }
@@ -67,8 +67,6 @@ fn summarize_message(message: &Message) -> MessageSummary {
         Message::Transfer(_) => create_summary("transfer", None),
         Message::Heartbeat(slot) => create_summary("heartbeat", *slot),
         Message::ObservationDemand(slot) => create_summary("observation_demand", *slot),
-        Message::SecretProof(proof) => summarize_block("proof", proof.claim.block),
-        Message::Twin(message) => summarize_message(message),
         Message::Repair(_) => create_summary("repair", None),
     }
 }

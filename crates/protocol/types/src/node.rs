@@ -1,8 +1,8 @@
 //! The contract between a node and the engine that drives it.
 
 use crate::{
-    BackgroundResult, BlockRef, Context, Message, MessageClasses, NodeId, NodeTime, Payload, PayloadId, ReadPurpose,
-    ReadResult, Slot, Snapshot, StateParts, StoredState, Timer, Transfer,
+    BackgroundJob, BackgroundResult, BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId,
+    Payload, PayloadId, PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
 };
 
 /// A validator or builder: a state machine that reads no clock, socket, disk or global random source.
@@ -21,12 +21,6 @@ pub trait Node: Send {
         false
     }
 
-    /// Returns the classes of messages that lead to no message, timer or job until the node has handled some other input.
-    /// An engine may keep such messages until that input, and deliver them just before it with their own timestamps.
-    fn get_silent_classes(&self) -> MessageClasses {
-        MessageClasses::NONE
-    }
-
     /// Returns a payload that the node has in memory, with which it would answer [`Input::PayloadRequested`] at once.
     fn find_payload(&self, _id: &PayloadId) -> Option<Payload> {
         None
@@ -37,17 +31,8 @@ pub trait Node: Send {
         None
     }
 
-    /// Starts loading `parts` of the state into the cache. Calling it is optional.
-    fn prefetch_state(&self, _parts: StateParts, _stage: PrefetchStage) {}
-}
-
-/// The part of a node's state that [`Node::prefetch_state`] loads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PrefetchStage {
-    /// The node's own fields. This stage reads none of them.
-    Fields,
-    /// The heap buffers to which those fields point.
-    Buffers,
+    /// Starts loading into the cache what handling `input` is likely to touch. Calling it is optional.
+    fn prefetch_state(&self, _input: &Input, _stage: PrefetchStage) {}
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,22 +57,22 @@ pub enum Input {
     /// `from` is authenticated and is a node of the run. `received_at` is on the node's clock.
     Message {
         from: NodeId,
-        received_at: NodeTime,
+        received_at: Nanos,
         message: Message,
     },
     Timer(Timer),
     /// The node's clock has stepped, in either direction. Timers count elapsed time, so the node sets those again that
     /// stand for a reading of its clock.
     ClockStepped,
-    /// The oldest outstanding [`crate::Output::Flush`] has completed. There is one for each, even if they shared an fsync.
+    /// The oldest outstanding [`Output::Flush`] has completed. There is one for each, even if they shared an fsync.
     Flushed,
     ReadCompleted {
         purpose: ReadPurpose,
         result: ReadResult,
     },
-    /// The prover finished an [`crate::Output::Prove`] that was not cancelled.
+    /// The prover finished an [`Output::Prove`] that was not cancelled.
     ProofComputed(BlockRef),
-    /// A client asks for the payload of a proven record. The answer is one [`crate::Output::PayloadRetrieved`], which may
+    /// A client asks for the payload of a proven record. The answer is one [`Output::PayloadRetrieved`], which may
     /// serve several requests.
     PayloadRequested(PayloadId),
     /// A client submits a transfer to a builder.
@@ -97,4 +82,129 @@ pub enum Input {
     /// The disk has its shard of a block that the latest commit proved. It kept the shard when its chain was damaged.
     ShardFound(PayloadId),
     BackgroundCompleted(BackgroundResult),
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// The recipient may be the node itself, in which case no link is involved.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Delivers `timer` when as much time has elapsed as `at` is ahead of the node's clock now, and never before the
+    /// clock reads `at` unless the clock steps meanwhile. Timers cannot be cancelled.
+    SetTimer {
+        at: Nanos,
+        timer: Timer,
+    },
+    Write(Write),
+    /// Makes every earlier write durable, then delivers [`Input::Flushed`].
+    Flush,
+    /// Replaces the builder's stored snapshot in the background. Losing it costs only time.
+    WriteSnapshot(Snapshot),
+    /// Reads data whose flush has completed, and perhaps later data, then delivers [`Input::ReadCompleted`].
+    Read {
+        purpose: ReadPurpose,
+        read: Read,
+    },
+    /// Burns `cpu_time` on a core of its own, and cancels the unfinished jobs of other slots. Jobs of one slot run in
+    /// parallel, because an equivocating proposer decides only later which of a builder's blocks is certified.
+    Prove {
+        block: BlockRef,
+        cpu_time: Nanos,
+    },
+    /// Runs a job after the earlier ones, then delivers [`Input::BackgroundCompleted`].
+    Background(BackgroundJob),
+    PayloadRetrieved {
+        id: PayloadId,
+        payload: Option<Payload>,
+    },
+    /// The handler did this work before its following outputs. The virtual engine charges it as time.
+    Work(Work),
+    Report(Event),
+}
+
+/// Why a node reads from its disk. The engine returns it unchanged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadPurpose {
+    /// To answer this peer.
+    Serve(NodeId),
+    /// To send this peer a part of a snapshot's shard.
+    ServePart { peer: NodeId, part_index: u32 },
+    /// To execute saved blocks again.
+    Replay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timer {
+    /// The observation deadline of this slot.
+    Deadline(Slot),
+    /// The start of a slot that the validator proposes, or for which it holds an early block.
+    SlotStart(Slot),
+    /// The time to bid for this slot.
+    Bid(Slot),
+    /// A builder sends the shards of its block, after the prover and the gossip have started.
+    Shards,
+    Broadcast(BroadcastId),
+    /// A relay's batch of attestations is due.
+    Batch(u64),
+    /// A proposer checks whether it has enough observations of this slot.
+    ObservationCollection(Slot),
+    Sampling(Slot),
+    Sync(u64),
+    Retrieval(u64),
+    /// A round of repair may start, or its requests may have timed out.
+    Repair,
+    /// A rebuilder checks the progress of the collection with this id.
+    RepairCollection(u64),
+    Gossip(GossipTimer),
+    /// Reserved for the wrappers that inject faults.
+    Fault(u64),
+    /// A step in spreading the proofs of this slot's blocks.
+    Proof(ProofTimer, Slot),
+    /// A builder asks validators for what it lacks of this slot's blocks (A6).
+    EarlyRequests(Slot),
+    /// A validator's uplink is free for further answers to builders (A6).
+    Uploads,
+    /// A node for which this slot is not complete demands its observations (O5).
+    ObservationDemand(Slot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProofTimer {
+    Forward,
+    Query,
+    Request,
+    /// The oldest pending verification has ended. This timer and the next have no slot.
+    Verification,
+    GossipHeartbeat,
+    GossipRepair,
+}
+
+/// CPU work whose duration the virtual engine models.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    Ed25519Signing,
+    Ed25519Verification,
+    BlsSigning,
+    BlsVerification,
+    BlsHintComputation,
+    BlsHintedVerification,
+    BlsAggregation {
+        signature_count: u32,
+    },
+    Hashing {
+        byte_count: u32,
+    },
+    /// Erasure coding of a payload, and both Merkle trees.
+    Encoding {
+        byte_count: u32,
+    },
+    Decoding {
+        byte_count: u32,
+    },
+    /// Generating or executing the transfers of a payload.
+    Execution {
+        byte_count: u32,
+    },
 }

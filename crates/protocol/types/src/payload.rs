@@ -6,17 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{fmt, io};
 
-/// Shared immutable bytes. Modelled payloads, fragments and snapshots leave it empty or nearly so.
-#[derive(Default, PartialEq, Eq)]
-pub struct Blob(pub Bytes);
+pub const MAX_CHUNK_BYTES: u32 = 65_536;
 
-impl Clone for Blob {
-    /// Saves each copy of a modelled chunk the indirect call of `Bytes::clone`.
-    #[inline]
-    fn clone(&self) -> Blob {
-        if self.0.is_empty() { Blob::default() } else { Blob(self.0.clone()) }
-    }
-}
+/// Shared immutable bytes. Modelled payloads, fragments and snapshots leave it empty or nearly so.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Blob(pub Bytes);
 
 impl fmt::Debug for Blob {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -48,8 +42,8 @@ impl PayloadId {
     pub const WIRE_SIZE: usize = 44;
 }
 
-/// A gossip chunk, the shards of one validator or of a range of validators, or a sample. `data` holds its bytes and
-/// what verifies them against the commitment (P1).
+/// A gossip chunk, a custody shard or a range of shards. `data` holds its bytes and what verifies them against the
+/// commitment (P1).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fragment {
     pub payload: PayloadId,
@@ -65,19 +59,13 @@ impl Fragment {
     }
 
     pub fn get_shard_wire_size(&self, config: &Config) -> usize {
-        Self::get_overhead(config.validator_count) + config.get_custody_length(self.payload.length) as usize
-    }
-
-    /// A sample's Merkle path starts inside the subtree of its custodian's shards.
-    pub fn get_sample_wire_size(&self, config: &Config) -> usize {
-        Self::get_overhead(config.validator_count * config.get_custody_count().next_power_of_two() as u32)
-            + config.get_shard_length(self.payload.length) as usize
+        Self::get_overhead(config.validator_count) + config.get_shard_length(self.payload.length) as usize
     }
 
     pub fn get_shard_range_wire_size(&self, config: &Config) -> usize {
         let shard_count = config.get_shard_range(NodeId(self.index)).len();
         Self::get_overhead(config.validator_count.div_ceil(config.get_shard_range_length()))
-            + shard_count * config.get_custody_length(self.payload.length) as usize
+            + shard_count * config.get_shard_length(self.payload.length) as usize
     }
 
     /// Returns the bytes of the fixed fields, the Merkle path among `leaf_count` leaves and the other tree's root.

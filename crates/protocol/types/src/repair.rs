@@ -28,9 +28,9 @@ pub enum SegmentState {
 pub enum RebuildStatus {
     Started,
     Busy,
-    /// Validators supplied fewer than K distinct shards of a payload.
+    /// Fewer than W validators supplied their shard of a payload.
     Unavailable,
-    /// So many validators answered that they lack their shard of a payload that the others cannot rebuild it.
+    /// More than N - W validators answered that they lack their shard of a payload.
     Lost,
 }
 
@@ -115,7 +115,7 @@ pub enum BackgroundResult {
     ShardsStored(Vec<Fragment>),
 }
 
-/// Derives the shards of `recipients` from enough verified `shards`.
+/// Derives the shards of `recipients` from W verified `shards`.
 #[derive(Clone, Debug)]
 pub struct RebuildJob {
     pub payload: PayloadId,
@@ -131,8 +131,8 @@ impl RebuildJob {
     }
 
     /// Returns the work of [`RebuildJob::run`].
-    pub fn list_work(&self, config: &Config) -> [Work; 2] {
-        let byte_count = config.get_coding_work_bytes(self.payload.length);
+    pub fn list_work(&self) -> [Work; 2] {
+        let byte_count = self.payload.length;
         [Work::Decoding { byte_count }, Work::Encoding { byte_count }]
     }
 }

@@ -1,6 +1,6 @@
 //! Coded snapshots, which let builders recover the state without the payloads before them (C1 to C5).
 
-use crate::{Aggregate, Blob, BlockRef, Config, Digest, Fragment, NodeId, PayloadId, Slot, Statement};
+use crate::{Aggregate, Blob, BlockRef, Config, Digest, Fragment, Header, NodeId, PayloadId, Slot, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -12,6 +12,16 @@ pub const MAX_SNAPSHOT_BYTES: u32 = SNAPSHOT_BYTES + 32_768 * 40;
 pub const SNAPSHOT_PAGE_BYTES: u32 = 65_536;
 pub const MIN_SNAPSHOT_PAGE_COUNT: u32 = SNAPSHOT_BYTES.div_ceil(SNAPSHOT_PAGE_BYTES);
 pub const MAX_SNAPSHOT_PAGE_COUNT: u32 = MAX_SNAPSHOT_BYTES.div_ceil(SNAPSHOT_PAGE_BYTES);
+
+/// The mean number of validators that download a snapshot from one builder in one slot, at most.
+pub const SNAPSHOT_DOWNLOADS_PER_SLOT: u32 = 32;
+
+/// The lower bound keeps snapshots to a small share of the traffic, and the upper one bounds a builder's replay.
+const SNAPSHOT_INTERVAL_RANGE: (u64, u64) = (16, 256);
+/// The downloads of a snapshot are spread over its interval divided by this.
+const DOWNLOAD_WINDOW_DIVISOR: u64 = 4;
+/// A download may take up to two to the power of this many intervals, and builders keep a state for each rank.
+const MAX_SNAPSHOT_RANK: u32 = 5;
 
 /// A part of an encoded state, with what verifies it against the state's root.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,26 +111,81 @@ impl SnapshotCustody {
         self.certificate.as_ref().map_or(Slot::GENESIS, |certificate| certificate.snapshot.slot)
     }
 
+    /// Returns [`Config::get_custody_start`] for this disk.
+    pub fn get_custody_start(&self, tip_slot: Slot, retention_slot_count: u64) -> Slot {
+        compute_custody_start(tip_slot, self.get_certified_slot(), retention_slot_count)
+    }
+
     pub fn find_shard(&self, snapshot: &PayloadId) -> Option<&Fragment> {
         self.shards.iter().find(|shard| shard.payload == *snapshot)
     }
+
+    pub fn apply(&mut self, write: SnapshotWrite) {
+        match write {
+            SnapshotWrite::Shard(shard) => self.shards.push(shard),
+            SnapshotWrite::Certificate(certificate) => {
+                self.shards.retain(|shard| shard.payload.slot >= certificate.snapshot.slot);
+                self.certificate = Some(certificate);
+            }
+        }
+    }
+}
+
+fn compute_custody_start(tip_slot: Slot, snapshot_slot: Slot, retention_slot_count: u64) -> Slot {
+    snapshot_slot.min(tip_slot - 1 - retention_slot_count)
 }
 
 impl Config {
-    /// Returns the number of parts in which `holder` sends its shard of `snapshot` to `recipient`. Builders start in the
-    /// order of their indices (C6). One part for `recipient` and each builder before it takes at most a quarter of a slot
-    /// on the slower of the two links, so the parts fill no queue.
+    /// Returns the number of slots between coded snapshots.
+    ///
+    /// At half the retention, the latest certified snapshot is recent enough for shards to be deleted as they expire.
+    pub fn get_snapshot_interval(&self) -> u64 {
+        let (min_interval, max_interval) = SNAPSHOT_INTERVAL_RANGE;
+        let interval = (self.custody_retention_slots.unwrap_or(u64::MAX) / 2).clamp(min_interval, max_interval);
+        let min_window = self.validator_count.div_ceil(SNAPSHOT_DOWNLOADS_PER_SLOT * self.builder_count);
+        interval.max(DOWNLOAD_WINDOW_DIVISOR * u64::from(min_window))
+    }
+
+    /// Returns the number of slots over which the validators spread the starts of their downloads of a snapshot.
+    pub fn get_snapshot_window(&self) -> u64 {
+        let validators_per_builder = self.validator_count.div_ceil(self.builder_count);
+        (self.get_snapshot_interval() / DOWNLOAD_WINDOW_DIVISOR).min(validators_per_builder.into())
+    }
+
+    /// C1: returns whether the committed `block` is the first of its interval, so that its pre-state is coded.
+    pub fn is_snapshot_block(&self, block: &Header) -> bool {
+        let interval = self.get_snapshot_interval();
+        block.slot.0 / interval > block.get_parent().slot.0 / interval
+    }
+
+    /// C1: returns whether the snapshot of `slot` stays open when that of `later_slot` opens.
+    ///
+    /// Every second snapshot thus stays open for two intervals, every fourth for four, and so on. Validators whose
+    /// downloads take longer than an interval complete the same snapshots, without any message to agree on them.
+    pub fn outranks_snapshot(&self, slot: Slot, later_slot: Slot) -> bool {
+        let get_rank = |slot: Slot| (slot.0 / self.get_snapshot_interval()).trailing_zeros().min(MAX_SNAPSHOT_RANK);
+        get_rank(slot) > get_rank(later_slot)
+    }
+
+    /// Returns the number of parts in which `holder` sends its shard of `snapshot` to `recipient`. One part for each
+    /// builder takes at most a quarter of a slot on the slower of their links, so the parts fill no queue.
     pub fn get_shard_part_count(&self, snapshot: &PayloadId, holder: NodeId, recipient: NodeId) -> u32 {
         /// The configuration has no downlinks, so this bounds a part on a downlink that is slower than its uplink.
         const MAX_PART_BYTES: u32 = 256 << 10;
         const MIN_PART_BYTES: u32 = 1 << 10;
-        let shard_length = self.get_custody_length(snapshot.length);
+        let shard_length = self.get_shard_length(snapshot.length);
         let [upload_time, download_time] =
             [holder, recipient].map(|node| self.get_upload_time(node, shard_length as usize));
-        let builder_count = recipient.0.checked_sub(self.validator_count).map_or(self.builder_count, |index| index + 1);
-        let part_time = self.timing.slot_duration / i64::from(4 * builder_count.max(4));
+        let part_time = self.timing.slot_duration / i64::from(4 * self.builder_count.max(4));
         let part_count = (upload_time.max(download_time) / part_time.max(1) + 1) as u32;
         part_count.clamp(shard_length.div_ceil(MAX_PART_BYTES), shard_length.div_ceil(MIN_PART_BYTES))
+    }
+
+    /// C4: returns the lowest slot whose payload is in custody: it has not expired, or it follows the certified
+    /// snapshot of `snapshot_slot`.
+    pub fn get_custody_start(&self, tip_slot: Slot, snapshot_slot: Slot) -> Slot {
+        self.custody_retention_slots
+            .map_or(Slot::GENESIS, |slot_count| compute_custody_start(tip_slot, snapshot_slot, slot_count))
     }
 
     /// Returns the length of the largest payload or snapshot whose fragments are valid.

@@ -22,7 +22,7 @@ impl Config {
         self.validator_count > self.get_shard_message_limit()
     }
 
-    pub fn get_shard_message_limit(&self) -> u32 {
+    fn get_shard_message_limit(&self) -> u32 {
         self.shard_message_limit.unwrap_or(DEFAULT_SHARD_MESSAGE_LIMIT)
     }
 
@@ -40,5 +40,24 @@ impl Config {
 
     pub fn iter_shard_ranges(&self) -> impl Iterator<Item = Range<u32>> {
         std::iter::successors(self.find_shard_range(0), |range| self.find_shard_range(range.end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_cover_the_validators_within_the_message_limit() {
+        for validator_count in (3..100).chain([1024, 1025, 10_000, 30_000]) {
+            for shard_message_limit in [None, Some(MIN_SHARD_MESSAGE_LIMIT), Some(7)] {
+                let config = Config { shard_message_limit, ..Config::new_uniform(validator_count, 1) };
+                assert!(config.iter_shard_ranges().flatten().eq(0..validator_count));
+                assert!(config.iter_shard_ranges().count() <= config.get_shard_message_limit() as usize);
+                assert!(config.get_shard_range_length() as usize <= config.get_witness_threshold());
+                assert_eq!(config.has_shard_relays(), config.get_shard_range_length() > 1);
+                assert_eq!(config.find_shard_range(u32::MAX), None);
+            }
+        }
     }
 }

@@ -71,9 +71,53 @@ pub struct WorkingSet {
     pub safety: SafetyState,
 }
 
+/// A change to the shards that a disk keeps for good (P3).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CustodyChange {
+    Keep(Fragment),
+    /// The block is proven and the disk has no shard of it.
+    Missing(PayloadId),
+}
+
 impl WorkingSet {
     pub fn get_tip(&self) -> Option<&Arc<Block>> {
         self.tip.as_ref().and_then(|tip| tip.blocks.last())
+    }
+
+    /// Applies `write`, and passes each resulting change of custody to `on_custody_change`.
+    pub fn apply(&mut self, write: Write, mut on_custody_change: impl FnMut(CustodyChange)) {
+        match write {
+            Write::Block(block) => self.blocks.push(block),
+            Write::Certificate(certificate) => self.certificates.push(certificate),
+            Write::TimelyView(proof) => self.timely_views.push(proof),
+            Write::Shard(shard) if self.get_tip().is_some_and(|tip| shard.payload.slot < tip.slot) => {
+                on_custody_change(CustodyChange::Keep(shard))
+            }
+            Write::Shard(shard) => self.shards.push(shard),
+            Write::Safety(safety) => self.safety = safety,
+            Write::Commit(segment) => self.apply_commit(segment, on_custody_change),
+            Write::Snapshot(_) => {}
+        }
+    }
+
+    fn apply_commit(&mut self, mut segment: ChainSegment, mut on_custody_change: impl FnMut(CustodyChange)) {
+        let mut parent_payload = self.get_tip().map(|tip| tip.get_payload_id());
+        for block in &segment.blocks {
+            if let Some(payload) = parent_payload.filter(|_| block.parent_proof.is_some()) {
+                on_custody_change(match self.shards.iter().position(|shard| shard.payload == payload) {
+                    Some(index) => CustodyChange::Keep(self.shards.swap_remove(index)),
+                    None => CustodyChange::Missing(payload),
+                });
+            }
+            parent_payload = Some(block.get_payload_id());
+        }
+        segment.blocks.drain(..segment.blocks.len() - 1);
+        let tip_slot = segment.blocks[0].slot;
+        self.blocks.retain(|block| block.slot > tip_slot);
+        self.certificates.retain(|certificate| certificate.statement.slot > tip_slot);
+        self.timely_views.retain(|proof| proof.claim.block.slot >= tip_slot);
+        self.shards.retain(|shard| shard.payload.slot >= tip_slot);
+        self.tip = Some(segment);
     }
 }
 

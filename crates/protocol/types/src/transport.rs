@@ -52,14 +52,3 @@ impl TransportModel {
         if self.is_ideal() { 0 } else { byte_count.div_ceil(INITIAL_WINDOW_BYTES.into()).max(1).ilog2() }
     }
 }
-
-/// The queue of a link that a message uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// Small messages, which overtake bulk data.
-    Control,
-    /// Payload data and large proofs on the slot path.
-    Bulk,
-    /// Sync, retrieval and repair data, which yields to the slot path.
-    Background,
-}

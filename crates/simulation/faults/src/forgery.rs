@@ -1,9 +1,7 @@
 //! Modified copies of protocol objects that more than one fault needs.
 
-use crate::layer::InnerNode;
 use slotsim_types::{
-    Aggregate, Announcement, Attestation, Bid, Context, Digest, Hashed, Header, Input, Message, Output, Proof,
-    ProofClaim, SigningDomain, Statement, StatementKind, Timer, View,
+    Aggregate, Bid, Context, Digest, Hashed, Header, Proof, ProofClaim, SigningDomain, Statement, StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -47,25 +45,4 @@ pub fn omit_parent_proof(header: &Header) -> Option<Header> {
 pub fn sign_bid(context: &mut Context, header: Header) -> Bid {
     let header = Hashed::new(header);
     Bid { signature: context.sign(SigningDomain::Bid, header.get_digest()), header }
-}
-
-pub fn sign_attestation(context: &mut Context, statement: Statement) -> Attestation {
-    Attestation { statement, signature: context.sign_statement(&statement) }
-}
-
-/// Returns whether `statement` is an observation or an uncertified view, which faults treat alike.
-pub fn is_observation(statement: &Statement) -> bool {
-    statement.kind.get_view().is_some()
-}
-
-/// Returns the outputs of `inner` for `input`. At a deadline they include the observation that O5 would omit.
-pub fn collect_outputs_with_observation(context: &mut Context, inner: &mut InnerNode, input: Input) -> Vec<Output> {
-    let start = context.outputs.len();
-    if let Input::Timer(Timer::Deadline(slot)) = input {
-        let message = Message::Announcement(Announcement::ObservationRequest(slot));
-        let request = Input::Message { from: context.config.get_builder_id(0), received_at: context.now, message };
-        inner.handle_input(context, request);
-    }
-    inner.handle_input(context, input);
-    context.outputs.split_off(start)
 }

@@ -1,32 +1,36 @@
 //! The times at which an uplink is reserved.
 
-use slotsim_types::{Nanos, ProtocolTime};
+use slotsim_types::Nanos;
 use std::cell::Cell;
+
+/// Up to `MAX_SCANNED_COUNT` intervals are searched in two scans: of the last one in each block, and of one block.
+const MAX_SCANNED_COUNT: usize = 256;
+const BLOCK_LENGTH: usize = 8;
 
 /// Disjoint intervals in order of time. A connection that waits for its window leaves gaps, which later messages fill.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Calendar {
     intervals: Vec<Interval>,
-    /// The index of the interval after the latest result of [`Calendar::find_start`], where the next reservation mostly is.
-    gap_index: Cell<usize>,
+    /// The index that [`Calendar::find_start`] found last, which the next reservation mostly needs.
+    found_index: Cell<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Interval {
-    start: ProtocolTime,
-    end: ProtocolTime,
+    start: Nanos,
+    end: Nanos,
 }
 
 impl Calendar {
     /// Returns whether any time after `now` is reserved.
     #[inline]
-    pub fn is_active(&self, now: ProtocolTime) -> bool {
+    pub fn is_active(&self, now: Nanos) -> bool {
         self.intervals.last().is_some_and(|interval| interval.end > now)
     }
 
     /// Forgets the intervals that end by `now`.
     #[inline]
-    pub fn remove_expired(&mut self, now: ProtocolTime) {
+    pub fn remove_expired(&mut self, now: Nanos) {
         if self.intervals.first().is_some_and(|interval| interval.end <= now) {
             self.intervals.drain(..self.find_index(now));
         }
@@ -39,32 +43,21 @@ impl Calendar {
 
     /// Returns the first free time at or after `ready_at`.
     #[inline]
-    pub fn find_start(&self, ready_at: ProtocolTime) -> ProtocolTime {
-        let index = self.find_index(ready_at);
-        let current = self.intervals.get(index).filter(|interval| interval.start <= ready_at);
-        self.gap_index.set(index + usize::from(current.is_some()));
-        current.map_or(ready_at, |interval| interval.end)
+    pub fn find_start(&self, ready_at: Nanos) -> Nanos {
+        self.found_index.set(self.find_index(ready_at));
+        let interval = self.intervals.get(self.found_index.get());
+        interval.filter(|interval| interval.start <= ready_at).map_or(ready_at, |interval| interval.end)
     }
 
     /// Reserves the first `duration` of free time from `ready_at`, in as many gaps as that takes, and returns its end.
-    #[inline(always)]
-    pub fn reserve_time(&mut self, ready_at: ProtocolTime, duration: Nanos) -> ProtocolTime {
-        let (index, end) = (self.gap_index.get().min(self.intervals.len()), ready_at + duration);
-        let (earlier, later) = self.intervals.split_at_mut(index);
-        if later.first().is_some_and(|next| next.start <= end) || earlier.last().is_some_and(|last| last.end > ready_at)
-        {
-            return self.reserve_any_gaps(ready_at, duration);
-        }
-        match earlier.last_mut() {
-            Some(previous) if previous.end == ready_at => previous.end = end,
-            _ => self.intervals.insert(index, Interval { start: ready_at, end }),
-        }
-        end
-    }
-
-    /// The general case of [`Calendar::reserve_time`].
-    fn reserve_any_gaps(&mut self, ready_at: ProtocolTime, duration: Nanos) -> ProtocolTime {
-        let first_index = self.find_index(ready_at - 1);
+    #[inline]
+    pub fn reserve_time(&mut self, ready_at: Nanos, duration: Nanos) -> Nanos {
+        let first_index = match self.intervals.split_at_checked(self.found_index.get()) {
+            Some(([.., previous], [next, ..])) if previous.end < ready_at && ready_at <= next.end => {
+                self.found_index.get()
+            }
+            _ => self.find_index(ready_at - 1),
+        };
         let (mut merged, mut end_index) = (Interval { start: ready_at, end: ready_at + duration }, first_index);
         let mut finish = merged.end;
         while let Some(next) = self.intervals.get(end_index).filter(|next| next.start <= merged.end) {
@@ -89,12 +82,19 @@ impl Calendar {
 
     /// Returns the index of the first interval that ends after `time`.
     #[inline]
-    fn find_index(&self, time: ProtocolTime) -> usize {
+    fn find_index(&self, time: Nanos) -> usize {
+        let is_earlier = |interval: &&Interval| interval.end <= time;
         match self.intervals[..] {
             // A sender with a backlog asks for the first interval, and one without for the end.
             [first, ..] if first.end > time => 0,
             [.., last] if last.end <= time => self.intervals.len(),
-            _ => self.intervals.partition_point(|interval| interval.end <= time),
+            _ if self.intervals.len() > MAX_SCANNED_COUNT => self.intervals.partition_point(|it| is_earlier(&it)),
+            // Unlike those of a binary search, these loads do not wait for each other.
+            _ => {
+                let block_ends = self.intervals.as_chunks::<BLOCK_LENGTH>().0.iter().map(|[.., last]| last);
+                let start = BLOCK_LENGTH * block_ends.filter(is_earlier).count();
+                start + self.intervals[start..].iter().take(BLOCK_LENGTH - 1).filter(is_earlier).count()
+            }
         }
     }
 }
@@ -107,14 +107,9 @@ mod tests {
     #[test]
     fn finds_each_interval_of_short_and_long_calendars() {
         let mut calendar = Calendar::default();
-        for count in 1..=258 {
-            calendar.reserve_time(ProtocolTime::from_nanos(2 * count - 2), 1);
-            assert!(
-                (0..2 * count)
-                    .all(|time| calendar.find_start(ProtocolTime::from_nanos(time))
-                        == ProtocolTime::from_nanos(time | 1)),
-                "{count} intervals"
-            );
+        for count in 1..=MAX_SCANNED_COUNT as Nanos + 2 {
+            calendar.reserve_time(2 * count - 2, 1);
+            assert!((0..2 * count).all(|time| calendar.find_start(time) == time | 1), "{count} intervals");
         }
     }
 
@@ -128,13 +123,9 @@ mod tests {
                 let free_times: Vec<usize> =
                     (ready_at..512).filter(|&time| !is_reserved[time]).take(duration).collect();
                 free_times.iter().for_each(|&time| is_reserved[time] = true);
-                assert_eq!(
-                    calendar.find_start(ProtocolTime::from_nanos(ready_at as Nanos)),
-                    ProtocolTime::from_nanos(free_times[0] as Nanos),
-                    "seed {seed}"
-                );
-                let finish = calendar.reserve_time(ProtocolTime::from_nanos(ready_at as Nanos), duration as Nanos);
-                assert_eq!(finish, ProtocolTime::from_nanos(free_times[duration - 1] as Nanos + 1), "seed {seed}");
+                assert_eq!(calendar.find_start(ready_at as Nanos), free_times[0] as Nanos, "seed {seed}");
+                let finish = calendar.reserve_time(ready_at as Nanos, duration as Nanos);
+                assert_eq!(finish, free_times[duration - 1] as Nanos + 1, "seed {seed}");
             }
         }
     }

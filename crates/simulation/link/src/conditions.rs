@@ -1,26 +1,13 @@
 //! Injected network faults, as they apply at one instant.
 
-use crate::topology::Topology;
-use slotsim_types::{Bitmap, Nanos, NodeId, ProtocolTime, mix_bits};
+use crate::DropCause;
+use slotsim_types::{Nanos, NodeId, mix_bits};
 use std::sync::Arc;
 
-/// Why a message does not leave an uplink, or does not arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DropCause {
-    /// It would wait longer than the topology's `max_queue_delay`.
-    QueueFull,
-    /// An injected partition or loss.
-    Fault,
-}
-
 /// The network faults in effect. The default is a healthy network.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct NetworkConditions {
     pub rules: Vec<NetworkRule>,
-    /// The nodes whose messages, sent or received, pass every partition.
-    pub unpartitioned_nodes: Bitmap,
-    /// It replaces the topology of the run while a fault limits any rate.
-    pub limited_topology: Option<Arc<Topology>>,
 }
 
 /// One effect, and the pairs of nodes that it applies to.
@@ -56,7 +43,7 @@ pub(crate) struct Impairment {
 impl Impairment {
     /// Returns the result of a message that would reach its recipient at `arrival` without faults.
     #[inline]
-    pub fn apply_to(&self, arrival: ProtocolTime) -> Result<ProtocolTime, DropCause> {
+    pub fn apply_to(&self, arrival: Nanos) -> Result<Nanos, DropCause> {
         (!self.is_lost).then_some(arrival + self.delay).ok_or(DropCause::Fault)
     }
 }
@@ -72,11 +59,6 @@ impl NetworkRule {
 }
 
 impl NetworkConditions {
-    #[inline]
-    pub fn select_topology<'a>(&'a self, unlimited_topology: &'a Topology) -> &'a Topology {
-        self.limited_topology.as_deref().unwrap_or(unlimited_topology)
-    }
-
     /// Returns whether a partition drops every message from `from` to `to`.
     pub fn is_partitioned(&self, from: NodeId, to: NodeId) -> bool {
         self.get_impairment(from, to, 0).is_partitioned
@@ -88,9 +70,7 @@ impl NetworkConditions {
         let mut impairment = Impairment::default();
         for rule in self.rules.iter().filter(|rule| rule.applies_to(from, to)) {
             match rule.effect {
-                NetworkEffect::Partition => {
-                    impairment.is_partitioned = ![from, to].iter().any(|&node| self.unpartitioned_nodes.contains(node))
-                }
+                NetworkEffect::Partition => impairment.is_partitioned = true,
                 NetworkEffect::Delay(delay) => impairment.delay += delay,
                 NetworkEffect::Loss { parts_per_billion } => {
                     random_bits = mix_bits(random_bits);

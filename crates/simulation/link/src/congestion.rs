@@ -1,7 +1,6 @@
 //! How Reno, CUBIC and BBR resize a congestion window at the end of a round trip. The constants are Linux's.
 
-use crate::topology::Topology;
-use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, ProtocolTime, SEGMENT_BYTES};
+use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES};
 
 /// The largest send buffer that Linux allots by default (`tcp_wmem`).
 pub(crate) const MAX_WINDOW_BYTES: u32 = 4 << 20;
@@ -29,28 +28,18 @@ impl Window {
         self.bytes = (base_bytes + round.bytes).clamp(self.bytes, self.slow_start_threshold);
     }
 
-    fn apply_loss(&mut self, signal: Signal, threshold_bytes: u32) {
+    fn apply_loss(&mut self, loss: Loss, threshold_bytes: u32) {
         self.slow_start_threshold = threshold_bytes.max(2 * SEGMENT_BYTES);
-        self.bytes = if signal == Signal::Timeout { SEGMENT_BYTES } else { self.slow_start_threshold };
+        self.bytes = if loss == Loss::Timeout { SEGMENT_BYTES } else { self.slow_start_threshold };
     }
 }
 
-/// What a round's acknowledgements say about congestion, from the weakest to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Signal {
+pub(crate) enum Loss {
     None,
-    /// Every flight waited longer than [`exceeds_hystart_delay`] allows.
-    Delay,
-    /// Acknowledgements of later segments, or of a tail loss probe, revealed a loss.
+    /// Acknowledgements of later segments, or of a tail loss probe, revealed it.
     FastRetransmit,
     Timeout,
-}
-
-/// HyStart ends slow start once a round's shortest round trip has risen by an eighth, within 4 to 16 ms.
-#[inline]
-pub(crate) fn exceeds_hystart_delay(topology: &Topology, round_trip_time: Nanos, queueing_delay: Nanos) -> bool {
-    let second = topology.get_second();
-    1000 * queueing_delay > (125 * round_trip_time).max(4 * second).min(16 * second)
 }
 
 /// The flights that started within one round trip, all of which have been acknowledged.
@@ -59,113 +48,118 @@ pub(crate) struct Round {
     pub is_window_full: bool,
     /// This round or the previous one filled the window.
     pub is_window_limited: bool,
-    pub signal: Signal,
+    /// The worst loss of the round.
+    pub loss: Loss,
     pub round_trip_time: Nanos,
-    pub start: ProtocolTime,
+    pub start: Nanos,
     /// The time from the round's first byte to its last, and to the first byte of the next round.
     pub send_duration: Nanos,
     pub duration: Nanos,
 }
 
 pub(crate) trait Controller {
-    fn new(topology: &Topology) -> Self;
+    /// Whether RACK (RFC 8985) resends a lost retransmission without a timeout.
+    const DETECTS_LOST_RETRANSMISSIONS: bool = false;
 
-    fn resize_window(&mut self, topology: &Topology, window: &mut Window, round: &Round);
+    fn resize_window(&mut self, window: &mut Window, round: &Round);
 
-    /// Returns whether a message waits in the connection's socket.
-    fn has_unsent_message(&self) -> bool {
-        false
+    /// Returns whether `tcp_slow_start_after_idle` applies.
+    fn restarts_after_idle(&self) -> bool {
+        true
     }
 }
 
-/// Reno (RFC 5681), which needs no state, or CUBIC (RFC 9438) with Linux's HyStart.
-///
-/// The fields have 16 bits, so that a connection fits in a cache line. The windows are in units of `UNIT_BYTES`.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct LossBased {
-    /// The window before the last loss; 0 if there was none.
-    max_window: u16,
-    /// The window at the start of congestion avoidance, or 0 before it. Only a loss ends that epoch.
-    epoch_window: u16,
-    /// The epoch's duration, which excludes idle time.
-    epoch_round_count: u16,
+/// RFC 5681.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reno;
+
+impl Controller for Reno {
+    #[inline]
+    fn resize_window(&mut self, window: &mut Window, round: &Round) {
+        match round.loss {
+            Loss::None if window.is_in_slow_start() => window.apply_slow_start(round),
+            Loss::None if round.is_window_full => window.bytes = (window.bytes + SEGMENT_BYTES).min(MAX_WINDOW_BYTES),
+            Loss::None => {}
+            loss => window.apply_loss(loss, window.bytes / 2),
+        }
+    }
 }
 
-impl LossBased {
-    const UNIT_BYTES: f64 = 128.0;
-    const SEGMENT: f64 = SEGMENT_BYTES as f64 / Self::UNIT_BYTES;
-    /// The growth of the window in a cubed real-world second.
-    const C: f64 = 0.4 * Self::SEGMENT;
+/// RFC 9438, with Linux's HyStart. Its windows are in segments, and its times in real-world seconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cubic {
+    /// One real-world second, after scaling.
+    second: Nanos,
+    /// The shortest wait for the uplink in the current round.
+    queueing_delay: Option<Nanos>,
+    /// These two are from the latest [`FlightReport`].
+    finish: Nanos,
+    is_application_limited: bool,
+    /// The time over which the previous round's acknowledgements arrive, and the window that they release.
+    acknowledgement_clock: (Nanos, u32),
+    /// The window before the last loss; 0 if there was none.
+    max_window: f64,
+    /// The window at the start of congestion avoidance, and the time since then, without idle time. Only a loss ends it.
+    epoch: Option<(f64, f64)>,
+}
+
+impl Cubic {
+    const C: f64 = 0.4;
     const BETA: f64 = 0.7;
-    const RENO_GROWTH_PER_ROUND: f64 = 3.0 * (1.0 - Self::BETA) / (1.0 + Self::BETA) * Self::SEGMENT;
+    const RENO_SEGMENTS_PER_ROUND: f64 = 3.0 * (1.0 - Cubic::BETA) / (1.0 + Cubic::BETA);
     const MAX_GROWTH: f64 = 1.5;
     const MIN_GROWTH_BEFORE_LOSS: f64 = 1.05;
     const HYSTART_MIN_WINDOW_BYTES: u32 = 16 * SEGMENT_BYTES;
 
-    /// Returns CUBIC's window after a full round of congestion avoidance.
-    fn grow_cubic_window(&mut self, topology: &Topology, window_bytes: u32, round_trip_time: Nanos) -> u32 {
-        let window = f64::from(window_bytes) / Self::UNIT_BYTES;
-        if self.epoch_window == 0 {
-            (self.epoch_window, self.epoch_round_count) = (window as u16, 1);
+    /// HyStart ends slow start once a round's shortest round trip has risen by an eighth, within 4 to 16 ms.
+    fn has_delay_risen(&self, round: &Round) -> bool {
+        let threshold = (125 * round.round_trip_time).clamp(4 * self.second, 16 * self.second);
+        round.bytes >= Cubic::HYSTART_MIN_WINDOW_BYTES
+            && self.queueing_delay.is_some_and(|delay| 1000 * delay > threshold)
+    }
+
+    fn compute_next_window(&mut self, segment_count: f64, round_trip_time: Nanos) -> f64 {
+        let round_trip_seconds = round_trip_time as f64 / self.second as f64;
+        let (initial_window, seconds) = *self.epoch.get_or_insert((segment_count, round_trip_seconds));
+        let plateau = self.max_window.max(initial_window);
+        let offset = seconds - libm::cbrt((plateau - initial_window) / Cubic::C);
+        let reno_window = initial_window + Cubic::RENO_SEGMENTS_PER_ROUND * seconds / round_trip_seconds;
+        let min_growth = if self.max_window == 0.0 { Cubic::MIN_GROWTH_BEFORE_LOSS } else { 1.0 };
+        let target = (plateau + Cubic::C * offset * offset * offset).max(reno_window);
+        target.clamp(min_growth * segment_count, Cubic::MAX_GROWTH * segment_count)
+    }
+
+    fn resize_window(&mut self, window: &mut Window, round: &Round) {
+        let segment_count = f64::from(window.bytes) / f64::from(SEGMENT_BYTES);
+        if let Some((_, seconds)) = &mut self.epoch {
+            *seconds += round.round_trip_time as f64 / self.second as f64;
         }
-        let (epoch_window, round_count) = (f64::from(self.epoch_window), f64::from(self.epoch_round_count));
-        let plateau = f64::from(self.max_window.max(self.epoch_window));
-        let plateau_seconds = if plateau > epoch_window { libm::cbrt((plateau - epoch_window) / Self::C) } else { 0.0 };
-        let offset = round_count * (round_trip_time as f64 / topology.get_second() as f64) - plateau_seconds;
-        let reno_window = epoch_window + Self::RENO_GROWTH_PER_ROUND * round_count;
-        let min_growth = if self.max_window == 0 { Self::MIN_GROWTH_BEFORE_LOSS } else { 1.0 };
-        let target = (plateau + Self::C * offset * offset * offset).max(reno_window);
-        (target.clamp(min_growth * window, Self::MAX_GROWTH * window) * Self::UNIT_BYTES) as u32
-    }
-
-    /// Returns CUBIC's slow start threshold after a loss.
-    fn reduce_cubic_window(&mut self, window_bytes: u32) -> u32 {
-        let window = f64::from(window_bytes) / Self::UNIT_BYTES;
-        // Fast convergence yields bandwidth if the window has not regained its previous maximum.
-        let convergence = if window < f64::from(self.max_window) { (1.0 + Self::BETA) / 2.0 } else { 1.0 };
-        (self.max_window, self.epoch_window) = ((convergence * window) as u16, 0);
-        (Self::BETA * f64::from(window_bytes)) as u32
-    }
-}
-
-impl Controller for LossBased {
-    fn new(_: &Topology) -> LossBased {
-        LossBased::default()
-    }
-
-    #[inline]
-    fn resize_window(&mut self, topology: &Topology, window: &mut Window, round: &Round) {
-        let is_reno = topology.congestion_control == CongestionControl::Reno;
-        self.epoch_round_count = self.epoch_round_count.saturating_add(1);
-        if round.signal >= Signal::FastRetransmit {
-            let threshold_bytes = if is_reno { window.bytes / 2 } else { self.reduce_cubic_window(window.bytes) };
-            window.apply_loss(round.signal, threshold_bytes);
-        } else if window.is_in_slow_start() {
-            window.apply_slow_start(round);
-            if round.signal == Signal::Delay && round.bytes >= Self::HYSTART_MIN_WINDOW_BYTES && !is_reno {
-                window.slow_start_threshold = window.bytes;
+        let convert_to_bytes = |segments: f64| ((segments * f64::from(SEGMENT_BYTES)) as u32).min(MAX_WINDOW_BYTES);
+        match round.loss {
+            Loss::None if window.is_in_slow_start() => {
+                window.apply_slow_start(round);
+                if self.has_delay_risen(round) {
+                    window.slow_start_threshold = window.bytes;
+                }
             }
-        } else if round.is_window_full {
-            window.bytes = MAX_WINDOW_BYTES.min(match is_reno {
-                true => window.bytes + SEGMENT_BYTES,
-                false => self.grow_cubic_window(topology, window.bytes, round.round_trip_time),
-            });
+            Loss::None if round.is_window_full => {
+                window.bytes = convert_to_bytes(self.compute_next_window(segment_count, round.round_trip_time));
+            }
+            Loss::None => {}
+            loss => {
+                // Fast convergence yields bandwidth if the window has not regained its previous maximum.
+                let convergence = if segment_count < self.max_window { (1.0 + Cubic::BETA) / 2.0 } else { 1.0 };
+                (self.max_window, self.epoch) = (convergence * segment_count, None);
+                window.apply_loss(loss, convert_to_bytes(Cubic::BETA * segment_count));
+            }
         }
+        let duration = if self.is_application_limited { 0 } else { (self.finish - round.start).min(round.duration) };
+        (self.acknowledgement_clock, self.queueing_delay) = ((duration, window.bytes), None);
     }
-}
-
-/// CUBIC on a socket whose acknowledgements can spread its flights over a round.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ClockedCubic {
-    state: LossBased,
-    /// When the latest flight has left, unless it emptied the socket.
-    finish: Option<ProtocolTime>,
-    /// The time over which the previous round's acknowledgements arrive, and the window that they release.
-    acknowledgement_clock: (Nanos, u32),
 }
 
 /// BBR version 1, which paces at a multiple of its bandwidth estimate and does not react to loss.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Bbr {
     /// The highest recent delivery rate, in bytes a round trip, and its age in rounds.
     bandwidth: u32,
@@ -176,7 +170,7 @@ pub(crate) struct Bbr {
     /// What a router has dropped of the current round.
     dropped_bytes: u32,
     /// These two are from the latest [`FlightReport`].
-    finish: ProtocolTime,
+    finish: Nanos,
     is_application_limited: bool,
 }
 
@@ -233,16 +227,43 @@ impl Bbr {
 /// The algorithm of a connection in [`crate::SocketQueues`].
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Algorithm {
-    Cubic(ClockedCubic),
+    Cubic(Cubic),
     Bbr(Bbr),
 }
 
 impl Algorithm {
+    /// `second` is one real-world second, after scaling.
+    pub fn new_cubic(second: Nanos) -> Algorithm {
+        Algorithm::Cubic(Cubic {
+            second,
+            queueing_delay: None,
+            finish: 0,
+            is_application_limited: false,
+            acknowledgement_clock: (0, 1),
+            max_window: 0.0,
+            epoch: None,
+        })
+    }
+
+    pub fn new_bbr() -> Algorithm {
+        Algorithm::Bbr(Bbr {
+            bandwidth: INITIAL_WINDOW_BYTES,
+            bandwidth_age: 0,
+            dropped_bytes: 0,
+            finish: 0,
+            plateau_bandwidth: 0,
+            plateau_round_count: 0,
+            is_application_limited: false,
+        })
+    }
+
     /// Records a flight, and returns the time after which the sender releases the next one.
     pub fn record_flight(&mut self, flight: &FlightReport) -> Nanos {
         match self {
             Algorithm::Cubic(cubic) => {
-                cubic.finish = (!flight.is_application_limited).then_some(flight.finish);
+                cubic.queueing_delay = Some(flight.queueing_delay.min(cubic.queueing_delay.unwrap_or(Nanos::MAX)));
+                cubic.finish = flight.finish;
+                cubic.is_application_limited = flight.is_application_limited;
                 let (duration, window_bytes) = cubic.acknowledgement_clock;
                 if flight.has_router {
                     duration * Nanos::from(flight.byte_count) / Nanos::from(window_bytes)
@@ -264,8 +285,9 @@ impl Algorithm {
 pub(crate) struct FlightReport {
     pub byte_count: u32,
     pub round_trip_time: Nanos,
-    /// When the flight has left the uplink.
-    pub finish: ProtocolTime,
+    /// How long the flight waited for the uplink, and when it has left.
+    pub queueing_delay: Nanos,
+    pub finish: Nanos,
     /// The flight emptied the socket.
     pub is_application_limited: bool,
     /// The uplink's queue is in a router, which does not slow the sender and may have dropped the flight.
@@ -274,25 +296,16 @@ pub(crate) struct FlightReport {
 }
 
 impl Controller for Algorithm {
-    fn new(topology: &Topology) -> Algorithm {
-        match topology.congestion_control {
-            CongestionControl::Bbr => Algorithm::Bbr(Bbr { bandwidth: INITIAL_WINDOW_BYTES, ..Bbr::default() }),
-            _ => Algorithm::Cubic(ClockedCubic {
-                state: LossBased::default(),
-                finish: None,
-                acknowledgement_clock: (0, 1),
-            }),
+    const DETECTS_LOST_RETRANSMISSIONS: bool = true;
+
+    fn resize_window(&mut self, window: &mut Window, round: &Round) {
+        match self {
+            Algorithm::Cubic(cubic) => cubic.resize_window(window, round),
+            Algorithm::Bbr(bbr) => bbr.resize_window(window, round),
         }
     }
 
-    fn resize_window(&mut self, topology: &Topology, window: &mut Window, round: &Round) {
-        match self {
-            Algorithm::Cubic(cubic) => {
-                cubic.state.resize_window(topology, window, round);
-                let duration = cubic.finish.map_or(0, |finish| (finish - round.start).min(round.duration));
-                cubic.acknowledgement_clock = (duration, window.bytes);
-            }
-            Algorithm::Bbr(bbr) => bbr.resize_window(window, round),
-        }
+    fn restarts_after_idle(&self) -> bool {
+        matches!(self, Algorithm::Cubic(_))
     }
 }

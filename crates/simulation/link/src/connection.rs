@@ -2,76 +2,34 @@
 //!
 //! It has Linux's initial window, minimum timeout and window validation (RFC 2861). A [`Controller`] resizes it.
 
-use crate::congestion::{Controller, LossBased, Round, Signal, Window, exceeds_hystart_delay};
-use crate::topology::Topology;
-use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, ProtocolTime, SEGMENT_BYTES, mix_bits};
+use crate::congestion::{Controller, Loss, Reno, Round, Window};
+use crate::{Topology, tcp::Transmission};
+use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES, mix_bits};
 
 /// A segment that is lost this often in a row is delivered by its next retransmission.
 const MAX_BACKOFF_COUNT: u32 = 6;
 
-/// The real-world seconds after which a node closes an unused connection, under `tcp`.
-const IDLE_TIMEOUT_SECONDS: Nanos = 60;
-
-/// The number of priority levels. Level 0 is the highest.
-pub(crate) const LEVEL_COUNT: usize = 3;
-
-/// One message on its way from the application to a connection.
-pub(crate) struct Transmission {
-    pub from: NodeId,
-    pub to: NodeId,
-    pub level: usize,
-    pub byte_count: u32,
-    /// The message is a small one of control priority, which waits for the uplink's queue but not for other sockets.
-    pub is_sparse: bool,
-    /// The one-way latency, with this message's jitter.
-    pub latency: Nanos,
-    pub random_bits: u64,
-}
-
-/// A recipient and a priority level. Each level has its own connection, so that it never waits for a lower one's window.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct ConnectionKey(u32);
-
-impl ConnectionKey {
-    pub fn new(to: NodeId, level: usize) -> ConnectionKey {
-        ConnectionKey(to.0 * LEVEL_COUNT as u32 + level as u32)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum State {
-    /// Only messages that fit in the initial window were sent. A live node sends those as datagrams.
-    BeforeHandshake,
-    Established,
-    /// The connection is established, and its previous round filled the window.
-    WindowLimited,
-}
-
 #[derive(Clone, Copy, Debug)]
-#[repr(align(64))]
-pub(crate) struct Connection<C = LossBased> {
-    pub key: ConnectionKey,
+pub(crate) struct Connection<C = Reno> {
     pub round_trip_time: Nanos,
     /// When the last byte written so far leaves the uplink, or a retransmission timeout ends.
-    pub sent_until: ProtocolTime,
+    pub sent_until: Nanos,
     /// When that byte reaches the recipient. Later bytes do not overtake it.
-    pub last_arrival: ProtocolTime,
+    pub last_arrival: Nanos,
     /// When more than half of the window was last in use.
-    validated_at: ProtocolTime,
-    round_start: ProtocolTime,
+    validated_at: Nanos,
+    round_start: Nanos,
     round_bytes: u32,
     window: Window,
-    state: State,
-    /// That of the current round.
-    signal: Signal,
+    was_window_full: bool,
+    /// The worst loss of the current round.
+    loss: Loss,
     pub controller: C,
 }
 
-const _: () = assert!(size_of::<Connection>() == 64);
-
 /// The part of a message that leaves at once.
 pub(crate) struct Flight {
-    start: ProtocolTime,
+    start: Nanos,
     pub byte_count: u32,
     /// Includes retransmissions.
     pub upload_time: Nanos,
@@ -87,79 +45,53 @@ struct Recovery {
 }
 
 impl<C: Controller> Connection<C> {
-    /// Creates the connection for `message`. Under Reno it needs no handshake, as in the versions that had only Reno.
-    pub fn new(topology: &Topology, message: &Transmission, now: ProtocolTime) -> Connection<C> {
-        let round_trip_time = topology.get_round_trip_time(message.from, message.to);
+    pub fn new(round_trip_time: Nanos, now: Nanos, window_bytes: u32, controller: C) -> Connection<C> {
         Connection {
-            key: ConnectionKey::new(message.to, message.level),
             round_trip_time,
             sent_until: now,
             last_arrival: now,
             validated_at: now,
             round_start: now - round_trip_time,
             round_bytes: 0,
-            window: Window { bytes: topology.initial_window_bytes, ..Window::INITIAL },
-            state: if topology.has_handshakes() { State::BeforeHandshake } else { State::Established },
-            signal: Signal::None,
-            controller: C::new(topology),
+            window: Window { bytes: window_bytes, ..Window::INITIAL },
+            was_window_full: false,
+            loss: Loss::None,
+            controller,
         }
     }
 
     /// Returns whether every byte has been delivered and acknowledged by `now`.
-    pub fn is_idle(&self, now: ProtocolTime) -> bool {
-        now >= self.last_arrival.max(self.sent_until + self.round_trip_time) && !self.controller.has_unsent_message()
+    pub fn is_idle(&self, now: Nanos) -> bool {
+        now >= self.last_arrival.max(self.sent_until + self.round_trip_time)
     }
 
-    /// Returns whether a new connection would behave like this one, which is idle and has been advanced to `now`.
-    pub fn is_like_new(&self, topology: &Topology, now: ProtocolTime) -> bool {
-        let saves_handshake = topology.has_handshakes() && self.state != State::BeforeHandshake;
-        (self.window == Window::INITIAL && !saves_handshake) || self.has_expired(topology, now)
-    }
-
-    #[inline]
-    fn has_expired(&self, topology: &Topology, now: ProtocolTime) -> bool {
-        now - self.sent_until > IDLE_TIMEOUT_SECONDS * topology.get_second()
-            && topology.has_handshakes()
-            && topology.restarts_after_idle()
-    }
-
-    /// Prepares the connection for `message`, which is written at `now`. Its ready time then includes any handshake.
-    #[inline]
-    pub fn prepare_write(&mut self, topology: &Topology, message: &Transmission, now: ProtocolTime) {
-        if self.has_expired(topology, now) {
-            *self = Connection::new(topology, message, now);
-        }
-        self.advance_to(topology, now);
-        if self.state == State::BeforeHandshake && message.byte_count > INITIAL_WINDOW_BYTES {
-            (self.state, self.sent_until) = (State::Established, self.sent_until.max(now + self.round_trip_time));
-        }
+    /// Returns whether a new connection would behave like this one, which has been advanced to `now`.
+    pub fn is_like_new(&self, now: Nanos) -> bool {
+        self.is_idle(now) && self.window == Window::INITIAL
     }
 
     /// Applies the acknowledgements that have arrived by `now`. Under `tcp`, it then halves the window for each
     /// retransmission timeout in which the window was mostly unused, down to the initial window.
     #[inline]
-    pub fn advance_to(&mut self, topology: &Topology, now: ProtocolTime) {
+    pub fn advance_to(&mut self, topology: &Topology, now: Nanos) {
         if now < self.sent_until {
             return;
         }
-        self.finish_round(topology, now);
+        self.finish_round(now);
         let (unused_time, timeout) = (now - self.validated_at, self.get_retransmission_timeout(topology));
-        if unused_time > timeout
-            && topology.restarts_after_idle()
-            && topology.congestion_control != CongestionControl::Bbr
-        {
+        if unused_time > timeout && topology.restarts_after_idle() && self.controller.restarts_after_idle() {
             let halving_count = unused_time / timeout;
             self.window.slow_start_threshold = self.window.slow_start_threshold.max(self.window.bytes / 4 * 3);
             let restart_bytes = self.window.bytes.min(INITIAL_WINDOW_BYTES);
             self.window.bytes = (self.window.bytes >> halving_count.min(31)).max(restart_bytes);
             self.validated_at += halving_count * timeout;
-            self.state = self.state.min(State::Established);
+            self.was_window_full = false;
         }
     }
 
     /// Returns when the window allows a byte that is written at `now` to leave.
     #[inline]
-    pub fn get_ready_time(&self, now: ProtocolTime) -> ProtocolTime {
+    pub fn get_ready_time(&self, now: Nanos) -> Nanos {
         let is_window_full = self.round_bytes >= self.window.bytes;
         now.max(self.sent_until).max(if is_window_full { self.round_start + self.round_trip_time } else { now })
     }
@@ -170,12 +102,12 @@ impl<C: Controller> Connection<C> {
     pub fn start_flight(
         &mut self,
         topology: &Topology,
-        queueing: std::ops::Range<ProtocolTime>,
+        queueing: std::ops::Range<Nanos>,
         message: &mut Transmission,
         max_bytes: u32,
     ) -> Flight {
         let start = queueing.end;
-        self.finish_round(topology, queueing.start);
+        self.finish_round(queueing.start);
         if self.round_bytes == 0 {
             self.round_start = start;
         }
@@ -192,33 +124,17 @@ impl<C: Controller> Connection<C> {
         Flight { start, byte_count, upload_time, recovery_delay: recovery.delay }
     }
 
-    /// Records that `flight` has waited for the uplink for `queueing_delay`.
-    #[inline]
-    pub fn record_queueing_delay(&mut self, topology: &Topology, flight: &Flight, queueing_delay: Nanos) {
-        let is_first_flight = self.round_bytes == flight.byte_count;
-        if self.signal == if is_first_flight { Signal::None } else { Signal::Delay } {
-            let is_delayed = exceeds_hystart_delay(topology, self.round_trip_time, queueing_delay);
-            self.signal = if is_delayed { Signal::Delay } else { Signal::None };
-        }
-    }
-
     /// Records that a router has dropped `flight`, whose bytes return to `message`. Later bytes wait for its retransmission.
     pub fn drop_flight(&mut self, message: &mut Transmission, flight: &Flight) {
         message.byte_count += flight.byte_count;
-        self.signal = self.signal.max(Signal::FastRetransmit);
+        self.loss = self.loss.max(Loss::FastRetransmit);
         self.last_arrival = self.last_arrival.max(flight.start + self.round_trip_time + message.latency);
     }
 
     /// Records that the last byte of `flight` leaves the uplink at `finish`, and sets `last_arrival` to its arrival.
     #[inline]
-    pub fn finish_flight(
-        &mut self,
-        topology: &Topology,
-        message: &Transmission,
-        flight: &Flight,
-        finish: ProtocolTime,
-    ) {
-        self.sent_until = finish + if self.signal == Signal::Timeout { flight.recovery_delay } else { 0 };
+    pub fn finish_flight(&mut self, topology: &Topology, message: &Transmission, flight: &Flight, finish: Nanos) {
+        self.sent_until = finish + if self.loss == Loss::Timeout { flight.recovery_delay } else { 0 };
         if 2 * self.round_bytes > self.window.bytes {
             self.validated_at = self.sent_until;
         }
@@ -253,39 +169,37 @@ impl<C: Controller> Connection<C> {
                 _ if is_alone => (0, loss_count),
                 // Nothing follows it, so a tail loss probe resends it after two round trips (RFC 8985).
                 true => (2, loss_count - 1),
-                // RACK (RFC 8985) resends a lost retransmission without a timeout.
-                false if topology.congestion_control != CongestionControl::Reno => (loss_count.into(), 0),
+                false if C::DETECTS_LOST_RETRANSMISSIONS => (loss_count.into(), 0),
                 false => (1, loss_count - 1),
             };
             let delay = round_trip_count * self.round_trip_time + ((1 << timeout_count) - 1) * timeout;
             recovery.delay = recovery.delay.max(delay);
             recovery.retransmitted_bytes += loss_count * flight_bytes.min(SEGMENT_BYTES);
-            self.signal = self.signal.max(if timeout_count > 0 { Signal::Timeout } else { Signal::FastRetransmit });
+            self.loss = self.loss.max(if timeout_count > 0 { Loss::Timeout } else { Loss::FastRetransmit });
         }
         recovery
     }
 
     /// Resizes the window if the current round has been acknowledged by `time`.
     #[inline]
-    fn finish_round(&mut self, topology: &Topology, time: ProtocolTime) {
+    fn finish_round(&mut self, time: Nanos) {
         if self.round_bytes == 0 || time < self.round_start + self.round_trip_time {
             return;
         }
         let round_bytes = std::mem::take(&mut self.round_bytes);
         let is_window_full = round_bytes >= self.window.bytes;
-        let is_window_limited = is_window_full || self.state == State::WindowLimited;
-        self.state = if is_window_full { State::WindowLimited } else { self.state.min(State::Established) };
+        let is_window_limited = std::mem::replace(&mut self.was_window_full, is_window_full) || is_window_full;
         let round = Round {
             bytes: round_bytes,
             is_window_full,
             is_window_limited,
-            signal: std::mem::replace(&mut self.signal, Signal::None),
+            loss: std::mem::replace(&mut self.loss, Loss::None),
             round_trip_time: self.round_trip_time,
             start: self.round_start,
             send_duration: self.sent_until - self.round_start,
             duration: time - self.round_start,
         };
-        self.controller.resize_window(topology, &mut self.window, &round);
+        self.controller.resize_window(&mut self.window, &round);
     }
 
     #[inline]

@@ -24,10 +24,10 @@ mod sockets;
 mod tcp;
 mod topology;
 
-pub use conditions::{DropCause, NetworkConditions, NetworkEffect, NetworkRule};
-pub use connection_table::MAX_IDLE_CONNECTION_COUNT;
+pub use conditions::{NetworkConditions, NetworkEffect, NetworkRule};
 pub use fair_queue::FairQueue;
 pub use profile::{LinkClass, NodeAssignment, Profile, Region};
-pub use queue::{Downlink, Uplink};
+pub use queue::{Downlink, DropCause, Uplink};
 pub use sockets::SocketQueues;
-pub use topology::{RateLimit, Topology, TopologyOptions};
+pub use tcp::MAX_IDLE_CONNECTION_COUNT;
+pub use topology::{Topology, TopologyOptions};

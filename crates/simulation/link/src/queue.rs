@@ -1,12 +1,23 @@
 //! The mutable state of one node's link, in each direction.
 
 use crate::{
-    conditions::{DropCause, Impairment, NetworkConditions},
-    connection::{LEVEL_COUNT, Transmission},
-    tcp::TcpSender,
-    topology::Topology,
+    NetworkConditions, Topology,
+    conditions::Impairment,
+    tcp::{TcpSender, Transmission},
 };
-use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority, ProtocolTime};
+use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
+
+/// The number of priority levels. Level 0 is the highest.
+pub(crate) const LEVEL_COUNT: usize = 3;
+
+/// Why a message does not leave an uplink, or does not arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropCause {
+    /// It would wait longer than the topology's `max_queue_delay`.
+    QueueFull,
+    /// An injected partition or loss.
+    Fault,
+}
 
 /// The sending side of a node's link.
 #[derive(Clone, Debug)]
@@ -18,7 +29,7 @@ pub struct Uplink {
     /// The counter from which jitter and loss are drawn.
     message_count: u64,
     /// When the last byte in `tcp` leaves the uplink. After that, a control message does not touch `tcp`.
-    tcp_finish: ProtocolTime,
+    tcp_finish: Nanos,
     tcp: Box<TcpSender>,
 }
 
@@ -31,21 +42,15 @@ pub struct Downlink {
 
 /// For each priority, the time at which the link has transmitted all accepted bytes of that or a higher priority.
 #[derive(Clone, Debug)]
-pub(crate) struct Backlog([ProtocolTime; LEVEL_COUNT]);
+pub(crate) struct Backlog([Nanos; LEVEL_COUNT]);
 
 impl Backlog {
-    const EMPTY: Backlog = Backlog([ProtocolTime::from_nanos(Nanos::MIN / 2); LEVEL_COUNT]);
+    const EMPTY: Backlog = Backlog([Nanos::MIN / 2; LEVEL_COUNT]);
 
     /// Accepts a transmission that could start at `ready_at` on an idle link, and returns its start. Returns `None`
     /// if it would wait longer than the topology's `max_queue_delay`.
     #[inline]
-    fn enqueue(
-        &mut self,
-        topology: &Topology,
-        priority: Priority,
-        ready_at: ProtocolTime,
-        duration: Nanos,
-    ) -> Option<ProtocolTime> {
+    fn enqueue(&mut self, topology: &Topology, priority: Priority, ready_at: Nanos, duration: Nanos) -> Option<Nanos> {
         let level = get_level(topology, priority);
         let start = self.find_start(level, ready_at);
         if start - ready_at > topology.max_queue_delay {
@@ -56,16 +61,14 @@ impl Backlog {
     }
 
     #[inline]
-    pub fn find_start(&self, level: usize, ready_at: ProtocolTime) -> ProtocolTime {
+    pub fn find_start(&self, level: usize, ready_at: Nanos) -> Nanos {
         self.0[level].max(ready_at)
     }
 
     #[inline]
-    pub fn reserve_time(&mut self, level: usize, ready_at: ProtocolTime, duration: Nanos) {
-        for (index, finish) in self.0.iter_mut().enumerate() {
-            if index >= level {
-                *finish = (*finish).max(ready_at) + duration;
-            }
+    pub fn reserve_time(&mut self, level: usize, ready_at: Nanos, duration: Nanos) {
+        for finish in &mut self.0[level..] {
+            *finish = (*finish).max(ready_at) + duration;
         }
     }
 }
@@ -82,7 +85,7 @@ fn get_level(topology: &Topology, priority: Priority) -> usize {
 
 /// Returns whether the arrival of a message depends on the state of a connection. A control message that fits in the
 /// initial window does not, unless it shares its connection with other priorities or can lose a packet.
-#[inline(always)]
+#[inline]
 fn needs_connection(topology: &Topology, from: NodeId, to: NodeId, wire_size: usize, priority: Priority) -> bool {
     !topology.transport.is_ideal()
         && (!is_sparse(wire_size, priority)
@@ -94,8 +97,9 @@ impl Topology {
     /// Returns whether a message passes [`crate::SocketQueues`] instead of [`Uplink::send_message`].
     #[inline]
     pub fn uses_socket_queue(&self, from: NodeId, to: NodeId, wire_size: usize, priority: Priority) -> bool {
-        let is_shared = from >= self.first_sharing_node || wire_size > self.max_ordered_bytes;
-        is_shared && needs_connection(self, from, to, wire_size, priority)
+        self.congestion_control != CongestionControl::Reno
+            && !self.is_host_network()
+            && needs_connection(self, from, to, wire_size, priority)
     }
 }
 
@@ -106,7 +110,7 @@ fn is_sparse(wire_size: usize, priority: Priority) -> bool {
 
 impl Uplink {
     pub fn new(node: NodeId) -> Uplink {
-        Uplink { node, backlog: Backlog::EMPTY, message_count: 0, tcp_finish: ProtocolTime::MIN, tcp: Box::default() }
+        Uplink { node, backlog: Backlog::EMPTY, message_count: 0, tcp_finish: Nanos::MIN, tcp: Box::default() }
     }
 
     /// Call when the node's process ends. Its next messages start on new connections.
@@ -126,46 +130,29 @@ impl Uplink {
         &mut self,
         topology: &Topology,
         conditions: &NetworkConditions,
-        now: ProtocolTime,
+        now: Nanos,
         to: NodeId,
         wire_size: usize,
         priority: Priority,
-    ) -> Result<ProtocolTime, DropCause> {
+    ) -> Result<Nanos, DropCause> {
         let (message, impairment) = self.draw_transmission(topology, conditions, to, wire_size, priority)?;
         let arrival = if topology.is_host_network() {
             now
         } else if needs_connection(topology, self.node, to, wire_size, priority) {
-            let (arrival, finish) = self
-                .tcp
-                .send_message(topology, now, self.backlog.0[message.level], message)
-                .ok_or(DropCause::QueueFull)?;
+            let (arrival, finish) =
+                self.tcp.send_message(topology, now, self.backlog.0[0], message).ok_or(DropCause::QueueFull)?;
             self.tcp_finish = self.tcp_finish.max(finish);
             arrival
         } else {
             let upload_time = topology.get_upload_time(self.node, wire_size);
-            let start = self.backlog.enqueue(topology, priority, now, upload_time).ok_or(DropCause::QueueFull)?;
-            let start = self.reserve_tcp_time(0, now, start, upload_time);
+            let mut start = self.backlog.enqueue(topology, priority, now, upload_time).ok_or(DropCause::QueueFull)?;
+            if now < self.tcp_finish {
+                start = self.tcp.reserve_control_time(now, start, upload_time).map_or(start, |end| end - upload_time);
+                self.tcp_finish = self.tcp_finish.max(start) + upload_time;
+            }
             start + upload_time.max(topology.get_download_time(to, wire_size)) + message.latency
         };
         impairment.apply_to(arrival)
-    }
-
-    /// Charges `tcp` with a transmission of `backlog` that could start at `start`. Returns its start, delayed by what it
-    /// waits for in `tcp`.
-    #[inline]
-    pub(crate) fn reserve_tcp_time(
-        &mut self,
-        level: usize,
-        now: ProtocolTime,
-        start: ProtocolTime,
-        duration: Nanos,
-    ) -> ProtocolTime {
-        if now >= self.tcp_finish {
-            return start;
-        }
-        let start = self.tcp.reserve_time(level, now, start, duration).map_or(start, |end| end - duration);
-        self.tcp_finish = self.tcp_finish.max(start) + duration;
-        start
     }
 
     /// Draws the latency and the faults of the next message. It fails if a partition drops the message.
@@ -209,10 +196,10 @@ impl Downlink {
     pub fn receive_message(
         &mut self,
         topology: &Topology,
-        arrival: ProtocolTime,
+        arrival: Nanos,
         wire_size: usize,
         priority: Priority,
-    ) -> Option<ProtocolTime> {
+    ) -> Option<Nanos> {
         let download_time = topology.get_download_time(self.node, wire_size);
         Some(self.backlog.enqueue(topology, priority, arrival - download_time, download_time)? + download_time)
     }

@@ -1,27 +1,47 @@
-//! The TCP connections of one node under Reno or CUBIC, whose arrivals are known when a message is written.
+//! The TCP connections of one node under Reno, whose arrivals are known when a message is written.
 //!
 //! A message leaves in *flights*: the parts that its connection's window allows at once. Each flight takes the first
 //! free time of the uplink, so bytes that were written earlier have precedence, and a connection that waits for
 //! acknowledgements delays no other.
 
 use crate::{
-    calendar::Calendar,
-    connection::{Connection, LEVEL_COUNT, Transmission},
-    connection_table::ConnectionTable,
-    topology::Topology,
+    Topology, calendar::Calendar, congestion::Reno, connection::Connection, connection_table::ConnectionTable,
+    queue::LEVEL_COUNT,
 };
-use slotsim_types::{Nanos, ProtocolTime, SEGMENT_BYTES};
+use slotsim_types::{Nanos, NodeId, SEGMENT_BYTES};
+
+/// The idle connections whose windows a node remembers. It closes those that it has used least recently.
+pub const MAX_IDLE_CONNECTION_COUNT: usize = 256;
 
 /// The bytes that an uplink queues: Linux's default `txqueuelen` of 1,000 packets. The rest waits in the sockets.
 const UPLINK_QUEUE_BYTES: usize = 1000 * SEGMENT_BYTES as usize;
+
+/// The table is not searched for connections to remove while it has fewer.
+const MIN_SWEEP_COUNT: usize = 14;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TcpSender {
     /// For each priority level, the reservations of that and the higher levels. One that is not active is out of date.
     calendars: [Calendar; LEVEL_COUNT],
+    /// Keyed by recipient and level. Each level has its own connection, so that it never waits for a lower one's window.
     connections: ConnectionTable,
+    /// The size of `connections` that causes the next sweep.
+    sweep_count: usize,
     /// When the last message that overtook the sockets of other connections leaves the uplink.
-    overtaking_finish: ProtocolTime,
+    overtaking_finish: Nanos,
+}
+
+/// One message on its way from the application to a connection.
+pub(crate) struct Transmission {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub level: usize,
+    pub byte_count: u32,
+    /// The message is a small one of control priority, which waits for the uplink's queue but not for other sockets.
+    pub is_sparse: bool,
+    /// The one-way latency, with this message's jitter.
+    pub latency: Nanos,
+    pub random_bits: u64,
 }
 
 impl TcpSender {
@@ -30,35 +50,39 @@ impl TcpSender {
     }
 
     /// Returns when the last byte of `message` arrives and when it leaves the uplink, or `None` if its first byte would
-    /// wait longer than `max_queue_delay`. Until `backlog_finish`, other messages use the uplink.
+    /// wait longer than `max_queue_delay`. Until `control_finish`, messages that have no connection use the uplink.
     #[inline(never)]
     pub fn send_message(
         &mut self,
         topology: &Topology,
-        now: ProtocolTime,
-        backlog_finish: ProtocolTime,
+        now: Nanos,
+        control_finish: Nanos,
         mut message: Transmission,
-    ) -> Option<(ProtocolTime, ProtocolTime)> {
-        let Transmission { from, level, .. } = message;
-        self.update_calendar(level, now, backlog_finish);
-        let connection = self.connections.get_or_insert(topology, &message, now);
-        connection.prepare_write(topology, &message, now);
+    ) -> Option<(Nanos, Nanos)> {
+        let Transmission { from, to, level, .. } = message;
+        self.update_calendar(level, now, control_finish);
+        if self.connections.len() >= self.sweep_count {
+            self.remove_idle_connections(topology, now);
+        }
+        let connection = self.connections.get_or_insert((to, level as u32), || {
+            Connection::new(topology.get_round_trip_time(from, to), now, topology.initial_window_bytes, Reno)
+        });
+        connection.advance_to(topology, now);
         let (calendar, lower_calendars) = self.calendars[level..].split_first_mut()?;
         let latest_start = match message.is_sparse {
             true => self.overtaking_finish.max(now + topology.get_upload_time(from, UPLINK_QUEUE_BYTES)),
-            false => ProtocolTime::MAX,
+            false => Nanos::MAX,
         };
         let find_start = |calendar: &Calendar, connection: &Connection| {
             let ready_at = connection.get_ready_time(now);
-            (ready_at, calendar.find_start(ready_at).min(latest_start.max(ready_at)))
+            calendar.find_start(ready_at).min(latest_start.max(ready_at))
         };
-        let (mut ready_at, mut start) = find_start(calendar, connection);
+        let mut start = find_start(calendar, connection);
         if start - now > topology.max_queue_delay {
             return None;
         }
         loop {
             let flight = connection.start_flight(topology, start..start, &mut message, u32::MAX);
-            connection.record_queueing_delay(topology, &flight, start - ready_at);
             let upload_time = flight.upload_time;
             let mut finish = calendar.reserve_time(start, upload_time);
             if start >= latest_start {
@@ -70,27 +94,21 @@ impl TcpSender {
             if message.byte_count == 0 {
                 return Some((connection.last_arrival, finish));
             }
-            (ready_at, start) = find_start(calendar, connection);
+            start = find_start(calendar, connection);
         }
     }
 
-    /// Charges the uplink with bytes that use none of these connections, and returns their finish if they had to wait for
-    /// one. They could start at `ready_at` otherwise.
-    pub fn reserve_time(
-        &mut self,
-        level: usize,
-        now: ProtocolTime,
-        ready_at: ProtocolTime,
-        duration: Nanos,
-    ) -> Option<ProtocolTime> {
-        let (calendar, lower_calendars) = self.calendars[level..].split_first_mut()?;
+    /// Charges the uplink with a message that has no connection, and returns its finish if it had to wait for one that
+    /// has. It could start at `ready_at` otherwise.
+    pub fn reserve_control_time(&mut self, now: Nanos, ready_at: Nanos, duration: Nanos) -> Option<Nanos> {
+        let [calendar, lower_calendars @ ..] = &mut self.calendars;
         reserve_if_active(lower_calendars, now, ready_at, duration);
         calendar.is_active(now).then(|| calendar.reserve_time(ready_at, duration))
     }
 
     /// Makes the calendar of `level` valid from `now`.
     #[inline]
-    fn update_calendar(&mut self, level: usize, now: ProtocolTime, backlog_finish: ProtocolTime) {
+    fn update_calendar(&mut self, level: usize, now: Nanos, control_finish: Nanos) {
         let (higher_calendars, calendars) = self.calendars.split_at_mut(level);
         let calendar = &mut calendars[0];
         calendar.remove_expired(now);
@@ -99,14 +117,33 @@ impl TcpSender {
         }
         match higher_calendars.iter().rfind(|higher| higher.is_active(now)) {
             Some(higher) => calendar.copy_from(higher),
-            None if backlog_finish > now => _ = calendar.reserve_time(now, backlog_finish - now),
+            None if control_finish > now => _ = calendar.reserve_time(now, control_finish - now),
             None => {}
         }
+    }
+
+    /// Removes the connections that a new one would equal, and the idle ones beyond [`MAX_IDLE_CONNECTION_COUNT`].
+    #[cold]
+    fn remove_idle_connections(&mut self, topology: &Topology, now: Nanos) {
+        self.connections.retain(|_, connection| {
+            connection.advance_to(topology, now);
+            !connection.is_like_new(now)
+        });
+        if self.connections.len() > MAX_IDLE_CONNECTION_COUNT {
+            let idle_connections = self.connections.iter().filter(|(_, connection)| connection.is_idle(now));
+            let mut ranks: Vec<_> = idle_connections.map(|(key, connection)| (connection.sent_until, key)).collect();
+            if let Some(removed_count) = ranks.len().checked_sub(MAX_IDLE_CONNECTION_COUNT) {
+                let min_rank = *ranks.select_nth_unstable(removed_count).1;
+                self.connections
+                    .retain(|key, connection| !connection.is_idle(now) || (connection.sent_until, key) >= min_rank);
+            }
+        }
+        self.sweep_count = (2 * self.connections.len()).max(MIN_SWEEP_COUNT);
     }
 }
 
 #[inline]
-fn reserve_if_active(calendars: &mut [Calendar], now: ProtocolTime, ready_at: ProtocolTime, duration: Nanos) {
+fn reserve_if_active(calendars: &mut [Calendar], now: Nanos, ready_at: Nanos, duration: Nanos) {
     for calendar in calendars.iter_mut().filter(|calendar| calendar.is_active(now)) {
         calendar.reserve_time(ready_at, duration);
     }

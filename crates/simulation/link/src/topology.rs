@@ -1,6 +1,6 @@
 //! The immutable description of every node's link, after scaling.
 
-use crate::profile::{NodeAssignment, Profile};
+use crate::{NodeAssignment, Profile};
 use slotsim_types::{
     CongestionControl, MICROSECOND, MILLISECOND, Nanos, NodeId, Placement, SECOND, SEGMENT_BYTES, TransportModel,
     derive_random, mix_bits,
@@ -20,9 +20,6 @@ const PACKET_BYTES: u64 = 1500;
 
 /// What Linux adds to the round-trip time, at least, for the retransmission timeout. `time_scale` applies to it.
 const MIN_RETRANSMISSION_TIMEOUT: Nanos = 200 * MILLISECOND;
-
-/// The largest chunk, and room for its Merkle proof and framing.
-const MAX_ORDERED_BYTES: usize = slotsim_types::MAX_CHUNK_BYTES as usize + 4096;
 
 /// How a [`Profile`] becomes a [`Topology`].
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,28 +45,6 @@ pub struct TopologyOptions {
     pub uplink_buffer: Option<Nanos>,
 }
 
-impl TopologyOptions {
-    fn scale_rate(&self, bits_per_second: u64) -> u64 {
-        ((bits_per_second as f64 * self.time_scale) as u64).max(1)
-    }
-
-    /// `bits_per_second` is a real-world rate.
-    fn get_time_per_byte(&self, bits_per_second: u64) -> u64 {
-        let data_bytes = if self.transport.is_ideal() { PACKET_BYTES } else { SEGMENT_BYTES.into() };
-        ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES
-            / data_bytes
-            / self.scale_rate(bits_per_second)
-            / self.tick as u64
-    }
-}
-
-/// The highest real-world rates of a link, in bits per second.
-#[derive(Clone, Copy, Debug)]
-pub struct RateLimit {
-    pub uplink: Option<u64>,
-    pub downlink: Option<u64>,
-}
-
 /// The links of all nodes. Its size is linear in the node count.
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -82,6 +57,8 @@ pub struct Topology {
     tick: Nanos,
     /// One-way latencies in ticks, in row-major order.
     region_latencies: Vec<Nanos>,
+    /// `None` for a region without nodes.
+    min_access_latencies: Vec<Option<Nanos>>,
     pair_key: u64,
     message_key: u64,
     pair_spread: i64,
@@ -90,9 +67,6 @@ pub struct Topology {
     pub(crate) has_priority_queues: bool,
     pub(crate) transport: TransportModel,
     pub(crate) congestion_control: CongestionControl,
-    /// Messages of this node and all later ones, and those above `max_ordered_bytes`, pass [`crate::SocketQueues`].
-    pub(crate) first_sharing_node: NodeId,
-    pub(crate) max_ordered_bytes: usize,
     /// The loss of every path, without that of its two links, as a fraction of 2^64.
     packet_loss_threshold: u64,
     has_lossy_link: bool,
@@ -102,7 +76,6 @@ pub struct Topology {
     region_names: Vec<String>,
     class_names: Vec<String>,
     assignments: Vec<NodeAssignment>,
-    options: TopologyOptions,
 }
 
 /// Its times are in ticks.
@@ -123,6 +96,14 @@ impl Topology {
     pub fn new(profile: &Profile, assignments: &[NodeAssignment], options: TopologyOptions) -> Topology {
         let tick = options.tick;
         let count_ticks = |time: Nanos| (time as f64 / (options.time_scale * tick as f64)).round() as Nanos;
+        let scale_rate = |bits_per_second: u64| ((bits_per_second as f64 * options.time_scale) as u64).max(1);
+        let data_bytes = if options.transport.is_ideal() { PACKET_BYTES } else { SEGMENT_BYTES.into() };
+        let get_time_per_byte = |bits_per_second| {
+            ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES
+                / data_bytes
+                / scale_rate(bits_per_second)
+                / tick as u64
+        };
         let convert_share = |share: f64| (share * f64::from(1 << SHARE_FRACTION_BITS)) as i64;
         let convert_to_threshold = |probability: f64| (probability * u64::MAX as f64) as u64;
         let mut links: Vec<NodeLink> = Vec::new();
@@ -131,26 +112,30 @@ impl Topology {
             .map(|&NodeAssignment { region, class }| {
                 let class = &profile.classes[class];
                 let link = NodeLink {
-                    uplink_time_per_byte: options.get_time_per_byte(class.uplink_bits_per_second),
-                    downlink_time_per_byte: options.get_time_per_byte(class.downlink_bits_per_second),
+                    uplink_time_per_byte: get_time_per_byte(class.uplink_bits_per_second),
+                    downlink_time_per_byte: get_time_per_byte(class.downlink_bits_per_second),
                     access_latency: count_ticks(class.access_latency),
                     region,
                     packet_loss_threshold: convert_to_threshold(class.packet_loss),
                 };
-                let uplink_bits_per_second = options.scale_rate(class.uplink_bits_per_second);
-                (find_or_add_link(&mut links, link), Placement { region: region as u16, uplink_bits_per_second })
+                let uplink_bits_per_second = scale_rate(class.uplink_bits_per_second);
+                let link_index = links.iter().position(|other| *other == link).unwrap_or_else(|| {
+                    links.push(link);
+                    links.len() - 1
+                });
+                (link_index as u32, Placement { region: region as u16, uplink_bits_per_second })
             })
             .unzip();
-        let has_socket_queues =
-            options.transport != TransportModel::Host && options.congestion_control != CongestionControl::Reno;
         let region_count = profile.regions.len();
         Topology {
+            min_access_latencies: (0..region_count)
+                .map(|region| links.iter().filter(|link| link.region == region).map(|link| link.access_latency).min())
+                .collect(),
             has_lossy_link: links.iter().any(|link| link.packet_loss_threshold > 0),
             initial_window_bytes: slotsim_types::INITIAL_WINDOW_BYTES,
             uplink_buffer: options.uplink_buffer.map(|time| count_ticks(time) * tick),
             links,
             link_indices,
-            options,
             placements,
             region_count,
             tick,
@@ -163,8 +148,6 @@ impl Topology {
             has_priority_queues: options.has_priority_queues,
             transport: options.transport,
             congestion_control: options.congestion_control,
-            first_sharing_node: NodeId(if has_socket_queues { 0 } else { u32::MAX }),
-            max_ordered_bytes: usize::MAX,
             packet_loss_threshold: convert_to_threshold(options.packet_loss),
             min_retransmission_timeout: count_ticks(MIN_RETRANSMISSION_TIMEOUT) * tick,
             region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
@@ -178,30 +161,8 @@ impl Topology {
         Topology { initial_window_bytes: segment_count * SEGMENT_BYTES, ..self }
     }
 
-    /// Returns these links, of which the first `node_count` send chunks and smaller messages in the order of writing,
-    /// which needs no events. A node that writes each chunk to all its peers in turn still shares its uplink equally.
-    /// BBR and an `uplink_buffer` depend on the timing of packets, and are not affected.
-    pub fn with_ordered_uplinks(mut self, node_count: u32) -> Topology {
-        if self.congestion_control == CongestionControl::Cubic
-            && self.uplink_buffer.is_none()
-            && !self.is_host_network()
-        {
-            (self.first_sharing_node, self.max_ordered_bytes) = (NodeId(node_count), MAX_ORDERED_BYTES);
-        }
-        self
-    }
-
     pub fn get_region_name(&self, node: NodeId) -> &str {
         &self.region_names[self.assignments[node.as_usize()].region]
-    }
-
-    /// Lowers the rates of the link of `node` to `limit`. Its placement, by which nodes choose relays, does not change.
-    pub fn limit_rates(&mut self, node: NodeId, limit: RateLimit) {
-        let get_time_per_byte = |rate: Option<u64>| rate.map_or(0, |rate| self.options.get_time_per_byte(rate));
-        let mut link = *self.get_link(node);
-        link.uplink_time_per_byte = link.uplink_time_per_byte.max(get_time_per_byte(limit.uplink));
-        link.downlink_time_per_byte = link.downlink_time_per_byte.max(get_time_per_byte(limit.downlink));
-        self.link_indices[node.as_usize()] = find_or_add_link(&mut self.links, link);
     }
 
     pub fn get_class_name(&self, node: NodeId) -> &str {
@@ -210,6 +171,10 @@ impl Topology {
 
     pub fn get_node_count(&self) -> usize {
         self.link_indices.len()
+    }
+
+    pub fn get_region_count(&self) -> usize {
+        self.region_count
     }
 
     /// Returns whether the connections to a node take turns on its downlink. Otherwise the order is that of arrival.
@@ -248,7 +213,7 @@ impl Topology {
         duration / self.tick * self.tick
     }
 
-    #[inline(always)]
+    #[inline]
     fn count_latency_ticks(&self, from: NodeId, to: NodeId) -> Nanos {
         let (sender, recipient) = (self.get_link(from), self.get_link(to));
         let pair = u64::from(from.0.min(to.0)) << 32 | u64::from(from.0.max(to.0));
@@ -266,6 +231,24 @@ impl Topology {
         2 * latencies.sum::<Nanos>() / Nanos::from(node_count) / self.tick * self.tick
     }
 
+    /// Returns a lower bound on the latency from any node of one region to any node of another, or of the same one.
+    /// It is `None` if either has no node.
+    pub fn get_min_region_latency(&self, from_region: usize, to_region: usize) -> Option<Nanos> {
+        let access_latency = self.min_access_latencies[from_region]? + self.min_access_latencies[to_region]?;
+        Some(self.apply_spread(self.get_region_latency(from_region, to_region) + access_latency, 0) * self.tick)
+    }
+
+    /// Returns a lower bound on the latency of every message to or from `node`.
+    pub fn get_min_node_latency(&self, node: NodeId) -> Nanos {
+        let own = self.get_link(node);
+        let get_latency = |other: &NodeLink| {
+            let (outbound, inbound) =
+                (self.get_region_latency(own.region, other.region), self.get_region_latency(other.region, own.region));
+            self.apply_spread(outbound.min(inbound) + own.access_latency + other.access_latency, 0) * self.tick
+        };
+        self.links.iter().map(get_latency).min().unwrap_or(LATENCY_FLOOR)
+    }
+
     /// Returns a part of the latency that belongs to `node`: no message takes less than the sum of its two nodes' parts.
     pub fn get_lookahead(&self, node: NodeId) -> Nanos {
         let own = self.get_link(node);
@@ -275,6 +258,14 @@ impl Topology {
         let latency =
             multiply_share(region_latency + 2 * own.access_latency, (1 << SHARE_FRACTION_BITS) - self.pair_spread);
         (latency / 2 - 1).max(1) * self.tick
+    }
+
+    /// Returns a positive lower bound on the latency of every message.
+    pub fn get_min_latency(&self) -> Nanos {
+        (0..self.region_count)
+            .flat_map(|from| (0..self.region_count).filter_map(move |to| self.get_min_region_latency(from, to)))
+            .min()
+            .unwrap_or(LATENCY_FLOOR)
     }
 
     /// Returns the time for which `byte_count` bytes occupy the uplink of `node`.
@@ -303,11 +294,6 @@ impl Topology {
     }
 
     #[inline]
-    pub(crate) fn has_handshakes(&self) -> bool {
-        self.congestion_control != CongestionControl::Reno
-    }
-
-    #[inline]
     pub(crate) fn restarts_after_idle(&self) -> bool {
         self.transport == TransportModel::Tcp
     }
@@ -324,6 +310,12 @@ impl Topology {
         let tick_count = self.count_latency_ticks(from, to);
         let jitter = multiply_share(tick_count, multiply_share(self.jitter, extract_share(random_bits)));
         (tick_count + jitter) * self.tick
+    }
+
+    /// Starts loading into the cache what a message to or from `node` looks up.
+    #[inline]
+    pub fn prefetch_link(&self, node: NodeId) {
+        slotsim_types::prefetch_line(self.link_indices.as_ptr().wrapping_add(node.as_usize()));
     }
 
     #[inline]
@@ -357,12 +349,4 @@ fn multiply_share(value: i64, share: i64) -> i64 {
 #[inline]
 fn get_transmission_time(time_per_byte: u64, byte_count: usize) -> Nanos {
     (time_per_byte.saturating_mul(byte_count as u64) >> RATE_FRACTION_BITS) as Nanos
-}
-
-fn find_or_add_link(links: &mut Vec<NodeLink>, link: NodeLink) -> u32 {
-    let index = links.iter().position(|other| *other == link).unwrap_or_else(|| {
-        links.push(link);
-        links.len() - 1
-    });
-    index as u32
 }

@@ -2,10 +2,9 @@
 
 use slotsim_link::*;
 use slotsim_types::CongestionControl::{self, Bbr, Cubic};
-use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, ProtocolTime, SECOND, TransportModel};
+use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, SECOND, TransportModel};
 
 const ROUND_TRIP_TIME: Nanos = 100 * MILLISECOND;
-const CHUNK_BYTES: usize = 66_000;
 
 /// Node 0 of a network in which all links have the same rate and all pairs the same round-trip time.
 struct Sender {
@@ -46,7 +45,7 @@ impl Sender {
     }
 
     /// Writes each of `messages`, a recipient and a size, at `start`. Returns the time that each needs besides the latency.
-    fn measure_delays(&mut self, start: ProtocolTime, messages: &[(u32, usize)]) -> Vec<Result<Nanos, DropCause>> {
+    fn measure_delays(&mut self, start: Nanos, messages: &[(u32, usize)]) -> Vec<Result<Nanos, DropCause>> {
         let mut results = Vec::new();
         let mut pop_messages = |sender: &mut Sender, now| {
             while let Some((_, index, arrival)) = sender.sockets.pop_message(&sender.topology, &mut sender.uplink, now)
@@ -72,15 +71,7 @@ impl Sender {
         results.into_iter().map(|(_, delay)| delay).collect()
     }
 
-    /// Returns the time that a chunk to `to` needs besides the latency, on an ordered uplink.
-    fn measure_ordered_delay(&mut self, start: ProtocolTime, to: u32) -> Nanos {
-        let conditions = NetworkConditions::default();
-        let arrival =
-            self.uplink.send_message(&self.topology, &conditions, start, NodeId(to), CHUNK_BYTES, Priority::Bulk);
-        arrival.unwrap() - start - ROUND_TRIP_TIME / 2
-    }
-
-    fn count_rounds(&mut self, start: ProtocolTime, byte_count: usize) -> f64 {
+    fn count_rounds(&mut self, start: Nanos, byte_count: usize) -> f64 {
         self.measure_delays(start, &[(1, byte_count)])[0].unwrap() as f64 / ROUND_TRIP_TIME as f64
     }
 }
@@ -88,15 +79,14 @@ impl Sender {
 #[test]
 fn cubic_restarts_after_idle_time_and_reconnects_after_a_minute() {
     let mut sender = Sender::new(Cubic, 10_000, 0.0);
-    let rounds =
-        [0, 12, 24, 90].map(|second| sender.count_rounds(ProtocolTime::from_nanos(second * SECOND), 300_000).round());
+    let rounds = [0, 12, 24, 90].map(|second| sender.count_rounds(second * SECOND, 300_000).round());
     assert_eq!(rounds, [5.0, 4.0, 4.0, 5.0]);
 }
 
 #[test]
 fn bbr_keeps_its_window_and_paces() {
     let mut sender = Sender::new(Bbr, 10_000, 0.0);
-    let rounds = [0, 12, 24, 36].map(|second| sender.count_rounds(ProtocolTime::from_nanos(second * SECOND), 300_000));
+    let rounds = [0, 12, 24, 36].map(|second| sender.count_rounds(second * SECOND, 300_000));
     assert!(rounds[0] > 5.0 && (0.3..1.0).contains(&rounds[3]), "{rounds:?}");
 }
 
@@ -106,7 +96,7 @@ fn later_messages_share_the_uplink_with_an_earlier_one() {
         let messages: Vec<_> = (1..=10).map(|to| (to, 1_000_000)).collect();
         let mut sender = Sender::new(algorithm, 20, 0.0);
         let upload_time = sender.topology.get_upload_time(NodeId(0), 10_000_000);
-        let delays: Vec<_> = sender.measure_delays(ProtocolTime::ZERO, &messages).into_iter().flatten().collect();
+        let delays: Vec<_> = sender.measure_delays(0, &messages).into_iter().flatten().collect();
         assert!(delays[0] > upload_time / 2, "{algorithm:?}: {delays:?}");
         assert!((upload_time..upload_time * 5 / 4).contains(delays.iter().max().unwrap()), "{algorithm:?}: {delays:?}");
     }
@@ -114,8 +104,7 @@ fn later_messages_share_the_uplink_with_an_earlier_one() {
 
 #[test]
 fn packet_loss_limits_cubic_but_not_bbr() {
-    let [cubic_rounds, bbr_rounds] =
-        [Cubic, Bbr].map(|it| Sender::new(it, 1000, 0.01).count_rounds(ProtocolTime::ZERO, 14_480_000));
+    let [cubic_rounds, bbr_rounds] = [Cubic, Bbr].map(|it| Sender::new(it, 1000, 0.01).count_rounds(0, 14_480_000));
     // RFC 9438, table 1: the mean window is 12 segments at this loss and round-trip time.
     assert!((10.0..16.0).contains(&(10_000.0 / cubic_rounds)), "{cubic_rounds}");
     assert!(bbr_rounds < 40.0, "{bbr_rounds}");
@@ -123,8 +112,7 @@ fn packet_loss_limits_cubic_but_not_bbr() {
 
 #[test]
 fn message_that_waits_longer_than_the_queue_limit_is_dropped() {
-    let results =
-        Sender::new(Cubic, 1, 0.0).measure_delays(ProtocolTime::ZERO, &[(1, 2_000_000), (1, 100_000), (2, 100_000)]);
+    let results = Sender::new(Cubic, 1, 0.0).measure_delays(0, &[(1, 2_000_000), (1, 100_000), (2, 100_000)]);
     assert!(matches!(results[..], [Ok(_), Err(DropCause::QueueFull), Ok(_)]), "{results:?}");
 }
 
@@ -134,45 +122,10 @@ fn burst_that_overflows_the_router_is_retransmitted() {
         let messages: Vec<_> = (1..=19).map(|to| (to, 14_000)).collect();
         let [unlimited_delay, large_buffer_delay, small_buffer_delay] = [None, Some(SECOND), Some(5 * MILLISECOND)]
             .map(|buffer| {
-                let delays =
-                    Sender::new_buffered(algorithm, 20, 0.0, buffer).measure_delays(ProtocolTime::ZERO, &messages);
+                let delays = Sender::new_buffered(algorithm, 20, 0.0, buffer).measure_delays(0, &messages);
                 delays.into_iter().map(Result::unwrap).max().unwrap()
             });
         assert!((large_buffer_delay - unlimited_delay).abs() < MILLISECOND, "{algorithm:?}");
         assert!(small_buffer_delay > unlimited_delay + ROUND_TRIP_TIME, "{algorithm:?}");
     }
-}
-
-#[test]
-fn only_chunks_of_ordered_nodes_bypass_the_socket_queues_of_cubic() {
-    for (algorithm, uplink_buffer, expected) in
-        [(Cubic, None, [false, true, true]), (Cubic, Some(SECOND), [true; 3]), (Bbr, None, [true; 3])]
-    {
-        let topology = Sender::new_buffered(algorithm, 50, 0.0, uplink_buffer).topology.with_ordered_uplinks(10);
-        let actual = [(9, CHUNK_BYTES), (9, 100_000), (10, CHUNK_BYTES)]
-            .map(|(from, size)| topology.uses_socket_queue(NodeId(from), NodeId(0), size, Priority::Bulk));
-        assert_eq!(actual, expected, "{algorithm:?}, {uplink_buffer:?}");
-    }
-}
-
-#[test]
-fn ordered_uplink_forwards_a_stripe_within_10_percent_of_a_shared_one() {
-    for (megabits_per_second, peer_count) in [(20, 3), (50, 4), (1000, 16)] {
-        let [mut ordered, mut shared] = [(); 2].map(|()| Sender::new(Cubic, megabits_per_second, 0.0));
-        let messages: Vec<_> = (0..8).flat_map(|_| 1..=peer_count).map(|to| (to, CHUNK_BYTES)).collect();
-        // The last start follows the idle timeout.
-        for start in [0, 12, 24, 100].map(|second| ProtocolTime::from_nanos(second * SECOND)) {
-            let actual = messages.iter().map(|&(to, _)| ordered.measure_ordered_delay(start, to)).max().unwrap();
-            let expected = shared.measure_delays(start, &messages).into_iter().flatten().max().unwrap();
-            assert!((actual - expected).abs() < expected / 10, "{megabits_per_second}, {start}: {actual}, {expected}");
-        }
-    }
-}
-
-#[test]
-fn ordered_and_shared_messages_use_the_same_bandwidth() {
-    let mut sender = Sender::new(Cubic, 10, 0.0);
-    (0..30).for_each(|index| _ = sender.measure_ordered_delay(ProtocolTime::ZERO, 2 + index % 10));
-    let delay = sender.measure_delays(ProtocolTime::ZERO, &[(1, 300_000)])[0].unwrap();
-    assert!(delay > sender.topology.get_upload_time(NodeId(0), 30 * CHUNK_BYTES + 300_000), "{delay}");
 }

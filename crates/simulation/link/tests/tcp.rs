@@ -1,6 +1,6 @@
 use slotsim_link::*;
 use slotsim_types::{
-    CongestionControl, INITIAL_WINDOW_BYTES, MILLISECOND, Nanos, NodeId, Priority, ProtocolTime, SECOND, SEGMENT_BYTES,
+    CongestionControl, INITIAL_WINDOW_BYTES, MILLISECOND, Nanos, NodeId, Priority, SECOND, SEGMENT_BYTES,
     TransportModel,
 };
 
@@ -45,13 +45,13 @@ impl Sender {
     }
 
     /// Returns the time from `now` to the arrival, less the latency.
-    fn measure_delay(&mut self, now: ProtocolTime, to: u32, byte_count: usize, priority: Priority) -> Nanos {
+    fn measure_delay(&mut self, now: Nanos, to: u32, byte_count: usize, priority: Priority) -> Nanos {
         let arrival = self.uplink.send_message(&self.topology, &self.conditions, now, NodeId(to), byte_count, priority);
         arrival.unwrap() - now - self.topology.get_latency(NodeId(0), NodeId(to))
     }
 
     /// Returns the round trips for which a bulk message to node 1 waits.
-    fn count_rounds(&mut self, now: ProtocolTime, byte_count: usize) -> Nanos {
+    fn count_rounds(&mut self, now: Nanos, byte_count: usize) -> Nanos {
         let round_trip_time = 2 * self.topology.get_latency(NodeId(0), NodeId(1));
         (self.measure_delay(now, 1, byte_count, Priority::Bulk) + round_trip_time / 2) / round_trip_time
     }
@@ -64,11 +64,7 @@ fn window_starts_at_ten_segments_and_doubles() {
         for transport in [TransportModel::Tcp, TransportModel::TcpWarm, TransportModel::Ideal] {
             let expected = if transport.is_ideal() { 0 } else { expected };
             let mut sender = Sender::new_fast(TopologyOptions { transport, ..TCP_OPTIONS });
-            assert_eq!(
-                sender.count_rounds(ProtocolTime::ZERO, byte_count),
-                expected,
-                "{byte_count} bytes under {transport:?}"
-            );
+            assert_eq!(sender.count_rounds(0, byte_count), expected, "{byte_count} bytes under {transport:?}");
             assert_eq!(Nanos::from(transport.count_slow_start_rounds(byte_count as u64)), expected);
         }
     }
@@ -77,7 +73,7 @@ fn window_starts_at_ten_segments_and_doubles() {
 #[test]
 fn small_messages_share_the_window_of_their_connection() {
     let mut sender = Sender::new_fast(TCP_OPTIONS);
-    assert_eq!((0..300).map(|_| sender.count_rounds(ProtocolTime::ZERO, 1000)).last(), Some(4));
+    assert_eq!((0..300).map(|_| sender.count_rounds(0, 1000)).last(), Some(4));
 }
 
 #[test]
@@ -86,9 +82,9 @@ fn window_halves_for_each_timeout_of_idle_time_at_every_time_scale() {
     for time_scale in [1, 10] {
         for (start_ms, expected) in [(650, 0), (1050, 1), (1650, 3), (12_000, 4)] {
             let mut sender = Sender::new_fast(TopologyOptions { time_scale: time_scale as f64, ..TCP_OPTIONS });
-            sender.count_rounds(ProtocolTime::ZERO, 31 * WINDOW);
+            sender.count_rounds(0, 31 * WINDOW);
             assert_eq!(
-                sender.count_rounds(ProtocolTime::from_nanos(start_ms * MILLISECOND / time_scale), 16 * WINDOW),
+                sender.count_rounds(start_ms * MILLISECOND / time_scale, 16 * WINDOW),
                 expected,
                 "{start_ms} ms"
             );
@@ -99,37 +95,32 @@ fn window_halves_for_each_timeout_of_idle_time_at_every_time_scale() {
 #[test]
 fn small_messages_do_not_keep_a_window_open() {
     let mut sender = Sender::new_fast(TopologyOptions { has_priority_queues: false, ..TCP_OPTIONS });
-    sender.count_rounds(ProtocolTime::ZERO, 300_000);
-    (5..120).for_each(|index| {
-        _ = sender.measure_delay(ProtocolTime::from_nanos(index * 100 * MILLISECOND), 1, 200, Priority::Control)
-    });
-    assert_eq!(sender.count_rounds(ProtocolTime::from_nanos(12 * SECOND), 300_000), 4);
+    sender.count_rounds(0, 300_000);
+    (5..120).for_each(|index| _ = sender.measure_delay(index * 100 * MILLISECOND, 1, 200, Priority::Control));
+    assert_eq!(sender.count_rounds(12 * SECOND, 300_000), 4);
 }
 
 #[test]
 fn warm_connection_keeps_its_window_until_it_is_closed() {
     let mut sender = Sender::new_fast(TopologyOptions { transport: TransportModel::TcpWarm, ..TCP_OPTIONS });
-    assert_eq!(
-        [0, 12, 3600].map(|seconds| sender.count_rounds(ProtocolTime::from_nanos(seconds * SECOND), 300_000)),
-        [4, 0, 0]
-    );
+    assert_eq!([0, 12, 3600].map(|seconds| sender.count_rounds(seconds * SECOND, 300_000)), [4, 0, 0]);
     sender.uplink.close_connections();
-    assert_eq!(sender.count_rounds(ProtocolTime::from_nanos(3612 * SECOND), 300_000), 4);
+    assert_eq!(sender.count_rounds(3612 * SECOND, 300_000), 4);
 }
 
 #[test]
 fn other_connections_use_the_uplink_while_one_waits() {
     let mut sender = Sender::new(50, TCP_OPTIONS);
-    let first_delay = sender.measure_delay(ProtocolTime::ZERO, 1, 7 * WINDOW, Priority::Bulk);
+    let first_delay = sender.measure_delay(0, 1, 7 * WINDOW, Priority::Bulk);
     // One window takes 2.4 ms with its headers, and the last flight of each message has four.
     assert_eq!(first_delay / 100_000, 2095);
-    assert_eq!(sender.measure_delay(ProtocolTime::ZERO, 2, 7 * WINDOW, Priority::Bulk) / 100_000, 2191);
+    assert_eq!(sender.measure_delay(0, 2, 7 * WINDOW, Priority::Bulk) / 100_000, 2191);
 }
 
 #[test]
 fn connections_together_reach_the_rate_of_the_uplink_and_no_more() {
     let mut sender = Sender::new(50, TCP_OPTIONS);
-    let delays = (0..800).map(|index| sender.measure_delay(ProtocolTime::ZERO, 1 + index % 8, 62_500, Priority::Bulk));
+    let delays = (0..800).map(|index| sender.measure_delay(0, 1 + index % 8, 62_500, Priority::Bulk));
     let (delay, transmission_time) = (delays.max().unwrap(), 8 * SECOND * 1500 / Nanos::from(SEGMENT_BYTES));
     assert!((transmission_time..transmission_time + 3 * ROUND_TRIP_TIME).contains(&delay), "{delay} ns");
 }
@@ -141,8 +132,8 @@ fn lower_priority_delays_a_message_only_if_it_is_bulk_without_priority_queues() 
         for packet_loss in [0.0, 1e-9] {
             let measure_after = |earlier_bytes, has_priority_queues| {
                 let mut sender = Sender::new(50, TopologyOptions { has_priority_queues, packet_loss, ..TCP_OPTIONS });
-                sender.measure_delay(ProtocolTime::ZERO, 1, earlier_bytes, lower);
-                sender.measure_delay(ProtocolTime::from_nanos(MILLISECOND), 1, byte_count, higher)
+                sender.measure_delay(0, 1, earlier_bytes, lower);
+                sender.measure_delay(MILLISECOND, 1, byte_count, higher)
             };
             assert_eq!(measure_after(2_000_000, true), measure_after(1, true));
             match lower {
@@ -157,17 +148,16 @@ fn lower_priority_delays_a_message_only_if_it_is_bulk_without_priority_queues() 
 fn higher_priorities_delay_later_messages_of_lower_ones() {
     let mut sender = Sender::new(50, TCP_OPTIONS);
     let priorities = [Priority::Control, Priority::Bulk, Priority::Control, Priority::Background, Priority::Bulk];
-    let delays = priorities.map(|priority| sender.measure_delay(ProtocolTime::ZERO, 1, WINDOW / 2, priority));
+    let delays = priorities.map(|priority| sender.measure_delay(0, 1, WINDOW / 2, priority));
     assert_eq!(delays.map(|delay| (delay + 1000) / 1_200_000), [1, 2, 2, 4, 4]);
 }
 
 #[test]
 fn message_that_would_wait_too_long_for_its_window_is_dropped() {
     let mut sender = Sender::new_fast(TopologyOptions { max_queue_delay: 3 * ROUND_TRIP_TIME, ..TCP_OPTIONS });
-    sender.count_rounds(ProtocolTime::ZERO, 300_000);
+    sender.count_rounds(0, 300_000);
     let Sender { topology, conditions, uplink } = &mut sender;
-    let mut send_message =
-        |to| uplink.send_message(topology, conditions, ProtocolTime::ZERO, NodeId(to), 1000, Priority::Bulk);
+    let mut send_message = |to| uplink.send_message(topology, conditions, 0, NodeId(to), 1000, Priority::Bulk);
     assert_eq!(send_message(1), Err(DropCause::QueueFull));
     assert!(send_message(2).is_ok());
 }
@@ -182,9 +172,7 @@ fn packet_loss_of_a_path_combines_its_two_classes_and_the_network() {
         let assignments = classes.map(|class| NodeAssignment { region: 0, class });
         let topology = Topology::new(&profile, &assignments, TopologyOptions { packet_loss, ..TCP_OPTIONS });
         let mut sender = Sender { topology, conditions: NetworkConditions::default(), uplink: Uplink::new(NodeId(0)) };
-        let delays = (0..10_000).map(|index| {
-            sender.measure_delay(ProtocolTime::from_nanos(index * 1000 * SECOND), 1, 100, Priority::Control)
-        });
+        let delays = (0..10_000).map(|index| sender.measure_delay(index * 1000 * SECOND, 1, 100, Priority::Control));
         let retransmitted_count = delays.filter(|&delay| delay > 200 * MILLISECOND).count();
         assert!(
             retransmitted_count.abs_diff(expected) <= 3 * expected.isqrt(),
@@ -198,7 +186,7 @@ fn throughput_under_packet_loss_follows_the_formula_of_mathis() {
     for packet_loss in [0.0001, 0.001, 0.01] {
         let mut sender = Sender::new(10_000, TopologyOptions { packet_loss, ..TCP_OPTIONS });
         let byte_count = (400.0 / packet_loss) as usize * SEGMENT_BYTES as usize / 4;
-        let (mut now, mut start) = (ProtocolTime::ZERO, ProtocolTime::ZERO);
+        let (mut now, mut start) = (0, 0);
         for index in 0..5 {
             now += sender.measure_delay(now, 1, byte_count, Priority::Bulk);
             // The first message ends slow start.
@@ -214,27 +202,15 @@ fn throughput_under_packet_loss_follows_the_formula_of_mathis() {
 fn lost_packet_of_a_small_message_costs_a_timeout_but_the_loss_fault_drops_the_message() {
     let mut sender = Sender::new_fast(TopologyOptions { packet_loss: 0.1, ..TCP_OPTIONS });
     let delays: Vec<Nanos> = (0..2000)
-        .map(|index| {
-            sender.measure_delay(ProtocolTime::from_nanos(index * 60 * SECOND), 1, 200, Priority::Control) / MILLISECOND
-        })
+        .map(|index| sender.measure_delay(index * 60 * SECOND, 1, 200, Priority::Control) / MILLISECOND)
         .collect();
     let count_delays = |expected| delays.iter().filter(|&&delay| delay == expected).count();
     assert!((1750..1850).contains(&count_delays(0)) && (140..220).contains(&count_delays(300)), "{delays:?}");
     assert!((5..35).contains(&count_delays(900)), "{delays:?}");
 
     let effect = NetworkEffect::Loss { parts_per_billion: 1_000_000_000 };
-    let conditions = NetworkConditions {
-        rules: vec![NetworkRule { effect, node_groups: None, one_way: false }],
-        ..NetworkConditions::default()
-    };
-    let result = sender.uplink.send_message(
-        &sender.topology,
-        &conditions,
-        ProtocolTime::ZERO,
-        NodeId(2),
-        300_000,
-        Priority::Bulk,
-    );
+    let conditions = NetworkConditions { rules: vec![NetworkRule { effect, node_groups: None, one_way: false }] };
+    let result = sender.uplink.send_message(&sender.topology, &conditions, 0, NodeId(2), 300_000, Priority::Bulk);
     assert_eq!(result, Err(DropCause::Fault));
 }
 
@@ -243,7 +219,7 @@ fn delay_fault_applies_once_to_a_message() {
     let mut sender = Sender::new_fast(TCP_OPTIONS);
     let effect = NetworkEffect::Delay(3 * ROUND_TRIP_TIME);
     sender.conditions.rules.push(NetworkRule { effect, node_groups: None, one_way: false });
-    assert_eq!(sender.count_rounds(ProtocolTime::ZERO, 300_000), 4 + 3);
+    assert_eq!(sender.count_rounds(0, 300_000), 4 + 3);
 }
 
 #[test]
@@ -253,7 +229,7 @@ fn state_is_bounded_after_transfers_to_ten_thousand_peers() {
     {
         let mut sender = Sender::new_fast(TopologyOptions { transport, packet_loss, ..TCP_OPTIONS });
         for peer in 1..=10_000 {
-            sender.measure_delay(ProtocolTime::from_nanos(Nanos::from(peer) * SECOND), peer, 100_000, Priority::Bulk);
+            sender.measure_delay(Nanos::from(peer) * SECOND, peer, 100_000, Priority::Bulk);
             assert!(sender.uplink.get_connection_count() <= 2 * (MAX_IDLE_CONNECTION_COUNT + 10));
         }
     }
@@ -262,12 +238,12 @@ fn state_is_bounded_after_transfers_to_ten_thousand_peers() {
 #[test]
 fn control_message_waits_for_the_queue_of_the_uplink_but_not_for_other_sockets() {
     let mut sender = Sender::new(50, TopologyOptions { has_priority_queues: false, ..TCP_OPTIONS });
-    (1..=100).for_each(|peer| _ = sender.measure_delay(ProtocolTime::ZERO, peer, 100_000, Priority::Bulk));
+    (1..=100).for_each(|peer| _ = sender.measure_delay(0, peer, 100_000, Priority::Bulk));
     // The uplink is busy for 1.7 s, and 1,000 packets take 240 ms.
-    let delays = [101, 102].map(|peer| sender.measure_delay(ProtocolTime::ZERO, peer, WINDOW, Priority::Control));
+    let delays = [101, 102].map(|peer| sender.measure_delay(0, peer, WINDOW, Priority::Control));
     assert_eq!(delays.map(|delay| (delay + 1000) / 100_000), [2424, 2448]);
-    assert!(sender.measure_delay(ProtocolTime::ZERO, 100, 200, Priority::Control) > 1600 * MILLISECOND);
-    assert!(sender.measure_delay(ProtocolTime::ZERO, 103, 200, Priority::Bulk) > SECOND);
+    assert!(sender.measure_delay(0, 100, 200, Priority::Control) > 1600 * MILLISECOND);
+    assert!(sender.measure_delay(0, 103, 200, Priority::Bulk) > SECOND);
 }
 
 #[test]
@@ -278,10 +254,10 @@ fn connections_take_turns_on_a_fair_downlink_and_overflow_alone() {
     // Each takes 2.4 ms.
     let results = [1, 1, 1, 1, 2, 2].map(|from| queue.push_message(&topology, (NodeId(from), NodeId(0)), WINDOW, from));
     assert_eq!(results, [Ok(()), Ok(()), Ok(()), Err(1), Ok(()), Ok(())]);
-    let (mut now, mut deliveries) = (ProtocolTime::ZERO, Vec::new());
+    let (mut now, mut deliveries) = (0, Vec::new());
     while let Some((time, from)) = queue.pop_message(now) {
         assert!(time == now || queue.pop_message(time - 1).is_none());
-        deliveries.push((from, (time + 1000).as_nanos() / 100_000));
+        deliveries.push((from, (time + 1000) / 100_000));
         now = time;
     }
     assert_eq!(deliveries, [(1, 0), (2, 24), (1, 48), (2, 72), (1, 96)]);

@@ -1,7 +1,7 @@
 //! When blocks, payloads and proofs reached the validators. They are kept by item, because an equivocating proposer
 //! gives a slot several blocks, and a validator counts once for each.
 
-use crate::{histogram::Histogram, histogram::SampleKind};
+use crate::{histogram::Histogram, recording::SampleKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Bitmap, BlockRef, Digest, NodeId, Slot};
 use std::collections::BTreeMap;

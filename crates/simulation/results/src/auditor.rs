@@ -5,9 +5,10 @@ use crate::{
     checker::Checker,
     recording::{Entry, PayloadAudit, StateAudit},
 };
-use crate::{directory::Checkpoint, input::CHAIN_READ_LIMIT};
-use slotsim_types::{Backend, Bitmap, EncodedPayload, ExecutionState, NodeId, PayloadId, ShardSet, Slot};
+use slotsim_types::{Backend, Bitmap, Blob, EncodedPayload, ExecutionState, NodeId, PayloadId, Slot};
 use std::sync::Arc;
+
+pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
 
 /// Re-executes the proven payloads in slot order.
 pub(crate) struct Auditor {
@@ -17,6 +18,9 @@ pub(crate) struct Auditor {
     /// The state after `audited_slot`; `None` once a payload could not be rebuilt.
     state: Option<Arc<dyn ExecutionState>>,
 }
+
+/// What an auditor needs to continue after a restart.
+pub(crate) type Checkpoint = (Slot, Option<Blob>);
 
 impl Auditor {
     pub fn new(backend: Arc<dyn Backend>) -> Auditor {
@@ -108,18 +112,15 @@ impl Auditor {
         // Each payload is rebuilt from other holders, so that the audit reads every disk and decodes parity shards.
         let first_index = payload.commitment.get_prefix() as usize % candidates.len().max(1);
         candidates.rotate_left(first_index);
-        let config = &checker.config;
-        let mut shards = Vec::with_capacity(config.get_holder_threshold());
-        let (mut distinct_shards, mut invalid_holders) = (ShardSet::default(), Bitmap::default());
+        let (mut shards, mut invalid_holders) = (Vec::with_capacity(checker.witness_threshold), Bitmap::default());
         for validator in candidates {
-            if distinct_shards.can_rebuild(config) {
+            if shards.len() == checker.witness_threshold {
                 break;
             }
             match audit.read_shard(validator, payload) {
                 Some(shard)
                     if (shard.payload, shard.index) == (payload, validator.0) && self.backend.verify_shard(&shard) =>
                 {
-                    distinct_shards.add_holder(config, validator);
                     shards.push(shard)
                 }
                 _ => drop(invalid_holders.insert(validator)),

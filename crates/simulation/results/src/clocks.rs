@@ -2,7 +2,7 @@
 
 use crate::recording::{Frame, MilestoneKind};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, NodeTime, ProtocolTime, Slot};
+use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The arrivals of a view lie within this many latest steps of its clock, and concern one of this many latest releases.
@@ -11,7 +11,7 @@ const HISTORY_LENGTH: usize = 32;
 /// From `start` on, a clock was ahead of true time by `error`.
 #[derive(Clone, Copy)]
 struct ClockStep {
-    start: ProtocolTime,
+    start: Nanos,
     error: Nanos,
 }
 
@@ -20,7 +20,7 @@ pub(crate) struct ClockHistory {
     /// Only of the validators that have had an injected offset.
     steps: BTreeMap<NodeId, VecDeque<ClockStep>>,
     /// When payloads and proofs were first sent, in true time.
-    releases: VecDeque<(BlockRef, MilestoneKind, ProtocolTime)>,
+    releases: VecDeque<(BlockRef, MilestoneKind, Nanos)>,
 }
 
 impl ClockHistory {
@@ -28,10 +28,10 @@ impl ClockHistory {
         ClockHistory { scenario, steps: BTreeMap::new(), releases: VecDeque::new() }
     }
 
-    pub fn set_offset(&mut self, validator: NodeId, time: ProtocolTime, offset: Nanos) {
+    pub fn set_offset(&mut self, validator: NodeId, time: Nanos, offset: Nanos) {
         let skew = self.scenario.get_clock_skew(validator);
         let steps =
-            self.steps.entry(validator).or_insert_with(|| [ClockStep { start: ProtocolTime::MIN, error: skew }].into());
+            self.steps.entry(validator).or_insert_with(|| [ClockStep { start: Nanos::MIN, error: skew }].into());
         steps.push_back(ClockStep { start: time, error: skew + offset });
         steps.drain(..steps.len().saturating_sub(HISTORY_LENGTH));
     }
@@ -45,7 +45,7 @@ impl ClockHistory {
     }
 
     /// Returns the validators whose clock was behind by more than `clock_skew` at `time` or later.
-    pub fn list_slow_clocks(&self, time: ProtocolTime) -> Bitmap {
+    pub fn list_slow_clocks(&self, time: Nanos) -> Bitmap {
         self.steps.keys().copied().filter(|&validator| self.was_slow_since(validator, time)).collect()
     }
 
@@ -59,7 +59,7 @@ impl ClockHistory {
         std::iter::once(slot).chain(intervals.flatten())
     }
 
-    fn was_slow_since(&self, validator: NodeId, time: ProtocolTime) -> bool {
+    fn was_slow_since(&self, validator: NodeId, time: Nanos) -> bool {
         self.iter_intervals(validator).any(|(step, end)| end > time && step.error < -self.scenario.get_max_clock_skew())
     }
 
@@ -74,23 +74,23 @@ impl ClockHistory {
         self.was_slow_since(validator, limit)
             && arrivals.into_iter().any(|(reading, kind)| {
                 let release = self.releases.iter().find(|release| (release.0, Some(release.1)) == (view.block, kind));
-                let released_at = release.map_or(ProtocolTime::MIN, |release| release.2);
+                let released_at = release.map_or(Nanos::MIN, |release| release.2);
                 reading.is_some_and(|reading| self.find_true_time(validator, reading, released_at) > limit)
             })
     }
 
     /// Returns the first true time from `min_time` on at which the clock showed `reading`, or else `min_time`. A clock
     /// that steps back shows a reading twice.
-    fn find_true_time(&self, validator: NodeId, reading: NodeTime, min_time: ProtocolTime) -> ProtocolTime {
+    fn find_true_time(&self, validator: NodeId, reading: Nanos, min_time: Nanos) -> Nanos {
         let mut times = self.iter_intervals(validator).filter_map(|(step, end)| {
-            Some(reading.to_protocol_time(step.error)).filter(|time| (step.start.max(min_time)..end).contains(time))
+            Some(reading.saturating_sub(step.error)).filter(|time| (step.start.max(min_time)..end).contains(time))
         });
         times.next().unwrap_or(min_time)
     }
 
     /// Yields each step of a clock with the time of the next one.
-    fn iter_intervals(&self, validator: NodeId) -> impl Iterator<Item = (ClockStep, ProtocolTime)> {
+    fn iter_intervals(&self, validator: NodeId) -> impl Iterator<Item = (ClockStep, Nanos)> {
         let steps = self.steps.get(&validator).into_iter().flatten().copied();
-        steps.clone().zip(steps.skip(1).map(|step| step.start).chain([ProtocolTime::MAX]))
+        steps.clone().zip(steps.skip(1).map(|step| step.start).chain([Nanos::MAX]))
     }
 }

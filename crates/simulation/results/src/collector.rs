@@ -7,9 +7,7 @@ use crate::{
     open_frame::OpenFrame,
     recording::{Action, CounterKind, FailureReport, Milestone, MilestoneKind, SampleKind, ViewReport},
 };
-use slotsim_types::{
-    Availability, BlockRef, Config, Event, FrozenView, NodeId, NodeTime, ProtocolTime, Slot, StatementKind, View,
-};
+use slotsim_types::{Availability, BlockRef, Config, Event, FrozenView, Nanos, NodeId, Slot, StatementKind, View};
 use std::sync::Arc;
 
 /// Accumulates inputs for [`crate::Recorder::advance`]. An engine may use one for each thread.
@@ -35,14 +33,13 @@ impl EventCollector {
     }
 
     /// Records an event that `node`, a node of the run, reported at the true time `time`.
-    pub fn record_event(&mut self, node: NodeId, time: ProtocolTime, event: &Event) {
+    pub fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event) {
         let frame_index = self.find_node_frame(node, time);
         let (config, scale, frame) = (&*self.config, self.scale, &mut self.frames[frame_index]);
-        let get_bin =
-            |slot: Slot, time: ProtocolTime| scale.get_bin(time.signed_duration_since(config.get_slot_start(slot)));
-        let create_arrival = |slot, received_at: NodeTime| Arrival {
+        let get_bin = |slot: Slot, time: Nanos| scale.get_bin(time.saturating_sub(config.get_slot_start(slot)));
+        let create_arrival = |slot, received_at| Arrival {
             validator: node,
-            bin: scale.get_bin(received_at.signed_duration_since(config.get_slot_start(slot))),
+            bin: get_bin(slot, received_at),
             report_bin: get_bin(slot, time),
             is_for_view: false,
         };
@@ -134,28 +131,25 @@ impl EventCollector {
             }
             Event::MessageSent { .. } | Event::MessageReceived { .. } => {}
             Event::DeletionOverdue => frame.add_count(frame.slot, CounterKind::OverdueDeletions, 1),
-            &Event::PayloadPartlyReleased(block) => {
-                frame.milestones.push(create_milestone(block, MilestoneKind::PayloadPartlyReleased))
-            }
-            &Event::PayloadRebuildable(block) => {
-                frame.milestones.push(create_milestone(block, MilestoneKind::PayloadRebuildable))
-            }
-            &Event::EncodingRejected(block) => {
-                frame.milestones.push(create_milestone(block, MilestoneKind::EncodingRejected))
-            }
             &Event::ProofOverdue(block) => frame.milestones.push(create_milestone(block, MilestoneKind::ProofOverdue)),
         }
     }
 
+    /// Starts loading into the cache what recording an event of `node` touches.
+    #[inline]
+    pub fn prefetch_node(&self, node: NodeId) {
+        slotsim_types::prefetch_line(&self.latest_slots[node.as_usize()]);
+    }
+
     /// Records [`Measurement::Traffic`], and attributes it to `node`.
-    pub fn record_traffic(&mut self, node: NodeId, time: ProtocolTime, byte_count: u64, message_count: u64) {
+    pub fn record_traffic(&mut self, node: NodeId, time: Nanos, byte_count: u64, message_count: u64) {
         let frame_index = self.find_frame(self.config.get_slot_at(time));
         self.frames[frame_index].node_traffic.push((node, byte_count, message_count));
         self.record_measurement(time, Measurement::Traffic { byte_count, message_count });
     }
 
     /// Records a measurement made at the true time `time`.
-    pub fn record_measurement(&mut self, time: ProtocolTime, measurement: Measurement) {
+    pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
         let frame_index = match measurement {
             Measurement::NodeDown(node)
             | Measurement::DiskLost(node)
@@ -252,7 +246,7 @@ impl EventCollector {
     }
 
     #[inline]
-    fn find_node_frame(&mut self, node: NodeId, time: ProtocolTime) -> usize {
+    fn find_node_frame(&mut self, node: NodeId, time: Nanos) -> usize {
         let latest_slot = &mut self.latest_slots[node.as_usize()];
         if time >= self.config.get_slot_start(*latest_slot + 1) {
             *latest_slot = self.config.get_slot_at(time);

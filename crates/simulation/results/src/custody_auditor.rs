@@ -1,7 +1,7 @@
 //! Follows lost disks until their shards are repaired, and finds the payloads that a loss destroys.
 //!
 //! Its cost follows the losses: a run without one reads nothing, each lost disk is read once, and all disks are read
-//! only for a payload whose holders may have fallen below H.
+//! only for a payload whose holders may have fallen below W.
 
 use crate::{
     Audit,
@@ -75,7 +75,7 @@ impl CustodyAuditor {
         let unrepaired_count: usize = self.cursors.values().map(Bitmap::len).sum();
         let is_endangered = |payload: &PayloadId| {
             let holder_count = self.holder_counts.get(payload.slot.0 as usize).copied().unwrap_or(0) as usize;
-            holder_count < checker.config.get_holder_threshold() + unrepaired_count
+            holder_count < checker.witness_threshold + unrepaired_count
                 && !checker.custody.lost_slots.contains(&payload.slot)
         };
         let first_slot =
@@ -89,7 +89,7 @@ impl CustodyAuditor {
             };
             let former_holders = losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect();
             let holders = audit.get_shard_holders(payload).subtract(&former_holders);
-            if !checker.config.can_rebuild(&holders) {
+            if holders.len() < checker.witness_threshold {
                 lost_payloads.push((payload.slot, holders));
             }
         }

@@ -2,7 +2,6 @@
 
 use crate::{Error, Result, SlotRow, Summary, error::WithPath, get_build_id, recording_file::RecordingReader};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use slotsim_types::{Blob, Slot};
 use slotsim_types::{Config, Digest};
 use std::{
     fs,
@@ -68,9 +67,6 @@ pub struct Host {
     pub core_count: usize,
 }
 
-/// What an auditor needs to continue after a restart.
-pub(crate) type Checkpoint = (Slot, Option<Blob>);
-
 /// The directory that holds the files of one run.
 #[derive(Clone, Debug)]
 pub struct RunDirectory {
@@ -127,7 +123,7 @@ impl RunDirectory {
     }
 
     /// Returns the last slot that the checker of an unfinished run has executed, and the encoded state after it.
-    pub fn read_audited_state(&self) -> Result<Option<Checkpoint>> {
+    pub fn read_audited_state(&self) -> Result<Option<crate::auditor::Checkpoint>> {
         let path = self.get_path().join(CHECKPOINT_FILE);
         path.exists().then(|| borsh::from_slice(&std::fs::read(&path).with_path(&path)?).with_path(&path)).transpose()
     }

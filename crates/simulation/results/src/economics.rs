@@ -1,7 +1,8 @@
 //! The values, penalties and options of blocks (`docs/concepts/economics.md`). They affect no verdict.
 
+use crate::{RowOutcome, SlotRow, recording::Frame};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_scenario::ScenarioWorkload;
+use slotsim_scenario::{ScenarioWorkload, units::Share};
 use slotsim_types::{Config, Slot, Workload};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,22 +10,18 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SlotEconomics {
     pub slot: Slot,
-    pub block_value: u64,
-    pub final_value: i64,
+    block_value: u64,
+    final_value: i64,
     /// The share of the bid, in parts per billion.
-    pub noop_penalty: u64,
+    noop_penalty: u64,
     /// Whether each builder that would have an option would exercise it, by builder index.
-    pub options: BTreeMap<u16, bool>,
+    options: BTreeMap<u16, bool>,
 }
 
-/// Returns the draws for `frame_slot`, and for the later `block_slots`, which clocks that are ahead put into its frame.
-pub(crate) fn list_slot_economics(
-    config: &Config,
-    workload: &ScenarioWorkload,
-    frame_slot: Slot,
-    block_slots: impl Iterator<Item = Slot>,
-) -> Vec<SlotEconomics> {
-    let slots: BTreeSet<Slot> = block_slots.filter(|&slot| slot > frame_slot).chain([frame_slot]).collect();
+/// Returns the draws for the slot of `frame`, and for the later slots whose blocks clocks that are ahead put into it.
+pub(crate) fn list_slot_economics(config: &Config, workload: &ScenarioWorkload, frame: &Frame) -> Vec<SlotEconomics> {
+    let block_slots = frame.milestones.iter().map(|milestone| milestone.block.slot).filter(|&slot| slot > frame.slot);
+    let slots: BTreeSet<Slot> = block_slots.chain([frame.slot]).collect();
     slots.into_iter().map(|slot| SlotEconomics::new(config, workload, slot)).collect()
 }
 
@@ -38,5 +35,15 @@ impl SlotEconomics {
             noop_penalty: workload.get_noop_penalty().0,
             options: (0..).zip(config.iter_builders()).filter_map(find_option).collect(),
         }
+    }
+
+    /// Sets the columns of `row` that follow from its builder, its bid and its outcome.
+    pub fn complete_row(&self, row: &mut SlotRow) {
+        let (Some(builder), Some(bid_value)) = (row.builder, row.bid_value) else { return };
+        let is_noop = row.outcome == RowOutcome::Noop;
+        (row.block_value, row.final_value) = (Some(self.block_value), Some(self.final_value));
+        row.noop_penalty = is_noop.then(|| Share(self.noop_penalty).multiply(bid_value as i64) as u64);
+        let is_withheld = is_noop && row.proof_release_ms.is_none();
+        row.option_exercised = self.options.get(&(builder as u16)).map(|&is_exercised| is_exercised && is_withheld);
     }
 }

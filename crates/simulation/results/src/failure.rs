@@ -1,8 +1,11 @@
 //! Unplanned failures: the outages that no fault asked for.
 
-use crate::{SlotSet, slot_set::describe_slots};
+use crate::{SlotSet, Summary, summary_text::describe_slots};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+const MAX_PRINTED_FAILURE_COUNT: usize = 10;
 
 /// Event logs and recordings store the index of the variant, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub struct UnplannedFailure {
 
 impl UnplannedFailure {
     /// Returns a text such as `node-exit in slot 7 (validators 3-4; host 1): marked 5 slots (7-11), lost 0.2 s`.
-    pub(crate) fn format_line(&self, validator_count: u32) -> String {
+    fn format_line(&self, validator_count: u32) -> String {
         let (validators, builders) = self.nodes.split_at(self.nodes.partition_point(|&node| node < validator_count));
         let describe_role = |(role, nodes, first_node): (&str, &[u32], u32)| {
             let indices: SlotSet = nodes.iter().map(|node| u64::from(node - first_node)).collect();
@@ -72,5 +75,46 @@ impl UnplannedFailure {
             _ => describe_slots(&self.marked_slots),
         };
         format!("{} in slot {}{subjects}: marked {marks}, lost {:.1} s", self.kind, self.slot, self.wall_seconds_lost)
+    }
+}
+
+impl Summary {
+    /// Returns the labelled lines of the printed summary. Of many failures, it lists those that mark the most slots.
+    pub(crate) fn list_failure_lines(&self) -> Vec<(&'static str, String)> {
+        let mut failures: Vec<_> = self.unplanned_failures.iter().collect();
+        failures.sort_by_key(|failure| std::cmp::Reverse(failure.marked_slots.slot_count));
+        failures.truncate(MAX_PRINTED_FAILURE_COUNT);
+        failures.sort_by_key(|failure| failure.slot);
+        let mut texts: Vec<_> = failures.iter().map(|failure| failure.format_line(self.validator_count)).collect();
+        let omitted_count = self.unplanned_failures.len() - failures.len();
+        texts.extend((omitted_count > 0).then(|| format!("summary.json lists {omitted_count} more")));
+        let mut lines: Vec<_> = texts.into_iter().map(|text| ("unplanned", text)).collect();
+        let (slots, outcomes) = (&self.slots.marked_slots, &self.slots.marked_outcomes);
+        if slots.slot_count > 0 {
+            let counts = format!("{} proven, {} no-op, {} empty", outcomes.proven, outcomes.noop, outcomes.empty);
+            let text = format!("{}: {counts}; reasons, rates and percentiles leave them out", describe_slots(slots));
+            lines.push(("marked", text));
+        }
+        lines
+    }
+
+    /// Returns why the timing is invalid.
+    pub(crate) fn describe_timing_distortion(&self) -> String {
+        let (marked_count, overloaded_count) =
+            (self.slots.marked_slots.slot_count, self.host_overloaded_slots.slot_count);
+        if marked_count == 0 {
+            return "the host was overloaded; use fewer nodes or longer slots".into();
+        }
+        let failures = self.unplanned_failures.iter().filter(|failure| failure.marked_slots.slot_count > 0);
+        let kinds =
+            Vec::from_iter(failures.map(|failure| failure.kind.to_string()).collect::<BTreeSet<_>>()).join(", ");
+        let delay = match overloaded_count {
+            0 => String::new(),
+            _ => format!(", and the host's added delay distorted {overloaded_count} more"),
+        };
+        format!(
+            "unplanned failures ({kinds}) marked {marked_count} of {} slots{delay}; the limit is 1%",
+            self.slot_count
+        )
     }
 }

@@ -2,8 +2,9 @@
 
 use crate::{
     CHECKPOINT_FILE, MANIFEST_FILE, NODES_CSV_FILE, RECORDING_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE,
-    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE, convert_csv_to_parquet,
-    directory::Checkpoint,
+    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
+    auditor::Checkpoint,
+    convert_csv_to_parquet,
     error::WithPath,
     node_table::NodeTable,
     recheck::seal::{create_final_seal, create_seal},
@@ -58,6 +59,10 @@ impl RunFiles {
         self.csv.flush().with_path(&self.csv_path)
     }
 
+    pub fn sync_recording(&mut self) -> Result<()> {
+        self.recording.sync()
+    }
+
     pub fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<()> {
         self.recording.sync()?;
         let bytes = borsh::to_vec(checkpoint).with_path(&self.directory.get_path().join(CHECKPOINT_FILE))?;
@@ -73,10 +78,8 @@ impl RunFiles {
         self.recording.sync()?;
         self.csv.get_ref().sync_all().with_path(&self.csv_path)?;
         let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
-        let csv = File::open(&self.csv_path).with_path(&self.csv_path)?;
-        let parquet = File::create(&parquet_path).with_path(&parquet_path)?;
-        convert_csv_to_parquet(csv, parquet, SlotRow::COLUMNS).with_path(&parquet_path)?;
-        slotsim_files::sync_path(&parquet_path).with_path(&parquet_path)?;
+        convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
+        File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;
         self.nodes.write_file(&self.directory, summary, node_hosts)?;
         self.directory.write_json(SUMMARY_FILE, summary)?;
         self.recording.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some())?))?;

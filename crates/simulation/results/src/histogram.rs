@@ -43,7 +43,7 @@ impl BinScale {
 }
 
 /// Converts to milliseconds, rounded to a microsecond.
-pub fn to_milliseconds(time: Nanos) -> f64 {
+pub(crate) fn to_milliseconds(time: Nanos) -> f64 {
     (time as f64 / 1000.0).round() / (MILLISECOND / 1000) as f64
 }
 
@@ -95,25 +95,6 @@ pub(crate) fn find_rank<T>(counts: impl IntoIterator<Item = (T, u64)>, rank: u64
         total += count;
         (total >= rank).then_some(value)
     })
-}
-
-/// A time measured from the start of the slot that it concerns; for `Saved`, from the start of the following slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum SampleKind {
-    BlockArrival,
-    PayloadArrival,
-    ProofArrival,
-    VoteSent,
-    Saved,
-    /// `Saved` on the wall clock.
-    WallSaved,
-    /// Like the next one, a duration.
-    PayloadHostDelay,
-    VoteHostDelay,
-}
-
-impl SampleKind {
-    pub const COUNT: usize = 8;
 }
 
 #[cfg(test)]

@@ -1,11 +1,9 @@
 //! What an engine supplies besides the nodes' events.
 
-use crate::FailureKind;
+use crate::{FailureKind, auditor::CHAIN_READ_LIMIT};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Bitmap, ChainSegment, Fragment, Nanos, NodeId, PayloadId, ProtocolTime, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Fragment, Nanos, NodeId, PayloadId, Slot};
 use std::collections::BTreeMap;
-
-pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
 
 /// Something that the engine measured or did. It counts toward the slot that contains its time.
 ///
@@ -21,7 +19,7 @@ pub enum Measurement {
     /// The CPU time that a prover used for the block of `slot`.
     ProverCpu { slot: Slot, cpu_time: Nanos },
     /// A client's request to `node` for the proven payload of `slot` ended. No event log holds this variant.
-    Retrieval { node: NodeId, slot: Slot, result: RetrievalResult, requested_at: ProtocolTime },
+    Retrieval { node: NodeId, slot: Slot, result: RetrievalResult, requested_at: Nanos },
     /// The node stopped: it crashed, was killed or failed a write. Its next `Event::Started` ends the outage.
     NodeDown(NodeId),
     /// The node's disk lost durable data (`empty`, `stale` or `corrupt`). It must precede the next `Event::Started`.
@@ -76,7 +74,7 @@ pub enum RetrievalResult {
 pub enum DiskTime {
     Watermark,
     /// The nodes run on during the audit. The value, if known, is a reading of their clock after every earlier read.
-    Ahead(Option<ProtocolTime>),
+    Ahead(Option<Nanos>),
 }
 
 /// Read access to the nodes' disks, whether the nodes are up or down. The disks may be ahead of the watermark.
@@ -87,7 +85,7 @@ pub trait Audit {
     /// Returns the validators whose disk holds their intact shard of `payload`, in custody or in the working set.
     ///
     /// It is called when the payload is saved, when disk losses may have destroyed it, and at the end of the run. It may
-    /// leave out the working sets if custody alone has H holders beyond any third.
+    /// leave out the working sets if custody alone has W holders beyond any third.
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap;
 
     /// Returns those of `validators` for which [`Audit::read_shard`] finds a shard.

@@ -46,7 +46,6 @@ struct NodeRow {
     sent_bytes: u64,
     sent_messages: u64,
     first_measured_slot: u64,
-    false_acceptance_count: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -119,11 +118,6 @@ impl NodeTable {
         for (kind, nodes) in self.options.faults.load().list_fault_targets(Slot(slot_row.slot), builder) {
             nodes.iter().for_each(|node| _ = self.fault_kinds[node.as_usize()].insert(kind));
         }
-    }
-
-    /// `counts` is indexed by node.
-    pub fn set_false_acceptance_counts(&mut self, counts: &[u64]) {
-        self.rows.iter_mut().zip(counts).for_each(|(row, &count)| row.false_acceptance_count = count);
     }
 
     /// `node_hosts` is [`crate::EngineReport::node_hosts`].

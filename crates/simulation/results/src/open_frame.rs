@@ -6,9 +6,7 @@ use crate::{
     histogram::{Histogram, get_percentile_rank},
     recording::{Action, CounterKind, FailureReport, Frame, History, HostDelay, Milestone, SampleKind},
 };
-use slotsim_types::{
-    Bitmap, BlockRef, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, ProtocolTime, Slot,
-};
+use slotsim_types::{Bitmap, BlockRef, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot};
 use std::collections::{BTreeMap, HashMap};
 
 /// Up to this many distinct actions are searched linearly. Only catch-up and the end of a stall produce more.
@@ -38,21 +36,21 @@ pub(crate) struct OpenFrame {
     pub milestones: Vec<Milestone>,
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
     /// The asked node, the payload's slot, and the times of the request and of its failure.
-    pub failed_retrievals: Vec<(NodeId, Slot, ProtocolTime, ProtocolTime)>,
+    pub failed_retrievals: Vec<(NodeId, Slot, Nanos, Nanos)>,
     /// The holders of a shard, by the payload's slot and the time of a failed retrieval.
-    pub holders_at_failure: BTreeMap<(Slot, ProtocolTime), Bitmap>,
+    pub holders_at_failure: BTreeMap<(Slot, Nanos), Bitmap>,
     /// By the payload's slot, the validators that repaired their shard.
     pub repairs: BTreeMap<Slot, Bitmap>,
     pub timely_views: Vec<(NodeId, FrozenView)>,
     pub full_queue_nodes: Bitmap,
     pub failures: Vec<FailureReport>,
     /// When a node first reported the record of each slot.
-    first_save_times: BTreeMap<Slot, ProtocolTime>,
+    first_save_times: BTreeMap<Slot, Nanos>,
     /// See [`crate::recording::ShardWrites::writers`].
     pub shard_writers: BTreeMap<PayloadId, Bitmap>,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
-    pub traced: Vec<(ProtocolTime, NodeId, Event)>,
+    pub traced: Vec<(Nanos, NodeId, Event)>,
 }
 
 impl OpenFrame {
@@ -82,7 +80,7 @@ impl OpenFrame {
     }
 
     #[inline]
-    pub fn add_save_time(&mut self, slot: Slot, time: ProtocolTime) {
+    pub fn add_save_time(&mut self, slot: Slot, time: Nanos) {
         self.first_save_times.entry(slot).and_modify(|first_time| *first_time = time.min(*first_time)).or_insert(time);
     }
 

@@ -10,13 +10,13 @@ mod stores;
 mod tables;
 mod unsealed;
 
-use crate::recording::{Seal, SealedFile};
 use crate::{
     CheckSources, MANIFEST_FILE, PromiseResult, RECORDING_FILE, Result, RunDirectory, RunState, SCENARIO_FILE,
     SLOTS_CSV_FILE, SUMMARY_FILE, Summary, error::WithPath,
 };
 use replay::Replay;
 pub use replay::replay_recording;
+use seal::{Seal, SealedFile};
 use slotsim_types::{Backend, Slot};
 use std::sync::Arc;
 
@@ -82,7 +82,7 @@ struct FileCheck<'a> {
 
 impl FileCheck<'_> {
     fn add_changed_file(&mut self, slot: Slot, name: &str, difference: impl std::fmt::Display) {
-        self.findings.add_violation(slot, format!("{name} differs from the recording: {difference}"));
+        self.findings.add_violation(slot, format!("{name} differs from the evidence: {difference}"));
     }
 
     fn add_missing_file(&mut self, cause: impl ToString) {

@@ -1,8 +1,8 @@
 //! Drives the checker during a run: seals frames, audits disks and writes the results.
 
 use crate::{
-    Audit, CHECKPOINT_FILE, DiskTime, EngineReport, Error, EventCollector, Findings, Progress, RECORDING_FILE,
-    RecorderOptions, Result, RunDirectory, SCENARIO_FILE, SlotRow, Summary,
+    Audit, CHECKPOINT_FILE, DiskTime, EngineReport, Error, EventCollector, Findings, Progress, RECORDING_FILE, Result,
+    RunDirectory, SCENARIO_FILE, SlotRow, Summary, TraceFilter,
     attacks::list_attack_targets,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
@@ -16,11 +16,11 @@ use crate::{
     recording_file::{Header, RecordingReader, RecordingWriter},
     schedule::ScheduleReader,
 };
-use slotsim_scenario::ScenarioWorkload;
-use slotsim_spec::SnapshotRules;
-use slotsim_types::{Bitmap, NodeId, ProtocolTime, Slot};
+use slotsim_scenario::{Scenario, ScenarioWorkload, SharedFaultSchedule};
+use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Slot};
 use std::{
     ops::Range,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -28,6 +28,19 @@ use std::{
 const MAX_CHAIN_SOURCE_COUNT: usize = 8;
 const HOLDINGS_BATCH_LENGTH: usize = 1024;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub struct RecorderOptions {
+    pub scenario: Scenario,
+    pub config: Arc<Config>,
+    /// Needs no secret keys.
+    pub backend: Arc<dyn Backend>,
+    /// The scenario's `slots`: the number of rows.
+    pub slot_count: u64,
+    /// Supplies the `fault` column and the Byzantine validators. A slot is looked up once it has ended.
+    pub faults: SharedFaultSchedule,
+    pub trace: Option<TraceFilter>,
+}
 
 /// Checks a run as it goes, and writes its results.
 ///
@@ -115,17 +128,17 @@ impl Recorder {
         EventCollector::new(self.options.config.clone(), self.options.trace.clone(), Slot::GENESIS)
     }
 
-    /// Returns the time before which every input has been checked; `ProtocolTime::MIN` until slot 0 has been.
-    pub fn get_watermark(&self) -> ProtocolTime {
+    /// Returns the time before which every input has been checked; `Nanos::MIN` until slot 0 has been.
+    pub fn get_watermark(&self) -> Nanos {
         match self.pending.get_first_open_slot() {
-            Slot::GENESIS => ProtocolTime::MIN,
+            Slot::GENESIS => Nanos::MIN,
             slot => self.options.config.get_slot_start(slot),
         }
     }
 
     /// Makes the inputs of the checked slots survive a power cut.
     pub fn sync_recording(&mut self) -> Result<()> {
-        self.files.as_mut().map_or(Ok(()), |files| files.recording.sync())
+        self.files.as_mut().map_or(Ok(()), RunFiles::sync_recording)
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -143,7 +156,7 @@ impl Recorder {
     pub fn advance<'a>(
         &mut self,
         collectors: impl IntoIterator<Item = &'a mut EventCollector>,
-        watermark: ProtocolTime,
+        watermark: Nanos,
         audit: &mut dyn Audit,
     ) -> Result<()> {
         collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
@@ -210,7 +223,6 @@ impl Recorder {
         let summary = self.checker.finish(report);
         if let Some(mut files) = self.files {
             files.write_rows(self.checker.rows.drain(..))?;
-            files.nodes.set_false_acceptance_counts(&self.checker.false_acceptance_counts);
             files.finish(&summary, &node_hosts, has_ended)?;
         }
         Ok((summary, self.checker.rows))
@@ -236,27 +248,17 @@ impl Recorder {
         }
         let (mut frame, arrivals) =
             open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
-        // A proposer whose clock is ahead proposes before the frame of its slot.
-        let proposals: Vec<_> = self.checker.iter_proposals(frame.slot).chain(frame.iter_proposals()).collect();
-        frame.faults = self.schedule.describe_faults(&frame, &proposals);
-        let block_faults = self.schedule.list_block_faults(&frame, &proposals);
-        if !block_faults.is_empty() {
-            self.add_entry(Entry::BlockFaults(block_faults))?;
-        }
-        let attack_targets = list_attack_targets(&self.options.faults.load(), &frame);
+        frame.faults = self.schedule.describe_faults(&frame, self.checker.find_proposed_builder(frame.slot));
+        let attack_targets = list_attack_targets(&self.options.config, &self.options.faults.load(), &frame);
         if !attack_targets.is_empty() {
             self.add_entry(Entry::AttackTargets(attack_targets))?;
-        }
-        if let Some(nodes) = self.schedule.take_diverged_clocks() {
-            self.add_entry(Entry::DivergedClocks(nodes))?;
         }
         let conditions = self.schedule.describe_conditions(&frame, &timely_views);
         self.checker.remove_early_byzantine_saves(&mut frame, &conditions);
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }
-        let block_slots = frame.milestones.iter().map(|milestone| milestone.block.slot);
-        for economics in list_slot_economics(&self.options.config, &self.workload, frame.slot, block_slots) {
+        for economics in list_slot_economics(&self.options.config, &self.workload, &frame) {
             self.add_entry(Entry::Economics(economics))?;
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
@@ -295,8 +297,8 @@ impl Recorder {
 
     /// Finds the `holders` that `node` could reach during the `times` in which it failed to retrieve the payload of
     /// `slot`. A request can join a retrieval that is under way, so the faults of one slot before it count too.
-    fn audit_retrieval(&self, node: NodeId, slot: Slot, times: Range<ProtocolTime>, holders: Bitmap) -> RetrievalAudit {
-        let start = (times.start - self.options.config.timing.slot_duration).max(ProtocolTime::ZERO);
+    fn audit_retrieval(&self, node: NodeId, slot: Slot, times: Range<Nanos>, holders: Bitmap) -> RetrievalAudit {
+        let start = (times.start - self.options.config.timing.slot_duration).max(0);
         let probabilities = self.schedule.list_answer_probabilities(node, start..times.end);
         let first_slot = self.options.config.get_slot_at(start);
         let holders = self.custody_auditor.filter_holders_since(holders, slot, first_slot);

@@ -1,12 +1,12 @@
 //! The *recording* of a run, kept in `evidence.bin`. It is the checker's only input, during the run and in `check`.
 
-pub(crate) use crate::histogram::SampleKind;
-use crate::{FailureKind, RetrievalResult, arrivals::Arrivals, economics::SlotEconomics, histogram::Histogram};
+use crate::{
+    FailureKind, RetrievalResult, arrivals::Arrivals, attacks::AttackTarget, economics::SlotEconomics,
+    histogram::Histogram, recheck::seal::Seal,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_faults::{AttackTarget, FaultKind};
 use slotsim_types::{
-    Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PayloadId, PrevoteRefusal, ProtocolTime, Record, Slot,
-    Statement, View,
+    Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PayloadId, PrevoteRefusal, Record, Slot, Statement, View,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -40,13 +40,9 @@ pub(crate) enum Entry {
     /// It precedes each frame of an engine whose disks are ahead of the checker.
     ShardWrites(ShardWrites),
     /// It precedes the frame in which these blocks were proposed.
-    AttackTargets(Vec<(BlockRef, FaultKind, AttackTarget)>),
+    AttackTargets(Vec<(BlockRef, AttackTarget)>),
     /// It precedes the frame of its slot.
     Economics(SlotEconomics),
-    /// The `fault` column of the blocks that [`SlotFaults::label`] of their slot may not describe. It precedes a frame.
-    BlockFaults(Vec<(BlockRef, String)>),
-    /// The nodes with an injected clock offset. It precedes each frame in which those and true time span more than a slot.
-    DivergedClocks(Bitmap),
 }
 
 impl Entry {
@@ -94,14 +90,6 @@ impl Frame {
         self.counters.get(&(self.slot, CounterKind::QueueDrops)).copied()
     }
 
-    /// Iterates over the blocks that were proposed during the frame, with their builders.
-    pub fn iter_proposals(&self) -> impl Iterator<Item = (BlockRef, NodeId)> {
-        self.milestones.iter().filter_map(|milestone| match milestone.kind {
-            MilestoneKind::Proposed { builder } => Some((milestone.block, builder)),
-            _ => None,
-        })
-    }
-
     /// Returns whether every history names only existing nodes and actions.
     pub fn is_well_formed(&self, node_count: usize) -> bool {
         self.histories.iter().all(|history| {
@@ -126,12 +114,8 @@ pub(crate) struct SlotFaults {
 
 impl SlotFaults {
     pub fn iter_kinds(&self) -> impl Iterator<Item = &str> {
-        iter_fault_kinds(&self.label)
+        self.label.split_terminator('+')
     }
-}
-
-pub(crate) fn iter_fault_kinds(label: &str) -> impl Iterator<Item = &str> {
-    label.split_terminator('+')
 }
 
 /// What the fault schedule says about single nodes during a slot.
@@ -225,7 +209,7 @@ pub(crate) struct History {
 /// A step of a block's proposer or builder, with its true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Milestone {
-    pub time: ProtocolTime,
+    pub time: Nanos,
     pub block: BlockRef,
     pub kind: MilestoneKind,
 }
@@ -250,9 +234,25 @@ pub(crate) enum MilestoneKind {
     },
     ProofOverdue,
     OmittedObservationsRequested,
-    PayloadPartlyReleased,
-    PayloadRebuildable,
-    EncodingRejected,
+}
+
+/// A time measured from the start of the slot that it concerns; for `Saved`, from the start of the following slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum SampleKind {
+    BlockArrival,
+    PayloadArrival,
+    ProofArrival,
+    VoteSent,
+    Saved,
+    /// `Saved` on the wall clock.
+    WallSaved,
+    /// Like the next one, a duration.
+    PayloadHostDelay,
+    VoteHostDelay,
+}
+
+impl SampleKind {
+    pub const COUNT: usize = 8;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -277,17 +277,6 @@ impl CounterKind {
     pub const COUNT: usize = 10;
 }
 
-/// By path in the run directory. A later seal adds to the earlier ones.
-pub(crate) type Seal = BTreeMap<String, SealedFile>;
-
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum SealedFile {
-    /// The whole document as JSON, so that a change can be named.
-    Document(String),
-    Digest(Digest),
-    Directory,
-}
-
 /// The delay that the host added during a slot.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HostDelay {
@@ -302,7 +291,7 @@ pub(crate) struct HostDelay {
 pub(crate) struct CustodyAudit {
     /// The validators that have not yet repaired their shards.
     pub unrepaired: Bitmap,
-    /// The payloads that the frame's losses left with fewer than K distinct shards, and their holders.
+    /// The payloads that the frame's losses left with fewer than W holders, and those holders.
     pub lost_payloads: Vec<(Slot, Bitmap)>,
 }
 
@@ -346,7 +335,7 @@ pub(crate) struct FrameFailures {
 /// A [`crate::Measurement::UnplannedFailure`] with its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FailureReport {
-    pub time: ProtocolTime,
+    pub time: Nanos,
     pub kind: FailureKind,
     pub host: Option<u32>,
     pub node: Option<NodeId>,

@@ -25,7 +25,6 @@ pub(crate) struct RecordingWriter {
     path: PathBuf,
     file: BufWriter<File>,
     encoder: snap::raw::Encoder,
-    has_unsynced_bytes: bool,
 }
 
 impl RecordingWriter {
@@ -41,12 +40,7 @@ impl RecordingWriter {
         let mut file = File::options().write(true).create(true).truncate(false).open(path).with_path(path)?;
         file.write_all(&[&MAGIC[..], &RECORDING_VERSION.to_le_bytes()].concat()).with_path(path)?;
         file.set_len(length).and_then(|()| file.seek(SeekFrom::End(0))).with_path(path)?;
-        Ok(Self {
-            path: path.to_owned(),
-            file: BufWriter::new(file),
-            encoder: snap::raw::Encoder::new(),
-            has_unsynced_bytes: true,
-        })
+        Ok(Self { path: path.to_owned(), file: BufWriter::new(file), encoder: snap::raw::Encoder::new() })
     }
 
     pub fn append(&mut self, entry: &Entry) -> Result<()> {
@@ -58,16 +52,11 @@ impl RecordingWriter {
     }
 
     pub fn sync(&mut self) -> Result<()> {
-        if self.has_unsynced_bytes {
-            self.flush()?;
-            self.file.get_ref().sync_all().with_path(&self.path)?;
-            self.has_unsynced_bytes = false;
-        }
-        Ok(())
+        self.flush()?;
+        self.file.get_ref().sync_all().with_path(&self.path)
     }
 
     fn write_item(&mut self, bytes: &[u8]) -> Result<()> {
-        self.has_unsynced_bytes = true;
         let body = self.encoder.compress_vec(bytes).with_path(&self.path)?;
         let prefix = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
         self.file.write_all(prefix.as_flattened()).and_then(|()| self.file.write_all(&body)).with_path(&self.path)
@@ -89,7 +78,7 @@ impl RecordingReader {
         let mut file = BufReader::new(File::open(path).with_path(path)?);
         let (magic, found): ([u8; 8], u32) = borsh::BorshDeserialize::deserialize_reader(&mut file).with_path(path)?;
         if magic != MAGIC {
-            return Err("not the recording of a run").with_path(path);
+            return Err("not an evidence file").with_path(path);
         }
         if !(1..=RECORDING_VERSION).contains(&found) {
             return Err(Error::UnsupportedVersion { path: path.to_owned(), found, expected: RECORDING_VERSION });

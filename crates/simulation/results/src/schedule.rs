@@ -2,13 +2,12 @@
 
 use crate::{
     RecorderOptions,
-    clock_spread::ClockSpread,
     clocks::ClockHistory,
-    recording::{Frame, SlotConditions, SlotFaults},
+    recording::{Frame, MilestoneKind, SlotConditions, SlotFaults},
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, SharedFaultSchedule};
-use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, NodeId, ProtocolTime, Slot};
+use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, SharedFaultSchedule, ValidatorFaults};
+use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -22,9 +21,10 @@ const DISRUPTION_AFTERMATH_SLOTS: u64 = 2;
 
 /// Returns whether a fault that can hinder retrievals is active in `slot`, or has just ended.
 pub fn is_disrupted(schedule: &FaultSchedule, slot: Slot) -> bool {
+    use FaultKind::*;
     let slots = ((slot - DISRUPTION_AFTERMATH_SLOTS).0..=slot.0).map(Slot);
     let mut kinds = slots.flat_map(|slot| schedule.list_slot_faults(slot, None));
-    kinds.any(|kind| kind.get_definition().hinders_retrievals)
+    kinds.any(|kind| matches!(kind, Crash | Pause | DiskFull | Partition | Delay | Loss | FalseSync))
 }
 
 pub(crate) struct ScheduleReader {
@@ -34,9 +34,8 @@ pub(crate) struct ScheduleReader {
     described_schedule: Option<Arc<FaultSchedule>>,
     node_actions: NodeActionCursor,
     clocks: ClockHistory,
-    clock_spread: ClockSpread,
-    /// When the latest pause of each node ended; `ProtocolTime::MAX` during a pause.
-    pause_ends: BTreeMap<NodeId, ProtocolTime>,
+    /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
+    pause_ends: BTreeMap<NodeId, Nanos>,
     crashed_nodes: BTreeSet<NodeId>,
     full_disk_nodes: BTreeSet<NodeId>,
     /// The validators that have a Byzantine fault in any slot.
@@ -51,7 +50,6 @@ impl ScheduleReader {
             described_schedule: None,
             node_actions: NodeActionCursor::new(options.faults.load().clone()),
             clocks: ClockHistory::new(options.scenario.clone()),
-            clock_spread: ClockSpread::default(),
             pause_ends: BTreeMap::new(),
             crashed_nodes: BTreeSet::new(),
             full_disk_nodes: BTreeSet::new(),
@@ -59,12 +57,19 @@ impl ScheduleReader {
         }
     }
 
-    /// Reads the schedule up to the end of `frame`. The label is that of the first of `proposals` for the frame's slot.
-    pub fn describe_faults(&mut self, frame: &Frame, proposals: &[(BlockRef, NodeId)]) -> SlotFaults {
+    /// Reads the schedule up to the end of `frame`. `early_builder` is the builder of the slot's block if it was
+    /// proposed before the frame, as it is whenever the proposer's clock is ahead.
+    pub fn describe_faults(&mut self, frame: &Frame, early_builder: Option<NodeId>) -> SlotFaults {
+        use FaultKind::*;
         let (schedule, config) = (self.faults.load(), self.config.clone());
-        let builder = proposals.iter().find_map(|&(block, builder)| (block.slot == frame.slot).then_some(builder));
+        let builder = frame.milestones.iter().find_map(|milestone| match milestone.kind {
+            MilestoneKind::Proposed { builder } if milestone.block.slot == frame.slot => Some(builder),
+            _ => None,
+        });
+        let builder = early_builder.or(builder);
         let kinds = schedule.list_slot_faults(frame.slot, builder);
-        let is_impairment = |kind: &FaultKind| kind.get_definition().impairs_communication;
+        let is_impairment =
+            |kind: &FaultKind| matches!(kind, Partition | Delay | Loss | Pause | SlowDisk | ClockOffset);
         let mut faults = SlotFaults {
             label: schedule.get_slot_label(frame.slot, builder),
             is_communication_impaired: kinds.iter().any(is_impairment),
@@ -77,9 +82,6 @@ impl ScheduleReader {
             self.node_actions.replace_schedule(Arc::clone(&schedule));
         }
         for timed in self.node_actions.take_actions(config.get_slot_start(frame.slot + 1) - 1) {
-            if let NodeAction::SetClockOffset(offset) = timed.action {
-                self.clock_spread.set_offset(timed.node, offset, timed.time <= config.get_slot_start(frame.slot));
-            }
             match timed.action {
                 NodeAction::SetClockOffset(offset) if config.is_validator(timed.node) => {
                     self.clocks.set_offset(timed.node, timed.time, offset);
@@ -88,7 +90,7 @@ impl ScheduleReader {
                         faults.clock_offset.insert(timed.node);
                     }
                 }
-                NodeAction::Pause => _ = self.pause_ends.insert(timed.node, ProtocolTime::MAX),
+                NodeAction::Pause => _ = self.pause_ends.insert(timed.node, Nanos::MAX),
                 NodeAction::Resume | NodeAction::Crash => {
                     self.pause_ends.entry(timed.node).and_modify(|end| *end = timed.time.min(*end));
                     self.crashed_nodes.extend((timed.action == NodeAction::Crash).then_some(timed.node));
@@ -100,15 +102,6 @@ impl ScheduleReader {
             }
         }
         faults
-    }
-
-    /// Returns the labels of the `proposals` that followed the end of their slot, or whose label differs from that of `frame`.
-    pub fn list_block_faults(&self, frame: &Frame, proposals: &[(BlockRef, NodeId)]) -> Vec<(BlockRef, String)> {
-        let schedule = self.faults.load();
-        (proposals.iter().filter(|(block, _)| block.slot <= frame.slot))
-            .map(|&(block, builder)| (block, schedule.get_slot_label(block.slot, Some(builder))))
-            .filter(|(block, label)| block.slot < frame.slot || *label != frame.faults.label)
-            .collect()
     }
 
     /// Describes the frame of the latest call of `describe_faults`, in which validators froze `timely_views`.
@@ -125,7 +118,7 @@ impl ScheduleReader {
         // A fault applies while the validator's own clock is in one of its slots.
         let is_dormant = |&node: &NodeId| {
             let mut slots = self.clocks.iter_shown_slots(&self.config, node, frame.slot);
-            slots.all(|slot| !schedule.get_validator_faults(slot, node).is_byzantine())
+            slots.all(|slot| schedule.get_validator_faults(slot, node) == ValidatorFaults::default())
         };
         SlotConditions {
             dormant_byzantine: self.byzantine.iter().filter(is_dormant).collect(),
@@ -135,23 +128,18 @@ impl ScheduleReader {
         }
     }
 
-    /// Returns the nodes of [`crate::recording::Entry::DivergedClocks`] for the frame of the latest call of `describe_faults`.
-    pub fn take_diverged_clocks(&mut self) -> Option<Bitmap> {
-        self.clock_spread.take_diverged_clocks(self.config.timing.slot_duration)
-    }
-
     /// Returns the nodes that a fault holds down after the frame of the latest call of `describe_faults`.
     pub fn list_crashed_nodes(&self) -> Bitmap {
         self.crashed_nodes.union(&self.full_disk_nodes).copied().collect()
     }
 
-    fn was_paused_since(&self, node: NodeId, time: ProtocolTime) -> bool {
+    fn was_paused_since(&self, node: NodeId, time: Nanos) -> bool {
         self.pause_ends.get(&node).is_some_and(|&end| end > time)
     }
 
     /// Returns, for each validator, the lowest probability during `times` that the injected faults let it answer a
     /// request of `node`. An answer that they delay by more than half a slot counts as none.
-    pub fn list_answer_probabilities(&self, node: NodeId, times: Range<ProtocolTime>) -> Vec<f64> {
+    pub fn list_answer_probabilities(&self, node: NodeId, times: Range<Nanos>) -> Vec<f64> {
         let schedule = self.faults.load();
         let rule_sets: Vec<_> =
             schedule.iter_change_times(times.clone()).map(|time| schedule.list_network_rules(time..time + 1)).collect();

@@ -1,10 +1,9 @@
 //! Accumulates the figures of `summary.json` from frames and rows.
 
 use crate::{
-    BuilderResult, Histograms, METRICS, Reason, RowOutcome, RunLength, SlotRow, SlotStatistics,
+    BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotStatistics,
     arrivals::Arrivals,
-    histogram::{BinScale, Histogram, to_milliseconds},
-    metrics::Accumulator,
+    histogram::{BinScale, Histogram, find_rank, get_percentile_rank, to_milliseconds},
     recording::{CounterKind, Frame, SampleKind},
 };
 use slotsim_types::{Config, Digest, Nanos};
@@ -25,7 +24,6 @@ pub(crate) struct Statistics {
     bin_counts: [Vec<u64>; SampleKind::COUNT],
     noop_run_length: u64,
     noop_run_counts: BTreeMap<u64, u64>,
-    metrics: Vec<Accumulator>,
     pub slots: SlotStatistics,
     pub digest: Digest,
     overloaded_slots: Vec<u64>,
@@ -39,7 +37,7 @@ impl Statistics {
     pub fn new(config: &Config, slot_count: u64) -> Statistics {
         let builders = (0..config.builder_count).map(|builder| BuilderResult { builder, ..Default::default() });
         let mut slots = SlotStatistics { builders: builders.collect(), ..Default::default() };
-        slots.delay_bound.bound_ms = to_milliseconds(config.get_delay_bound());
+        slots.delay_bound.bound_ms = to_milliseconds(config.timing.slot_duration - config.timing.observation_deadline);
         Statistics {
             slot_count,
             slot_duration: config.timing.slot_duration,
@@ -48,7 +46,6 @@ impl Statistics {
             bin_counts: Default::default(),
             noop_run_length: 0,
             noop_run_counts: BTreeMap::new(),
-            metrics: Accumulator::list_for_summary(METRICS),
             slots,
             digest: Digest::default(),
             overloaded_slots: Vec::new(),
@@ -104,12 +101,11 @@ impl Statistics {
     }
 
     pub fn extend_digest(&mut self, row: &SlotRow) {
-        self.digest = row.extend_digest(self.digest, SlotRow::COLUMNS.len());
+        self.digest = Digest::compute("slotsim/row", &(self.digest, row));
     }
 
     /// The times to save of `row` may still change.
     pub fn add_row(&mut self, row: &SlotRow) {
-        self.metrics.iter_mut().for_each(|metric| metric.add_row(row));
         let slots = &mut self.slots;
         slots.outcomes.add_outcome(row.outcome);
         slots.late_proofs_accepted += u64::from(row.reason == Reason::LateProofAccepted);
@@ -184,7 +180,6 @@ impl Statistics {
         }
         let runs = self.noop_run_counts.iter().map(|(&length, &count)| RunLength { length, count });
         self.slots.noop_run_lengths = runs.collect();
-        self.slots.metrics = Accumulator::collect_values(&self.metrics);
         let outcomes = &mut self.slots.outcomes;
         outcomes.unsaved = self.slot_count - outcomes.proven - outcomes.noop - outcomes.empty;
     }
@@ -225,4 +220,11 @@ impl SlotStatistics {
         statistics.finish();
         statistics.slots
     }
+}
+
+/// Returns the percentiles of increasing values with their counts; `None` if there are no values.
+pub fn compute_percentiles(counts: impl Iterator<Item = (f64, u64)> + Clone) -> Option<Percentiles> {
+    let count = counts.clone().map(|(_, count)| count).sum();
+    let find_percentile = |percent| find_rank(counts.clone(), get_percentile_rank(count, percent));
+    Some(Percentiles { count, p50: find_percentile(50)?, p99: find_percentile(99)?, max: find_percentile(100)? })
 }

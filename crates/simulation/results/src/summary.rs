@@ -1,8 +1,7 @@
 //! The contents of `summary.json`; `docs/reference/results.md` describes every field.
 
-use crate::histogram::{find_rank, get_percentile_rank};
-use crate::{AttackResult, CodingGuarantees, LossCause, RowOutcome, UnplannedFailure};
-use crate::{ModelExcess, PromiseStatus, Promises, Reason, SlotSet, Stall};
+use crate::{AttackResult, LossCause, RowOutcome, UnplannedFailure};
+use crate::{ModelExcess, PromiseStatus, Promises, Reason, Stall};
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::FaultKind;
 use slotsim_types::Digest;
@@ -26,15 +25,13 @@ pub struct Summary {
     pub prevote_deadline_ms: f64,
     pub observation_deadline_ms: f64,
     pub promises: Promises,
-    /// The first slot in which the fault model was exceeded.
+    /// The first slot in which W or more validators were faulty.
     pub fault_model_exceeded_in_slot: Option<u64>,
     #[serde(default)]
     pub fault_model_excesses: Vec<ModelExcess>,
     /// Proven payloads that the remaining shards could not rebuild at some time before their expiry.
     #[serde(default)]
     pub lost_payload_count: u64,
-    #[serde(default)]
-    pub coding: Option<CodingGuarantees>,
     /// The faults that `--slots` dropped or shortened.
     #[serde(default)]
     pub dropped_faults: Vec<String>,
@@ -116,9 +113,6 @@ pub struct SlotStatistics {
     pub overdue_deletion_slots: SlotSet,
     pub traffic: Traffic,
     pub builders: Vec<BuilderResult>,
-    /// The metrics of the rows that have a summary line and are not zero, by name.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub metrics: BTreeMap<String, f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +168,49 @@ pub struct DelayExcess {
     pub slots: SlotSet,
 }
 
+/// A set of slots whose counts are exact and of which the first [`SlotSet::MAX_RANGE_COUNT`] ranges are listed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SlotSet {
+    pub slot_count: u64,
+    pub range_count: u64,
+    pub longest_range_slots: u64,
+    /// The first and last slot of each range.
+    pub ranges: Vec<(u64, u64)>,
+    pub last_range: Option<(u64, u64)>,
+}
+
+impl SlotSet {
+    pub const MAX_RANGE_COUNT: usize = 200;
+
+    /// Adds `slot` if it is above every member.
+    pub(crate) fn push(&mut self, slot: u64) {
+        let range = match self.last_range {
+            Some((_, last)) if slot <= last => return,
+            Some((first, last)) if slot == last + 1 => (first, slot),
+            _ => {
+                self.range_count += 1;
+                (slot, slot)
+            }
+        };
+        self.slot_count += 1;
+        self.longest_range_slots = self.longest_range_slots.max(range.1 - range.0 + 1);
+        self.last_range = Some(range);
+        if self.range_count <= Self::MAX_RANGE_COUNT as u64 {
+            self.ranges.truncate(self.range_count as usize - 1);
+            self.ranges.push(range);
+        }
+    }
+}
+
+impl FromIterator<u64> for SlotSet {
+    /// The slots must increase.
+    fn from_iter<I: IntoIterator<Item = u64>>(slots: I) -> SlotSet {
+        let mut set = SlotSet::default();
+        slots.into_iter().for_each(|slot| set.push(slot));
+        set
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunLength {
     pub length: u64,
@@ -215,13 +252,6 @@ pub struct Percentiles {
     pub max: f64,
 }
 
-/// Returns the percentiles of increasing values with their counts; `None` if there are no values.
-pub fn compute_percentiles(counts: impl Iterator<Item = (f64, u64)> + Clone) -> Option<Percentiles> {
-    let count = counts.clone().map(|(_, count)| count).sum();
-    let find_percentile = |percent| find_rank(counts.clone(), get_percentile_rank(count, percent));
-    Some(Percentiles { count, p50: find_percentile(50)?, p99: find_percentile(99)?, max: find_percentile(100)? })
-}
-
 /// Slots from a restart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryTimes {
@@ -241,4 +271,17 @@ pub struct Histograms {
     pub payload_arrival_ms: Vec<(f64, u64)>,
     pub proof_arrival_ms: Vec<(f64, u64)>,
     pub time_to_save_ms: Vec<(f64, u64)>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slot_set_counts_ranges_beyond_those_it_lists() {
+        let mut slots = SlotSet::default();
+        (0..900).filter(|slot| slot % 3 != 2).chain([898, 899, 900]).for_each(|slot| slots.push(slot));
+        assert_eq!((slots.slot_count, slots.range_count, slots.longest_range_slots), (602, 300, 4));
+        assert_eq!((slots.ranges.len(), slots.ranges[199]), (SlotSet::MAX_RANGE_COUNT, (597, 598)));
+    }
 }

@@ -1,14 +1,9 @@
 //! The human-readable form of a summary.
 
-use crate::slot_set::describe_slots;
-use crate::{BuilderResult, METRICS, PromiseResult, PromiseStatus, Stall, Summary};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use crate::{BuilderResult, PromiseResult, PromiseStatus, SlotSet, Stall, Summary};
+use std::{collections::BTreeMap, fmt};
 
-const MAX_PRINTED_STALL_COUNT: usize = 4;
-const MAX_PRINTED_FAILURE_COUNT: usize = 10;
+const MAX_PRINTED_RANGE_COUNT: usize = 4;
 const PROTOCOL_TIME_NOTE: &str =
     "times not marked as wall time are protocol time: results of the model, not the simulator's speed";
 
@@ -67,7 +62,7 @@ impl Summary {
         }
         let mut stalls: Vec<_> = self.stalls.iter().collect();
         stalls.sort_by_key(|stall| std::cmp::Reverse(stall.last_slot - stall.first_slot));
-        for Stall { first_slot, last_slot, message, faults, .. } in stalls.into_iter().take(MAX_PRINTED_STALL_COUNT) {
+        for Stall { first_slot, last_slot, message, faults, .. } in stalls.into_iter().take(MAX_PRINTED_RANGE_COUNT) {
             let faults = if faults.is_empty() { String::new() } else { format!(" (faults: {faults})") };
             lines.push(("stall", format!("slots {first_slot}-{last_slot}: {message}{faults}")));
         }
@@ -89,13 +84,9 @@ impl Summary {
                 format!("overdue in {slots}: no recent snapshot was certified, so expired shards stayed"),
             ));
         }
-        if let Some(coding) = &self.coding {
-            lines.extend([
-                ("coding", coding.describe_code(self.validator_count)),
-                ("tolerance", coding.message.clone()),
-            ]);
+        if self.lost_payload_count > 0 {
+            lines.push(("payloads", format!("{} lost", self.lost_payload_count)));
         }
-        lines.extend(METRICS.iter().filter_map(|metric| metric.format_summary_line(self)));
         if let Some(slot) = self.fault_model_exceeded_in_slot.filter(|_| self.fault_model_excesses.is_empty()) {
             lines.push(("fault model", format!("exceeded in slot {slot}")));
         }
@@ -176,43 +167,18 @@ fn describe_reasons(reasons: &BTreeMap<impl fmt::Display, u64>) -> String {
     reasons.iter().map(|(reason, count)| format!("{count} {reason}")).collect::<Vec<_>>().join(", ")
 }
 
-impl Summary {
-    /// Returns the labelled lines of the printed summary. Of many failures, it lists those that mark the most slots.
-    fn list_failure_lines(&self) -> Vec<(&'static str, String)> {
-        let mut failures: Vec<_> = self.unplanned_failures.iter().collect();
-        failures.sort_by_key(|failure| std::cmp::Reverse(failure.marked_slots.slot_count));
-        failures.truncate(MAX_PRINTED_FAILURE_COUNT);
-        failures.sort_by_key(|failure| failure.slot);
-        let mut texts: Vec<_> = failures.iter().map(|failure| failure.format_line(self.validator_count)).collect();
-        let omitted_count = self.unplanned_failures.len() - failures.len();
-        texts.extend((omitted_count > 0).then(|| format!("summary.json lists {omitted_count} more")));
-        let mut lines: Vec<_> = texts.into_iter().map(|text| ("unplanned", text)).collect();
-        let (slots, outcomes) = (&self.slots.marked_slots, &self.slots.marked_outcomes);
-        if slots.slot_count > 0 {
-            let counts = format!("{} proven, {} no-op, {} empty", outcomes.proven, outcomes.noop, outcomes.empty);
-            let text = format!("{}: {counts}; reasons, rates and percentiles leave them out", describe_slots(slots));
-            lines.push(("marked", text));
-        }
-        lines
-    }
+pub(crate) fn describe_slots(slots: &SlotSet) -> String {
+    let noun = if slots.slot_count == 1 { "slot" } else { "slots" };
+    format!("{} {noun} ({})", slots.slot_count, slots.format_ranges())
+}
 
-    /// Returns why the timing is invalid.
-    pub(crate) fn describe_timing_distortion(&self) -> String {
-        let (marked_count, overloaded_count) =
-            (self.slots.marked_slots.slot_count, self.host_overloaded_slots.slot_count);
-        if marked_count == 0 {
-            return "the host was overloaded; use fewer nodes or longer slots".into();
-        }
-        let failures = self.unplanned_failures.iter().filter(|failure| failure.marked_slots.slot_count > 0);
-        let kinds =
-            Vec::from_iter(failures.map(|failure| failure.kind.to_string()).collect::<BTreeSet<_>>()).join(", ");
-        let delay = match overloaded_count {
-            0 => String::new(),
-            _ => format!(", and the host's added delay distorted {overloaded_count} more"),
-        };
-        format!(
-            "unplanned failures ({kinds}) marked {marked_count} of {} slots{delay}; the limit is 1%",
-            self.slot_count
-        )
+impl SlotSet {
+    /// Returns the first ranges, such as `3, 7-9, ...`.
+    pub fn format_ranges(&self) -> String {
+        let format_range =
+            |&(first, last): &(u64, u64)| if first == last { first.to_string() } else { format!("{first}-{last}") };
+        let ranges: Vec<_> = self.ranges.iter().take(MAX_PRINTED_RANGE_COUNT).map(format_range).collect();
+        let ellipsis = if self.ranges.len() > ranges.len() { ", ..." } else { "" };
+        format!("{}{ellipsis}", ranges.join(", "))
     }
 }

@@ -1,6 +1,6 @@
-//! The cell types of CSV tables, and their conversion to Parquet.
+//! Text in CSV tables, and their conversion to Parquet.
 
-use crate::{LossCause, Reason, RowOutcome};
+use crate::{ColumnType, Result, error::WithPath};
 use csv::StringRecord;
 use parquet::{
     basic::{Compression, LogicalType, Repetition, Type as PhysicalType},
@@ -11,50 +11,11 @@ use parquet::{
     },
     schema::types::Type,
 };
-use slotsim_types::Digest;
-use std::{
-    borrow::Cow,
-    io::{Read, Write},
-    sync::Arc,
-};
+use std::{borrow::Cow, fs::File, path::Path, sync::Arc};
 
 const ROW_GROUP_LENGTH: usize = 16_384;
 
 type BoxedError = Box<dyn std::error::Error + Send + Sync>;
-
-/// The type of a table column.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ColumnType {
-    Integer,
-    Float,
-    Boolean,
-    Text,
-    /// Hexadecimal text.
-    Hash,
-}
-
-/// A type that a column can have.
-pub(crate) trait Cell {
-    const COLUMN_TYPE: ColumnType;
-}
-
-impl<T: Cell> Cell for Option<T> {
-    const COLUMN_TYPE: ColumnType = T::COLUMN_TYPE;
-}
-
-macro_rules! implement_cell {
-    ($column_type:ident: $($type:ty),*) => {
-        $(impl Cell for $type {
-            const COLUMN_TYPE: ColumnType = ColumnType::$column_type;
-        })*
-    };
-}
-
-implement_cell!(Integer: u32, u64, i64);
-implement_cell!(Float: f64);
-implement_cell!(Boolean: bool);
-implement_cell!(Text: String, RowOutcome, Reason, LossCause);
-implement_cell!(Hash: Digest);
 
 /// Prefixes an apostrophe to text that a spreadsheet would evaluate.
 pub fn escape_formula(cell: &str) -> Cow<'_, str> {
@@ -65,44 +26,37 @@ pub fn escape_formula(cell: &str) -> Cow<'_, str> {
     }
 }
 
-/// Writes `csv`, which has a header and these `columns`, to `output` as Parquet. An empty cell becomes null.
-pub fn convert_csv_to_parquet(
-    csv: impl Read,
-    output: impl Write + Send,
-    columns: &[(&str, ColumnType)],
-) -> Result<(), BoxedError> {
-    let mut records = csv::Reader::from_reader(csv).into_records();
-    let mut writer = create_writer(output, columns)?;
+/// Writes the table at `csv_path`, which has a header and these `columns`, as Parquet. An empty cell becomes null.
+pub fn convert_csv_to_parquet(csv_path: &Path, parquet_path: &Path, columns: &[(&str, ColumnType)]) -> Result<()> {
+    let mut records = csv::Reader::from_path(csv_path).with_path(csv_path)?.into_records();
+    let mut writer = create_writer(parquet_path, columns).with_path(parquet_path)?;
     loop {
-        let rows = records.by_ref().take(ROW_GROUP_LENGTH).collect::<Result<Vec<_>, _>>()?;
+        let rows = records.by_ref().take(ROW_GROUP_LENGTH).collect::<Result<Vec<_>, _>>().with_path(csv_path)?;
         if rows.is_empty() {
-            return Ok(writer.close().map(drop)?);
+            return writer.close().map(drop).with_path(parquet_path);
         }
-        write_row_group(&mut writer, &rows, columns)?;
+        write_row_group(&mut writer, &rows, columns).with_path(parquet_path)?;
     }
 }
 
-fn create_writer<W: Write + Send>(
-    output: W,
-    columns: &[(&str, ColumnType)],
-) -> Result<SerializedFileWriter<W>, BoxedError> {
+fn create_writer(path: &Path, columns: &[(&str, ColumnType)]) -> Result<SerializedFileWriter<File>, BoxedError> {
     let fields = columns.iter().map(|&(name, column_type)| {
         let (physical_type, logical_type) = match column_type {
             ColumnType::Integer => (PhysicalType::INT64, None),
             ColumnType::Float => (PhysicalType::DOUBLE, None),
             ColumnType::Boolean => (PhysicalType::BOOLEAN, None),
-            ColumnType::Text | ColumnType::Hash => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+            ColumnType::Text => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
         };
         let builder = Type::primitive_type_builder(name, physical_type).with_repetition(Repetition::OPTIONAL);
         builder.with_logical_type(logical_type).build().map(Arc::new)
     });
     let schema = Type::group_type_builder("table").with_fields(fields.collect::<Result<_, _>>()?).build()?;
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-    Ok(SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties))?)
+    Ok(SerializedFileWriter::new(File::create(path)?, Arc::new(schema), Arc::new(properties))?)
 }
 
 fn write_row_group(
-    writer: &mut SerializedFileWriter<impl Write + Send>,
+    writer: &mut SerializedFileWriter<File>,
     rows: &[StringRecord],
     columns: &[(&str, ColumnType)],
 ) -> Result<(), BoxedError> {
@@ -114,9 +68,7 @@ fn write_row_group(
             ColumnType::Integer => write_column::<Int64Type>(column, &cells, |cell| Ok(cell.parse()?)),
             ColumnType::Float => write_column::<DoubleType>(column, &cells, |cell| Ok(cell.parse()?)),
             ColumnType::Boolean => write_column::<BoolType>(column, &cells, |cell| Ok(cell.parse()?)),
-            ColumnType::Text | ColumnType::Hash => {
-                write_column::<ByteArrayType>(column, &cells, |cell| Ok(ByteArray::from(cell)))
-            }
+            ColumnType::Text => write_column::<ByteArrayType>(column, &cells, |cell| Ok(ByteArray::from(cell))),
         }
         .map_err(|error| format!("column {name}: {error}"))?;
     }

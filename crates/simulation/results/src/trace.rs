@@ -2,7 +2,7 @@
 
 use crate::{Result, error::WithPath, histogram::to_milliseconds};
 use serde_json::{Value, json};
-use slotsim_types::{BlockRef, Event, MessageSummary, NodeId, ProtocolTime, Statement, StatementKind};
+use slotsim_types::{BlockRef, Event, MessageSummary, Nanos, NodeId, Statement, StatementKind};
 use std::{
     fs::File,
     io::{BufWriter, Write},
@@ -27,7 +27,7 @@ impl TraceWriter {
     }
 
     /// Writes the events of one slot in order of time, then node.
-    pub fn write_events(&mut self, mut events: Vec<(ProtocolTime, NodeId, Event)>) -> Result<()> {
+    pub fn write_events(&mut self, mut events: Vec<(Nanos, NodeId, Event)>) -> Result<()> {
         events.sort_by_key(|&(time, node, _)| (time, node));
         for (time, node, event) in events {
             if self.remaining_bytes == 0 {
@@ -36,7 +36,7 @@ impl TraceWriter {
             let (name, mut fields) = describe_event(&event);
             fields["event"] = name.into();
             fields["node"] = node.0.into();
-            fields["time_ms"] = to_milliseconds(time.as_nanos()).into();
+            fields["time_ms"] = to_milliseconds(time).into();
             let mut text = format!("{fields}\n");
             self.remaining_bytes = self.remaining_bytes.saturating_sub(text.len() as u64);
             if self.remaining_bytes == 0 {
@@ -102,18 +102,18 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
             json!({
                 "block": describe_block(view.block),
                 "view": view.view,
-                "block_received_ms": to_milliseconds(view.block_received_at.as_nanos()),
-                "payload_received_ms": view.payload_received_at.map(|time| to_milliseconds(time.as_nanos())),
-                "proof_received_ms": view.proof_received_at.map(|time| to_milliseconds(time.as_nanos())),
+                "block_received_ms": to_milliseconds(view.block_received_at),
+                "payload_received_ms": view.payload_received_at.map(to_milliseconds),
+                "proof_received_ms": view.proof_received_at.map(to_milliseconds),
                 "has_invalid_proof": view.has_invalid_proof,
             }),
         ),
         Event::LateProofReceived { block, received_at } => (
             "late_proof_received",
-            json!({"block": describe_block(*block), "received_ms": to_milliseconds(received_at.as_nanos())}),
+            json!({"block": describe_block(*block), "received_ms": to_milliseconds(*received_at)}),
         ),
         Event::PayloadReceived { payload, received_at } => {
-            ("payload_received", json!({"slot": payload.slot, "received_ms": to_milliseconds(received_at.as_nanos())}))
+            ("payload_received", json!({"slot": payload.slot, "received_ms": to_milliseconds(*received_at)}))
         }
         Event::DuplicatesReceived { slot, byte_count } => {
             ("duplicates_received", json!({"slot": slot, "byte_count": byte_count}))
@@ -130,9 +130,6 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
         Event::MessageSent { to, message } => ("message_sent", describe_message(message, "to", *to)),
         Event::MessageReceived { from, message } => ("message_received", describe_message(message, "from", *from)),
         Event::DeletionOverdue => ("deletion_overdue", json!({})),
-        Event::PayloadPartlyReleased(block) => ("payload_partly_released", json!({"block": describe_block(*block)})),
-        Event::PayloadRebuildable(block) => ("payload_rebuildable", json!({"block": describe_block(*block)})),
-        Event::EncodingRejected(block) => ("encoding_rejected", json!({"block": describe_block(*block)})),
         Event::ProofOverdue(block) => ("proof_overdue", json!({"block": describe_block(*block)})),
         Event::BidReceived { slot, parent, view } => {
             ("bid_received", json!({"slot": slot, "parent": describe_block(*parent), "view": view}))
@@ -151,9 +148,7 @@ mod tests {
         let path = directory.path().join("trace.jsonl");
         let mut writer = TraceWriter { remaining_bytes: 100, ..TraceWriter::open(&path).unwrap() };
         for _ in 0..2 {
-            writer
-                .write_events(vec![(ProtocolTime::ZERO, NodeId(0), Event::Recovered { first_slot: Slot(1) }); 50])
-                .unwrap();
+            writer.write_events(vec![(0, NodeId(0), Event::Recovered { first_slot: Slot(1) }); 50]).unwrap();
         }
         let text = std::fs::read_to_string(path).unwrap();
         assert_eq!(text.lines().map(|line| line.contains("truncated")).collect::<Vec<_>>(), [false, false, true]);

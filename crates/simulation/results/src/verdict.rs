@@ -95,7 +95,7 @@ impl PromiseResult {
 pub struct ModelExcess {
     pub cause: ExcessCause,
     pub first_slot: u64,
-    /// Names the nodes that were faulty in `first_slot`, and their faults.
+    /// Names the validators that were faulty in `first_slot`, and their faults.
     pub message: String,
     pub slots: SlotSet,
 }
@@ -107,8 +107,6 @@ pub enum ExcessCause {
     FaultyValidators,
     /// W validators were those or had a clock behind by more than `clock_skew`. Only validity depends on this limit.
     SlowClocks,
-    /// A node recovered from a disk loss while clocks were more than one slot apart.
-    RecoveryClocks,
 }
 
 /// Two or more consecutive slots during which no block was saved.

@@ -2,7 +2,7 @@
 //! (`docs/concepts/economics.md`, `journal/economics.md`). Amounts are in gwei.
 
 use crate::distribution::{convert_to_lognormal, convert_to_normal};
-use crate::error::{SettingError, SettingResult, check_range};
+use crate::error::{SettingResult, check_range};
 use crate::selection::SelectionScope;
 use crate::settings::{Settings, Strategy};
 use crate::units::{Duration, Share};
@@ -147,13 +147,7 @@ fn resolve_strategies(settings: &Settings, scope: SelectionScope) -> SettingResu
         let seed = derive_random(settings.seed, "builder-strategy", &[index as u64]);
         let group = NodeGroup { validators: None, builders: Some(entry.builders.clone()) };
         let builders = group.select_nodes(scope, seed, &NodeSet::default());
-        let key = format!("builders.strategies.{index}");
-        let builders = builders.map_err(|error| error.prefix_key(&key))?;
-        if builders.is_empty() && entry.builders.is_positive_share() {
-            let message = format!("`{}` of {} builders rounds down to none", entry.builders, strategies.len());
-            return Err(SettingError::new(format!("{key}.builders"), message));
-        }
-        for builder in builders.iter() {
+        for builder in builders.map_err(|error| error.prefix_key(format!("builders.strategies.{index}")))?.iter() {
             strategies[(builder.0 - settings.validators.count) as usize] = entry.strategy;
         }
     }

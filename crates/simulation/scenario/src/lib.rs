@@ -1,10 +1,10 @@
-//! Scenario files, built-in scenarios and workload draws.
+//! Scenario files, built-in scenarios, workload draws and the fault schedule.
 //!
 //! [`Scenario::load`] reads and validates a scenario. An engine then takes from it:
 //!
 //! ```
 //! # use slotsim_scenario::{Overrides, Scenario};
-//! # let chain_id = slotsim_types::Digest::default();
+//! # let chain_id = slotsim_types::Config::new_uniform(4, 1).chain_id;
 //! let scenario = Scenario::load("quickstart", &Overrides::default(), &["view-merge"])?;
 //! let config = scenario.create_config(chain_id);
 //! let topology = scenario.get_topology();
@@ -19,28 +19,30 @@
 #![forbid(unsafe_code)]
 
 mod builtin;
-mod coding;
 mod data_files;
+mod distribution;
 mod economics;
+mod error;
+mod faults;
 mod latency_matrix;
 mod load;
 mod network;
 mod protocol;
 mod rule_parameters;
 mod scenario;
+mod selection;
 pub mod settings;
+pub mod units;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};
+pub use data_files::DataFile;
 pub use distribution::{Distribution, MixtureComponent, RandomDistribution};
 pub use economics::draw_base_value;
 pub use error::ScenarioError;
+pub use faults::*;
 pub use load::Overrides;
 pub use scenario::{Scenario, TraceFilter};
 pub use selection::{IndexRanges, LabelKind, NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
-pub use settings::{DataFile, Settings, generate_json_schema};
-pub use slotsim_faults::{FaultKind, schedule::*};
-pub use slotsim_values::coding_rate::CodingRate;
-pub use slotsim_values::units;
-use slotsim_values::{distribution, error, selection};
+pub use settings::{Settings, generate_json_schema};
 pub use workload::{ScenarioWorkload, remove_workload_tables};

@@ -1,11 +1,10 @@
 //! Validates the `[network]` table and resolves it to a [`Topology`].
 
-use crate::error::{SettingError, SettingResult, check_range};
-use crate::latency_matrix::LATENCY_RANGE;
+use crate::error::{SettingError, SettingResult, check_range, find_name};
 use crate::latency_matrix::resolve_matrix;
-use crate::selection::{LabelKind, NodeLabels, SelectionScope};
+use crate::selection::{NodeLabels, SelectionScope};
 use crate::settings::{ClassSettings, GossipName, NodeOverride, ProfileName, Settings};
-use crate::units::{BANDWIDTH_RANGE, Duration, Proportion, Share};
+use crate::units::{Bandwidth, Duration, Proportion, Share};
 use crate::{NodeGroup, NodeSet};
 use slotsim_link::{LinkClass, NodeAssignment, Profile, Region, Topology, TopologyOptions};
 use slotsim_types::{Config, CongestionControl, MILLISECOND, Nanos, Placement, SECOND, TransportModel, derive_random};
@@ -13,6 +12,9 @@ use std::ops::RangeInclusive;
 
 /// The most regions, and the most classes.
 pub(crate) const MAX_ENTRY_COUNT: usize = 256;
+
+pub(crate) const LATENCY_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(60 * SECOND);
+const BANDWIDTH_RANGE: RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth(1_000_000_000_000);
 
 const PACKET_LOSS_RANGE: RangeInclusive<Share> = Share::ZERO..=Share::from_percent(20);
 
@@ -53,7 +55,7 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
         packet_loss: resolve_packet_loss(network.packet_loss, config)?,
         uplink_buffer: network.uplink_buffer.map(|time| resolve_uplink_buffer(time, config)).transpose()?,
     };
-    Ok((Topology::new(&profile, &labels.assignments, options).with_ordered_uplinks(config.validator_count), labels))
+    Ok((Topology::new(&profile, &labels.assignments, options), labels))
 }
 
 fn resolve_packet_loss(packet_loss: Share, config: &Config) -> SettingResult<f64> {
@@ -169,8 +171,13 @@ fn list_placements(assignments: &[NodeAssignment], profile: &Profile) -> Vec<Pla
 }
 
 fn apply_override(labels: &mut NodeLabels, node_override: &NodeOverride, config: &Config, seed: u64) -> SettingResult {
-    let region = node_override.region.as_ref().map(|name| labels.find_label(LabelKind::Region, name)).transpose()?;
-    let class = node_override.class.as_ref().map(|name| labels.find_label(LabelKind::Class, name)).transpose()?;
+    let region = node_override
+        .region
+        .as_ref()
+        .map(|name| find_name("region", "region", name, &labels.region_names))
+        .transpose()?;
+    let class =
+        node_override.class.as_ref().map(|name| find_name("class", "class", name, &labels.class_names)).transpose()?;
     let group = NodeGroup::new(&node_override.validators, &node_override.builders);
     for node in group.select_nodes(SelectionScope { config, labels, slot: None }, seed, &NodeSet::default())?.iter() {
         let assignment = &mut labels.assignments[node.as_usize()];

@@ -1,6 +1,5 @@
 //! Validates the protocol parameters of a scenario and resolves them to a [`Config`].
 
-use crate::coding::apply_coding;
 use crate::error::{SettingError, SettingResult, check_range, find_name};
 use crate::rule_parameters::resolve_rule_parameters;
 use crate::settings::{
@@ -8,37 +7,36 @@ use crate::settings::{
     ProposerSelectionName, Settings, TimingSettings, TransportName,
 };
 use crate::units::{Duration, Size, SlotTime};
-use slotsim_spec::voting::find_rule;
 use slotsim_types::{
-    Availability, Config, CongestionControl, Digest, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES,
+    Availability, Config, CongestionControl, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES,
     MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, ObservationMode, ProposerSelection, SECOND, Timing,
-    TransportModel, VotingRuleConfig,
+    TransportModel,
 };
-use std::collections::BTreeMap;
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
 const MAX_BUILDER_COUNT: u32 = 1_000;
 const MAX_PAYLOAD_SIZE: Size = Size(16_000_000);
 const MAX_PROOF_SIZE: Size = Size(4_000_000);
 const MAX_PEER_COUNT: u32 = 64;
-const DEFAULT_COMMITTEE_SIZE: u32 = 512;
 const DEFAULT_SAMPLE_COUNT: u32 = 16;
 
-/// Returns the protocol parameters. The caller sets `chain_id`, `placements` and `gossip.round_trip_time`.
+/// Returns the protocol parameters. The caller sets `chain_id` and `placements`.
 pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> SettingResult<Config> {
     let validator_count = check_range("validators.count", settings.validators.count, 3..=MAX_VALIDATOR_COUNT)?;
     let builder_count = check_range("builders.count", settings.builders.count, 1..=MAX_BUILDER_COUNT)?;
+    let mut config = Config::new_uniform(validator_count, builder_count);
     // TOML integers are signed, and the resolved scenario is written as TOML.
-    let seed = check_range("seed", settings.seed, 0..=i64::MAX as u64)?;
-    let timing = resolve_timing(&settings.timing).map_err(|error| error.prefix_key("timing"))?;
-    let gossip = resolve_gossip(&settings.network, &timing).map_err(|error| error.prefix_key("network.mesh"))?;
-    let transport = match settings.get_transport() {
+    config.seed = check_range("seed", settings.seed, 0..=i64::MAX as u64)?;
+    apply_timing(&mut config.timing, &settings.timing).map_err(|error| error.prefix_key("timing"))?;
+    apply_gossip(&mut config.gossip, &settings.network, &config.timing)
+        .map_err(|error| error.prefix_key("network.mesh"))?;
+    config.transport = match settings.get_transport() {
         TransportName::Tcp => TransportModel::Tcp,
         TransportName::TcpWarm => TransportModel::TcpWarm,
         TransportName::Ideal => TransportModel::Ideal,
         TransportName::Host => TransportModel::Host,
     };
-    let congestion_control = match settings.get_congestion_control() {
+    config.congestion_control = match settings.get_congestion_control() {
         CongestionControlName::Cubic => CongestionControl::Cubic,
         CongestionControlName::Bbr => CongestionControl::Bbr,
         CongestionControlName::Reno => CongestionControl::Reno,
@@ -46,22 +44,20 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
 
     let protocol = &settings.protocol;
     find_name("protocol.voting_rule", "voting rule", &protocol.voting_rule, voting_rules)?;
-    let committee_size = protocol.committee_size.unwrap_or(validator_count.min(DEFAULT_COMMITTEE_SIZE));
-    check_range("protocol.committee_size", committee_size, 1..=validator_count)?;
-    let committee_threshold = protocol.committee_threshold.unwrap_or(committee_size / 2 + 1);
-    check_range("protocol.committee_threshold", committee_threshold, 1..=committee_size)?;
-    let voting_rule = VotingRuleConfig {
-        name: protocol.voting_rule.clone(),
-        committee_size,
-        committee_threshold,
-        parameters: BTreeMap::new(),
-    };
+    let rule = &mut config.voting_rule;
+    rule.name.clone_from(&protocol.voting_rule);
+    let committee_size = protocol.committee_size.unwrap_or(rule.committee_size);
+    rule.committee_size = check_range("protocol.committee_size", committee_size, 1..=validator_count)?;
+    let threshold = protocol.committee_threshold.unwrap_or(committee_size / 2 + 1);
+    rule.committee_threshold = check_range("protocol.committee_threshold", threshold, 1..=committee_size)?;
+    let parameters = slotsim_spec::voting::find_rule(&rule.name).map(|rule| rule.list_parameters()).unwrap_or_default();
+    config.voting_rule.parameters = resolve_rule_parameters(&config, parameters, &protocol.rule_parameters)?;
 
-    let proposer_selection = match protocol.proposer_selection {
+    config.proposer_selection = match protocol.proposer_selection {
         None | Some(ProposerSelectionName::Scheduled) => ProposerSelection::Scheduled,
         Some(ProposerSelectionName::SkipAbsent) => ProposerSelection::SkipAbsent,
     };
-    let observation_mode = match protocol.observations {
+    config.observation_mode = match protocol.observations {
         None | Some(ObservationModeName::OnDemand) => ObservationMode::OnDemand,
         Some(ObservationModeName::OnDemandVolatile) => ObservationMode::OnDemandVolatile,
         Some(ObservationModeName::Always) => ObservationMode::Always,
@@ -69,58 +65,31 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
 
     let sample_count = protocol.sample_count.unwrap_or(DEFAULT_SAMPLE_COUNT.min(validator_count - 1));
     check_range("protocol.sample_count", sample_count, 1..=validator_count - 1)?;
-    let availability = match protocol.availability {
+    config.availability = match protocol.availability {
         AvailabilityMode::Full => Availability::Full,
         AvailabilityMode::Sampling => Availability::Sampling { sample_count },
     };
-    let relay_count = check_range("protocol.relay_count", protocol.relay_count, 1..=16)?;
-    let shard_message_limit = protocol
+    config.relay_count = check_range("protocol.relay_count", protocol.relay_count, 1..=16)?;
+    config.shard_message_limit = protocol
         .shard_message_limit
         .map(|limit| check_range("protocol.shard_message_limit", limit, MIN_SHARD_MESSAGE_LIMIT..=MAX_VALIDATOR_COUNT))
         .transpose()?;
-    let custody_retention_slots = protocol
+    config.custody_retention_slots = protocol
         .custody_retention_slots
         .map(|slot_count| check_range("protocol.custody_retention_slots", slot_count, 1..=u32::MAX.into()))
         .transpose()?;
-    let max_payload_bytes =
+    config.max_payload_bytes =
         check_range("payload.max_size", settings.payload.max_size, Size(1)..=MAX_PAYLOAD_SIZE)?.0 as u32;
-    let proof_wire_bytes =
+    config.proof_wire_bytes =
         check_range("prover.proof_wire_size", settings.prover.proof_wire_size, Size(0)..=MAX_PROOF_SIZE)?.0 as u32;
-    let slot = timing.slot_duration;
+    let slot = config.timing.slot_duration;
     let verification_time = settings.prover.verification_time.map_or(Duration(0), |time| time.to_duration(slot));
-    let proof_verification_time =
+    config.proof_verification_time =
         check_range("prover.verification_time", verification_time, Duration(0)..=Duration(slot))?.0;
-    let mut config = Config {
-        chain_id: Digest::default(),
-        validator_count,
-        builder_count,
-        timing,
-        gossip,
-        voting_rule,
-        seed,
-        transport,
-        congestion_control,
-        proposer_selection,
-        observation_mode,
-        availability,
-        relay_count,
-        shard_message_limit,
-        custody_retention_slots,
-        max_payload_bytes,
-        proof_wire_bytes,
-        proof_verification_time,
-        data_shard_count: None,
-        custody_count: None,
-        encoding_check: Default::default(),
-        placements: Vec::new(),
-    };
-    apply_coding(&mut config, protocol).map_err(|error| error.prefix_key("protocol"))?;
-    let parameters = find_rule(&protocol.voting_rule).map(|rule| rule.list_parameters()).unwrap_or_default();
-    config.voting_rule.parameters = resolve_rule_parameters(&config, parameters, &protocol.rule_parameters)?;
     Ok(config)
 }
 
-fn resolve_timing(settings: &TimingSettings) -> SettingResult<Timing> {
+fn apply_timing(timing: &mut Timing, settings: &TimingSettings) -> SettingResult {
     let slot = check_range("slot", settings.slot, Duration(10 * MILLISECOND)..=Duration(120 * SECOND))?;
     let describe_time = |time: SlotTime| match time {
         SlotTime::Duration(duration) => duration.to_string(),
@@ -133,14 +102,12 @@ fn resolve_timing(settings: &TimingSettings) -> SettingResult<Timing> {
             format!("{} must be positive and shorter than the slot of {slot}", describe_time(time)),
         )),
     };
-    let timing = Timing {
-        slot_duration: slot.0,
-        prevote_deadline: resolve_time("prevote_deadline", settings.prevote_deadline)?,
-        observation_deadline: resolve_time("observation_deadline", settings.observation_deadline)?,
-        bid_cutoff: resolve_time("bid_cutoff", settings.bid_cutoff)?,
-        relay_timeout: resolve_time("relay_timeout", settings.relay_timeout)?,
-        aggregator_timeout: resolve_time("aggregator_timeout", settings.aggregator_timeout)?,
-    };
+    timing.slot_duration = slot.0;
+    timing.prevote_deadline = resolve_time("prevote_deadline", settings.prevote_deadline)?;
+    timing.observation_deadline = resolve_time("observation_deadline", settings.observation_deadline)?;
+    timing.bid_cutoff = resolve_time("bid_cutoff", settings.bid_cutoff)?;
+    timing.relay_timeout = resolve_time("relay_timeout", settings.relay_timeout)?;
+    timing.aggregator_timeout = resolve_time("aggregator_timeout", settings.aggregator_timeout)?;
     if timing.prevote_deadline >= timing.observation_deadline {
         let is_prevote_default = settings.prevote_deadline == TimingSettings::default().prevote_deadline;
         return Err(SettingError::new(
@@ -152,47 +119,36 @@ fn resolve_timing(settings: &TimingSettings) -> SettingResult<Timing> {
             ),
         ));
     }
-    Ok(timing)
+    Ok(())
 }
 
-fn resolve_gossip(network: &NetworkSettings, timing: &Timing) -> SettingResult<GossipConfig> {
+fn apply_gossip(gossip: &mut GossipConfig, network: &NetworkSettings, timing: &Timing) -> SettingResult {
     let mesh = &network.mesh;
-    let mode = match network.gossip {
+    gossip.mode = match network.gossip {
         GossipName::Segmented => GossipMode::Segmented,
         GossipName::Whole => GossipMode::Whole,
         GossipName::Announced => GossipMode::Announced,
     };
-    let library = match mesh.library {
+    gossip.library = match mesh.library {
         LibraryName::RustLibp2p => GossipsubLibrary::Rust,
         LibraryName::GoLibp2p => GossipsubLibrary::Go,
     };
-    let has_flood_publishing = mesh.flood_publish.unwrap_or(library == GossipsubLibrary::Rust);
-    let chunk_bytes = check_range("chunk_size", mesh.chunk_size, Size(1024)..=Size(MAX_CHUNK_BYTES.into()))?.0 as u32;
-    let peer_count = check_range("peer_count", mesh.peer_count, 2..=MAX_PEER_COUNT)?;
+    gossip.has_flood_publishing = mesh.flood_publish.unwrap_or(gossip.library == GossipsubLibrary::Rust);
+    gossip.chunk_bytes =
+        check_range("chunk_size", mesh.chunk_size, Size(1024)..=Size(MAX_CHUNK_BYTES.into()))?.0 as u32;
+    gossip.peer_count = check_range("peer_count", mesh.peer_count, 2..=MAX_PEER_COUNT)?;
     let degree = check_range("degree", mesh.degree, 1..=mesh.peer_count)?;
-    let mesh_degree_low = check_range("degree_low", mesh.degree_low.unwrap_or((3 * degree).div_ceil(4)), 1..=degree)?;
+    gossip.mesh_degree = degree;
+    gossip.mesh_degree_low =
+        check_range("degree_low", mesh.degree_low.unwrap_or((3 * degree).div_ceil(4)), 1..=degree)?;
     let degree_high = mesh.degree_high.unwrap_or((3 * degree / 2).min(MAX_PEER_COUNT));
-    let mesh_degree_high = check_range("degree_high", degree_high, degree..=MAX_PEER_COUNT)?;
-    let lazy_degree = check_range("lazy_degree", mesh.lazy_degree, 0..=MAX_PEER_COUNT)?;
+    gossip.mesh_degree_high = check_range("degree_high", degree_high, degree..=MAX_PEER_COUNT)?;
+    gossip.lazy_degree = check_range("lazy_degree", mesh.lazy_degree, 0..=MAX_PEER_COUNT)?;
     let slot = timing.slot_duration;
     let heartbeat = mesh.heartbeat.map_or(Duration(slot * 7 / 120), |heartbeat| heartbeat.to_duration(slot));
-    let heartbeat = check_range("heartbeat", heartbeat, Duration(slot / 1000)..=Duration(slot))?.0;
+    gossip.heartbeat = check_range("heartbeat", heartbeat, Duration(slot / 1000)..=Duration(slot))?.0;
     let timeout = mesh.forward_timeout.map_or(Duration(slot / 12), |timeout| timeout.to_duration(slot));
-    let forward_timeout = check_range("forward_timeout", timeout, Duration(0)..=Duration(100 * slot))?.0;
-    let stripe_count = check_range("stripe_count", mesh.stripe_count, 1..=MAX_STRIPE_COUNT)?;
-    Ok(GossipConfig {
-        mode,
-        library,
-        has_flood_publishing,
-        chunk_bytes,
-        peer_count,
-        mesh_degree_low,
-        mesh_degree_high,
-        lazy_degree,
-        heartbeat,
-        forward_timeout,
-        stripe_count,
-        mesh_degree: degree,
-        round_trip_time: 0,
-    })
+    gossip.forward_timeout = check_range("forward_timeout", timeout, Duration(0)..=Duration(100 * slot))?.0;
+    gossip.stripe_count = check_range("stripe_count", mesh.stripe_count, 1..=MAX_STRIPE_COUNT)?;
+    Ok(())
 }

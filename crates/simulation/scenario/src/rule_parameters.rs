@@ -37,7 +37,6 @@ fn resolve_value(config: &Config, parameters: &[Parameter], name: &str, value: S
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_fixtures::create_uniform_config;
 
     const PARAMETERS: &[Parameter] = &[
         Parameter { name: "deadline", unit: Unit::Time, default_percent: 50 },
@@ -45,7 +44,7 @@ mod tests {
     ];
 
     fn resolve_text(parameters: &[Parameter], name: &str, text: &str) -> Result<i64, String> {
-        resolve_value(&create_uniform_config(10, 1), parameters, name, text.parse().unwrap())
+        resolve_value(&Config::new_uniform(10, 1), parameters, name, text.parse().unwrap())
             .map_err(|error| error.locate_at("test", None).to_string())
     }
 

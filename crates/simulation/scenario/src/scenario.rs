@@ -65,26 +65,16 @@ impl Scenario {
             network::resolve_topology(&settings, &config).map_err(|error| error.prefix_key("network"))?;
         config.placements = topology.get_placements().to_vec();
         config.gossip.round_trip_time = topology.estimate_round_trip_time();
-        for (index, fault) in settings.faults.iter_mut().enumerate() {
-            fault.normalize_parameters().map_err(|error| error.prefix_key(format!("faults.{index}")))?;
-        }
-        let (config, topology) = (Arc::new(config), Arc::new(topology));
+        let config = Arc::new(config);
         let scope = SelectionScope { config: &config, labels: &labels, slot: None };
         let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, scope, settings.slots));
         Ok(Scenario {
             trace_filter: trace_filter.transpose().map_err(|error| error.prefix_key("trace"))?,
             economics: Arc::new(Economics::new(&settings, scope)?),
-            faults: Arc::new(FaultSchedule::new(
-                &settings.faults,
-                settings.slots,
-                config.clone(),
-                topology.clone(),
-                labels,
-                distributions.median_cost,
-            )?),
+            faults: Arc::new(FaultSchedule::new(&settings, config.clone(), labels, distributions.median_cost)?),
             settings: Arc::new(settings),
             config,
-            topology,
+            topology: Arc::new(topology),
             distributions,
             max_clock_skew,
         })

@@ -1,7 +1,7 @@
 //! The keys of a scenario file and their defaults. The doc comments become the descriptions in the JSON Schema.
 
 use crate::units::{Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime};
-use crate::{CodingRate, Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
+use crate::{DataFile, Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND};
@@ -117,12 +117,6 @@ define_table! {
         availability: AvailabilityMode = AvailabilityMode::Full,
         /// Shards that each validator samples under `sampling`. Default: 16, or every other validator's if fewer.
         sample_count: Option<u32> = None,
-        /// The share of a payload's shards that rebuilds it. There are as many shards as validators. Default: 1/3.
-        coding_rate: Option<CodingRate> = None,
-        /// The shards of each payload that a validator holds, and so the holders of each shard. Default: 1.
-        custody_count: Option<u32> = None,
-        /// Who checks that a payload's shards are its encoding. Default: `proof`.
-        encoding_check: Option<EncodingCheckName> = None,
         /// Members of the `committee` rule's committee. Default: 512, or every validator if fewer.
         committee_size: Option<u32> = None,
         /// The `timely` members that make a block `proven` under `committee`. Default: more than half.
@@ -205,7 +199,7 @@ define_table! {
         gossip: GossipName = GossipName::Segmented,
         /// Default: `tcp`, or `ideal` if `format_version` is 1.
         transport: Option<TransportName> = None,
-        /// The algorithm of every TCP connection. Default: `cubic`, or `reno` if `format_version` is 1 or 2.
+        /// The algorithm of every TCP connection. Default: `reno`.
         congestion_control: Option<CongestionControlName> = None,
         /// The share of packets that are lost, and that TCP retransmits. The `loss` fault drops whole messages instead.
         packet_loss: Share = Share::ZERO,
@@ -384,14 +378,6 @@ pub enum ObservationModeName {
     Always,
 }
 
-/// The proof covers the encoding, or each recipient of the whole payload encodes it again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum EncodingCheckName {
-    Proof,
-    Recipients,
-}
-
 /// What a validator needs, besides its own shard, to have a payload: all of it, or random samples.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
@@ -456,12 +442,9 @@ impl Settings {
         })
     }
 
-    /// Returns `network.congestion_control`, or its default. Versions 1 and 2 had no other algorithm than `reno`.
+    /// Returns `network.congestion_control`, or its default.
     pub fn get_congestion_control(&self) -> CongestionControlName {
-        self.network.congestion_control.unwrap_or(match self.format_version {
-            1 | 2 => CongestionControlName::Reno,
-            _ => CongestionControlName::Cubic,
-        })
+        self.network.congestion_control.unwrap_or(CongestionControlName::Reno)
     }
 
     /// Returns `network.time_scale`, or its default for the slot length.
@@ -482,12 +465,4 @@ impl Settings {
 pub fn generate_json_schema() -> String {
     let schema = schemars::generate::SchemaSettings::draft07().into_generator().into_root_schema_for::<Settings>();
     format!("{:#}\n", schema.as_value())
-}
-
-/// The unchanged contents of a data file, for the copy in a run directory.
-#[derive(Clone, Debug, PartialEq)]
-pub struct DataFile {
-    /// The file name of the copy.
-    pub name: &'static str,
-    pub bytes: Arc<[u8]>,
 }

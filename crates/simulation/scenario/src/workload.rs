@@ -5,15 +5,18 @@ use crate::distribution::{Sampler, convert_to_uniform, find_median};
 use crate::economics::Economics;
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::settings::{RowOrder, Settings, Strategy};
-use crate::units::{COST_RANGE, REAL_WORLD_SLOT, Share, Size, SlotTime};
-use crate::{Distribution, IndexRanges, RandomDistribution, SharedFaultSchedule};
+use crate::units::{Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
+use crate::{BuilderFaults, Distribution, IndexRanges, InjectedCost, RandomDistribution, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
-use slotsim_faults::kinds::{ProverKiller, SlowBuilder};
-use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random};
-use std::sync::Arc;
+use slotsim_types::{
+    BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, SECOND, Slot, Workload, derive_index, derive_random,
+};
+use std::{ops::RangeInclusive, sync::Arc};
 
 const DEFAULT_WIN_PERCENTS: [u64; 3] = [44, 42, 10];
 const DEFAULT_MIN_SIZE: Size = Size(50_000);
+
+pub(crate) const COST_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(3600 * SECOND);
 
 /// A bid is between these shares of the bid with an expected profit of zero.
 const MIN_BID_SHARE: f64 = 0.8;
@@ -154,9 +157,6 @@ impl ScenarioWorkload {
     /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So among builders
     /// with equal chances of a proof each bids highest with exactly its share, also while others are down.
     fn get_bid_value(&self, slot: Slot, builder: NodeId) -> u64 {
-        if self.faults.load().is_chosen_winner(slot, builder) {
-            return self.get_block_value(slot);
-        }
         let builder_index = self.get_builder_index(builder);
         let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
@@ -171,7 +171,7 @@ impl ScenarioWorkload {
     fn estimate_proving_time(&self, slot: Slot, builder: NodeId) -> f64 {
         let faults = self.faults.load();
         let slowdown = (1..=SLOWDOWN_DETECTION_SLOTS).try_fold(f64::INFINITY, |factor, age| {
-            Some(factor.min(faults.get_builder_faults(slot - age, builder).find::<SlowBuilder>()?.factor))
+            Some(factor.min(faults.get_builder_faults(slot - age, builder).proving_time_factor?))
         });
         self.draw_proving_cost(slot) / self.get_speed(builder) * slowdown.unwrap_or(1.0)
     }
@@ -187,13 +187,15 @@ impl ScenarioWorkload {
 
 impl Workload for ScenarioWorkload {
     fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan {
-        let (faults, drawn_cost) = (self.faults.load().get_builder_faults(slot, builder), self.draw_proving_cost(slot));
+        let injected_cost = self.faults.load().get_builder_faults(slot, builder).proving_cost;
         BidPlan {
             value: self.get_bid_value(slot, builder),
             payload_bytes: self.get_payload_bytes(slot),
-            proving_cost: faults
-                .find::<ProverKiller>()
-                .map_or(drawn_cost as Nanos, |fault| fault.draw_cost(slot, drawn_cost)),
+            proving_cost: match injected_cost {
+                None => self.draw_proving_cost(slot) as Nanos,
+                Some(InjectedCost::Fixed(cost)) => cost,
+                Some(InjectedCost::DrawnTimes(factor)) => (factor * self.draw_proving_cost(slot)) as Nanos,
+            },
         }
     }
 
@@ -205,7 +207,7 @@ impl Workload for ScenarioWorkload {
     fn find_proof_option(&self, slot: Slot, builder: NodeId) -> Option<ProofOption> {
         let economics = &self.economics;
         let has_option = economics.strategies[self.get_builder_index(builder)] == Strategy::Rational
-            && self.faults.load().get_builder_faults(slot, builder).is_empty();
+            && self.faults.load().get_builder_faults(slot, builder) == BuilderFaults::default();
         has_option.then(|| {
             let (block_value, bid_value) = (self.get_block_value(slot), self.get_bid_value(slot, builder));
             let is_exercised = economics.is_withholding_profitable(slot, block_value, bid_value);

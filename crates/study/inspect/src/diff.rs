@@ -108,12 +108,11 @@ fn compare_maps(left: &BTreeMap<String, String>, right: &BTreeMap<String, String
 
 fn compare_metrics([left, right]: &[Run; 2]) -> Table {
     let mut table = Table::new();
-    for metric in METRICS.iter().filter(|metric| !metric.is_simulator_cost) {
-        let values =
-            [left, right].map(|run| slotsim_sweep::sample_run(metric, &run.summary, &run.rows).map(Sample::get_value));
+    // The simulator's own cost differs between any two runs.
+    for metric in METRICS.iter().filter(|metric| metric.name != "cpu_seconds_per_slot") {
+        let values = [left, right].map(|run| metric.sample_run(&run.summary, &run.rows).map(Sample::get_value));
         if values[0] != values[1] {
-            let difference =
-                slotsim_sweep::subtract_runs(metric, (&right.summary, &right.rows), (&left.summary, &left.rows));
+            let difference = metric.subtract_runs((&right.summary, &right.rows), (&left.summary, &left.rows));
             let [left, right] =
                 values.map(|value| value.map_or("-".into(), |value| ((value * 1e4).round() / 1e4).to_string()));
             table.push(vec![metric.name.into(), left, right, slotsim_sweep::format_difference(difference)]);

@@ -2,9 +2,9 @@
 
 use crate::{replay::replay_until, text, timeline::TimelineBuilder, trace::Trace};
 use anyhow::{Context, Result, ensure};
-use slotsim_results::{RunDirectory, SlotRow, TRACE_FILE, to_milliseconds};
+use slotsim_results::{RunDirectory, SlotRow, TRACE_FILE};
 use slotsim_scenario::{Scenario, TraceFilter};
-use slotsim_types::{Config, NodeId};
+use slotsim_types::{Config, MILLISECOND, NodeId};
 use slotsim_virtual::RunOptions;
 
 /// A row counts arrivals for this many slots after its slot is saved.
@@ -79,7 +79,7 @@ impl SlotQuery {
     }
 
     fn read_trace(&self, directory: &std::path::Path) -> Result<Trace> {
-        let (slot_ms, slots) = (to_milliseconds(self.config.timing.slot_duration), self.list_slots());
+        let (slot_ms, slots) = (self.config.timing.slot_duration as f64 / MILLISECOND as f64, self.list_slots());
         let is_selected = |time_ms: f64| slots.contains(&((time_ms / slot_ms) as u64));
         Trace::read(&directory.join(TRACE_FILE), self.row.slot as f64 * slot_ms, is_selected)
     }

@@ -2,9 +2,9 @@
 
 use crate::timeline::{Step, Timeline};
 use serde_json::json;
-use slotsim_results::{SlotRow, Summary, to_milliseconds};
+use slotsim_results::{SlotRow, Summary};
 use slotsim_sweep::align_columns;
-use slotsim_types::Config;
+use slotsim_types::{Config, MILLISECOND};
 
 pub fn format_outcome(row: &SlotRow) -> String {
     format!("{} ({})", json!(row.outcome).as_str().unwrap_or_default(), row.reason)
@@ -21,8 +21,8 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
         add_line("marked by", row.unplanned_failure.replace('+', ", "));
     }
     add_line("proposer", format!("validator {}{}", row.proposer, if row.proposer_down { ", down" } else { "" }));
-    let [prevote_deadline, observation_deadline] =
-        [config.timing.prevote_deadline, config.timing.observation_deadline].map(to_milliseconds);
+    let [prevote_deadline, observation_deadline] = [config.timing.prevote_deadline, config.timing.observation_deadline]
+        .map(|time| time as f64 / MILLISECOND as f64);
     add_line("deadlines", format!("prevote at {prevote_deadline} ms, observation at {observation_deadline} ms"));
     if let Some((id, builder)) = row.block_id.zip(row.builder).or(row.victim_block_id.zip(row.victim_builder)) {
         let contents = row
@@ -48,9 +48,6 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
             "validators",
             format!("{prevote_count} prevoted, {vote_count} voted, {timely_count} were timely; {quorum}"),
         );
-        if let Some(count) = row.false_acceptance_count {
-            add_line("acceptance", format!("{count} regarded the payload as available, and it cannot be rebuilt"));
-        }
     }
     if let Some(slot) = successor_slot {
         add_line("successor", format!("the block of slot {slot} carries this outcome"));

@@ -2,7 +2,7 @@
 
 use crate::trace::{NodeEvent, Trace, Transmission};
 use serde::Serialize;
-use slotsim_results::{SlotRow, describe_node};
+use slotsim_results::SlotRow;
 use slotsim_types::{Config, MessageSummary, NodeId, Slot, View};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -177,6 +177,10 @@ impl TimelineBuilder<'_> {
             .collect::<Vec<_>>()
             .join(", ")
     }
+}
+
+fn describe_node(config: &Config, node: NodeId) -> String {
+    node.0.checked_sub(config.validator_count).map_or(format!("validator {node}"), |index| format!("builder {index}"))
 }
 
 impl Item {

@@ -67,7 +67,7 @@ test("every reason and every loss cause has an explanation", () => {
     ["LossCause", "LOSS_CAUSES", 14],
   ]) {
     const source = new RegExp(`pub enum ${type} \\{(.*?)\\n\\}`, "s").exec(
-      readSource("../../../simulation/results/src/reason.rs"),
+      readSource("../../../simulation/results/src/row.rs"),
     )[1];
     const entries = JSON.parse(readSource("../page/reasons.json"))[table];
     const variants = source.match(/(?<=^ {4})\w+(?=,)/gm);
@@ -234,7 +234,7 @@ test("an unfinished sweep says that its points have different seeds, and keeps e
   );
 });
 
-test("a killed run shows the violations in its recording", async () => {
+test("a killed run shows the violations in its evidence", async () => {
   const fault = 'faults = [{ kind = "split-view", recipients = 0, slots = "1-130" }]';
   writeScenario("killed.toml", "slots = 1000000", 'protocol.voting_rule = "view-merge-unsigned"', fault);
   await stopRun("killed.toml --engine virtual", "killed", "SIGKILL", 150);

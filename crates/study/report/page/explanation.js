@@ -69,8 +69,6 @@ function describeSaves(row, { validator_count, builder_count }) {
 
 function describeConditions(row) {
   return [
-    row.false_acceptance_count !== null &&
-      `The payload could not be rebuilt, and ${formatCount(row.false_acceptance_count, "validator")} regarded it as available.`,
     row.down_validator_count > 0 && `Validators down: ${formatNumber(row.down_validator_count)}.`,
     row.fault ? `Injected faults: ${row.fault.replaceAll("+", ", ")}.` : "No fault was injected in this slot.",
   ];

@@ -86,7 +86,7 @@ function describeStalls({ findings: { finality_stalls: totals, stalls }, state, 
   ];
   const latest = stalls.at(-1);
   const longest = stalls.find((stall) => stall.slot_count === totals.longest_range_slots);
-  // The findings can be one slot behind the recording.
+  // The findings can be one slot behind the evidence.
   const isOpen = state === "live" && latest.last_slot >= ended_slot - 1;
   const total = `Finality stalled ${formatCount(totals.range_count, "time")}, for at most ${formatCount(totals.longest_range_slots, "slot")}: `;
   return [

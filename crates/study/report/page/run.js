@@ -24,7 +24,7 @@ function describeProgress({ state, summary, parameters, row_count, ended_slot, s
   const sentences = {
     live: `Current slot: ${formatNumber((ended_slot ?? -1) + 1)}. Last saved slot: ${formatNumber(saved_slot)}. Injected faults: ${faults || "none"}.`,
     disconnected: `This page shows the last update that arrived. ${position} For the result, run: slotsim report DIR`,
-    replayed: `The run was killed, or is still running. This page shows its recording so far. ${position}`,
+    replayed: `The run was killed, or is still running. This page shows its evidence so far. ${position}`,
     ended: "The run was interrupted, a node failed, or a slot was never saved.",
     "not-started": "The run has recorded nothing.",
   };
@@ -39,9 +39,6 @@ function createRunVerdict(run, showSlot) {
     ...(summary?.failures ?? []),
     ...describeFailures(run),
     ...describeFindings(run, showSlot),
-    summary?.coding &&
-      `With ${formatCount(summary.coding.data_shard_count, "shard")} to a rebuild and ` +
-        `${formatNumber(summary.coding.custody_count)} for each validator, ${summary.coding.message}.`,
     statistics.delay_bound.exceeded &&
       `Measured delay exceeded the bound of ${formatMilliseconds(statistics.delay_bound.bound_ms)} in some slots.`,
     ...Object.entries(summary?.attacks ?? {}).map(
@@ -110,10 +107,6 @@ function createFigureCards(run) {
     createCard(title, formatMilliseconds(p99), `p50 ${formatMilliseconds(p50)}, max ${formatMilliseconds(max)}`);
   if (summary?.time_to_save_ms) cards.push(createTimeCard("Time to save, p99", summary.time_to_save_ms));
   if (summary?.wall_time_to_save_ms) cards.push(createTimeCard("On the wall clock, p99", summary.wall_time_to_save_ms));
-  for (const { name, title, unit } of run.metrics) {
-    const value = run.statistics.metrics?.[name];
-    if (value) cards.push(createCard(title, formatNumber(value), isProtocolTime(name) ? getTimeUnit() : unit));
-  }
   if (state === "ended") {
     cards.push(
       createCard(

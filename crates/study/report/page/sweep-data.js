@@ -2,7 +2,7 @@
 
 /** Returns `point` with its labels, quantities and metrics multiplied by `factor` where they are protocol times. */
 function scalePointTimes({ metrics, results: { axis_types } }, point, factor) {
-  const scaleValue = (value, index) => (isProtocolTime(metrics[index].name) ? scaleTime(value, factor) : value);
+  const scaleValue = (value, index) => (metrics[index].unit === "ms" ? scaleTime(value, factor) : value);
   const scaleEstimate = (estimate, index) =>
     estimate && {
       ...estimate,
@@ -58,7 +58,7 @@ function prepareSweep(recordedSweep) {
     points,
     axes: manifest.axes.map(createAxis),
     metrics: metrics.map((metric) =>
-      isProtocolTime(metric.name) ? { ...metric, unit: getTimeUnit(), difference_unit: getTimeUnit() } : metric,
+      metric.unit === "ms" ? { ...metric, unit: getTimeUnit(), difference_unit: getTimeUnit() } : metric,
     ),
     unfinishedRunCount: results.unfinished_run_count,
   };

@@ -4,16 +4,17 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
 use slotsim_results::{
-    ColumnType, Findings, FrameReader, LIVE_ENGINE_NAME, METRICS, Manifest, Metric, RECORDING_FILE, RunDirectory,
-    SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary, to_milliseconds,
+    Findings, FrameReader, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
+    SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Digest, Slot};
+use slotsim_types::{Digest, MILLISECOND, Nanos, Slot};
 use std::collections::BTreeMap;
 
 /// The page holds the rows of this many slots. Its totals and distributions cover every slot.
 const MAX_ROW_COUNT: usize = 250_000;
 /// Whole hashes do not compress, and would double the size of the page.
+const HASH_COLUMNS: [&str; 4] = ["block_id", "victim_block_id", "pre_state", "post_state"];
 const HASH_PREFIX_LENGTH: usize = 8;
 
 #[derive(Serialize)]
@@ -29,8 +30,6 @@ pub struct RunData {
     verdict: Verdict,
     /// Of the rows, so that slots which never ran count in no total.
     statistics: SlotStatistics,
-    /// The titles and units of `statistics.metrics`.
-    metrics: &'static [Metric],
     /// The rows of `slots.csv` by column, which compresses better and parses faster than by row.
     columns: BTreeMap<&'static str, Vec<Value>>,
     omitted_row_count: usize,
@@ -122,6 +121,7 @@ impl RunData {
         if !fault_labels.is_empty() {
             replace_save_times(&mut columns, frame_reader);
         }
+        let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
             manifest: directory.read_manifest()?,
             #[cfg(all(feature = "live", target_os = "linux"))]
@@ -137,13 +137,12 @@ impl RunData {
                 builder_count: config.builder_count,
                 quorum: config.get_quorum(),
                 voting_rule: scenario.get_settings().protocol.voting_rule.clone(),
-                slot_ms: to_milliseconds(config.timing.slot_duration),
-                prevote_deadline_ms: to_milliseconds(config.timing.prevote_deadline),
-                observation_deadline_ms: to_milliseconds(config.timing.observation_deadline),
+                slot_ms: convert_to_milliseconds(config.timing.slot_duration),
+                prevote_deadline_ms: convert_to_milliseconds(config.timing.prevote_deadline),
+                observation_deadline_ms: convert_to_milliseconds(config.timing.observation_deadline),
             },
             verdict,
             statistics: SlotStatistics::from_rows(&config, &rows),
-            metrics: METRICS,
             columns,
             explanations: crate::explanations::read_explanations(directory)?,
             pending_faults: pending_faults.skip(rows.len() + 1).cloned().collect(),
@@ -182,7 +181,7 @@ fn transpose_rows(rows: &[SlotRow]) -> Result<BTreeMap<&'static str, Vec<Value>>
     let mut columns: BTreeMap<_, _> = SlotRow::COLUMNS.iter().map(|&(name, _)| (name, Vec::new())).collect();
     for row in rows {
         let mut cells = serde_json::to_value(row)?;
-        for (name, _) in SlotRow::COLUMNS.iter().filter(|column| column.1 == ColumnType::Hash) {
+        for name in HASH_COLUMNS {
             if let Some(Value::String(hash)) = cells.get_mut(name) {
                 hash.truncate(HASH_PREFIX_LENGTH);
             }

@@ -51,7 +51,7 @@ impl FromStr for Constraint {
         let (operator, (name, value)) = (["<=", ">=", "<", ">"].into_iter())
             .find_map(|operator| Some((operator, text.split_once(operator)?)))
             .context("expected 'METRIC<VALUE' or 'METRIC>VALUE', in quotes, because the shell interprets < and >")?;
-        let (metric, value) = (slotsim_sweep::find_metric(name.trim())?, value.trim());
+        let (metric, value) = (Metric::find_by_name(name.trim())?, value.trim());
         let number = value.strip_suffix(metric.unit.split(' ').next().unwrap_or_default()).unwrap_or(value);
         let threshold = (number.trim().parse().ok().filter(|threshold: &f64| threshold.is_finite()))
             .with_context(|| format!("`{value}` is not a number; the unit of {} is {}", metric.name, metric.unit))?;

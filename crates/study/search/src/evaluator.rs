@@ -1,10 +1,10 @@
 //! Runs trials on the virtual engine, and records each in `trials.csv`.
 
-use crate::{Evaluator, Goal, Trials, space::Space, trial::Point};
+use crate::{Evaluator, Trials, space::Space, trial::Point};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use slotsim_results::{PromiseStatus, escape_formula};
-use slotsim_sweep::Sample;
+use slotsim_sweep::{Metric, Sample};
 use slotsim_virtual::RunOptions;
 use std::{
     fs::File,
@@ -38,52 +38,34 @@ pub struct Violation {
     pub promises: String,
 }
 
-struct TrialResult {
-    sample: Option<Sample>,
-    /// Joined by `+`.
-    violated_promises: String,
-    is_complete: bool,
-}
-
 pub struct EngineEvaluator<'a> {
     space: &'a Space,
-    goal: Goal,
+    metric: &'static Metric,
     options: ExecutionOptions<'a>,
     pool: rayon::ThreadPool,
     table: csv::Writer<File>,
     pub run_count: usize,
     pub slot_count: u64,
     pub violations: Vec<Violation>,
-    /// The point of each run that did not save all of its slots.
-    pub incomplete_points: Vec<Point>,
 }
 
 impl<'a> EngineEvaluator<'a> {
     pub fn create(
         space: &'a Space,
-        goal: Goal,
+        metric: &'static Metric,
         output_directory: &Path,
         options: ExecutionOptions<'a>,
     ) -> Result<EngineEvaluator<'a>> {
         let path = output_directory.join(TRIALS_FILE);
         let mut table = csv::Writer::from_writer(File::create_new(&path).with_context(|| path.display().to_string())?);
         space.dimensions.iter().try_for_each(|dimension| table.write_field(&*escape_formula(&dimension.key)))?;
-        table.write_record(["phase", "slots", "seed", goal.get_metric().name, "violated_promises", "complete"])?;
+        table.write_record(["phase", "slots", "seed", metric.name, "violated_promises"])?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
-        Ok(EngineEvaluator {
-            space,
-            goal,
-            options,
-            pool,
-            table,
-            run_count: 0,
-            slot_count: 0,
-            violations: Vec::new(),
-            incomplete_points: Vec::new(),
-        })
+        Ok(EngineEvaluator { space, metric, options, pool, table, run_count: 0, slot_count: 0, violations: Vec::new() })
     }
 
-    fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<TrialResult> {
+    /// Returns the sample, and the names of the violated promises joined by `+`.
+    fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<(Option<Sample>, String)> {
         let ExecutionOptions { interrupt, on_progress, .. } = self.options;
         let check_interrupt = || {
             ensure!(
@@ -104,8 +86,7 @@ impl<'a> EngineEvaluator<'a> {
         check_interrupt()?;
         let violated = outcome.summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
         let names: Vec<&str> = violated.map(|(name, _)| name).collect();
-        let sample = slotsim_sweep::sample_run(self.goal.get_metric(), &outcome.summary, &outcome.rows);
-        Ok(TrialResult { sample, violated_promises: names.join("+"), is_complete: outcome.summary.complete })
+        Ok((self.metric.sample_run(&outcome.summary, &outcome.rows), names.join("+")))
     }
 
     fn describe_batch(&self, Trials { phase, points, slot_count, seed_offsets }: &Trials) -> String {
@@ -132,9 +113,7 @@ impl Evaluator for EngineEvaluator<'_> {
         self.slot_count += batch_slot_count;
 
         let mut samples = vec![Vec::new(); points.len()];
-        for ((index, offset), TrialResult { sample, violated_promises: promises, is_complete }) in
-            runs.into_iter().zip(results)
-        {
+        for ((index, offset), (sample, promises)) in runs.into_iter().zip(results) {
             let (point, seed) = (&points[index], self.space.first_seed + offset);
             let value = sample.map_or(String::new(), |sample| sample.get_value().to_string());
             self.space
@@ -147,20 +126,10 @@ impl Evaluator for EngineEvaluator<'_> {
                 &seed.to_string(),
                 &value,
                 &promises,
-                &is_complete.to_string(),
             ])?;
             samples[index].extend(sample);
-            if !is_complete {
-                self.incomplete_points.push(point.clone());
-            }
             if !promises.is_empty() {
                 self.violations.push(Violation { point: point.clone(), slot_count, seed, promises });
-            }
-        }
-        // An unsaved slot does not count as a no-op, so a run that saves nothing would satisfy most constraints.
-        for (point, samples) in points.iter().zip(&mut samples) {
-            if matches!(self.goal, Goal::Limit(_)) && self.incomplete_points.contains(point) {
-                samples.clear();
             }
         }
         self.table.flush().context(TRIALS_FILE)?;

@@ -69,7 +69,7 @@ pub fn find_extreme(evaluator: &mut impl Evaluator, plan: &ExtremePlan) -> Resul
         slot_count: plan.slot_count,
         seed_offsets: first_offset..first_offset + plan.seed_count,
     })?;
-    let estimate = slotsim_sweep::estimate_mean(plan.metric, &samples[0]).with_context(describe_absence)?;
+    let estimate = plan.metric.estimate_mean(&samples[0]).with_context(describe_absence)?;
     Ok(Extreme { point, estimate, candidate_count, finalists })
 }
 
@@ -87,9 +87,8 @@ impl ExtremePlan<'_> {
         }
         let trials =
             Trials { phase: Phase::Exploration, points: points.clone(), slot_count: self.slot_count, seed_offsets };
-        let add_mean = |(point, samples): (Point, Vec<Sample>)| {
-            Some((point, slotsim_sweep::estimate_mean(self.metric, &samples)?.mean))
-        };
+        let add_mean =
+            |(point, samples): (Point, Vec<Sample>)| Some((point, self.metric.estimate_mean(&samples)?.mean));
         ranking.extend(points.into_iter().zip(evaluator.run_trials(trials)?).filter_map(add_mean));
         ranking.sort_by(|(_, left), (_, right)| match self.direction {
             Direction::Minimize => left.total_cmp(right),

@@ -112,11 +112,7 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
         for &slot_count in &slot_counts {
             let seed_offsets = 0..EXPLORATION_SEED_COUNT;
             let trials = Trials { phase: Phase::Exploration, points: vec![vec![index]], slot_count, seed_offsets };
-            estimate = slotsim_sweep::estimate_mean_at(
-                constraint.metric,
-                &evaluator.run_trials(trials)?[0],
-                EXPLORATION_QUANTILE,
-            );
+            estimate = constraint.metric.estimate_mean_at(&evaluator.run_trials(trials)?[0], EXPLORATION_QUANTILE);
             // The interval of a rate without any event allows for a burst, which is too cautious here.
             let is_constant =
                 constraint.metric.is_rate() && estimate.is_some_and(|rate| [0.0, 100.0].contains(&rate.mean));
@@ -160,7 +156,7 @@ fn confirm_values(
         let results = evaluator.run_trials(Trials { phase: Phase::Confirmation, points, slot_count, seed_offsets })?;
         pending.values_mut().zip(results).for_each(|(samples, new_samples)| samples.extend(new_samples));
         pending.retain(|&index, samples| {
-            let estimate = slotsim_sweep::estimate_mean_at(constraint.metric, samples, quantile);
+            let estimate = constraint.metric.estimate_mean_at(samples, quantile);
             let verdict = constraint.judge_estimate(estimate);
             confirmations.insert(index, Confirmation { verdict, estimate });
             verdict == Verdict::Undecided

@@ -28,13 +28,6 @@ pub enum Goal {
     Extreme { metric: &'static Metric, candidate_count: usize },
 }
 
-impl Goal {
-    pub(crate) fn get_metric(self) -> &'static Metric {
-        let (Goal::Limit(Constraint { metric, .. }) | Goal::Extreme { metric, .. }) = self;
-        metric
-    }
-}
-
 pub struct SearchOptions {
     /// A TOML file or a built-in name.
     pub scenario: String,
@@ -73,14 +66,11 @@ impl Search {
         Ok(Search { space, goal, direction, seed_count })
     }
 
-    pub fn varies_key(&self, key: &str) -> bool {
-        self.space.dimensions.iter().any(|dimension| dimension.list_assigned_keys().contains(key))
-    }
-
     /// Writes the files into `output_directory`, which is empty, and returns the result as text and the exit status.
     pub fn execute(&self, output_directory: &Path, options: ExecutionOptions) -> Result<(String, u8)> {
-        let (space, metric) = (&self.space, self.goal.get_metric());
-        let mut evaluator = EngineEvaluator::create(space, self.goal, output_directory, options)?;
+        let (Goal::Limit(Constraint { metric, .. }) | Goal::Extreme { metric, .. }) = self.goal;
+        let space = &self.space;
+        let mut evaluator = EngineEvaluator::create(space, metric, output_directory, options)?;
         let Answer { point, mut text, document } = match self.goal {
             Goal::Limit(constraint) => self.search_limit(&mut evaluator, constraint)?,
             Goal::Extreme { candidate_count, .. } => self.search_extreme(&mut evaluator, metric, candidate_count)?,
@@ -99,12 +89,10 @@ impl Search {
             "run_count": evaluator.run_count,
             "slot_count": evaluator.slot_count,
             "violating_run_count": evaluator.violations.len(),
-            "incomplete_run_count": evaluator.incomplete_points.len(),
             "result": document,
         });
         replace_file(&output_directory.join(RESULT_FILE), &serde_json::to_vec_pretty(&document)?)?;
         text += &text::format_violations(space, &evaluator.violations);
-        text += &text::format_incomplete_runs(space, &evaluator.incomplete_points, point.as_ref());
         text += &format!("\nruns      {}, with {} slots in all\n", evaluator.run_count, evaluator.slot_count);
         text += &format!("results   {}, {TRIALS_FILE}\n", output_directory.join(RESULT_FILE).display());
         if let Some(point) = &point {
@@ -114,8 +102,8 @@ impl Search {
         }
         let exit_status = match point {
             _ if !evaluator.violations.is_empty() => 1,
-            Some(point) if !evaluator.incomplete_points.contains(&point) => 0,
-            _ => 3,
+            Some(_) => 0,
+            None => 3,
         };
         Ok((text, exit_status))
     }

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use slotsim_search::{Direction, Evaluator, ExtremePlan, LimitPlan, Trials, find_extreme, find_limit};
-use slotsim_sweep::{RateSample, Sample};
+use slotsim_sweep::{Metric, RateSample, Sample};
 use slotsim_types::derive_random;
 
 const SEARCH_COUNT: u64 = 200;
@@ -117,7 +117,7 @@ fn extreme_is_near_the_peak_and_its_interval_covers_its_true_rate() {
     let (mut covered_count, mut near_count) = (0, 0);
     for seed in 0..SEARCH_COUNT {
         let plan = ExtremePlan {
-            metric: slotsim_sweep::find_metric("lost_percent").unwrap(),
+            metric: Metric::find_by_name("lost_percent").unwrap(),
             direction: Direction::Maximize,
             value_counts: vec![51, 51, 3],
             is_valid: &|point| point[0] != 37,

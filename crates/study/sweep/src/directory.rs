@@ -1,6 +1,6 @@
 //! The directory of a sweep, which several processes may share.
 
-use crate::{ArrayLayout, Manifest, Run, manifest::FORMAT_VERSION};
+use crate::{ArrayLayout, Manifest, Run, grid::FORMAT_VERSION};
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_results::{RunDirectory, RunState, replace_file};
 use std::{

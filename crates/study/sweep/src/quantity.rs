@@ -3,7 +3,6 @@
 use crate::Axis;
 use serde::Serialize;
 use serde_json::Value;
-use slotsim_scenario::CodingRate;
 use slotsim_scenario::units::{Bandwidth, Share, Size, SlotTime};
 use slotsim_types::{MILLISECOND, Nanos};
 use std::{collections::BTreeSet, sync::LazyLock};
@@ -49,10 +48,6 @@ impl Unit {
         match self {
             // TOML allows underscores between digits.
             Unit::Dimensionless => label.replace('_', "").parse().ok().filter(|value: &f64| value.is_finite()),
-            Unit::Percent if label.contains('/') => {
-                let (numerator, denominator) = label.parse::<CodingRate>().ok()?.to_ratio();
-                Some(100.0 * numerator as f64 / denominator as f64)
-            }
             Unit::Percent => Some(label.parse::<Share>().ok()?.0 as f64 / Share::from_percent(1).0 as f64),
             Unit::Milliseconds => {
                 let slot_duration = (slot_ms * MILLISECOND as f64).round() as Nanos;
@@ -71,9 +66,7 @@ impl AxisType {
         let has_type = |names: &[&str]| names.iter().any(|name| type_names.contains(name));
         let is_applicable = |unit: &Unit| match unit {
             // `0.5` equals `50%` only as a share: in a selection of nodes, `5` is an index or a count.
-            Unit::Percent => {
-                has_type(&["Share", "Amount", "CodingRate"]) || axis.labels.iter().all(|label| label.ends_with('%'))
-            }
+            Unit::Percent => has_type(&["Share", "Amount"]) || axis.labels.iter().all(|label| label.ends_with('%')),
             // The size `2M` also parses as two minutes.
             Unit::Milliseconds => !has_type(&["Size"]),
             _ => true,

@@ -1,6 +1,6 @@
 //! The metrics of the finished runs, and their means and paired differences over seeds.
 
-use crate::sample::{Measurement, PairSample, Sample, estimate_difference, estimate_mean, measure_run};
+use crate::metrics::{Measurement, PairSample, Sample, estimate_difference};
 use crate::{AxisType, Difference, Estimate, METRICS, Run, SweepDirectory};
 use anyhow::Result;
 use serde::{Serialize, Serializer};
@@ -133,7 +133,7 @@ impl SweepResults {
                 labels: labels.into_iter().map(String::from).collect(),
                 estimates: (METRICS.iter().enumerate())
                     .map(|(index, metric)| {
-                        estimate_mean(metric, &runs.iter().filter_map(|run| run.samples[index]).collect::<Vec<_>>())
+                        metric.estimate_mean(&runs.iter().filter_map(|run| run.samples[index]).collect::<Vec<_>>())
                     })
                     .collect(),
                 differences: comparisons.into_iter().map(|entry| entry.map(Comparison::estimate_differences)).collect(),
@@ -160,7 +160,7 @@ impl RunResult {
             rows.len(),
             summary.slot_count
         );
-        let measurements: Vec<_> = METRICS.iter().map(|metric| measure_run(metric, &summary, &rows)).collect();
+        let measurements: Vec<_> = METRICS.iter().map(|metric| metric.measure_run(&summary, &rows)).collect();
         let samples: Vec<_> = measurements.iter().map(|measurement| Some(measurement.as_ref()?.sample)).collect();
         let result = RunResult {
             name: run.get_name(),

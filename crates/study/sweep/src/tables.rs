@@ -1,9 +1,9 @@
 //! Writes the tables `runs`, `means` and `differences`, each as CSV and Parquet.
 
 use crate::{Axis, AxisType, Estimate, METRICS, PointResult, SweepDirectory, SweepResults, Unit};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use slotsim_results::{ColumnType, Promises, convert_csv_to_parquet, escape_formula, replace_file};
-use std::{borrow::Cow, path::Path};
+use std::{borrow::Cow, fs, path::Path};
 
 /// A name and a type.
 type Column<'a> = (&'a str, ColumnType);
@@ -170,9 +170,11 @@ fn write_parquet(stem: &Path, axes: &[(&Axis, AxisType)], value_columns: &[Colum
         }
         Ok(record)
     };
+    let [source_path, temporary_path, parquet_path] =
+        ["source.tmp", "parquet.tmp", "parquet"].map(|extension| stem.with_extension(extension));
     let header = columns.iter().map(|column| column.0);
-    let csv = encode_csv(header, rows.iter().map(create_record), |cell| cell.into())?;
-    let mut parquet = Vec::new();
-    convert_csv_to_parquet(&csv[..], &mut parquet, &columns).map_err(anyhow::Error::from_boxed)?;
-    Ok(replace_file(&stem.with_extension("parquet"), &parquet)?)
+    replace_file(&source_path, &encode_csv(header, rows.iter().map(create_record), |cell| cell.into())?)?;
+    convert_csv_to_parquet(&source_path, &temporary_path, &columns)?;
+    let result = fs::rename(&temporary_path, &parquet_path).and_then(|()| fs::remove_file(&source_path));
+    result.with_context(|| format!("cannot write {}", parquet_path.display()))
 }

@@ -3,42 +3,33 @@
 use crate::results::{EXIT_INCOMPLETE, list_violations};
 use crate::{Difference, METRICS, Manifest, Run, RunResult, SweepDirectory, SweepResults, combine_exit_statuses};
 use anyhow::Result;
-use slotsim_results::Metric;
 
-/// The first metrics, which are printed unless others are selected.
-const DEFAULT_METRIC_COUNT: usize = 5;
+/// The first metrics, which are printed for each point.
+const PRINTED_METRIC_COUNT: usize = 5;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
 
-/// Returns tables of the means of `selected_metrics`, or else of the main ones, and of their differences along each key.
-pub fn format_results(manifest: &Manifest, results: &SweepResults, selected_metrics: &[&Metric]) -> String {
-    let is_printed = |&index: &usize| match selected_metrics {
-        [] => index < DEFAULT_METRIC_COUNT,
-        _ => selected_metrics.iter().any(|metric| metric.name == METRICS[index].name),
-    };
-    let indices = (0..METRICS.len()).filter(is_printed);
+/// Returns tables of the means of the main metrics, and of their differences along each varied key.
+pub fn format_results(manifest: &Manifest, results: &SweepResults) -> String {
     let keys = manifest.axes.iter().map(|axis| axis.key.clone());
-    let metric_names = indices.clone().map(|index| METRICS[index].name);
-    let header =
-        keys.clone().chain(metric_names.clone().map(|name| name.replace("_percent", " %"))).chain(["promises".into()]);
+    let metric_names = METRICS[..PRINTED_METRIC_COUNT].iter().map(|metric| metric.name.trim_end_matches("_percent"));
+    let header = keys.clone().chain(metric_names.clone().map(|name| format!("{name} %"))).chain(["promises".into()]);
     let mut lines: Vec<Vec<String>> = vec![header.collect()];
     for point in &results.points {
-        let estimates = indices.clone().map(|index| point.estimates[index]);
+        let estimates = point.estimates[..PRINTED_METRIC_COUNT].iter();
         let cells = estimates.map(|estimate| estimate.map_or("-".into(), |estimate| estimate.to_string()));
         lines.push(point.labels.iter().cloned().chain(cells).chain([describe_promises(&point.runs)]).collect());
     }
     let mut text = format!("Means, with 95% confidence intervals:\n{}", align_columns(&lines));
-    let unit = if metric_names.clone().all(|name| name.ends_with("_percent")) { ", in percentage points" } else { "" };
     for (axis_index, axis) in manifest.axes.iter().enumerate().filter(|(_, axis)| axis.labels.len() > 1) {
-        let mut lines: Vec<Vec<String>> =
-            vec![keys.clone().chain(metric_names.clone().map(|name| name.replace("_percent", ""))).collect()];
+        let mut lines: Vec<Vec<String>> = vec![keys.clone().chain(metric_names.clone().map(String::from)).collect()];
         for point in &results.points {
             if let Some(differences) = &point.differences[axis_index] {
-                let cells = indices.clone().map(|index| format_difference(differences[index]));
+                let cells = differences[..PRINTED_METRIC_COUNT].iter().copied().map(format_difference);
                 lines.push(point.labels.iter().cloned().chain(cells).collect());
             }
         }
         let (key, baseline, table) = (&axis.key, &axis.labels[0], align_columns(&lines));
-        text += &format!("\nPaired differences from {key}={baseline}{unit}:\n{table}");
+        text += &format!("\nPaired differences from {key}={baseline}, in percentage points:\n{table}");
     }
     if results.points.len() > 1 {
         text += "\n*  The 95% interval excludes zero. It holds for the networks that these seeds drew.\n\

@@ -19,7 +19,6 @@ MODEL_COMMAND = [
     *["test", "--config", "profile.dev.package.slotsim-spec.opt-level=1"],
     *["-p", "slotsim-spec", "--test", "model", "--", "--exact"],
 ]
-FUZZ_COMMAND = ["run", "--release", "--", "fuzz"]
 # Every mutant needs a build and its tests are short, so only the model check is optimized.
 TEST_PROFILE = {"CARGO_PROFILE_DEV_OPT_LEVEL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
 
@@ -34,7 +33,6 @@ class Mutation:
     replacement: str
     tests: list[str] = field(default_factory=list)
     model_tests: list[str] = field(default_factory=list)
-    cases: list[str] = field(default_factory=list)
 
 
 def run_cargo(workspace: Path, arguments: list[str]) -> str:
@@ -67,17 +65,11 @@ def list_unexpected_tests(output: str, tests: list[str], verdict: str) -> list[s
 
 def run_fuzzer(workspace: Path, seed_count: int) -> str:
     """Returns the summary line of `slotsim fuzz`."""
-    return run_cargo(workspace, [*FUZZ_COMMAND, "--seeds", str(seed_count)]).splitlines()[-1]
+    arguments = ["run", "--release", "--", "fuzz", "--seeds", str(seed_count)]
+    return run_cargo(workspace, arguments).splitlines()[-1]
 
 
-def list_passed_cases(workspace: Path, cases: list[str]) -> list[str]:
-    """Returns the regression `cases` that pass the fuzzer's checks."""
-    paths = [f"crates/verify/fuzz/regressions/{case}.toml" for case in cases]
-    output = run_cargo(workspace, [*FUZZ_COMMAND, "--replay", *paths]) if cases else ""
-    return [case for case in cases if f"/{case}.toml: passed" in output]
-
-
-def check_mutation(workspace: Path, mutation: Mutation, seed_count: int, replays_cases: bool) -> bool:
+def check_mutation(workspace: Path, mutation: Mutation, seed_count: int) -> bool:
     """Applies `mutation`, runs its tests, restores the file, and returns whether every test failed."""
     path = workspace / "crates/protocol/core/src" / mutation.file
     source = path.read_text()
@@ -88,12 +80,8 @@ def check_mutation(workspace: Path, mutation: Mutation, seed_count: int, replays
     path.write_text(source.replace(mutation.original, mutation.replacement))
     output = run_tests(workspace, mutation.tests, mutation.model_tests)
     survived = list_unexpected_tests(output, mutation.tests + mutation.model_tests, "FAILED")
-    if replays_cases:
-        survived += list_passed_cases(workspace, mutation.cases)
     messages = "; ".join(re.findall(r"panicked at .*\n(.*)", output))
     verdict = f"SURVIVED {', '.join(survived)}" if survived else f"caught ({messages})"
-    if not (mutation.tests or mutation.model_tests or replays_cases):
-        verdict = "applies; only --replay runs its cases"
     if seed_count > 0:
         verdict += f"; fuzzer: {run_fuzzer(workspace, seed_count)}"
     print(f"{mutation.name}: {verdict}", flush=True)
@@ -108,7 +96,6 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", nargs="+", choices=mutations, default=list(mutations))
     parser.add_argument("--seeds", type=int, default=0, help="also fuzz each mutant")
-    parser.add_argument("--replay", action="store_true", help="also replay each mutant's cases")
     arguments = parser.parse_args()
     selected = [mutations[name] for name in arguments.only]
 
@@ -124,7 +111,7 @@ def main() -> int:
         if failed := list_unexpected_tests(output, tests, "ok"):
             sys.exit(f"control: not passed without a mutation: {', '.join(failed)}")
         print(f"control: {len(tests)} tests passed", flush=True)
-        results = [check_mutation(workspace, item, arguments.seeds, arguments.replay) for item in selected]
+        results = [check_mutation(workspace, item, arguments.seeds) for item in selected]
     return 0 if all(results) else 1
 
 

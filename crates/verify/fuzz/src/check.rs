@@ -1,15 +1,13 @@
 //! Runs one case and judges its outcome.
 
-use crate::congestion::is_slot_congested;
+use crate::congestion::list_congested_slots;
 use crate::consistency::find_contradiction;
-use crate::control_run::ControlRun;
-use crate::failure::{Failure, reject_case};
 use crate::honest_blocks::check_honest_blocks;
 use crate::requirement::Requirement;
-use crate::run::run_scenario;
 use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::Status;
+use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
 /// A node that has caught up holds a few slots of blocks, shards and payloads, and a full payload cache.
 const MAX_BUFFERED_ITEMS: usize = 32;
@@ -19,11 +17,33 @@ const SAVE_DELAY_SLOTS: u64 = 1;
 
 const SLOW_CLOCK_VIOLATION: &str = "late proof accepted: it was on time only for";
 
+/// Why a case failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("the case cannot run: {0}")]
+    InvalidCase(String),
+    #[error("{promise} is violated in slot {slot}: {message}")]
+    Violation { promise: &'static str, slot: u64, message: String },
+    #[error("W or more validators were faulty in slot {0}")]
+    FaultModelExceeded(u64),
+    #[error("slot {slot} is {outcome:?} ({reason}), expected it to be proven")]
+    LostSlot { slot: u64, outcome: RowOutcome, reason: String },
+    #[error("from slot {slot} on, {slot_count} slots of available proposers in a row have no block")]
+    Stall { slot: u64, slot_count: usize },
+    #[error("{count} of {expected} validators {action} in slot {slot}, after every fault had ended")]
+    AbsentValidators { slot: u64, action: &'static str, count: u32, expected: u32 },
+    #[error("node {node} has not recovered by slot {final_slot}: {status:?}")]
+    UnrecoveredNode { node: usize, final_slot: u64, status: Option<Status> },
+    #[error("the results are inconsistent: {0}")]
+    Contradiction(String),
+    #[error("the checks are incomplete: {0}")]
+    Incomplete(String),
+}
+
 /// Runs the scenario in `text` on the calling thread, and returns the first check that fails.
 pub fn check_case(text: &str) -> Result<Summary, Failure> {
-    let scenario = parse_scenario(text)?;
-    let outcome = run_scenario(&scenario)?;
-    check_scenario_results(text, &scenario, &outcome.summary, &outcome.rows)?;
+    let (scenario, outcome) = run_scenario(text)?;
+    check_results(text, &outcome.summary, &outcome.rows)?;
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
     check_completeness(&outcome.summary)?;
     Ok(outcome.summary)
@@ -31,26 +51,28 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
 
 /// Checks the promises, the progress and the consistency of the results of the scenario in `text`, on either engine.
 pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
-    check_scenario_results(text, &parse_scenario(text)?, summary, rows)
-}
-
-fn check_scenario_results(text: &str, scenario: &Scenario, summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
     let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
     check_promises(summary, rows)?;
-    let mut control_run = ControlRun::new(scenario);
+    let congested_slots = list_congested_slots(text, summary, rows)?;
     for requirement in &requirements {
-        check_progress(requirement, rows, summary.validator_count, |row| {
-            // Only the cases with `early_arrival_ms` have payloads that load the links.
-            Ok(requirement.early_arrival_ms.is_some()
-                && is_slot_congested(scenario.get_settings(), summary, row, &mut control_run)?)
-        })?;
-        check_honest_blocks(requirement, rows, summary.validator_count, &mut control_run)?;
+        // Only the cases with `early_arrival_ms` have payloads that load the links.
+        let exempt_slots = if requirement.early_arrival_ms.is_some() { &congested_slots[..] } else { &[] };
+        check_progress(requirement, rows, summary.validator_count, exempt_slots)?;
+        check_honest_blocks(text, requirement, rows, exempt_slots)?;
     }
     find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)
 }
 
-fn parse_scenario(text: &str) -> Result<Scenario, Failure> {
-    Scenario::parse("case", text, &Overrides::default(), &slotsim_core::voting::list_rule_names()).map_err(reject_case)
+pub fn run_scenario(text: &str) -> Result<(Scenario, RunOutcome), Failure> {
+    let scenario = Scenario::parse("case", text, &Overrides::default(), &slotsim_core::voting::list_rule_names())
+        .map_err(reject_case)?;
+    let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
+    let outcome = run_in_memory(&scenario, options).map_err(reject_case)?;
+    Ok((scenario, outcome))
+}
+
+pub fn reject_case(error: impl std::fmt::Display) -> Failure {
+    Failure::InvalidCase(error.to_string())
 }
 
 /// Validity alone needs clocks that are not behind, so only a late proof may follow from W such clocks.
@@ -79,7 +101,7 @@ fn check_progress(
     requirement: &Requirement,
     rows: &[SlotRow],
     validator_count: u32,
-    mut is_exempt: impl FnMut(&SlotRow) -> Result<bool, Failure>,
+    congested_slots: &[u64],
 ) -> Result<(), Failure> {
     let Requirement { first_slot, last_slot, excluded, grace_slots, has_faulty_builders, .. } = requirement;
     let last_row = rows.iter().find(|row| row.slot == *last_slot);
@@ -89,12 +111,10 @@ fn check_progress(
     let required_rows: Vec<_> = rows.iter().filter(is_required).skip(*grace_slots).collect();
     if *has_faulty_builders {
         let has_block = |row: &&SlotRow| matches!(row.outcome, RowOutcome::Proven | RowOutcome::Noop);
-        for window in required_rows.windows(grace_slots + 1).filter(|window| !window.iter().any(has_block)) {
-            if window.len() > 1 || !is_exempt(window[0])? {
-                return Err(Failure::Stall { slot: window[0].slot, slot_count: window.len() });
-            }
-        }
-        return Ok(());
+        let is_exempt = |window: &[&SlotRow]| matches!(window, [row] if congested_slots.contains(&row.slot));
+        let mut windows = required_rows.windows(grace_slots + 1);
+        let stall = windows.find(|window| !window.iter().any(has_block) && !is_exempt(window));
+        return stall.map_or(Ok(()), |window| Err(Failure::Stall { slot: window[0].slot, slot_count: window.len() }));
     }
     let lost_row = required_rows.iter().find(|row| row.outcome != RowOutcome::Proven);
     if let Some(row) = lost_row {

@@ -34,14 +34,6 @@ struct Results<'a> {
     quorum: u64,
 }
 
-fn has_clock_fault(row: &SlotRow) -> bool {
-    has_fault(row, "clock-offset") || has_fault(row, "clock-drift")
-}
-
-fn is_payload_withheld(row: &SlotRow) -> bool {
-    has_fault(row, "withhold-payload") || has_fault(row, "withhold-shards")
-}
-
 fn has_fault(row: &SlotRow, kind: &str) -> bool {
     row.fault.split('+').any(|known| known == kind)
 }
@@ -83,14 +75,6 @@ impl Results<'_> {
             ("payload_received_count", fits_percentiles(row.payload_received_count, &payload_times)),
             ("proof_received_count", fits_percentiles(row.proof_received_count, &[row.proof_p50_ms, row.proof_p99_ms])),
             ("the time to save", save_times.is_sorted() && save_times[2] >= first_save_ms),
-            (
-                "false_acceptance_count",
-                row.false_acceptance_count.is_none_or(|count| {
-                    (row.timely_count.into()..=row.payload_received_count).contains(&count.into())
-                        && (is_payload_withheld(row) || has_fault(row, "bad-encoding"))
-                        && (row.outcome != RowOutcome::Proven || self.summary.lost_payload_count > 0)
-                }),
-            ),
             ("the reason", self.fits_reason(row)),
             (
                 "loss_cause",
@@ -141,13 +125,6 @@ impl Results<'_> {
             Reason::DataUncertain => is_noop && timely_count > 0,
             Reason::TimelyProofDropped => is_noop && timely_count >= self.quorum,
             Reason::PayloadEvicted => has_late_view && has_payload && row.proof_received_count >= view_count,
-            Reason::PayloadMiscoded => {
-                is_noop
-                    && has_fault(row, "bad-encoding")
-                    && timely_count == 0
-                    && (row.proof_received_count == 0 || has_payload)
-            }
-            Reason::ShardsWithheld => is_noop && is_payload_withheld(row) && row.false_acceptance_count > Some(0),
             Reason::PayloadMissing => is_all_late && !has_payload,
             Reason::PayloadLate => has_late_view && self.can_be_late(row.payload_received_count, row.payload_max_ms),
             Reason::ProofMissing => {
@@ -205,13 +182,13 @@ impl Results<'_> {
     fn fits_stall(&self, stall: &Stall) -> bool {
         let slots = stall.first_slot..=stall.last_slot;
         let shows_cause = |row: &SlotRow| match stall.cause {
-            StallCause::ClocksAhead => self.rows.iter().any(has_clock_fault),
+            StallCause::ClocksAhead => self.rows.iter().any(|row| has_fault(row, "clock-offset")),
             StallCause::ValidatorsDown => self.can_lack_validators(row),
             StallCause::BuildersDown | StallCause::BuildersWithoutState => !has_block(row),
             StallCause::BlocksRefused => has_block(row) && !is_certified(row),
             StallCause::Partition => has_fault(row, "partition"),
             StallCause::ProposersDown => row.proposer_down || has_fault(row, "pause"),
-            StallCause::ClocksBehind => has_clock_fault(row),
+            StallCause::ClocksBehind => has_fault(row, "clock-offset"),
             StallCause::Overload => self.summary.queue_drop_count > Some(0),
             StallCause::NoBlock => row.reason == Reason::NoBlock,
             StallCause::NoQuorum => has_block(row),

@@ -8,16 +8,12 @@
 mod check;
 mod congestion;
 mod consistency;
-mod control_run;
-mod failure;
 mod generator;
 mod honest_blocks;
 mod requirement;
-mod run;
 mod shrink;
 
-pub use check::{check_case, check_completeness, check_results};
+pub use check::{Failure, check_case, check_completeness, check_results};
 pub use consistency::find_contradiction;
-pub use failure::Failure;
 pub use generator::generate_case;
 pub use shrink::shrink_case;

@@ -3,8 +3,7 @@
 //! Every step keeps a drawn case inside the fault model and the delay bound, so the result passes once the bug is fixed.
 //! Node counts, deadlines and the workload are therefore left as they are.
 
-use crate::check::check_case;
-use crate::failure::{Failure, reject_case};
+use crate::check::{Failure, check_case, reject_case};
 use crate::requirement::Requirement;
 use std::fmt;
 use toml::{Table, Value};

@@ -2,7 +2,6 @@
 
 use rayon::prelude::*;
 use slotsim_fuzz::{Failure, check_case, generate_case, shrink_case};
-use slotsim_scenario::FaultKind;
 use std::path::Path;
 
 const SEED_COUNT: u64 = 600;
@@ -61,9 +60,12 @@ fn seed_reproduces_its_digest() {
 #[test]
 fn first_seeds_cover_every_fault_disk_mode_and_size_class() {
     let text: String = (0..SEED_COUNT).map(generate_case).collect();
+    let kinds = "slow-builder prover-killer vanish withhold-payload withhold-proof split-view invalid-proof replay-proof \
+                 omit-proof equivocate false-observation false-sync invalid-signature crash pause clock-offset \
+                 disk-full slow-disk partition delay loss withhold-snapshot false-snapshot";
     let modes = "keep drop-unsynced stale corrupt empty full sampling segmented whole announced global lan \
                  scheduled skip-absent tcp tcp-warm ideal 300000B";
-    for value in FaultKind::ALL.iter().map(<&str>::from).chain(modes.split(' ')) {
+    for value in kinds.split(' ').chain(modes.split(' ')) {
         assert!(text.matches(&format!("= \"{value}\"")).count() >= 20, "{value} is rare");
     }
     let tables = text.split("[validators]\ncount = ").skip(1);
@@ -140,32 +142,25 @@ fn slow_clocks_of_w_validators_may_cause_a_late_proof_and_nothing_else() {
 }
 
 #[test]
-fn lost_slot_is_exempt_only_under_whole_gossip_that_exceeds_the_bound_without_attacks() {
-    let check_lost_slot = |gossip, availability, faults, keys| {
+fn lost_slot_is_exempt_only_under_whole_gossip_with_a_delay_above_the_bound() {
+    let check_lost_slot = |gossip, availability, delay, keys| {
         check_case(&format!(
             "#fuzz {{ first_slot = 11, last_slot = 11, excluded = [], grace_slots = 0, has_faulty_builders = true{keys} }}
              network.gossip = '{gossip}'\nprotocol = {{ availability = '{availability}', sample_count = 1 }}
-             faults = [{faults}]\n{SMALL_CLUSTER}"
+             faults = [
+                 {{ kind = 'delay', slots = '10', offset = '5%', duration = '50%', amount = '{delay}' }},
+                 {{ kind = 'pause', builders = 'all', slots = '10-11', offset = '80%', duration = '60%' }},
+             ]\n{SMALL_CLUSTER}"
         ))
     };
     let loaded_keys = ", early_arrival_ms = 600";
-    let slow_network = "{ kind = 'delay', slots = '11', amount = '320ms' }";
-    let delay_attack = "{ kind = 'delay', slots = '11', amount = '320ms', groups = [{ validators = 'proposer' }] }";
-    let slow_payload_and_no_bid = "{ kind = 'delay', slots = '10', duration = '50%', amount = '320ms' },
-        { kind = 'pause', builders = 'all', slots = '10-11', offset = '80%', duration = '60%' }";
-    check_lost_slot("whole", "full", slow_network, loaded_keys).unwrap();
-    for (gossip, availability, faults, keys) in [
-        ("whole", "full", delay_attack, loaded_keys),
-        ("whole", "full", slow_payload_and_no_bid, loaded_keys),
-        ("whole", "full", slow_network, ""),
-        ("whole", "sampling", slow_network, loaded_keys),
-        ("segmented", "full", slow_network, loaded_keys),
-    ] {
-        let result = check_lost_slot(gossip, availability, faults, keys).map(drop);
-        assert!(
-            matches!(result, Err(Failure::Stall { slot: 11, .. })),
-            "{gossip}, {availability}, {faults}: {result:?}"
-        );
+    check_lost_slot("whole", "full", "320ms", loaded_keys).unwrap();
+    assert!(matches!(check_lost_slot("whole", "full", "320ms", ""), Err(Failure::Stall { slot: 11, .. })));
+    for (gossip, availability, delay) in
+        [("whole", "full", "20ms"), ("whole", "sampling", "320ms"), ("segmented", "full", "320ms")]
+    {
+        let result = check_lost_slot(gossip, availability, delay, loaded_keys).map(drop);
+        assert!(matches!(result, Err(Failure::Stall { slot: 11, .. })), "{gossip}, {availability}: {result:?}");
     }
 }
 

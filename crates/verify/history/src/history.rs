@@ -49,11 +49,6 @@ pub struct Genesis {
     pub builder_count: u32,
     pub slot_duration_ns: u64,
     pub chunk_bytes: u32,
-    /// This and the next field are absent up to version 0.3.0, in which they are a third of the validators and 1.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub data_shard_count: Option<u32>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub custody_count: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

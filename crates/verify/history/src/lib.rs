@@ -18,5 +18,4 @@ mod session;
 
 pub use check::{CheckOptions, Percentiles, Property, Report, Verdict, check_history};
 pub use history::*;
-pub use payload::compute_commitment;
 pub use recorder::{RecordOptions, record_history};

@@ -1,7 +1,7 @@
 //! Commitments and execution, as `docs/reference/payloads.md` specifies them.
 
 use crate::{Digest, Genesis, Transfer};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use std::collections::VecDeque;
 
 pub const ACCOUNT_COUNT: u32 = 100_000;
@@ -25,7 +25,7 @@ pub fn hash_values(domain: &str, parts: &[&[u8]]) -> Digest {
     Digest(hasher.finalize().into())
 }
 
-fn hash_leaves<'a>(tree: Tree, leaves: impl Iterator<Item = &'a [u8]>) -> Vec<[u8; 32]> {
+fn compute_root<'a>(tree: Tree, leaves: impl Iterator<Item = &'a [u8]>) -> [u8; 32] {
     let hash_leaf = |(index, leaf): (usize, &[u8])| {
         let mut key = [0; 32];
         key[0] = tree as u8;
@@ -37,10 +37,7 @@ fn hash_leaves<'a>(tree: Tree, leaves: impl Iterator<Item = &'a [u8]>) -> Vec<[u
         }
         blake3::keyed_hash(&key, &contents).into()
     };
-    leaves.enumerate().map(hash_leaf).collect()
-}
-
-fn compute_root(mut level: Vec<[u8; 32]>) -> [u8; 32] {
+    let mut level: Vec<[u8; 32]> = leaves.enumerate().map(hash_leaf).collect();
     level.resize(level.len().next_power_of_two(), [0; 32]);
     while level.len() > 1 {
         level = level.chunks(2).map(|pair| blake3::keyed_hash(&[0; 32], pair.as_flattened()).into()).collect();
@@ -51,28 +48,15 @@ fn compute_root(mut level: Vec<[u8; 32]>) -> [u8; 32] {
 pub fn compute_commitment(genesis: &Genesis, slot: u64, payload: &[u8]) -> Result<Digest> {
     let chunks = payload.chunks(genesis.chunk_bytes.max(1) as usize).chain(payload.is_empty().then_some(payload));
     let shard_count = genesis.validator_count as usize;
-    let original_count = genesis.data_shard_count.map_or(shard_count.div_ceil(3), |count| count as usize);
-    let custody_count = genesis.custody_count.unwrap_or(1) as usize;
-    ensure!(
-        (1..=original_count).contains(&custody_count) && original_count <= shard_count,
-        "the genesis has custody_count {custody_count}, data_shard_count {original_count} and validator_count {shard_count}"
-    );
+    let original_count = shard_count.div_ceil(3).max(1);
     let shard_length = payload.len().div_ceil(original_count).max(1).next_multiple_of(64);
     let mut padded = payload.to_vec();
     padded.resize(original_count * shard_length, 0);
     let originals = padded.chunks(shard_length);
-    let recovery = match shard_count - original_count {
-        0 => Vec::new(),
-        recovery_count => reed_solomon_simd::encode(original_count, recovery_count, originals.clone())?,
-    };
-    let leaves = hash_leaves(Tree::Shards, originals.chain(recovery.iter().map(Vec::as_slice)));
-    let is_coprime = |step: &usize| num_integer::gcd(*step, shard_count) == 1;
-    let step = (shard_count / custody_count..).find(is_coprime).expect("N + 1 is coprime to N");
-    let compute_custody_root = |validator| {
-        compute_root((0..custody_count).map(|offset| leaves[(validator + offset * step) % shard_count]).collect())
-    };
-    let shard_root = compute_root((0..shard_count).map(compute_custody_root).collect());
-    let (length, chunk_root) = ((payload.len() as u32).to_le_bytes(), compute_root(hash_leaves(Tree::Chunks, chunks)));
+    let recovery =
+        reed_solomon_simd::encode(original_count, shard_count.saturating_sub(original_count), originals.clone())?;
+    let shard_root = compute_root(Tree::Shards, originals.chain(recovery.iter().map(Vec::as_slice)));
+    let (length, chunk_root) = ((payload.len() as u32).to_le_bytes(), compute_root(Tree::Chunks, chunks));
     Ok(hash_values("slotsim/payload", &[&slot.to_le_bytes(), &length, &chunk_root, &shard_root]))
 }
 
@@ -148,6 +132,6 @@ impl State {
             bytes.extend(id.0);
             bytes.extend(slot.to_le_bytes());
         }
-        Digest(compute_root(hash_leaves(Tree::State, bytes.chunks(STATE_PAGE_BYTES))))
+        Digest(compute_root(Tree::State, bytes.chunks(STATE_PAGE_BYTES)))
     }
 }

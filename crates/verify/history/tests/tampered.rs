@@ -58,8 +58,6 @@ fn create_history() -> Vec<Entry> {
         builder_count: 1,
         slot_duration_ns: SLOT_US * 1000,
         chunk_bytes: 65_536,
-        data_shard_count: None,
-        custody_count: None,
     };
     let mut entries = vec![Entry::Session { format_version: FORMAT_VERSION, genesis }];
     entries.push(create_operation(0, 3, Request::Submit(TRANSFER), Response::Receipt { slot: None }));

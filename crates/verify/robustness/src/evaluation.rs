@@ -1,7 +1,6 @@
 //! Compares a run's results with the limits of its case.
 
 use crate::Case;
-use slotsim_faults::kinds::Equivocate;
 use slotsim_results::{ExcessCause, PromiseStatus, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Digest, NodeId, Slot};
@@ -114,7 +113,7 @@ fn list_unexpected_empty_rows<'a>(case: &Case, scenario: &Scenario, rows: &'a [S
             })
         };
         !row.proposer_down
-            && !schedule.get_validator_faults(Slot(row.slot), proposer).contains::<Equivocate>()
+            && !schedule.get_validator_faults(Slot(row.slot), proposer).equivocate
             && config.iter_validators().filter(is_connected).count() >= config.get_quorum()
     };
     let is_exempt = |slot| contains_slot(case.no_quorum_slots, slot) || contains_slot(case.lossy_slots, slot);

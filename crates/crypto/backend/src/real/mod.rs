@@ -10,7 +10,6 @@ mod merkle;
 mod payload;
 mod state;
 mod transfers;
-mod workload;
 
 pub use key_table::KeyTable;
 pub use keys::{KeySet, PublicKeys, SecretKey};
@@ -20,7 +19,8 @@ pub use transfers::{TRANSFER_BYTES, decode_transfers};
 use bls::BlsScheme;
 use erasure::ErasureCode;
 use keys::SigningKeys;
-use payload::{FragmentKind, RealPayload};
+use merkle::TreeKind;
+use payload::RealPayload;
 use slotsim_types::{
     Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment, NodeId, Payload,
     PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, Transfer, VerificationHint,
@@ -143,19 +143,11 @@ impl Backend for RealBackend {
     }
 
     fn verify_chunk(&self, chunk: &Fragment) -> bool {
-        payload::verify_fragment(&self.config, FragmentKind::Chunk, chunk)
+        payload::verify_fragment(&self.config, TreeKind::Chunks, chunk)
     }
 
     fn verify_shard(&self, shard: &Fragment) -> bool {
-        payload::verify_fragment(&self.config, FragmentKind::Custody, shard)
-    }
-
-    fn extract_sample(&self, shard: &Fragment) -> Option<Fragment> {
-        payload::extract_sample(&self.config, shard)
-    }
-
-    fn verify_sample(&self, sample: &Fragment) -> bool {
-        payload::verify_fragment(&self.config, FragmentKind::Sample, sample)
+        payload::verify_fragment(&self.config, TreeKind::Shards, shard)
     }
 
     fn split_shard_range(&self, range: &Fragment) -> Option<Vec<Fragment>> {
@@ -168,15 +160,9 @@ impl Backend for RealBackend {
 
     fn rebuild_payload(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
         let contents = shards.iter().filter(|shard| shard.payload == id).filter_map(|shard| {
-            let parts = payload::split_fragment(&self.config, FragmentKind::Custody, shard)?;
-            Some(payload::split_custody(&self.config, NodeId(shard.index), parts.contents))
+            Some((shard.index as usize, payload::split_fragment(&self.config, TreeKind::Shards, shard)?.contents))
         });
-        self.encode_matching(id, self.code.decode(id.length, contents.flatten())?)
-    }
-
-    fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
-        let bytes = self.get_payload_bytes(payload);
-        Arc::new(RealPayload::miscode(self.config.clone(), self.code.clone(), payload.id.slot, &bytes))
+        self.encode_matching(id, self.code.decode(id.length, contents)?)
     }
 
     fn get_payload_bytes(&self, payload: &Payload) -> Vec<u8> {
@@ -217,7 +203,7 @@ impl Backend for RealBackend {
         transfers: &[Transfer],
     ) -> Arc<dyn EncodedPayload> {
         let state = (state as &dyn Any).downcast_ref().expect("`state` must come from a RealBackend");
-        let bytes = workload::generate_payload(self.config.seed, state, builder, length as usize, transfers);
+        let bytes = transfers::generate_payload(self.config.seed, state, builder, length as usize, transfers);
         Arc::new(RealPayload::encode(self.config.clone(), self.code.clone(), slot, bytes))
     }
 }

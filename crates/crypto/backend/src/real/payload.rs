@@ -2,30 +2,16 @@
 //!
 //! The `data` of a fragment is its Merkle path, the root of the other tree, and then its contents. That of a range of
 //! shards has the path from the root of the range's subtree, and the contents of all its shards.
-//!
-//! The shard tree has a subtree for each validator, whose leaves are the C shards in its custody.
 
 use super::{
     erasure::ErasureCode,
     merkle::{self, Hash, MerkleTree, TreeKind},
 };
 use slotsim_types::{Blob, Config, Digest, EncodedPayload, Fragment, NodeId, Payload, PayloadId, Slot};
-use std::{
-    ops::Range,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 fn compute_commitment(slot: Slot, length: u32, chunk_root: &Hash, shard_root: &Hash) -> Digest {
     Digest::compute("slotsim/payload", &(slot, length, chunk_root, shard_root))
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FragmentKind {
-    Chunk,
-    /// All shards of one validator.
-    Custody,
-    /// The first shard of one validator.
-    Sample,
 }
 
 pub struct FragmentParts<'a> {
@@ -34,76 +20,28 @@ pub struct FragmentParts<'a> {
     pub contents: &'a [u8],
 }
 
-/// Splits the data of `fragment`. Returns `None` if its index or any length is not valid for its payload.
-pub fn split_fragment<'a>(config: &Config, kind: FragmentKind, fragment: &'a Fragment) -> Option<FragmentParts<'a>> {
+/// Splits the data of a chunk or shard. Returns `None` if its index or any length is not valid for its payload.
+pub fn split_fragment<'a>(config: &Config, kind: TreeKind, fragment: &'a Fragment) -> Option<FragmentParts<'a>> {
     let length = fragment.payload.length;
     let (leaf_count, content_length) = match kind {
-        FragmentKind::Chunk => (config.get_chunk_count(length), config.get_chunk_length(length, fragment.index)),
-        FragmentKind::Custody => (config.validator_count, config.get_custody_length(length)),
-        FragmentKind::Sample => (config.validator_count, config.get_shard_length(length)),
+        TreeKind::Chunks => (config.get_chunk_count(length), config.get_chunk_length(length, fragment.index)),
+        _ => (config.validator_count, config.get_shard_length(length)),
     };
-    let subtree_depth = if kind == FragmentKind::Sample { merkle::get_depth(config.get_custody_count()) } else { 0 };
-    let hash_count = subtree_depth + merkle::get_depth(leaf_count as usize) + 1;
+    let hash_count = merkle::get_depth(leaf_count as usize) + 1;
     let (hashes, contents) = fragment.data.0.split_at_checked(hash_count * size_of::<Hash>())?;
     let (other_root, path) = hashes.as_chunks().0.split_last()?;
     (length <= config.get_max_coded_bytes() && fragment.index < leaf_count && contents.len() == content_length as usize)
         .then_some(FragmentParts { path, other_root, contents })
 }
 
-pub fn verify_fragment(config: &Config, kind: FragmentKind, fragment: &Fragment) -> bool {
+pub fn verify_fragment(config: &Config, kind: TreeKind, fragment: &Fragment) -> bool {
     split_fragment(config, kind, fragment).is_some_and(|parts| {
         let (id, index) = (&fragment.payload, fragment.index as usize);
-        let (leaf, leaf_index) = match kind {
-            FragmentKind::Chunk => (merkle::hash_leaf(TreeKind::Chunks, index, parts.contents), index),
-            FragmentKind::Custody => (*hash_custody(config, NodeId(fragment.index), parts.contents).get_root(), index),
-            FragmentKind::Sample => {
-                let leaf_index = index << merkle::get_depth(config.get_custody_count());
-                (merkle::hash_leaf(TreeKind::Shards, index, parts.contents), leaf_index)
-            }
-        };
-        let root = merkle::compute_root_from_path(leaf, leaf_index, parts.path);
+        let root = merkle::compute_root_from_path(merkle::hash_leaf(kind, index, parts.contents), index, parts.path);
         let (chunk_root, shard_root) =
-            if kind == FragmentKind::Chunk { (&root, parts.other_root) } else { (parts.other_root, &root) };
+            if kind == TreeKind::Chunks { (&root, parts.other_root) } else { (parts.other_root, &root) };
         compute_commitment(id.slot, id.length, chunk_root, shard_root) == id.commitment
     })
-}
-
-/// Iterates over the index and the bytes of each shard in the `contents` of the fragment of `validator`.
-pub fn split_custody<'a>(
-    config: &Config,
-    validator: NodeId,
-    contents: &'a [u8],
-) -> impl Iterator<Item = (usize, &'a [u8])> + use<'a> {
-    let indices = config.iter_custody_indices(validator).map(|index| index as usize);
-    indices.zip(contents.chunks(contents.len() / config.get_custody_count()))
-}
-
-/// Returns the subtree of `validator` in the shard tree.
-fn hash_custody(config: &Config, validator: NodeId, contents: &[u8]) -> MerkleTree {
-    let shards = split_custody(config, validator, contents);
-    MerkleTree::new(&Vec::from_iter(shards.map(|(index, shard)| merkle::hash_leaf(TreeKind::Shards, index, shard))))
-}
-
-/// Returns the shard tree from the roots of the validators' subtrees up, given the contents of all N `shards`.
-fn hash_shards(config: &Config, shards: &[u8]) -> MerkleTree {
-    let shards = shards.chunks(shards.len() / config.validator_count as usize).enumerate();
-    let leaves: Vec<_> = shards.map(|(index, shard)| merkle::hash_leaf(TreeKind::Shards, index, shard)).collect();
-    if config.get_custody_count() == 1 {
-        return MerkleTree::new(&leaves);
-    }
-    let get_subtree_root = |validator| {
-        let leaves: Vec<_> = config.iter_custody_indices(validator).map(|index| leaves[index as usize]).collect();
-        *MerkleTree::new(&leaves).get_root()
-    };
-    MerkleTree::new(&Vec::from_iter(config.iter_validators().map(get_subtree_root)))
-}
-
-pub fn extract_sample(config: &Config, shard: &Fragment) -> Option<Fragment> {
-    let parts = split_fragment(config, FragmentKind::Custody, shard)?;
-    let subtree = hash_custody(config, NodeId(shard.index), parts.contents);
-    let hashes = subtree.iter_path(0).chain(parts.path).chain([parts.other_root]).map(|hash| &hash[..]);
-    let contents = &parts.contents[..config.get_shard_length(shard.payload.length) as usize];
-    Some(Fragment { data: Blob(Vec::from_iter(hashes.chain([contents])).concat().into()), ..*shard })
 }
 
 /// Returns the shards of `range`, after computing the lower part of their paths. Returns `None` if its index or any
@@ -111,15 +49,15 @@ pub fn extract_sample(config: &Config, shard: &Fragment) -> Option<Fragment> {
 pub fn split_shard_range(config: &Config, range: &Fragment) -> Option<Vec<Fragment>> {
     let payload = Some(range.payload).filter(|payload| payload.length <= config.get_max_coded_bytes())?;
     let (indices, width) = (config.find_shard_range(range.index)?, config.get_shard_range_length() as usize);
-    let custody_length = config.get_custody_length(payload.length) as usize;
+    let shard_length = config.get_shard_length(payload.length) as usize;
     let hash_count = merkle::get_depth(config.validator_count as usize) - merkle::get_depth(width) + 1;
     let (shared_hashes, contents) = range.data.0.split_at_checked(hash_count * size_of::<Hash>())?;
-    if contents.len() != indices.len() * custody_length {
+    if contents.len() != indices.len() * shard_length {
         return None;
     }
-    let shards = indices.zip(contents.chunks(custody_length));
+    let shards = indices.zip(contents.chunks(shard_length));
     let mut leaves: Vec<_> =
-        shards.clone().map(|(index, contents)| *hash_custody(config, NodeId(index), contents).get_root()).collect();
+        shards.clone().map(|(index, contents)| merkle::hash_leaf(TreeKind::Shards, index as usize, contents)).collect();
     leaves.resize(width, Hash::default());
     let subtree = MerkleTree::new(&leaves);
     let create_shard = |(index, contents): (u32, &[u8])| {
@@ -132,7 +70,7 @@ pub fn split_shard_range(config: &Config, range: &Fragment) -> Option<Vec<Fragme
 
 /// Iterates over the payload bytes in the chunks of `payload`, up to the first malformed chunk.
 pub fn iter_chunk_contents<'a>(config: &'a Config, payload: &'a Payload) -> impl Iterator<Item = &'a [u8]> {
-    payload.chunks.iter().map_while(|chunk| Some(split_fragment(config, FragmentKind::Chunk, chunk)?.contents))
+    payload.chunks.iter().map_while(|chunk| Some(split_fragment(config, TreeKind::Chunks, chunk)?.contents))
 }
 
 /// A payload and both of its trees. At least one of `shards` and `chunks` is set, and each is derived from the other.
@@ -149,46 +87,22 @@ pub struct RealPayload {
     chunks: OnceLock<Vec<Fragment>>,
     /// The first shard that was requested while `shards` was not set.
     first_shard: OnceLock<Fragment>,
-    /// Known without a second encoding if the shards came from the coder.
-    is_codeword: OnceLock<bool>,
 }
 
 impl RealPayload {
     pub fn encode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
-        let shards = code.encode(bytes.len() as u32, [&bytes[..]]);
-        RealPayload { is_codeword: true.into(), ..RealPayload::commit(config, code, slot, &bytes, shards) }
-    }
-
-    /// Inverts the bytes of the upper half of the shards before it commits to them.
-    pub fn miscode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: &[u8]) -> RealPayload {
-        let mut shards = code.encode(bytes.len() as u32, [bytes]);
-        let intact_length = config.validator_count as usize / 2 * config.get_shard_length(bytes.len() as u32) as usize;
-        shards[intact_length..].iter_mut().for_each(|byte| *byte = !*byte);
-        let payload = RealPayload::commit(config, code, slot, bytes, shards);
-        RealPayload { chunks: payload.create_chunks(bytes).into(), ..payload }
-    }
-
-    fn commit(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: &[u8], shards: Vec<u8>) -> RealPayload {
         let length = bytes.len() as u32;
-        let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, bytes));
-        let shard_tree = hash_shards(&config, &shards);
+        let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, &bytes));
+        let shards = code.encode(length, [&bytes[..]]);
+        let shard_length = config.get_shard_length(length) as usize;
+        let shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());
         let id = PayloadId { slot, commitment, length };
-        let (chunks, first_shard, is_codeword) = Default::default();
-        RealPayload {
-            config,
-            code,
-            id,
-            chunk_tree,
-            shard_tree,
-            shards: shards.into(),
-            chunks,
-            first_shard,
-            is_codeword,
-        }
+        let (chunks, first_shard) = Default::default();
+        RealPayload { config, code, id, chunk_tree, shard_tree, shards: shards.into(), chunks, first_shard }
     }
 
-    /// Replaces the shards by the chunks, which take less memory by the coding rate.
+    /// Replaces the shards by the chunks, which take a third of the memory.
     pub fn discard_shards(mut self) -> RealPayload {
         self.get_payload();
         self.shards.take();
@@ -196,33 +110,14 @@ impl RealPayload {
     }
 
     /// `contents` are the leaves of a subtree of `depth` levels, from leaf `index` on.
-    fn create_fragment<'a>(
-        &'a self,
-        kind: TreeKind,
-        index: usize,
-        depth: usize,
-        contents: impl IntoIterator<Item = &'a [u8]>,
-    ) -> Fragment {
+    fn create_fragment(&self, kind: TreeKind, index: usize, depth: usize, contents: &[u8]) -> Fragment {
         let (tree, other_tree) = match kind {
             TreeKind::Chunks => (&self.chunk_tree, &self.shard_tree),
             _ => (&self.shard_tree, &self.chunk_tree),
         };
         let hashes = tree.iter_path(index).skip(depth).chain([other_tree.get_root()]);
-        let parts: Vec<&[u8]> = hashes.map(|hash| &hash[..]).chain(contents).collect();
+        let parts: Vec<&[u8]> = hashes.map(|hash| &hash[..]).chain([contents]).collect();
         Fragment { payload: self.id, index: index as u32, data: Blob(parts.concat().into()) }
-    }
-
-    fn create_chunks(&self, bytes: &[u8]) -> Vec<Fragment> {
-        let contents = split_into_chunks(&self.config, bytes).enumerate();
-        contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, 0, [contents])).collect()
-    }
-
-    /// Returns what `validators`, which fill a subtree of `depth` levels, hold of all N `shards`.
-    fn create_shard_range(&self, shards: &[u8], validators: Range<u32>, depth: usize) -> Fragment {
-        let length = self.config.get_shard_length(self.id.length) as usize;
-        let indices = validators.clone().flat_map(|validator| self.config.iter_custody_indices(NodeId(validator)));
-        let contents = indices.map(|index| &shards[index as usize * length..][..length]);
-        self.create_fragment(TreeKind::Shards, validators.start as usize, depth, contents)
     }
 
     fn encode_chunks(&self) -> Vec<u8> {
@@ -243,18 +138,16 @@ impl EncodedPayload for RealPayload {
     fn get_payload(&self) -> Payload {
         let chunks = self.chunks.get_or_init(|| {
             let shards = self.shards.get().expect("`discard_shards` sets `chunks` first");
-            self.create_chunks(&shards[..self.id.length as usize])
+            let contents = split_into_chunks(&self.config, &shards[..self.id.length as usize]).enumerate();
+            contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, 0, contents)).collect()
         });
         Payload { id: self.id, chunks: chunks.clone() }
     }
 
-    fn is_codeword(&self) -> bool {
-        *(self.is_codeword)
-            .get_or_init(|| hash_shards(&self.config, &self.encode_chunks()).get_root() == self.shard_tree.get_root())
-    }
-
     fn get_shard(&self, validator: NodeId) -> Fragment {
-        let create_shard = |shards: &[u8]| self.create_shard_range(shards, validator.0..validator.0 + 1, 0);
+        let (index, length) = (validator.as_usize(), self.config.get_shard_length(self.id.length) as usize);
+        let create_shard =
+            |shards: &[u8]| self.create_fragment(TreeKind::Shards, index, 0, &shards[index * length..][..length]);
         if self.shards.get().is_none() {
             let first_shard = self.first_shard.get_or_init(|| create_shard(&self.encode_chunks()));
             if first_shard.index == validator.0 {
@@ -265,9 +158,11 @@ impl EncodedPayload for RealPayload {
     }
 
     fn get_shard_range(&self, validator: NodeId) -> Fragment {
+        let indices = self.config.get_shard_range(validator);
+        let (index, length) = (indices.start as usize, self.config.get_shard_length(self.id.length) as usize);
         let depth = merkle::get_depth(self.config.get_shard_range_length() as usize);
         let shards = self.shards.get_or_init(|| self.encode_chunks());
-        self.create_shard_range(shards, self.config.get_shard_range(validator), depth)
+        self.create_fragment(TreeKind::Shards, index, depth, &shards[index * length..][..indices.len() * length])
     }
 }
 
@@ -275,12 +170,11 @@ impl EncodedPayload for RealPayload {
 mod tests {
     use super::*;
     use crate::RealBackend;
-    use slotsim_fixtures::create_uniform_config;
     use slotsim_types::Backend;
 
     #[test]
     fn discarded_shards_are_restored_only_for_a_second_validator() {
-        let config = Arc::new(create_uniform_config(7, 1));
+        let config = Arc::new(Config::new_uniform(7, 1));
         let code = Arc::new(ErasureCode::new(config.clone()).unwrap());
         for length in [0, 500, 200_000] {
             let bytes: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
@@ -294,18 +188,8 @@ mod tests {
     }
 
     #[test]
-    fn subsets_of_miscoded_shards_decode_differently() {
-        let config = Arc::new(create_uniform_config(7, 1));
-        let code = Arc::new(ErasureCode::new(config.clone()).unwrap());
-        let payload = RealPayload::miscode(config, code.clone(), Slot(1), &[1; 192]);
-        let shards = payload.shards.get().unwrap().chunks(64).enumerate();
-        let decoded = [0, 2, 4].map(|first_index| code.decode(192, shards.clone().skip(first_index)).unwrap());
-        assert!(decoded[0] == [1; 192] && decoded[1] != decoded[0] && !decoded[..2].contains(&decoded[2]));
-    }
-
-    #[test]
     fn rejects_commitment_whose_shards_encode_another_payload() {
-        let config = Arc::new(create_uniform_config(7, 1));
+        let config = Arc::new(Config::new_uniform(7, 1));
         let code = Arc::new(ErasureCode::new(config.clone()).unwrap());
         let encode = |byte| RealPayload::encode(config.clone(), code.clone(), Slot(1), vec![byte; 500]);
         let (mut chunk_source, mut shard_source) = (encode(1), encode(2));

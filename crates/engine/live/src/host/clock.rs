@@ -1,5 +1,6 @@
 //! A host's protocol clock: its table, its switch and its connections to the other hosts.
 
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
@@ -11,6 +12,7 @@ use slotsim_scenario::Scenario;
 use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
 use slotsim_types::{Config, Nanos};
 
+use super::agent::AgentEvent;
 use crate::layout::iter_nodes;
 use crate::membership::Membership;
 use crate::plan::Plan;
@@ -50,7 +52,7 @@ impl ProtocolClock {
         (config, scenario, plan): (&Config, &Scenario, &Plan),
         (host_index, process_id): (usize, u64),
         cluster: Option<&ClusterSettings>,
-        on_barrier: impl Fn() + Send + Sync + 'static,
+        events: Sender<AgentEvent>,
     ) -> Result<Option<ProtocolClock>> {
         if plan.clock == ClockMode::Wall {
             return Ok(None);
@@ -64,7 +66,7 @@ impl ProtocolClock {
             core_count: thread::available_parallelism()?.get(),
             host_index,
             table: table.clone(),
-            on_barrier: Box::new(on_barrier),
+            on_barrier: Box::new(move || _ = events.send(AgentEvent::BarrierReached)),
         };
         let receiver = Arc::new(OnceLock::<Arc<Switch>>::new());
         let start_mesh = |cluster: &ClusterSettings| {

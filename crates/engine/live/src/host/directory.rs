@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_node::Genesis;
-use slotsim_types::{NodeId, ProtocolTime};
+use slotsim_types::{Nanos, NodeId};
 
 use crate::layout::{Layout, get_host_root, sync_path};
 use crate::plan::{HostState, Plan};
@@ -37,9 +37,8 @@ impl<'a> HostDirectory<'a> {
     }
 
     /// Returns the time in the host's last stored report.
-    pub fn read_stored_time(&self) -> Result<ProtocolTime> {
-        Layout::new(&self.root)
-            .map_or(Ok(ProtocolTime::ZERO), |layout| Ok(HostState::read(&layout, self.host_index)?.time))
+    pub fn read_stored_time(&self) -> Result<Nanos> {
+        Layout::new(&self.root).map_or(Ok(0), |layout| Ok(HostState::read(&layout, self.host_index)?.time))
     }
 
     /// Fails unless the nodes can run `plan` from what the directory holds. It writes nothing.

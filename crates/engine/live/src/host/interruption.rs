@@ -4,7 +4,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_types::{Config, NodeId, ProtocolTime};
+use slotsim_types::{Config, Nanos, NodeId};
 
 use super::jobs::JobContext;
 use super::time_bound::read_time_bound;
@@ -15,11 +15,11 @@ const READ_ENTRY_LIMIT: usize = 1024;
 
 /// Records in the event log of each of `nodes` that later entries may be lost, after truncating a torn one. Logs are not
 /// synced, and nothing tells a power loss from SIGKILL. Returns the time of the latest entry.
-pub fn record_log_ends(layout: &Layout, config: &Config, nodes: &[NodeId]) -> Result<ProtocolTime> {
+pub fn record_log_ends(layout: &Layout, config: &Config, nodes: &[NodeId]) -> Result<Nanos> {
     let record_end = |&node: &NodeId| {
         let path = layout.get_node_arguments(config, node).event_log;
         let mut log = EventLogWriter::open(&path)?;
-        let (mut reader, mut time) = (EventLogReader::new(path), ProtocolTime::ZERO);
+        let (mut reader, mut time) = (EventLogReader::new(path), 0);
         while let Some(entry_time) = reader.read_entries(READ_ENTRY_LIMIT)?.iter().map(|entry| entry.time).max() {
             time = time.max(entry_time);
         }
@@ -27,25 +27,20 @@ pub fn record_log_ends(layout: &Layout, config: &Config, nodes: &[NodeId]) -> Re
         log.write_frames()?;
         Ok(time)
     };
-    nodes.par_iter().map(record_end).try_reduce(|| ProtocolTime::ZERO, |left, right| Ok(left.max(right)))
+    nodes.par_iter().map(record_end).try_reduce(|| 0, |left, right| Ok(left.max(right)))
 }
 
 /// How the host's previous process ended.
 pub struct Interruption {
     /// The last time at which the host or one of its nodes was active.
-    pub time: ProtocolTime,
+    pub time: Nanos,
     nodes: Vec<NodeId>,
 }
 
 impl Interruption {
     /// `log_end_time` is the result of [`record_log_ends`].
-    pub fn read(
-        layout: &Layout,
-        nodes: Vec<NodeId>,
-        state: &HostState,
-        log_end_time: ProtocolTime,
-    ) -> Result<Interruption> {
-        let bound = if state.phase == HostPhase::Stopped { ProtocolTime::ZERO } else { read_time_bound(layout)? };
+    pub fn read(layout: &Layout, nodes: Vec<NodeId>, state: &HostState, log_end_time: Nanos) -> Result<Interruption> {
+        let bound = if state.phase == HostPhase::Stopped { 0 } else { read_time_bound(layout)? };
         Ok(Interruption { time: log_end_time.max(state.time).max(bound), nodes })
     }
 

@@ -15,7 +15,7 @@ use slotsim_node::{Command, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_store::{DiskFault, apply_disk_fault};
 use slotsim_switch::Switch;
-use slotsim_types::{Config, Nanos, NodeId, ProtocolTime};
+use slotsim_types::{Config, Nanos, NodeId};
 
 use super::clock::ProtocolClock;
 use crate::layout::Layout;
@@ -53,7 +53,7 @@ impl CommandChannel {
 /// The end of a node's process.
 #[derive(Clone, Copy)]
 pub struct Outage {
-    pub time: ProtocolTime,
+    pub time: Nanos,
     /// What ended it if no fault did, and the wall time that this has cost.
     pub failure: Option<(FailureKind, Nanos)>,
     /// The lost host on which the process ran, if the node has just moved.
@@ -127,7 +127,7 @@ impl JobContext {
     pub fn record_outage(
         &self,
         node: NodeId,
-        time: ProtocolTime,
+        time: Nanos,
         outage: Option<Outage>,
         disk_faults: &[DiskFault],
     ) -> Result<()> {

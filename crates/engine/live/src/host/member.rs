@@ -1,6 +1,5 @@
 //! One of several hosts: the host agent, with the services that connect it to the rest of the run.
 
-use slotsim_types::ProtocolTime;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -33,12 +32,12 @@ pub fn run_cluster_host(
     parent_directory: &Path,
     linger_time: Duration,
 ) -> Result<()> {
-    let bundle = Bundle::read_file(bundle_path)?;
+    let bundle = Arc::new(Bundle::read_file(bundle_path)?);
     let host_count = bundle.plan.hosts.len();
     ensure!(host_index < host_count, "host index {host_index} is out of range: the run has {host_count} hosts");
-    let cluster = bundle.cluster.clone();
-    run_host(bundle, host_index, parent_directory, linger_time)
-        .inspect_err(|error| report_failure(&cluster, host_index, error))
+    let directory = HostDirectory::new(&bundle, parent_directory, host_index);
+    run_host(&bundle, host_index, &directory, linger_time)
+        .inspect_err(|error| report_failure(&bundle.cluster, host_index, error))
         .with_context(|| format!("on host {host_index}"))
 }
 
@@ -73,12 +72,10 @@ fn stop_when_abandoned(service: Arc<DataService>, linger_time: Duration, events:
     });
 }
 
-fn run_host(mut bundle: Bundle, host_index: usize, parent_directory: &Path, linger_time: Duration) -> Result<()> {
-    let stored_plan = HostDirectory::new(&bundle, parent_directory, host_index).read_stored_plan()?;
-    let shared_plan = Arc::new(Mutex::new(stored_plan.unwrap_or_else(|| bundle.plan.clone())));
-    let slot_duration = bundle.genesis.config.timing.slot_duration;
-    let mut plan_client = PlanClient::connect(&bundle.cluster, host_index, slot_duration, shared_plan.clone());
-    plan_client.wait_for_placement()?;
+fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
+    let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
+    let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
+    let plan_client = PlanClient::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone());
     let mut plan = shared_plan.lock().clone();
     if plan.is_released {
         eprintln!("host {host_index}: the coordinator has already ended the run");
@@ -87,10 +84,6 @@ fn run_host(mut bundle: Bundle, host_index: usize, parent_directory: &Path, ling
     if report_exclusion(&plan, host_index) {
         return Ok(());
     }
-    bundle.adopt_placement(&plan)?;
-    let bundle = Arc::new(bundle);
-    let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
-    let directory = HostDirectory::new(&bundle, parent_directory, host_index);
     ensure!(
         plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses,
         "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
@@ -100,9 +93,7 @@ fn run_host(mut bundle: Bundle, host_index: usize, parent_directory: &Path, ling
     let (scenario, nodes) = (parse_scenario(&bundle.genesis.scenario)?, plan.list_host_nodes(config, host_index));
     let first_time = match plan.get_pending_restart() {
         Some(restart) => directory.read_stored_time()?.max(restart.watermark),
-        None => {
-            plan.get_time().map_or_else(|| directory.read_stored_time(), |time| Ok(time.max(ProtocolTime::ZERO)))?
-        }
+        None => plan.get_time().map_or_else(|| directory.read_stored_time(), |time| Ok(time.max(0)))?,
     };
     let preflight =
         Preflight::estimate(&scenario, &nodes, plan.clock, config.get_slot_at(first_time), &directory.root)?;
@@ -115,7 +106,7 @@ fn run_host(mut bundle: Bundle, host_index: usize, parent_directory: &Path, ling
     directory.unpack_bundle(&layout, &plan)?;
     write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
     // This truncates the event logs that a power loss has torn, so it precedes the service that reads them.
-    let log_end_time = if plan.has_started() { record_log_ends(&layout, config, &nodes)? } else { ProtocolTime::ZERO };
+    let log_end_time = if plan.has_started() { record_log_ends(&layout, config, &nodes)? } else { 0 };
     let interruption = plan
         .get_pending_restart()
         .map(|_| Interruption::read(&layout, nodes, &host.state, log_end_time))

@@ -90,10 +90,9 @@ impl Host {
             ..HostState::read(&layout, index)?.into_totals()
         };
         let cluster = bundle.as_ref().map(|bundle| &bundle.cluster);
-        let barrier_sender = event_sender.clone();
-        let on_barrier = move || _ = barrier_sender.send(AgentEvent::BarrierReached);
-        let clock = ProtocolClock::start((&config, &scenario, plan), (index, state.process_id), cluster, on_barrier)
-            .context("cannot create the clock")?;
+        let clock =
+            ProtocolClock::start((&config, &scenario, plan), (index, state.process_id), cluster, event_sender.clone())
+                .context("cannot create the clock")?;
         plan.clock_table = clock.as_ref().map(|clock| clock.table.clone());
         let context = JobContext { layout, config, host_index: index, bundle, genesis_cache_path, ready_pipe, clock };
         Ok(Host { lock, state, scenario, genesis, context, event_sender, events })

@@ -11,7 +11,7 @@ use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS};
 use slotsim_scenario::{DiskMode, NodeAction, count_stale_slots};
 use slotsim_store::DiskFault;
 use slotsim_switch::Switch;
-use slotsim_types::{NodeId, ProtocolTime, UnixTime};
+use slotsim_types::{Nanos, NodeId};
 
 use super::jobs::{NodeProcess, Outage};
 use crate::plan::Plan;
@@ -65,7 +65,7 @@ pub struct RunningNode {
     pub has_timed_out: bool,
     is_paused: bool,
     /// The start of slot 0 that the process was last given.
-    genesis_unix_nanos: Option<UnixTime>,
+    genesis_unix_nanos: Option<i64>,
     fault_command_count: usize,
 }
 
@@ -177,7 +177,7 @@ impl HostedNode {
     }
 
     /// Makes the clock wait until the node is settled, and returns the time at which it waits.
-    pub fn hold_clock(&mut self, switch: &Switch) -> ProtocolTime {
+    pub fn hold_clock(&mut self, switch: &Switch) -> Nanos {
         self.attachment = Attachment::Held;
         switch.update_scheduler(|scheduler| scheduler.hold_node(self.id))
     }

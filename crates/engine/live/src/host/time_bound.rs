@@ -7,24 +7,25 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use slotsim_types::{Nanos, ProtocolTime};
+use slotsim_clock::ClockTable;
+use slotsim_types::Nanos;
 
-use super::clock::ProtocolClock;
 use crate::layout::{Durability, Layout, read_json, replace_file, sync_path};
 
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The bound is written at least this often, which shows whether the disk answers.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns a time that the clock of the host in `layout` has not passed; -1 if it has never run.
-pub fn read_time_bound(layout: &Layout) -> Result<ProtocolTime> {
-    Ok(read_json(&layout.get_time_bound_path())?.unwrap_or(ProtocolTime::from_nanos(-1)))
+pub fn read_time_bound(layout: &Layout) -> Result<Nanos> {
+    Ok(read_json(&layout.get_time_bound_path())?.unwrap_or(-1))
 }
 
 /// Every bound has the same length, so that it replaces the previous one within one sector.
-fn format_bound(bound: ProtocolTime) -> String {
+fn format_bound(bound: Nanos) -> String {
     format!("{bound:20}")
 }
 
@@ -32,7 +33,7 @@ fn format_bound(bound: ProtocolTime) -> String {
 /// it cannot. Returns the number of finished writes.
 pub fn start_bound_writer(
     layout: &Layout,
-    ProtocolClock { table, switch, .. }: ProtocolClock,
+    table: Arc<ClockTable>,
     slot_duration: Nanos,
     on_failure: impl FnOnce(anyhow::Error) + Send + 'static,
 ) -> Result<Arc<AtomicU64>> {
@@ -42,15 +43,14 @@ pub fn start_bound_writer(
         replace_file(&layout.get_time_bound_path(), format_bound(bound).as_bytes(), Durability::Synced)?;
         sync_path(layout.get_root())?;
         let file = File::options().write(true).open(layout.get_time_bound_path())?;
-        let get_needed_bound = || {
-            ProtocolTime::from_nanos(
-                ((table.get_time().as_nanos() + slot_duration / 2) / slot_duration + 1) * slot_duration - 1,
-            )
-        };
+        let get_needed_bound = || ((table.get_time() + slot_duration / 2) / slot_duration + 1) * slot_duration - 1;
         loop {
             table.set_durable_bound(bound);
             shared_count.fetch_add(1, Ordering::Relaxed);
-            switch.wait_for_time(bound + 1 - slot_duration / 2, PROBE_INTERVAL);
+            let written_at = Instant::now();
+            while get_needed_bound() <= bound && written_at.elapsed() < PROBE_INTERVAL {
+                thread::sleep(POLL_INTERVAL);
+            }
             bound = bound.max(get_needed_bound());
             file.write_all_at(format_bound(bound).as_bytes(), 0)?;
             file.sync_data()?;

@@ -86,7 +86,6 @@ mod tests {
 
     use super::*;
     use crate::layout::iter_nodes;
-    use crate::preflight::memory::tests::LARGE_OVERLOAD;
     use crate::setup::create_unkeyed_config;
 
     #[test]
@@ -113,12 +112,7 @@ mod tests {
             ("gossip-overload", Limit::MemoryBytes, 64e9, &[validators]),
             ("gossip-overload", Limit::MemoryBytes, 1e9, &[]),
         ] {
-            let load_scenario = |mut overrides: Overrides| {
-                if name == "gossip-overload" {
-                    overrides.assignments.extend(LARGE_OVERLOAD.split_whitespace().map(String::from));
-                }
-                Scenario::load(name, &overrides, &list_rule_names()).unwrap()
-            };
+            let load_scenario = |overrides| Scenario::load(name, &overrides, &list_rule_names()).unwrap();
             let scenario = load_scenario(Overrides::default());
             let nodes: Vec<_> = iter_nodes(&create_unkeyed_config(&scenario)).collect();
             let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Paced, Slot::GENESIS).unwrap();

@@ -2,8 +2,7 @@
 
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use slotsim_node::BUFFERED_PAYLOAD_COUNT;
-use slotsim_scenario::{Scenario, remove_workload_tables};
-use slotsim_spec::SnapshotRules;
+use slotsim_scenario::{FaultKind, Scenario, remove_workload_tables};
 use slotsim_types::{Availability, Config, GossipMode, GossipsubLibrary};
 
 use crate::layout::iter_nodes;
@@ -16,9 +15,6 @@ const SUPERVISOR_BASE_BYTES: f64 = 180e6;
 const VALIDATOR_PAYLOAD_COUNT: f64 = 1.0;
 const BUILDER_PAYLOAD_COUNT: f64 = 12.0;
 const SUPERVISOR_PAYLOAD_COUNT: f64 = 10.0;
-const DEFAULT_STORAGE_FACTOR: f64 = 3.0;
-/// A builder holds the shards of its two bids and of the parent's payload.
-const BUILDER_ENCODING_COUNT: f64 = 3.0;
 /// Of all validators together under `sampling`, in which only a few rebuild a payload at a time.
 const SAMPLING_TOTAL_PAYLOAD_COUNT: f64 = 100.0;
 /// What a validator adds when it rebuilds the payloads that it missed in an outage.
@@ -60,11 +56,12 @@ impl MemoryEstimate {
             Availability::Full => gossip_bytes + VALIDATOR_PAYLOAD_COUNT * payload_bytes,
             _ => (SAMPLING_TOTAL_PAYLOAD_COUNT * payload_bytes / f64::from(config.validator_count)).min(gossip_bytes),
         };
-        let has_outages = scenario.get_settings().faults.iter().any(|fault| fault.kind.get_definition().causes_outage);
-        // The constants include the shards at the default rate, and one copy of each in flight.
-        let coded_bytes = f64::from(config.validator_count) / config.get_data_shard_count() as f64 * payload_bytes;
-        let [extra_coded_bytes, extra_sent_bytes] = [coded_bytes, config.get_storage_factor() * payload_bytes]
-            .map(|byte_count| (byte_count - DEFAULT_STORAGE_FACTOR * payload_bytes).max(0.0));
+        let has_outages = (scenario.get_settings().faults.iter()).any(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::Crash | FaultKind::Pause | FaultKind::Partition | FaultKind::Delay | FaultKind::Loss
+            )
+        });
         let scenario_text = scenario.to_toml();
         MemoryEstimate {
             validator_bytes: VALIDATOR_BASE_BYTES
@@ -75,13 +72,8 @@ impl MemoryEstimate {
             builder_bytes: BUILDER_BASE_BYTES
                 + gossip_bytes
                 + BUILDER_PAYLOAD_COUNT * payload_bytes
-                + BUILDER_ENCODING_COUNT * extra_coded_bytes
-                + extra_sent_bytes
                 + scenario_text.len() as f64 * BYTES_PER_SCENARIO_BYTE,
-            supervisor_bytes: SUPERVISOR_BASE_BYTES
-                + SUPERVISOR_PAYLOAD_COUNT * payload_bytes
-                + extra_coded_bytes
-                + extra_sent_bytes,
+            supervisor_bytes: SUPERVISOR_BASE_BYTES + SUPERVISOR_PAYLOAD_COUNT * payload_bytes,
             switch_bytes_per_node: SWITCH_BASE_BYTES_PER_NODE
                 + in_flight_bytes.min(SWITCH_PAYLOADS_PER_NODE * payload_bytes),
         }
@@ -136,7 +128,7 @@ pub fn limit_allocator_arenas() {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
     use slotsim_core::voting::list_rule_names;
     use slotsim_scenario::Overrides;
 
@@ -146,15 +138,11 @@ pub(super) mod tests {
     /// The scenario, slots, validators, builders, megabytes of payload, other settings, and the measured peak in gigabytes.
     type MeasuredRun = (&'static str, u64, u32, u32, Option<u32>, &'static str, f64);
 
-    /// The settings with which `gossip-overload` was measured.
-    pub const LARGE_OVERLOAD: &str = "payload.max_size=6MB payload.overrides.0.size=6MB prover.proof_wire_size=1MB \
-        timing.observation_deadline=90% network.mesh={library='go-libp2p',degree=12,peer_count=50}";
-
     #[rustfmt::skip]
     const MEASURED_RUNS: &[MeasuredRun] = &[
-        ("gossip-overload", 22, 30, 4, None, LARGE_OVERLOAD, 3.66),
-        ("gossip-overload", 35, 200, 40, None, LARGE_OVERLOAD, 35.9),
-        ("gossip-overload", 35, 50, 40, None, LARGE_OVERLOAD, 18.01),
+        ("gossip-overload", 22, 30, 4, None, "", 3.66),
+        ("gossip-overload", 35, 200, 40, None, "", 35.9),
+        ("gossip-overload", 35, 50, 40, None, "", 18.01),
         ("max-payload", 100, 40, 4, Some(6), "network.gossip=announced", 1.98),
         ("max-payload", 12, 1000, 40, None, "", 8.91),
         ("max-payload", 14, 30, 4, None, "network.gossip=whole network.mesh.library=go-libp2p", 1.15),
@@ -207,8 +195,7 @@ pub(super) mod tests {
 
     #[test]
     fn address_space_covers_the_measured_peak_of_the_switch() {
-        let assignments = LARGE_OVERLOAD.split_whitespace().chain(["validators.count=50"]).map(String::from).collect();
-        let overrides = Overrides { assignments, ..Overrides::default() };
+        let overrides = Overrides { assignments: vec!["validators.count=50".into()], ..Overrides::default() };
         let scenario = Scenario::load("gossip-overload", &overrides, &list_rule_names()).unwrap();
         let bytes =
             MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_address_space_bytes(90.0, 0.0);

@@ -44,34 +44,17 @@ pub fn assign_addresses(
     let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
     socket.connect((ips[0], first_port)).with_context(|| format!("there is no route to {}", hosts[0]))?;
 
-    let mut ports = PortAllocator { first_port, next_ports: HashMap::new() };
-    let coordinator_address = ports.take_port(socket.local_addr()?.ip())?;
-    let host_addresses = ips.into_iter().map(|ip| ports.take_port(ip)).collect::<Result<_>>()?;
-    let cluster = ClusterSettings { key: ServiceKey::generate()?, coordinator_address, host_addresses };
-    cluster.assign_node_addresses(node_hosts).map(|node_addresses| (cluster, node_addresses))
-}
-
-impl ClusterSettings {
-    /// Gives each node the ports after those of the services. `node_hosts` holds the index of each node's host.
-    pub fn assign_node_addresses(&self, node_hosts: &[usize]) -> Result<Vec<NodeAddress>> {
-        let next_ports = self.host_addresses.iter().map(|address| (address.ip(), address.port() + 1)).collect();
-        let mut ports = PortAllocator { first_port: self.coordinator_address.port(), next_ports };
-        let assign_node = |ip| Ok(NodeAddress { peer: ports.take_port(ip)?, api: ports.take_port(ip)? });
-        node_hosts.iter().map(|&index| self.host_addresses[index].ip()).map(assign_node).collect()
-    }
-}
-
-struct PortAllocator {
-    first_port: u16,
-    next_ports: HashMap<IpAddr, u16>,
-}
-
-impl PortAllocator {
-    fn take_port(&mut self, ip: IpAddr) -> Result<SocketAddr> {
-        let (first_port, port) = (self.first_port, self.next_ports.entry(ip).or_insert(self.first_port));
+    let mut next_ports = HashMap::new();
+    let mut take_port = |&ip: &IpAddr| {
+        let port = next_ports.entry(ip).or_insert(first_port);
         *port = port.checked_add(1).with_context(|| format!("the nodes of {ip} do not fit above port {first_port}"))?;
         Ok(SocketAddr::new(ip, *port - 1))
-    }
+    };
+    let coordinator_address = take_port(&socket.local_addr()?.ip())?;
+    let host_addresses = ips.iter().map(&mut take_port).collect::<Result<_>>()?;
+    let assign_node = |ip| Ok(NodeAddress { peer: take_port(ip)?, api: take_port(ip)? });
+    let node_addresses = node_hosts.iter().map(|&index| &ips[index]).map(assign_node).collect::<Result<_>>()?;
+    Ok((ClusterSettings { key: ServiceKey::generate()?, coordinator_address, host_addresses }, node_addresses))
 }
 
 /// `bundle.json`: everything that any host needs, the keys of all nodes included. Only `resume` changes it.
@@ -108,16 +91,6 @@ impl Bundle {
             path.display()
         );
         Ok(bundle)
-    }
-
-    /// Takes the placement of `plan`, which the coordinator may have chosen after it wrote the bundle.
-    pub fn adopt_placement(&mut self, plan: &Plan) -> Result<()> {
-        let node_hosts = plan.list_initial_hosts(&self.genesis.config);
-        if node_hosts != self.plan.list_initial_hosts(&self.genesis.config) {
-            self.genesis.addresses = self.cluster.assign_node_addresses(&node_hosts)?;
-            self.plan.host_weights.clone_from(&plan.host_weights);
-        }
-        Ok(())
     }
 
     /// Assigns the addresses on `hosts`, from `first_port` or else the same port as before. The keys stay.

@@ -8,19 +8,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use slotsim_node::Genesis;
-use slotsim_types::{NodeId, ProtocolTime};
+use slotsim_types::{Nanos, NodeId};
 
-use super::capacity::compute_host_weights;
 use super::cluster_client::ClusterClient;
 use super::launcher::Launcher;
 use super::messages::HostReport;
 use super::restart::{find_interruption_time, find_running_plan};
 use crate::host::write_endpoints;
 use crate::hosts::Hosts;
-use crate::layout::{Durability, Layout, iter_nodes, sync_path, write_json};
+use crate::injection::SharedPlan;
+use crate::layout::{Durability, Layout, iter_nodes, write_json};
 use crate::membership::Membership;
 use crate::plan::{HostPhase, HostState};
-use crate::shared_plan::SharedPlan;
 use crate::{StartError, resources};
 
 const FILE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -56,7 +55,7 @@ pub struct ClusterHosts {
     launcher: Option<Child>,
     hosts: Vec<KnownHost>,
     /// The time in each host's `state.json` in the run directory.
-    stored_times: Vec<ProtocolTime>,
+    stored_times: Vec<Nanos>,
     published_pids: Vec<(NodeId, Option<i32>)>,
     files_updated_at: Instant,
 }
@@ -102,20 +101,6 @@ impl ClusterHosts {
             }
         }
         launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
-    }
-
-    /// Chooses the placement, if every host has reported its capacity.
-    fn place_nodes(&mut self, shared_plan: &SharedPlan) -> Result<()> {
-        let capacities = (0..self.hosts.len()).map(|index| self.cluster_client.get_contact(index).capacity);
-        let Some(capacities) = capacities.collect::<Option<Vec<_>>>() else { return Ok(()) };
-        let (cluster, genesis) = (&self.cluster_client.cluster, Arc::make_mut(&mut self.genesis));
-        shared_plan.update(|plan| {
-            plan.host_weights = compute_host_weights(&cluster.host_addresses, &capacities);
-            plan.is_placement_pending = false;
-            genesis.addresses = cluster.assign_node_addresses(&plan.list_initial_hosts(&genesis.config))?;
-            genesis.write_file(&self.layout.get_genesis_path())?;
-            sync_path(&self.layout.get_genesis_path())
-        })
     }
 
     /// Copies the latest report of a host.
@@ -211,9 +196,6 @@ impl Hosts for ClusterHosts {
             shared_plan.adopt_membership(membership)?;
         }
         self.check_start().map_err(StartError::from)?;
-        if shared_plan.get_copy().is_placement_pending {
-            self.place_nodes(shared_plan).map_err(StartError::from)?;
-        }
         if let Some(restart) = shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending) {
             let time = find_interruption_time(&self.cluster_client, &self.genesis.config, &restart, &self.stored_times);
             if let Some(time) = time.map_err(StartError::from)? {

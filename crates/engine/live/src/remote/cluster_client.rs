@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_channel::Client;
 use slotsim_clock::ClockMode;
-use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
 use super::bundle::ClusterSettings;
 use super::messages::{CheckerLimit, HostReport, Request};
@@ -29,15 +29,12 @@ pub struct HostContact {
     pub report: HostReport,
     /// When the host last answered, or else when the coordinator started.
     pub answered_at: Instant,
-    /// On the wall clock, it includes the host's requests for the plan.
     pub answer_count: u64,
     pub plan_version: PlanVersion,
     /// When the latest request failed, and why.
     pub failure: Option<(Instant, String)>,
     /// The error with which the host said that it exits.
     pub exit_cause: Option<String>,
-    /// The speed that the host measured before the nodes were placed.
-    pub capacity: Option<u64>,
 }
 
 impl HostContact {
@@ -84,7 +81,6 @@ impl ClusterClient {
                 plan_version: PlanVersion::default(),
                 failure: None,
                 exit_cause: None,
-                capacity: None,
             })
         };
         Ok(Arc::new(ClusterClient {
@@ -93,10 +89,7 @@ impl ClusterClient {
             pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
             config: config.clone(),
             plan: Mutex::new((Arc::new(plan.clone()), plan.list_node_hosts(config))),
-            checker_limit: Mutex::new(CheckerLimit {
-                time: ProtocolTime::ZERO,
-                fault_command_count: plan.fault_commands.len(),
-            }),
+            checker_limit: Mutex::new(CheckerLimit { time: 0, fault_command_count: plan.fault_commands.len() }),
             limit_change: Condvar::new(),
             has_failed: AtomicBool::new(false),
             is_interrupted,
@@ -112,14 +105,6 @@ impl ClusterClient {
 
     pub fn get_contact(&self, host_index: usize) -> parking_lot::MutexGuard<'_, HostContact> {
         self.contacts[host_index].lock()
-    }
-
-    /// On the wall clock a host is silent only if both of its connections are, because retransmissions can stall one of
-    /// them for seconds. The protocol clock waits for the host's data service, so there only its answers count.
-    pub fn record_plan_poll(&self, host_index: usize) {
-        if self.get_plan().clock == ClockMode::Wall {
-            self.get_contact(host_index).answer_count += 1;
-        }
     }
 
     pub fn get_plan(&self) -> Arc<Plan> {
@@ -139,7 +124,7 @@ impl ClusterClient {
     }
 
     /// Returns the limit's time after `change`.
-    pub fn update_checker_limit(&self, change: impl FnOnce(&mut CheckerLimit)) -> ProtocolTime {
+    pub fn update_checker_limit(&self, change: impl FnOnce(&mut CheckerLimit)) -> Nanos {
         let mut limit = self.checker_limit.lock();
         change(&mut limit);
         self.limit_change.notify_all();
@@ -298,15 +283,6 @@ mod tests {
             contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));
         }
         cluster_client
-    }
-
-    #[test]
-    fn plan_poll_counts_as_an_answer_only_on_the_wall_clock() {
-        let cluster_client = create_cluster_client([0, 0], false);
-        cluster_client.record_plan_poll(1);
-        cluster_client.set_plan(&Plan { clock: ClockMode::Fast, ..Plan::clone(&cluster_client.get_plan()) });
-        cluster_client.record_plan_poll(0);
-        assert_eq!([0, 1].map(|index| cluster_client.get_contact(index).answer_count), [0, 1]);
     }
 
     #[test]

@@ -9,17 +9,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use slotsim_channel::{Mesh, serve_requests};
-use slotsim_clock::get_unix_time;
 use slotsim_scenario::Scenario;
-use slotsim_types::{Config, MILLISECOND, Nanos, ProtocolTime, SECOND};
+use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
+use crate::injection::SharedPlan;
 use crate::layout::Layout;
-use crate::plan::{HostPhase, Plan};
-use crate::shared_plan::SharedPlan;
+use crate::plan::{HostPhase, Plan, get_unix_nanos};
 use crate::tail::LogTail;
 
 /// The longest time span of one batch of events.
@@ -35,7 +34,7 @@ fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 }
 
 fn encode_plan(plan: Plan) -> Result<Vec<u8>> {
-    let (genesis_unix_nanos, unix_nanos) = (plan.genesis_unix_nanos, get_unix_time());
+    let (genesis_unix_nanos, unix_nanos) = (plan.genesis_unix_nanos, get_unix_nanos());
     Ok(borsh::to_vec(&PlanResponse { plan: Json(plan), genesis_unix_nanos, unix_nanos })?)
 }
 
@@ -46,18 +45,9 @@ pub fn serve_plan(cluster_client: Arc<ClusterClient>, plan: Arc<SharedPlan>) -> 
         cluster_client.cluster.key,
         None,
         move |request| match request {
-            Request::PlanPoll { host_index } if host_index < cluster_client.get_host_count() => {
-                cluster_client.record_plan_poll(host_index);
-                encode_plan(plan.get_copy())
-            }
+            Request::Plan => encode_plan(plan.get_copy()),
             Request::Failure { host_index, cause } if host_index < cluster_client.get_host_count() => {
                 cluster_client.get_contact(host_index).exit_cause = Some(cause);
-                Ok(Vec::new())
-            }
-            Request::Capacity { host_index, capacity } if host_index < cluster_client.get_host_count() => {
-                let mut contact = cluster_client.get_contact(host_index);
-                contact.capacity = Some(capacity);
-                contact.record_answer();
                 Ok(Vec::new())
             }
             _ => bail!("the coordinator serves only the plan"),
@@ -121,7 +111,7 @@ impl DataService {
 
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
         Ok(match request {
-            Request::Plan | Request::PlanPoll { .. } => encode_plan(self.plan.lock().clone())?,
+            Request::Plan => encode_plan(self.plan.lock().clone())?,
             Request::Events { from, checker_limit, plan } => {
                 plan.into_iter().for_each(|plan| self.plan.lock().adopt_plan(plan.0));
                 *self.events_requested_at.lock() = Instant::now();
@@ -138,9 +128,7 @@ impl DataService {
             Request::Shards { validators, payload } => borsh::to_vec(&self.stores.read_shards(&validators, payload))?,
             Request::ReleaseShards { audited_slot } => borsh::to_vec(&self.stores.release_shards(audited_slot)?)?,
             Request::ReleasedSlot => borsh::to_vec(&self.stores.get_released_slot())?,
-            Request::Failure { .. } | Request::Capacity { .. } => {
-                bail!("only the coordinator accepts a host's failure or capacity")
-            }
+            Request::Failure { .. } => bail!("only the coordinator accepts a host's failure"),
             Request::Release => {
                 let mut plan = self.plan.lock();
                 plan.release_hosts();
@@ -150,7 +138,7 @@ impl DataService {
     }
 
     /// Lets the protocol clock run to `checker_limit`, and waits for the end of the slot that contains `time`.
-    fn wait_for_slot_end(&self, time: ProtocolTime, checker_limit: CheckerLimit) {
+    fn wait_for_slot_end(&self, time: Nanos, checker_limit: CheckerLimit) {
         let Some(table) = self.plan.lock().clock_table.clone() else { return };
         let (slot_end, started_at) = (self.config.get_slot_start(self.config.get_slot_at(time) + 1), Instant::now());
         loop {
@@ -183,7 +171,7 @@ impl DataService {
         // The report is read first, so that a batch of a stopped host never misses a later entry.
         let report = Json(self.report.lock().clone());
         let time = plan.get_time();
-        let now = time.map_or(ProtocolTime::MIN, |time| match &plan.clock_table {
+        let now = time.map_or(Nanos::MIN, |time| match &plan.clock_table {
             // The clock has stopped with the nodes, whose logs are complete.
             Some(_) if report.0.state.phase == HostPhase::Stopped && plan.has_ended(&self.config, &self.scenario) => {
                 cursor.time.max(time) + SECOND
@@ -191,7 +179,7 @@ impl DataService {
             Some(table) => table.get_watermark(),
             None => time - LOG_WRITE_DELAY,
         });
-        let end_time = now.min(cursor.time.max(ProtocolTime::ZERO).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
+        let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
         let has_later_entries = tail.consume_until(end_time, |node, entry| entries.push((node, entry)))?;
         let batch = EventBatch { plan_version: plan.get_version(), report, entries, end_time, has_later_entries, time };

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
-use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, SECOND};
+use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::cluster_client::ClusterClient;
 use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
@@ -27,8 +27,8 @@ const MIN_BUFFERED_DURATION: Nanos = 3 * SECOND;
 struct HostBuffer {
     queues: BTreeMap<NodeId, VecDeque<LogEntry>>,
     /// Every entry before this time has been gathered, unless the host lost it or wrote it late.
-    end_time: ProtocolTime,
-    needed_time: ProtocolTime,
+    end_time: Nanos,
+    needed_time: Nanos,
     has_later_entries: bool,
     is_loss_recorded: bool,
 }
@@ -45,12 +45,12 @@ impl HostBuffer {
 pub struct RemoteEvents {
     cluster_client: Arc<ClusterClient>,
     buffers: Vec<Arc<Mutex<HostBuffer>>>,
-    latest_time: ProtocolTime,
+    latest_time: Nanos,
 }
 
 impl RemoteEvents {
     /// Starts one thread for each host, which gathers its reports and its entries from `watermark` on.
-    pub fn start(cluster_client: Arc<ClusterClient>, config: &Config, watermark: ProtocolTime) -> Result<RemoteEvents> {
+    pub fn start(cluster_client: Arc<ClusterClient>, config: &Config, watermark: Nanos) -> Result<RemoteEvents> {
         let cursor = EventCursor { reader_id: generate_random_bytes()?, batch_index: 0, time: watermark };
         let plan = cluster_client.get_plan();
         let start_host = |host_index| {
@@ -61,8 +61,8 @@ impl RemoteEvents {
                 .get(&host_index)
                 .is_some_and(|time| time.is_none_or(|time| time >= watermark));
             let moves = plan.membership.moves.iter().filter(|it| it.from_host == host_index && is_loss_unchecked);
-            let nodes = plan.list_host_nodes(config, host_index).into_iter().filter(|_| !plan.is_placement_pending);
-            let queues = nodes.chain(moves.map(|it| it.node)).map(|node| (node, VecDeque::new()));
+            let nodes = plan.list_host_nodes(config, host_index).into_iter().chain(moves.map(|it| it.node));
+            let queues = nodes.map(|node| (node, VecDeque::new()));
             let buffer = Arc::new(Mutex::new(HostBuffer {
                 queues: queues.collect(),
                 end_time: watermark,
@@ -75,7 +75,7 @@ impl RemoteEvents {
             buffer
         };
         let buffers = (0..cluster_client.get_host_count()).map(start_host).collect();
-        Ok(RemoteEvents { cluster_client, buffers, latest_time: ProtocolTime::MIN })
+        Ok(RemoteEvents { cluster_client, buffers, latest_time: Nanos::MIN })
     }
 }
 
@@ -111,21 +111,17 @@ fn gather_events(
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
-                if process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id)
-                    && cursor.time >= ProtocolTime::ZERO
-                {
+                if process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id) && cursor.time >= 0 {
                     buffer.add_measurement(Measurement::NodeUnobserved);
                 }
-                // The placement may have been pending when the buffer was created.
-                batch.report.0.pids.iter().for_each(|&(node, _)| _ = buffer.queues.entry(node).or_default());
                 for (node, entry) in batch.entries {
                     buffer.queues.entry(node).or_default().push_back(entry);
                 }
                 (buffer.end_time, buffer.has_later_entries) = (batch.end_time, batch.has_later_entries);
                 buffer.is_loss_recorded = false;
                 // On the protocol clock the host answers when a slot has ended.
-                is_behind = batch.end_time
-                    > cursor.time.max(ProtocolTime::ZERO) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
+                is_behind =
+                    batch.end_time > cursor.time.max(0) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
                 is_behind &= batch.report.0.state.phase != HostPhase::Stopped || batch.has_later_entries;
                 cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = cluster_client.get_contact(host_index);
@@ -141,7 +137,7 @@ fn gather_events(
 }
 
 impl EventSource for RemoteEvents {
-    fn has_entries_until(&mut self, time: ProtocolTime) -> bool {
+    fn has_entries_until(&mut self, time: Nanos) -> bool {
         let mut is_complete = true;
         for (index, buffer) in self.buffers.iter().enumerate() {
             let mut buffer = buffer.lock();
@@ -151,7 +147,7 @@ impl EventSource for RemoteEvents {
         is_complete
     }
 
-    fn feed_until(&mut self, watermark: ProtocolTime, collector: &mut EventCollector) -> Result<bool> {
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool> {
         while !self.has_entries_until(watermark)
             && !self.cluster_client.is_closed()
             && !self.cluster_client.is_abandoned()
@@ -187,7 +183,7 @@ impl EventSource for RemoteEvents {
         Ok(has_later_entries)
     }
 
-    fn get_latest_time(&self) -> ProtocolTime {
+    fn get_latest_time(&self) -> Nanos {
         self.latest_time
     }
 }

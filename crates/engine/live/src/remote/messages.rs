@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use slotsim_node::LogEntry;
-use slotsim_types::{Bitmap, NodeId, PayloadId, ProtocolTime, Slot, UnixTime};
+use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
 
 use crate::audit::ShardSearch;
 use crate::layout::Layout;
@@ -36,16 +36,12 @@ pub enum Request {
     ReleaseShards { audited_slot: Slot },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
-    /// Tells the coordinator how fast a host is. Returns `()`.
-    Capacity { host_index: usize, capacity: u64 },
-    /// Like `Plan`, and shows that the host is reachable.
-    PlanPoll { host_index: usize },
 }
 
 /// How far the protocol clock may run before it waits for the checker.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct CheckerLimit {
-    pub time: ProtocolTime,
+    pub time: Nanos,
     /// Only a host that has applied this many fault commands takes `time`, so it cannot pass one that it lacks.
     pub fault_command_count: usize,
 }
@@ -54,8 +50,8 @@ pub struct CheckerLimit {
 pub struct PlanResponse {
     pub plan: Json<Plan>,
     /// The start of slot 0 and the time of this response, both on the responder's clock.
-    pub genesis_unix_nanos: Option<UnixTime>,
-    pub unix_nanos: UnixTime,
+    pub genesis_unix_nanos: Option<i64>,
+    pub unix_nanos: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -64,7 +60,7 @@ pub struct EventCursor {
     pub reader_id: [u8; 8],
     pub batch_index: u64,
     /// The reader has the entries before this time.
-    pub time: ProtocolTime,
+    pub time: Nanos,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -73,10 +69,10 @@ pub struct EventBatch {
     pub report: Json<HostReport>,
     pub entries: Vec<(NodeId, LogEntry)>,
     /// The time of the next request's cursor.
-    pub end_time: ProtocolTime,
+    pub end_time: Nanos,
     pub has_later_entries: bool,
     /// The reading of the host's clock.
-    pub time: Option<ProtocolTime>,
+    pub time: Option<Nanos>,
 }
 
 /// What a host last reported.
@@ -89,7 +85,7 @@ pub struct HostReport {
     pub pids: Vec<(NodeId, Option<i32>)>,
     pub sample: Option<ResourceSample>,
     /// Where the previous attempt ended on this host, while it waits for the plan's `interrupted_at`.
-    pub last_active_time: Option<ProtocolTime>,
+    pub last_active_time: Option<Nanos>,
 }
 
 /// Sends a type that already has a JSON form, because it is also a file.

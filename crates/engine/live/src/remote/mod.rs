@@ -10,7 +10,6 @@
 //! so a host can rejoin without the coordinator.
 
 mod bundle;
-mod capacity;
 mod cluster;
 mod cluster_client;
 mod data_service;
@@ -27,5 +26,5 @@ pub use data_service::{DataService, serve_plan};
 pub use events::RemoteEvents;
 pub use launcher::Launcher;
 pub use messages::HostReport;
-pub use plan_client::{PlanClient, report_failure};
+pub use plan_client::{ClockFigures, PlanClient, report_failure};
 pub use restart::{find_running_plan, release_hosts};

@@ -10,19 +10,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use slotsim_channel::Client;
-use slotsim_clock::get_unix_time;
 use slotsim_types::Nanos;
 
 use super::bundle::ClusterSettings;
-use super::capacity::measure_capacity;
 use super::messages::{PlanResponse, Request};
 use crate::layout::Layout;
-use crate::plan::ClockFigures;
-use crate::plan::Plan;
+use crate::plan::{Plan, get_unix_nanos};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-const PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The offset is that of the fastest of this many recent samples, whose queueing delay distorts it least.
 const SAMPLE_WINDOW_LENGTH: usize = 32;
 /// The samples that are taken at once from a new source.
@@ -30,6 +27,19 @@ const INITIAL_SAMPLE_COUNT: usize = 8;
 /// The slot clock is corrected once it is off by the slot length divided by this.
 const CORRECTION_THRESHOLD_DIVISOR: Nanos = 400;
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
+
+/// What a host has measured against the coordinator since its process started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ClockFigures {
+    /// How far the host's system clock is ahead. The error is at most half of `min_round_trip`.
+    pub offset: Nanos,
+    pub min_round_trip: Nanos,
+    pub mean_round_trip: Nanos,
+    pub max_round_trip: Nanos,
+    pub sample_count: i64,
+    /// The largest step of the slot clock while nodes ran.
+    pub max_correction: Nanos,
+}
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -87,22 +97,6 @@ impl PlanClient {
         plan_client
     }
 
-    /// If the plan has no placement yet, reports this host's capacity until it has one or the run has ended.
-    pub fn wait_for_placement(&mut self) -> Result<()> {
-        let is_pending = |plan: &Plan| plan.is_placement_pending && !plan.is_released;
-        if !is_pending(&self.plan.lock()) {
-            return Ok(());
-        }
-        let request = Request::Capacity { host_index: self.host_index, capacity: measure_capacity()? };
-        while is_pending(&self.plan.lock()) {
-            // Repetitions show the coordinator that this host is up, and reach a coordinator that was resumed.
-            let _ = self.sources[0].send_request::<()>(&request);
-            sleep(PLACEMENT_POLL_INTERVAL);
-            self.request_plan(0).into_iter().for_each(|response| self.join_attempt(response));
-        }
-        Ok(())
-    }
-
     /// Follows on a new thread and keeps the plan's files in `layout` current. Passes the figures or an error to
     /// `report` until that returns false.
     pub fn start_following(mut self, layout: Layout, report: impl Fn(Result<ClockFigures>) -> bool + Send + 'static) {
@@ -140,10 +134,9 @@ impl PlanClient {
 
     fn request_plan(&mut self, source_index: usize) -> Option<PlanResponse> {
         loop {
-            let sent_at = get_unix_time();
-            let request = Request::PlanPoll { host_index: self.host_index };
-            let response: PlanResponse = self.sources[source_index].send_request(&request).ok()?;
-            let round_trip = (get_unix_time() - sent_at).max(0);
+            let sent_at = get_unix_nanos();
+            let response: PlanResponse = self.sources[source_index].send_request(&Request::Plan).ok()?;
+            let round_trip = (get_unix_nanos() - sent_at).max(0);
             if std::mem::replace(&mut self.source_index, source_index) != source_index {
                 self.samples.clear();
             }

@@ -10,13 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use slotsim_channel::Client;
-use slotsim_clock::get_unix_time;
-use slotsim_types::{Config, Nanos, ProtocolTime, SECOND};
+use slotsim_types::{Config, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::messages::{PlanResponse, Request};
-use crate::plan::{Plan, Restart};
+use crate::plan::{Plan, Restart, get_unix_nanos};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,7 +26,7 @@ const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
 fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Option<Plan>> {
     let request_plan = |address| {
         let response: PlanResponse = Client::new(address, cluster.key).send_request(request).ok()?;
-        let clock_offset = get_unix_time() - response.unix_nanos;
+        let clock_offset = get_unix_nanos() - response.unix_nanos;
         Some(Plan {
             genesis_unix_nanos: response.genesis_unix_nanos.map(|time| time + clock_offset),
             ..response.plan.0
@@ -65,8 +64,8 @@ pub fn find_interruption_time(
     cluster_client: &ClusterClient,
     config: &Config,
     restart: &Restart,
-    known_times: &[ProtocolTime],
-) -> Result<Option<ProtocolTime>> {
+    known_times: &[Nanos],
+) -> Result<Option<Nanos>> {
     let mut interruption_time = restart.watermark;
     for (index, &known_time) in known_times.iter().enumerate().filter(|&(index, _)| !cluster_client.is_excluded(index))
     {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use slotsim_scenario::{DiskMode, FaultSchedule, NodeAction, NodeActionCursor};
-use slotsim_types::{Bitmap, Config, ProtocolTime};
+use slotsim_types::{Bitmap, Config, Nanos};
 
 use crate::layout::iter_nodes;
 use crate::membership::NodeMove;
@@ -20,7 +20,7 @@ pub fn check_fault_model(
     config: &Config,
     schedule: &Arc<FaultSchedule>,
     mut validators: Bitmap,
-    time: ProtocolTime,
+    time: Nanos,
 ) -> Result<()> {
     let slot = config.get_slot_at(time);
     let custody_slot_count = config.custody_retention_slots.map_or(slot.0, |count| count.min(slot.0));
@@ -33,12 +33,11 @@ pub fn check_fault_model(
         }
     }
     validators.union_with(&config.iter_validators().filter(|&node| schedule.is_byzantine_validator(node)).collect());
-    // Only Q validators are sure to hold their shards of a proven payload (V3).
-    let spare_holder_count = config.get_quorum().saturating_sub(config.get_holder_threshold());
-    let (count, limit) = (validators.len(), spare_holder_count.min(config.get_witness_threshold() - 1));
+    let (count, threshold) = (validators.len(), config.get_witness_threshold());
     ensure!(
-        count <= limit,
-        "{count} validators would be moved, unrepaired, Byzantine or about to lose their disks, and the limit is {limit}"
+        count < threshold,
+        "{count} validators would be moved, unrepaired, Byzantine or about to lose their disks, and the limit is {}",
+        threshold - 1
     );
     Ok(())
 }

@@ -7,18 +7,18 @@ mod wall_clock;
 
 use anyhow::Result;
 use slotsim_results::Measurement;
-use slotsim_types::ProtocolTime;
+use slotsim_types::Nanos;
 
 pub use self::protocol_clock::ProtocolSupervisor;
 pub use self::wall_clock::WallSupervisor;
 use crate::Notification;
 use crate::hosts::Hosts;
+use crate::injection::SharedPlan;
 use crate::plan::HostState;
-use crate::shared_plan::SharedPlan;
 
 pub enum Reaction {
     Notify(Notification),
-    Record(ProtocolTime, Measurement),
+    Record(Nanos, Measurement),
     /// The run must stop for this cause.
     Stop(String),
 }

@@ -2,23 +2,22 @@
 //! hosts, says for what the clock waits, and stops a run that nothing helps.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use slotsim_channel::generate_random_bytes;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_scenario::SharedFaultSchedule;
-use slotsim_types::{Config, Nanos, ProtocolTime};
+use slotsim_types::{Config, Nanos};
 
 use super::failover::{check_fault_model, list_moves, select_cut_hosts};
 use super::health::HostHealth;
 use super::{Reaction, Supervisor};
 use crate::Notification;
 use crate::hosts::Hosts;
+use crate::injection::SharedPlan;
 use crate::membership::{EpochStart, Membership, select_start_time};
 use crate::plan::{HostPhase, HostState, Plan};
-use crate::shared_plan::SharedPlan;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
 
 /// A shorter wait is neither shown nor recorded.
@@ -27,7 +26,7 @@ const MAX_NAMED_CAUSE_COUNT: usize = 3;
 
 /// A wait of the clock that is in progress.
 struct Stall {
-    time: ProtocolTime,
+    time: Nanos,
     duration: Duration,
     /// What the user was last told, and at which duration.
     shown_cause: (String, Duration),
@@ -40,9 +39,7 @@ pub struct ProtocolSupervisor {
     faults: SharedFaultSchedule,
     stopwatch: Stopwatch,
     healths: Vec<HostHealth>,
-    clock_timer: ChangeTimer<ProtocolTime>,
-    checker_read_count: Arc<AtomicU64>,
-    checker_timer: ChangeTimer<u64>,
+    clock_timer: ChangeTimer<Nanos>,
     stall: Option<Stall>,
     /// The epoch and the number of node exits when the clock last moved.
     restart_counts: (u64, usize),
@@ -74,7 +71,7 @@ impl Supervisor for ProtocolSupervisor {
             "another coordinator has also proposed epoch {epoch}; if it ends too, resume the run from one directory"
         );
         self.update_healths(hosts, states, &plan, now);
-        let time = plan.get_time().unwrap_or(ProtocolTime::ZERO);
+        let time = plan.get_time().unwrap_or(0);
         let wait_duration = self.clock_timer.measure_age(time, now);
         let mut reactions = self.follow_stall(states, &plan, time, wait_duration);
 
@@ -99,20 +96,13 @@ impl Supervisor for ProtocolSupervisor {
 }
 
 impl ProtocolSupervisor {
-    pub fn new(
-        config: Arc<Config>,
-        faults: SharedFaultSchedule,
-        host_count: usize,
-        checker_read_count: Arc<AtomicU64>,
-    ) -> ProtocolSupervisor {
+    pub fn new(config: Arc<Config>, faults: SharedFaultSchedule, host_count: usize) -> ProtocolSupervisor {
         ProtocolSupervisor {
             config,
             faults,
             stopwatch: Stopwatch::start(),
             healths: vec![HostHealth::default(); host_count],
             clock_timer: ChangeTimer::default(),
-            checker_read_count,
-            checker_timer: ChangeTimer::default(),
             stall: None,
             restart_counts: (0, 0),
             has_proposed: false,
@@ -153,7 +143,7 @@ impl ProtocolSupervisor {
         }
         let moved = lost_hosts.iter().flat_map(|&index| plan.list_host_nodes(&self.config, index));
         let unrepaired = plan.iter_remaining_hosts().flat_map(|index| states[index].unrepaired_nodes.iter().copied());
-        let time = plan.get_time().unwrap_or(ProtocolTime::ZERO);
+        let time = plan.get_time().unwrap_or(0);
         let validators = moved
             .chain(unrepaired)
             .chain(plan.membership.iter_moving_nodes(time))
@@ -194,10 +184,7 @@ impl ProtocolSupervisor {
             |index: usize| states[index].acceptance.filter(|it| it.proposal_id == plan.membership.proposal_id);
         let acceptances: Option<Vec<_>> = plan.iter_remaining_hosts().map(get_acceptance).collect();
         let Some(acceptances) = acceptances.filter(|_| plan.membership.start.is_none()) else { return Ok(()) };
-        let min_time = self
-            .config
-            .get_slot_start(plan.get_start_slot(&self.config))
-            .max(plan.get_time().unwrap_or(ProtocolTime::ZERO));
+        let min_time = self.config.get_slot_start(plan.get_start_slot(&self.config)).max(plan.get_time().unwrap_or(0));
         let time = select_start_time(&acceptances, min_time).max(min_time);
         shared_plan.update(|plan| {
             plan.membership.lost_hosts.values_mut().for_each(|moved_at| _ = moved_at.get_or_insert(time));
@@ -207,13 +194,7 @@ impl ProtocolSupervisor {
     }
 
     /// Shows a wait of the clock while it lasts, records it when it ends, and stops the run if it is too long.
-    fn follow_stall(
-        &mut self,
-        states: &[HostState],
-        plan: &Plan,
-        time: ProtocolTime,
-        duration: Duration,
-    ) -> Vec<Reaction> {
+    fn follow_stall(&mut self, states: &[HostState], plan: &Plan, time: Nanos, duration: Duration) -> Vec<Reaction> {
         let mut reactions = Vec::new();
         let restart_counts = (plan.membership.epoch, states.iter().map(|state| state.unexpected_exits.len()).sum());
         // A wait that ended with a restart is recorded as that failure.
@@ -228,16 +209,13 @@ impl ProtocolSupervisor {
         if duration.is_zero() {
             self.restart_counts = restart_counts;
         }
-        let read_count = self.checker_read_count.load(Ordering::Relaxed);
-        let checker_silence = self.checker_timer.measure_age(read_count, self.stopwatch.read_time());
         let Some((host, cause)) =
             (duration >= MIN_STALL_DURATION).then(|| self.find_wait_cause(states, plan, time)).flatten()
         else {
             return reactions;
         };
         let stall = self.stall.get_or_insert(Stall { time, duration, shown_cause: Default::default(), host });
-        // After many disks are lost, the audit of one slot can read every payload of the run.
-        if duration >= plan.host_timeout && (host.is_some() || checker_silence >= plan.host_timeout) {
+        if host.is_some() && duration >= plan.host_timeout {
             let refusal = self.failover_refusal.iter().map(|cause| format!("; no nodes were moved, because {cause}"));
             let text = format!("the clock has waited longer than --host-timeout ({:?}) for {cause}", plan.host_timeout);
             reactions.push(Reaction::Stop(text + &refusal.collect::<String>()));
@@ -249,12 +227,7 @@ impl ProtocolSupervisor {
         reactions
     }
 
-    fn find_wait_cause(
-        &self,
-        states: &[HostState],
-        plan: &Plan,
-        time: ProtocolTime,
-    ) -> Option<(Option<usize>, String)> {
+    fn find_wait_cause(&self, states: &[HostState], plan: &Plan, time: Nanos) -> Option<(Option<usize>, String)> {
         let describe_wait = |index: usize| {
             Some((index, self.healths[index].describe_wait(&plan.get_host_name(index), &states[index])?))
         };

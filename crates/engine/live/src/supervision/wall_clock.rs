@@ -5,20 +5,20 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_types::{Config, NodeId, ProtocolTime, Slot};
+use slotsim_types::{Config, Nanos, NodeId, Slot};
 
 use super::health::HostHealth;
 use super::{Reaction, Supervisor};
 use crate::hosts::Hosts;
+use crate::injection::SharedPlan;
 use crate::plan::HostState;
-use crate::shared_plan::SharedPlan;
 use crate::stopwatch::Stopwatch;
 
 pub struct WallSupervisor {
     config: Arc<Config>,
     stopwatch: Stopwatch,
     healths: Vec<HostHealth>,
-    recorded_suspensions: HashSet<(ProtocolTime, ProtocolTime)>,
+    recorded_suspensions: HashSet<(Nanos, Nanos)>,
     /// The nodes whose failure is recorded in `slot`.
     recorded_nodes: HashSet<NodeId>,
     slot: Slot,
@@ -41,7 +41,7 @@ impl WallSupervisor {
 impl Supervisor for WallSupervisor {
     fn supervise_hosts(&mut self, hosts: &dyn Hosts, states: &[HostState], plan: &SharedPlan) -> Result<Vec<Reaction>> {
         let (plan, now, mut reactions) = (plan.get_copy(), self.stopwatch.read_time(), Vec::new());
-        let Some(time) = plan.get_time().filter(|&time| time >= ProtocolTime::ZERO) else { return Ok(reactions) };
+        let Some(time @ 0..) = plan.get_time() else { return Ok(reactions) };
         if std::mem::replace(&mut self.slot, self.config.get_slot_at(time)) != self.slot {
             self.recorded_nodes.clear();
         }
@@ -56,11 +56,7 @@ impl Supervisor for WallSupervisor {
             };
             if let Some((start, end)) = state.suspension.filter(|&times| self.recorded_suspensions.insert(times)) {
                 let nodes = plan.list_host_nodes(&self.config, index);
-                for time in (0..end - start)
-                    .step_by(self.config.timing.slot_duration as usize)
-                    .map(|offset| start + offset)
-                    .chain([end])
-                {
+                for time in (start..end).step_by(self.config.timing.slot_duration as usize).chain([end]) {
                     nodes.iter().for_each(|&node| record_failure(FailureKind::NodeStopped, node, time));
                 }
             }

@@ -4,15 +4,9 @@ use super::{Driver, TimedInput};
 use crate::NodeError;
 use crate::disk::{Completion, DiskTask, create_flush_task};
 use crate::jobs::Job;
-use anyhow::Context;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
 use slotsim_results::Measurement;
 use slotsim_store::StoreError;
-use slotsim_types::{BackgroundResult, Input, ProtocolTime};
-
-/// A node that waits for its prover shows the switch this often that it is not stuck.
-const HEARTBEAT_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+use slotsim_types::{BackgroundResult, Input, Nanos};
 
 impl Driver<'_> {
     /// Returns the fsync for the flushes that no earlier call has covered.
@@ -22,39 +16,11 @@ impl Driver<'_> {
         (flush_count > 0).then(|| create_flush_task(&self.store, flush_count))
     }
 
-    /// Does the fsync for the pending flushes on this thread, after a call of `report_wait`.
-    ///
-    /// A validator first handles the oldest completion, so that the clock need not wait for an fsync that leads to no message.
-    /// The effects stay in the process until the fsync has succeeded. A builder cannot, as its handler may write a snapshot.
-    pub fn complete_flush(
-        &mut self,
-        gate: ProtocolTime,
-        report_wait: impl FnOnce(&Driver) -> anyhow::Result<()>,
-    ) -> Result<(), NodeError> {
-        let (flush_time, flush_count) = (self.jobs.get_flush_time(), self.jobs.unstarted_flush_count);
-        let (task, log_position) =
-            (self.take_flush_task().expect("a flush is pending"), self.process.log.get_position());
-        if !self.process.config.is_validator(self.process.id) {
-            report_wait(self)?;
-            return self.queue_completion(task(), self.now);
-        }
-        self.queue_completion(Ok(Completion::Flushed { flush_count }), self.now)?;
-        let result = self.pop_due_item(flush_time, gate).map_or(Ok(()), |(due, item)| self.handle_item(due, item));
-        result
-            .and_then(|()| Ok(report_wait(self)?))
-            .and_then(|()| task().map(drop).map_err(|error| NodeError::Disk(error.into())))
-            .inspect_err(|_| {
-                self.process.log.discard_entries(log_position);
-                self.process.network.outbox.clear();
-                self.has_handled_input = false;
-            })
-    }
-
     /// Takes the result of a [`DiskTask`]. `finished_at` matters only on the wall clock.
     pub fn queue_completion(
         &mut self,
         result: Result<Completion, StoreError>,
-        finished_at: ProtocolTime,
+        finished_at: Nanos,
     ) -> Result<(), NodeError> {
         match result.map_err(|error| NodeError::Disk(error.into()))? {
             Completion::Flushed { flush_count } => {
@@ -80,25 +46,10 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn finish_job(&mut self, job: Job, finished_at: ProtocolTime, input: Input) {
+    fn finish_job(&mut self, job: Job, finished_at: Nanos, input: Input) {
         let due = self.clock.select_time(job.modelled_finish, || finished_at);
         let host_delay = job.host_delay.saturating_add((due - job.modelled_finish).max(0));
         self.queue_timed_input(due, TimedInput { input, host_delay });
-    }
-
-    /// Blocks until a proof has finished, and calls `report_wait` at least once each [`HEARTBEAT_INTERVAL`].
-    pub fn wait_for_proof(&mut self, mut report_wait: impl FnMut() -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let (notifier, proof_count) = (self.process.notifier.clone(), self.jobs.proofs.len());
-        self.prover.raise_priority().context("cannot start the prover")?;
-        while self.jobs.proofs.len() == proof_count {
-            report_wait()?;
-            retry_on_intr(|| poll(&mut [PollFd::new(&*notifier, PollFlags::IN)], Some(&HEARTBEAT_INTERVAL)))?;
-            notifier.clear_readable();
-            self.queue_finished_proofs();
-        }
-        // The API shares the notifier, and only a notification makes the event loop take a client's input.
-        notifier.set_readable();
-        Ok(())
     }
 
     pub fn queue_finished_proofs(&mut self) {
@@ -110,6 +61,3 @@ impl Driver<'_> {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;

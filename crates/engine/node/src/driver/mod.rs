@@ -17,7 +17,7 @@ use crate::host_delay::{HostDelays, Receipt};
 use crate::jobs::PendingJobs;
 use crate::network::{Delivery, Envelope, InFlight};
 use crate::process::Process;
-use crate::prover::{Prover, ProverPriority};
+use crate::prover::Prover;
 use crate::queue::TimeQueue;
 use crate::urgency::Urgency;
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
@@ -25,9 +25,7 @@ use slotsim_backend::{get_thread_cpu_time, scale_duration};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{
-    Context, Input, Nanos, Node, NodeTime, Output, Payload, PayloadId, ProtocolTime, Slot, Status, StoredState, Timer,
-};
+use slotsim_types::{Context, Input, Nanos, Node, Output, Payload, PayloadId, Slot, Status, StoredState, Timer};
 use std::{mem, thread};
 
 /// An entry of the queue.
@@ -43,11 +41,11 @@ pub enum Item {
 
 impl Item {
     /// Returns whether the item must follow every message that arrives before it: a deadline, the choice of a bid, or
-    /// a timeout that starts retries on the slot path or to every validator.
+    /// a timeout that starts retries on the slot path.
     pub fn is_gated(&self) -> bool {
         use Timer::*;
         let Item::Input(TimedInput { input: Input::Timer(timer), .. }) = self else { return false };
-        matches!(timer, Deadline(_) | SlotStart(_) | Broadcast(_) | ObservationCollection(_) | RepairCollection(_))
+        matches!(timer, Deadline(_) | SlotStart(_) | Broadcast(_) | ObservationCollection(_))
     }
 }
 
@@ -68,24 +66,24 @@ pub struct Driver<'process> {
     /// Earlier records are catch-up, and have no time to save.
     start_slot: Slot,
     /// When the latest handler finished.
-    pub now: ProtocolTime,
+    pub now: Nanos,
     /// When the node last started or continued. Whatever fell due before happens then.
-    pub resume_time: ProtocolTime,
+    pub resume_time: Nanos,
     pub has_handled_deadline: bool,
     /// The buffers of a rebuild may have been freed since the last release of memory.
     has_rebuilt: bool,
     /// What clients were last told.
     pub published_status: Status,
-    pub prover: Prover,
+    prover: Prover,
     /// The latest timestamp of a handled input.
-    latest_due: ProtocolTime,
-    pub node: Box<dyn Node>,
+    latest_due: Nanos,
+    node: Box<dyn Node>,
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
-    modelled_finish: ProtocolTime,
+    modelled_finish: Nanos,
     /// The clock offset of the latest handler, and the time of the next step that is in the queue.
     clock_offset: Option<Nanos>,
-    clock_step_time: Option<ProtocolTime>,
+    clock_step_time: Option<Nanos>,
     stopwatch: HandlerStopwatch,
     retrievals: Vec<(PayloadId, Option<Payload>)>,
     has_handled_input: bool,
@@ -95,17 +93,11 @@ pub struct Driver<'process> {
 
 impl<'process> Driver<'process> {
     pub fn new(process: &'process mut Process, clock: Clock, store: Store) -> Self {
+        // On the wall clock the duration of the burn is the proving time.
         let is_parallel = matches!(clock, Clock::Protocol(_)) && !process.config.is_validator(process.id);
-        let get_core_count = || thread::available_parallelism().map_or(1, usize::from);
-        let prover_thread_count = match process.config.transport {
-            _ if is_parallel => get_core_count(),
-            // A proof waits for its modelled finish. With one thread, every preemption would make it late.
-            slotsim_types::TransportModel::Host => get_core_count().div_ceil(2),
-            _ => 1,
-        };
-        let prover_priority = if is_parallel { ProverPriority::Idle } else { ProverPriority::Normal };
+        let prover_thread_count = if is_parallel { thread::available_parallelism().map_or(1, usize::from) } else { 1 };
         Driver {
-            prover: Prover::new(prover_thread_count, prover_priority, process.notifier.clone()),
+            prover: Prover::new(prover_thread_count, process.notifier.clone()),
             queue: TimeQueue::new(process.get_bulk_slack()),
             node: process.environment.create_node(),
             process,
@@ -113,15 +105,15 @@ impl<'process> Driver<'process> {
             store,
             published_status: Status::default(),
             jobs: PendingJobs::default(),
-            now: ProtocolTime::MIN,
-            resume_time: ProtocolTime::MIN,
+            now: Nanos::MIN,
+            resume_time: Nanos::MIN,
             has_handled_deadline: false,
             has_rebuilt: false,
-            latest_due: ProtocolTime::MIN,
+            latest_due: Nanos::MIN,
             host_delays: HostDelays::default(),
             start_slot: Slot::GENESIS,
             outputs: Vec::new(),
-            modelled_finish: ProtocolTime::MIN,
+            modelled_finish: Nanos::MIN,
             clock_offset: None,
             clock_step_time: None,
             stopwatch: HandlerStopwatch::default(),
@@ -131,7 +123,7 @@ impl<'process> Driver<'process> {
         }
     }
 
-    pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: ProtocolTime) -> Result<(), NodeError> {
+    pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: Nanos) -> Result<(), NodeError> {
         self.start_slot = self.process.config.get_slot_at(time);
         if std::mem::take(&mut self.process.is_store_replaced) {
             let item = LogItem::Measurement(Measurement::DiskReplaced(self.process.id));
@@ -141,8 +133,8 @@ impl<'process> Driver<'process> {
     }
 
     /// Queues a message for the modelled downlink. Returns false if [`crate::network::Network::hold_message`] dropped it.
-    pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: ProtocolTime, held_size: usize) -> bool {
-        let urgency = Urgency::classify_message(&envelope.message, envelope.stamp.arrival, &self.process.config);
+    pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> bool {
+        let urgency = Urgency::classify_message(&envelope.message, &self.process.config);
         let in_flight = self.process.network.hold_message(envelope, receipt_time, held_size);
         in_flight
             .map(|in_flight| self.queue.push(in_flight.envelope.stamp.arrival, urgency, Item::Arrival(in_flight)))
@@ -150,7 +142,7 @@ impl<'process> Driver<'process> {
     }
 
     /// Queues what clients have submitted at `time`. A payload that the node has needs no protocol time.
-    pub fn queue_client_inputs(&mut self, time: ProtocolTime) {
+    pub fn queue_client_inputs(&mut self, time: Nanos) {
         while let Ok(input) = self.process.client_inputs.try_recv() {
             if let Input::PayloadRequested(id) = input
                 && let Some(payload) = self.node.find_payload(&id)
@@ -163,26 +155,16 @@ impl<'process> Driver<'process> {
     }
 
     /// Removes the earliest item if it is due by `horizon`, and a gated one also by `gate`.
-    pub fn pop_due_item(&mut self, horizon: ProtocolTime, gate: ProtocolTime) -> Option<(ProtocolTime, Item)> {
+    pub fn pop_due_item(&mut self, horizon: Nanos, gate: Nanos) -> Option<(Nanos, Item)> {
         self.queue.pop_if(|due, item| due <= horizon && (due <= gate || !item.is_gated()))
     }
 
-    /// Returns the earliest input for which the deadlines of other nodes wait. The deadline of a slot without a vote
-    /// certificate is one, because it sends the head's certificate (O7), and a frozen view names the head.
-    pub fn get_active_time(&self) -> ProtocolTime {
-        let sends_certificate = |item: &Item| {
-            let Item::Input(TimedInput { input: Input::Timer(Timer::Deadline(slot)), .. }) = item else { return false };
-            self.published_status.saved_slot + 1 < *slot
-        };
-        self.queue.get_active_time(sends_certificate).min(self.jobs.get_active_time())
-    }
-
-    fn queue_input(&mut self, due: ProtocolTime, input: Input) {
+    fn queue_input(&mut self, due: Nanos, input: Input) {
         self.queue_timed_input(due, TimedInput { input, host_delay: 0 });
     }
 
-    fn queue_timed_input(&mut self, due: ProtocolTime, input: TimedInput) {
-        let urgency = Urgency::classify_input(&input.input, due, &self.process.config);
+    fn queue_timed_input(&mut self, due: Nanos, input: TimedInput) {
+        let urgency = Urgency::classify_input(&input.input, &self.process.config);
         self.queue.push(due, urgency, Item::Input(input));
     }
 
@@ -201,7 +183,7 @@ impl<'process> Driver<'process> {
     }
 
     /// Returns the true time between two handlers.
-    fn get_time(&self) -> ProtocolTime {
+    fn get_time(&self) -> Nanos {
         self.clock.select_time(self.now, || self.clock.get_time())
     }
 
@@ -210,7 +192,7 @@ impl<'process> Driver<'process> {
         self.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
     }
 
-    pub fn handle_item(&mut self, due: ProtocolTime, item: Item) -> Result<(), NodeError> {
+    pub fn handle_item(&mut self, due: Nanos, item: Item) -> Result<(), NodeError> {
         match item {
             Item::Input(TimedInput { input: Input::ProofComputed(block), .. })
                 if block.slot != self.jobs.proof_slot =>
@@ -219,15 +201,14 @@ impl<'process> Driver<'process> {
             }
             Item::Input(input) => self.handle_input(due, input),
             Item::Arrival(in_flight) => {
-                let conditions = self.process.environment.get_network_conditions(due);
-                match self.process.network.pass_downlink(conditions, in_flight) {
+                match self.process.network.pass_downlink(in_flight) {
                     Some(delivery) => self.queue_delivery(delivery),
                     None => self.start_downlink_turn(due),
                 }
                 Ok(())
             }
             Item::UplinkTurn => {
-                self.process.network.pop_socket_queues(self.process.environment.get_network_conditions(due), due);
+                self.process.network.pop_socket_queues(due);
                 self.queue_uplink_turn();
                 Ok(())
             }
@@ -244,7 +225,7 @@ impl<'process> Driver<'process> {
         }
     }
 
-    fn start_downlink_turn(&mut self, now: ProtocolTime) {
+    fn start_downlink_turn(&mut self, now: Nanos) {
         if let Some((delivery, next_turn)) = self.process.network.pop_fair_queue(now) {
             self.queue_delivery(delivery);
             self.queue.push(next_turn, Urgency::Prompt, Item::DownlinkTurn);
@@ -252,12 +233,12 @@ impl<'process> Driver<'process> {
     }
 
     fn queue_delivery(&mut self, Delivery { from, message, time, host_delay }: Delivery) {
-        let input = Input::Message { from, received_at: NodeTime::ZERO, message };
+        let input = Input::Message { from, received_at: time, message };
         self.queue_timed_input(time, TimedInput { input, host_delay });
     }
 
     /// Calls the handler. The `received_at` of a queued message is a true time, which becomes the node's time here.
-    fn handle_input(&mut self, due: ProtocolTime, timed_input: TimedInput) -> Result<(), NodeError> {
+    fn handle_input(&mut self, due: Nanos, timed_input: TimedInput) -> Result<(), NodeError> {
         let TimedInput { mut input, mut host_delay } = timed_input;
         // Whatever fell due during a pause happens when the pause ends, and that delay is not the host's.
         let is_overdue = due < self.resume_time;
@@ -285,18 +266,13 @@ impl<'process> Driver<'process> {
             _ => {}
         }
         if let Input::Message { received_at, .. } = &mut input {
-            *received_at = due.to_node_time(clock_offset);
+            *received_at = due + clock_offset;
         }
 
         let mut outputs = mem::take(&mut self.outputs);
         let Process { id, config, backend, .. } = &*self.process;
-        let mut context = Context {
-            now: now.to_node_time(clock_offset),
-            node: *id,
-            config,
-            backend: &**backend,
-            outputs: &mut outputs,
-        };
+        let mut context =
+            Context { now: now + clock_offset, node: *id, config, backend: &**backend, outputs: &mut outputs };
         self.stopwatch.start_handler(get_thread_cpu_time);
         let started_at = get_monotonic_time();
         self.node.handle_input(&mut context, input);

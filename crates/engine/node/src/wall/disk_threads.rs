@@ -4,7 +4,7 @@ use crate::clock::Clock;
 use crate::disk::{Completion, DiskTask};
 use crate::sys::Notifier;
 use slotsim_store::StoreError;
-use slotsim_types::ProtocolTime;
+use slotsim_types::Nanos;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::{io, thread};
@@ -13,7 +13,7 @@ use std::{io, thread};
 const MAX_QUEUED_TASK_COUNT: usize = 4096;
 
 /// The result of a task, and when it finished.
-pub type TaskResult = (Result<Completion, StoreError>, ProtocolTime);
+pub type TaskResult = (Result<Completion, StoreError>, Nanos);
 
 pub struct DiskThread {
     name: &'static str,

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_types::{Config, NodeId, ProtocolTime, StoredState, UnixTime};
+use slotsim_types::{Config, Nanos, NodeId, StoredState};
 use std::os::fd::AsFd;
 use std::{io, sync::mpsc, thread::sleep, time::Duration};
 
@@ -29,7 +29,7 @@ pub struct WallLoop {
     control: ControlPipe,
     timer: WakeTimer,
     /// A Unix time.
-    timer_expiry: UnixTime,
+    timer_expiry: Nanos,
     received: Vec<Received>,
 }
 
@@ -91,7 +91,7 @@ impl WallLoop {
                 .with_context(|| format!("cannot listen on {}", addresses[node.as_usize()].peer))?,
             control: ControlPipe::open()?,
             timer: WakeTimer::new().context("cannot create a timer")?,
-            timer_expiry: UnixTime::ZERO,
+            timer_expiry: 0,
             received: Vec::new(),
         })
     }
@@ -108,8 +108,8 @@ impl WallLoop {
     }
 
     /// Sleeps until an item is due or a descriptor is ready, and reads the sockets. Returns whether each descriptor is ready.
-    fn wait_for_work(&mut self, driver: &mut Driver, now: ProtocolTime) -> io::Result<Vec<bool>> {
-        let send_time = self.transport.get_pacing_delay().map_or(ProtocolTime::MAX, |delay| now + delay);
+    fn wait_for_work(&mut self, driver: &mut Driver, now: Nanos) -> io::Result<Vec<bool>> {
+        let send_time = self.transport.get_pacing_delay().map_or(Nanos::MAX, |delay| now + delay);
         let wake_time = driver.queue.get_wake_time().min(send_time);
         let should_block = wake_time > now && !self.control.has_buffered_command();
         let expiry = clock::convert_to_unix(wake_time);
@@ -118,8 +118,7 @@ impl WallLoop {
             self.timer_expiry = expiry;
         }
         // Stream data can wait in the kernel, which timestamps it, for a wake-up that is due soon in any case.
-        let should_watch_streams =
-            !should_block || wake_time.signed_duration_since(now) > 2 * driver.process.get_bulk_slack();
+        let should_watch_streams = !should_block || wake_time.saturating_sub(now) > 2 * driver.process.get_bulk_slack();
         let own_descriptors = [self.timer.as_fd(), driver.process.notifier.as_fd(), self.control.get_descriptor()];
         let mut descriptors =
             Vec::from(own_descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN)));
@@ -157,10 +156,9 @@ fn start_disk_tasks(driver: &mut Driver, [flusher, reader, background]: &mut [Di
     if let Some(task) = driver.take_flush_task() {
         // A `slow-disk` fault makes the flush last until its modelled finish.
         let (clock, is_slow) = (driver.clock.clone(), driver.process.environment.get_flush_delay(driver.now) > 0);
-        let finish =
-            driver.jobs.flushes.back().filter(|_| is_slow).map_or(ProtocolTime::MIN, |job| job.modelled_finish);
+        let finish = driver.jobs.flushes.back().filter(|_| is_slow).map_or(Nanos::MIN, |job| job.modelled_finish);
         flusher.start_task(Box::new(move || {
-            sleep(Duration::from_nanos(finish.signed_duration_since(clock.get_time()).max(0) as u64));
+            sleep(Duration::from_nanos(finish.saturating_sub(clock.get_time()).max(0) as u64));
             task()
         }))?;
     }

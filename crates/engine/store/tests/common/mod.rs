@@ -17,7 +17,14 @@ pub fn create_payload_id(slot: Slot, length: u32) -> PayloadId {
 }
 
 pub fn create_proof(config: &Config, block: &Block) -> Arc<Proof> {
-    let claim = ProofClaim::for_block(config.chain_id, block, Digest::compute("state", &block.slot));
+    let claim = ProofClaim {
+        chain_id: config.chain_id,
+        block: block.get_ref(),
+        pre_state: block.pre_state,
+        commitment: block.commitment,
+        proving_cost: block.proving_cost,
+        post_state: Digest::compute("state", &block.slot),
+    };
     Arc::new(Proof { claim: Hashed::new(claim), signature: Signature([5; 64]) })
 }
 
@@ -43,7 +50,7 @@ pub fn create_child(config: &Config, parent: &Block, payload: PayloadId, is_pare
 pub fn create_commit(config: &Config, blocks: &[Arc<Block>]) -> Write {
     let tip = blocks.last().expect("a commit has a block").get_ref();
     Write::Commit(ChainSegment {
-        blocks: blocks.into(),
+        blocks: blocks.to_vec(),
         prevote_certificate: create_aggregate(config, Statement::new_prevote(tip)),
         vote_certificate: Some(create_aggregate(config, Statement::new_vote(tip))),
     })

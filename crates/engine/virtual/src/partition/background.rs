@@ -9,7 +9,7 @@ impl Partition<'_> {
     #[cold]
     pub(super) fn start_background_job(&mut self, node_index: u32, job: &mut BackgroundJob) {
         let machine = &mut self.machines[node_index as usize];
-        let mut duration = self.setup.scale_work(get_background_duration(&self.setup.config, job));
+        let mut duration = self.setup.scale_work(get_background_duration(job));
         let result = match job {
             BackgroundJob::ReadShards { peer, payloads } => {
                 let chain = self.chain.lock();

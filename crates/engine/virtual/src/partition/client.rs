@@ -1,9 +1,9 @@
 //! A client that requests proven payloads from a seeded sample of nodes (promise 3).
 
 use super::Partition;
-use crate::event::{EventClass, EventKind, PendingEvent};
+use crate::event::{EventClass, EventKind};
 use slotsim_results::{DISRUPTED_RETRIEVAL_COUNT, Measurement, RetrievalResult, is_disrupted};
-use slotsim_types::{Input, Nanos, Payload, PayloadId, ProtocolTime, Slot, derive_index};
+use slotsim_types::{Input, Nanos, Payload, PayloadId, Slot, derive_index};
 
 /// Without a disruption a run makes about this many requests, but at most one in `MIN_INTERVAL_SLOTS` and at least one
 /// in `MAX_INTERVAL_SLOTS` slots, so that they hardly load the network.
@@ -23,7 +23,7 @@ pub(super) struct ClientRequest {
     node_index: u32,
     incarnation: u32,
     payload: PayloadId,
-    time: ProtocolTime,
+    time: Nanos,
 }
 
 impl Partition<'_> {
@@ -42,12 +42,7 @@ impl Partition<'_> {
                 let offset = draw("client-time", config.timing.slot_duration as usize) as Nanos;
                 let time = config.get_slot_start(slot) + config.timing.round_to_tick(offset);
                 let order = EventClass::Message.get_order(index);
-                self.schedule.queue.push(PendingEvent::new(
-                    time,
-                    order,
-                    location.get_node_index(),
-                    EventKind::ClientRequest,
-                ));
+                self.schedule.push(time, order, location.get_node_index(), EventKind::ClientRequest);
             }
         }
     }

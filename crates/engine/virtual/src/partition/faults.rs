@@ -3,25 +3,24 @@
 use super::Partition;
 use crate::{
     disk::Disk,
-    event::{EventClass, EventKind, PendingEvent},
+    event::{EventClass, EventKind},
     machine::Machine,
 };
 use slotsim_results::Measurement;
 use slotsim_scenario::{DiskMode, NodeAction, count_stale_slots, derive_disk_seed};
-use slotsim_types::{Input, ProtocolTime, mix_bits};
+use slotsim_types::{Input, Nanos, mix_bits};
 
 impl Partition<'_> {
     pub(super) fn schedule_starts_and_faults(&mut self) {
         for node_index in 0..self.machines.len() as u32 {
-            let order = EventClass::Fault.get_order(0);
-            self.schedule.queue.push(PendingEvent::new(ProtocolTime::ZERO, order, node_index, EventKind::Start));
+            self.schedule.push(0, EventClass::Fault.get_order(0), node_index, EventKind::Start);
         }
-        self.load_fault_actions(ProtocolTime::ZERO);
+        self.load_fault_actions(0);
     }
 
     /// Gives the machines their fault actions up to one slot after `time`.
     #[cold]
-    pub(super) fn load_fault_actions(&mut self, time: ProtocolTime) {
+    pub(super) fn load_fault_actions(&mut self, time: Nanos) {
         self.fault_horizon = self.fault_horizon.max(time + self.setup.config.timing.slot_duration);
         for action in self.node_actions.take_actions(self.fault_horizon) {
             let location = self.locations[action.node.as_usize()];
@@ -36,8 +35,7 @@ impl Partition<'_> {
             // The order is not drawn, because the time of this call depends on the partition's other machines. Each
             // event applies the node's earliest action, so simultaneous ones need no order.
             let order = EventClass::Fault.get_order(mix_bits(action.node.0.into()));
-            let event = PendingEvent::new(action.time, order, location.get_node_index(), EventKind::Fault);
-            self.schedule.queue.push(event);
+            self.schedule.push(action.time, order, location.get_node_index(), EventKind::Fault);
         }
     }
 
@@ -80,22 +78,10 @@ impl Partition<'_> {
     pub(super) fn start_node(&mut self, node_index: u32, is_restart: bool) {
         let machine = &mut self.machines[node_index as usize];
         if is_restart {
-            (machine.process, machine.is_catching_up) = (Some(self.setup.create_node(machine.id)), true);
+            machine.process = Some(self.setup.create_node(machine.id));
         }
         let stored_state = is_restart.then(|| Box::new(machine.disk.load_state(&self.chain.lock())));
         self.deliver_input(node_index, |_| Input::Start(stored_state));
-    }
-
-    /// Records [`Measurement::CaughtUp`] if the node's latest handler has ended its catch-up, and no crash precedes that end.
-    #[cold]
-    pub(super) fn record_catch_up(&mut self, node_index: u32) {
-        let machine = &mut self.machines[node_index as usize];
-        let status = machine.process.as_ref().map(|process| process.get_status());
-        if let Some(status) = status.filter(|status| status.is_caught_up && machine.busy_until < machine.crash_time) {
-            machine.is_catching_up = false;
-            let measurement = Measurement::CaughtUp { node: machine.id, saved_slot: status.saved_slot };
-            self.collector.record_measurement(machine.busy_until, measurement);
-        }
     }
 
     /// Ends the node's process, if it runs. The caller decides whether its unsynced writes survive.
@@ -107,11 +93,9 @@ impl Partition<'_> {
         }
         machine.incarnation += 1;
         machine.uplink.close_connections();
-        for message_index in std::mem::take(&mut machine.cold.sockets).into_messages() {
-            self.schedule.discard_message(message_index);
-        }
+        machine.cold.sockets = Default::default();
         machine.busy_until = machine.busy_until.min(machine.crash_time).max(self.now);
-        (machine.cold.prover_jobs, machine.cold.background_finish_time) = (Vec::new(), ProtocolTime::ZERO);
+        (machine.cold.prover_jobs, machine.cold.background_finish_time) = (Vec::new(), 0);
         machine.cold.held_inputs = Vec::new();
         self.collector.record_measurement(machine.busy_until, Measurement::NodeDown(machine.id));
     }
@@ -120,7 +104,7 @@ impl Partition<'_> {
     fn resume_node(&mut self, node_index: u32) {
         let machine = &mut self.machines[node_index as usize];
         machine.is_paused = false;
-        let node_time = self.now.to_node_time(machine.clock_offset);
+        let node_time = self.now + machine.clock_offset;
         for mut input in std::mem::take(&mut machine.cold.held_inputs) {
             if let Input::Message { received_at, .. } = &mut input {
                 *received_at = node_time;
@@ -142,7 +126,7 @@ impl Partition<'_> {
     }
 }
 
-fn find_crash_time(machine: &Machine) -> ProtocolTime {
+fn find_crash_time(machine: &Machine) -> Nanos {
     let crash = machine.cold.pending_actions.iter().find(|action| action.action == NodeAction::Crash);
-    crash.map_or(ProtocolTime::MAX, |action| action.time)
+    crash.map_or(Nanos::MAX, |action| action.time)
 }

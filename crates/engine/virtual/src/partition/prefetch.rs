@@ -1,41 +1,64 @@
 //! Hides cache misses by loading the state of the next visits in stages, each of which reads what the one before loaded.
 
 use super::Partition;
-use crate::bucket::Visit;
-use slotsim_prefetch::prefetch_value;
-use slotsim_types::PrefetchStage;
+use crate::queue::EventKey;
+use slotsim_types::{Announcement, Input, Message, PrefetchStage, Timer, prefetch_value};
 
 /// The visits that each stage loads together. A prefetch that misses the TLB stalls the processor, and the page walks
 /// of a batch overlap.
-pub const BATCH_LENGTH: usize = 4;
+const BATCH_LENGTH: usize = 4;
 
 /// A node takes about 5 kB, so fewer nodes stay in a core's own cache, and prefetching them only costs time.
-pub const MIN_NODE_COUNT: usize = 160;
+const MIN_NODE_COUNT: usize = 160;
 
 impl Partition<'_> {
-    /// Call before the batch that starts with visit `visit_index` of the current bucket.
+    /// Call at the start of each visit.
+    #[inline(always)]
+    pub(super) fn prefetch_visits(&self) {
+        let visit_index = self.schedule.queue.get_visits().get_started_count() - 1;
+        if visit_index.is_multiple_of(BATCH_LENGTH) && self.machines.len() >= MIN_NODE_COUNT {
+            self.prefetch_batches(visit_index);
+        }
+    }
+
     #[inline(never)]
-    pub(super) fn prefetch_batches(&self, visit_index: usize) {
-        let bucket = &self.schedule.queue.current;
-        let visits = bucket.get_visits();
-        // The first batch of a bucket also loads the batches that no earlier one could.
-        let get_batch = |batch_distance: usize| {
+    fn prefetch_batches(&self, visit_index: usize) {
+        // The first visit of a bucket also loads the batches that no earlier one could.
+        let get_keys = |batch_distance: usize| {
             let start = visit_index + batch_distance * BATCH_LENGTH;
-            &visits[if visit_index == 0 { 0 } else { start.min(visits.len()) }..visits.len().min(start + BATCH_LENGTH)]
+            self.schedule.queue.get_visits().get_keys(if visit_index == 0 { 0 } else { start }..start + BATCH_LENGTH)
         };
-        get_batch(3).iter().for_each(|visit| prefetch_value(&self.machines[visit.node_index as usize]));
-        self.schedule.prefetch_messages(bucket.get_events(get_batch(2)));
-        self.prefetch_nodes(get_batch(2), PrefetchStage::Fields);
-        self.prefetch_nodes(get_batch(1), PrefetchStage::Buffers);
+        for key in get_keys(3) {
+            prefetch_value(&self.machines[key.node_index as usize]);
+            prefetch_value(self.schedule.peek_event(key));
+        }
+        self.prefetch_nodes(get_keys(2), PrefetchStage::Fields);
+        self.prefetch_nodes(get_keys(1), PrefetchStage::Buffers);
     }
 
     #[inline(always)]
-    fn prefetch_nodes(&self, visits: &[Visit], stage: PrefetchStage) {
-        for &Visit { node_index, state_parts, .. } in visits {
-            let machine = &self.machines[node_index as usize];
-            machine.disk.prefetch_state(state_parts, stage);
+    fn prefetch_nodes(&self, keys: &[EventKey], stage: PrefetchStage) {
+        let mut gossip_node_index = u32::MAX;
+        for key in keys {
+            let (machine, input) = (&self.machines[key.node_index as usize], &self.schedule.peek_event(key).input);
+            match input {
+                Input::Message { message: Message::Attestation(_), .. } => continue,
+                Input::Message { message: Message::Gossip(_), .. } | Input::Timer(Timer::Gossip(_)) => {
+                    if std::mem::replace(&mut gossip_node_index, key.node_index) == key.node_index {
+                        continue;
+                    }
+                }
+                // The flush that a deadline or a prevote certificate starts mostly completes in the same visit.
+                Input::Flushed
+                | Input::Timer(Timer::Deadline(_))
+                | Input::Message { message: Message::Announcement(Announcement::PrevoteCertificate(..)), .. } => {
+                    machine.disk.prefetch_state(stage, true);
+                    self.collector.prefetch_node(machine.id);
+                }
+                _ => machine.disk.prefetch_state(stage, false),
+            }
             if let Some(process) = &machine.process {
-                process.prefetch_state(state_parts, stage);
+                process.prefetch_state(input, stage);
             }
         }
     }

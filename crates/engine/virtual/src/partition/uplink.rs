@@ -1,60 +1,39 @@
-//! Passes a handler's messages to the router.
+//! The connections that share a node's uplink, under CUBIC and BBR.
 
-use super::Partition;
-use crate::schedule::{NO_MESSAGE, is_copy};
-use slotsim_scenario::FaultSchedule;
-use slotsim_types::{NodeId, Output};
+use super::{Partition, record_queue_drop};
+use crate::event::{EventClass, EventKind, fill_input};
+use slotsim_link::DropCause;
+use slotsim_types::{Input, Nanos};
 
 impl Partition<'_> {
-    /// Sends message `message_index` to `to`, and then the copies of it at the start of `outputs`. Returns the rest.
-    #[inline(always)]
-    pub(super) fn send_copies<'o>(
-        &mut self,
-        node_index: u32,
-        to: NodeId,
-        message_index: u32,
-        outputs: &'o mut [Output],
-    ) -> &'o mut [Output] {
-        let original = self.schedule.get_message(message_index);
-        self.recipients.clear();
-        self.recipients.push(to);
-        for output in &mut *outputs {
-            match output {
-                Output::Send { to, message } if is_copy(message, original) => {
-                    self.recipients.push(*to);
-                    *message = NO_MESSAGE;
+    /// Schedules the arrival of each message whose last flight is ready by `time`, and the uplink's next turn.
+    #[inline(never)]
+    pub(super) fn pop_socket_queues(&mut self, node_index: u32, time: Nanos) {
+        let (config, topology) = (&*self.setup.config, &*self.setup.topology);
+        loop {
+            let machine = &mut self.machines[node_index as usize];
+            let Some((to, message, result)) = machine.cold.sockets.pop_message(topology, &mut machine.uplink, time)
+            else {
+                if let Some(wake_time) = machine.cold.sockets.take_wake_time() {
+                    self.schedule.push(
+                        wake_time,
+                        machine.draw_order(EventClass::Message),
+                        node_index,
+                        EventKind::UplinkTurn,
+                    );
                 }
-                _ => break,
+                return;
+            };
+            let (from, order) = (machine.id, machine.draw_order(EventClass::Message));
+            match result {
+                Ok(arrival) => {
+                    let (wire_size, priority) = (message.get_wire_size(config) as u32, message.get_priority(config));
+                    let input = self.schedule_message(to, arrival, order, EventKind::Arrival { wire_size, priority });
+                    fill_input(input, Input::Message { from, received_at: 0, message });
+                }
+                Err(DropCause::QueueFull) => record_queue_drop(&mut self.collector, from, self.now, &message),
+                Err(DropCause::Fault) => {}
             }
-        }
-        let copy_count = self.recipients.len() - 1;
-        self.schedule.add_message_users(message_index, copy_count as u32);
-        let (setup, machine) = (self.setup, &mut self.machines[node_index as usize]);
-        let conditions =
-            self.network_conditions.get_value(&setup.faults, machine.busy_until, FaultSchedule::get_network_conditions);
-        self.router.send_copies(
-            &mut self.schedule,
-            conditions.select_topology(&setup.topology),
-            conditions,
-            machine,
-            &self.recipients,
-            message_index,
-        );
-        self.record_uplink_drops(node_index);
-        &mut outputs[copy_count..]
-    }
-
-    pub(super) fn handle_uplink_turn(&mut self, node_index: u32) {
-        let machine = &mut self.machines[node_index as usize];
-        let topology = self.setup.get_topology(&mut self.network_conditions, self.now);
-        self.router.pop_socket_queues(&mut self.schedule, topology, machine, self.now);
-        self.record_uplink_drops(node_index);
-    }
-
-    #[inline(always)]
-    fn record_uplink_drops(&mut self, node_index: u32) {
-        while let Some(message_index) = self.router.dropped_message_indices.pop() {
-            self.drop_queued_message(node_index, message_index);
         }
     }
 }

@@ -121,8 +121,8 @@ impl Batcher {
         let recent_signers = &tree.get_head_certificate().signers;
         let mut remaining = std::mem::take(&mut self.batches[index].attestations);
         while let Some(statement) = remaining.first().map(|(_, attestation)| attestation.statement) {
-            let others = remaining.extract_if(.., |(_, attestation)| attestation.statement != statement).collect();
-            let attestations = std::mem::replace(&mut remaining, others);
+            let attestations =
+                remaining.extract_if(.., |(_, attestation)| attestation.statement == statement).collect();
             if let Some(aggregate) = self.aggregate_valid(context, statement, attestations, recent_signers) {
                 let aggregate = Arc::new(aggregate);
                 collectors.iter().for_each(|&collector| context.send(collector, Message::Aggregate(aggregate.clone())));

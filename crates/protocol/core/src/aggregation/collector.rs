@@ -9,16 +9,16 @@ const MAX_PARTS_PER_RELAY: usize = 64;
 
 /// Verifies only the merged aggregate, and its parts one by one only if that fails.
 #[derive(Default)]
-pub struct AggregateCollector {
+pub struct Collector {
     tallies: Vec<Tally>,
     /// Relays that sent an invalid aggregate.
     banned_relays: Bitmap,
 }
 
-impl AggregateCollector {
+impl Collector {
     /// Returns a collector for a later round of the same slot, which ignores the same relays.
-    pub fn create_successor(&self) -> AggregateCollector {
-        AggregateCollector { tallies: Vec::new(), banned_relays: self.banned_relays.clone() }
+    pub fn create_successor(&self) -> Collector {
+        Collector { tallies: Vec::new(), banned_relays: self.banned_relays.clone() }
     }
 
     pub fn has_seen_invalid_aggregate(&self) -> bool {
@@ -102,16 +102,15 @@ impl AggregateCollector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_fixtures::create_uniform_config;
-    use slotsim_types::{BlockRef, BlsSignature};
+    use slotsim_types::{BlockRef, BlsSignature, Config};
 
     #[test]
     fn overlapping_batches_leave_no_gap() {
-        let groups = Groups::new(&create_uniform_config(100, 1));
+        let groups = Groups::new(&Config::new_uniform(100, 1));
         let members = &groups.groups[0].members;
         let batches = [(0, 0..4), (0, 4..7), (0, 7..10), (1, 2..9)];
         for first_index in 0..batches.len() {
-            let mut collector = AggregateCollector::default();
+            let mut collector = Collector::default();
             for (relay, range) in batches.iter().cycle().skip(first_index).take(batches.len()).cloned() {
                 let (statement, signers) =
                     (Statement::new_prevote(BlockRef::default()), members[range].iter().copied());

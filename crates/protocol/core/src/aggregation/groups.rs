@@ -68,7 +68,33 @@ impl Groups {
         &self.groups[self.group_indices[validator.as_usize()] as usize]
     }
 
+    /// Iterates over the groups to which group `index` passes a proof. They form a generalized de Bruijn graph, in which
+    /// about sqrt(G) successors suffice to reach each of the G groups in two steps.
+    pub fn iter_successors(&self, index: usize) -> impl Iterator<Item = usize> + use<> {
+        let group_count = self.groups.len();
+        let degree = (group_count - 1).isqrt() + 1;
+        (0..degree).map(move |offset| (index * degree + offset) % group_count).filter(move |&other| other != index)
+    }
+
     pub fn are_in_one_group(&self, validator: NodeId, other: NodeId) -> bool {
         self.get_group_index(validator) == self.get_group_index(other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_group_reaches_every_other_in_two_steps() {
+        for group_count in 1..=40 {
+            let groups = Groups::new(&Config::new_uniform(group_count * group_count, 1));
+            for origin in 0..group_count as usize {
+                let first_step: Vec<_> = groups.iter_successors(origin).chain([origin]).collect();
+                let second_step = first_step.iter().flat_map(|&index| groups.iter_successors(index).chain([index]));
+                let reached: std::collections::BTreeSet<_> = second_step.collect();
+                assert_eq!(reached.len(), group_count as usize, "from group {origin} of {group_count}");
+            }
+        }
     }
 }

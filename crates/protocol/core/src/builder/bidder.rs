@@ -1,8 +1,7 @@
 //! A1: a builder's choice of parent and outcomes, and its bids.
 
 use super::{executor::Executor, mempool::Mempool};
-use crate::follower::Follower;
-use crate::timers::set_periodic_timer;
+use crate::follower::{Follower, set_periodic_timer};
 use slotsim_spec::ProposerRules;
 use slotsim_spec::bidding::{self, BidOutcomes, HeadStatus};
 use slotsim_types::{
@@ -76,11 +75,12 @@ impl Bidder {
                 && self
                     .find_evidence(&block, view)
                     .is_none_or(|known| view == View::Timely && lacks_proof && known != aggregate)
-                && follower
-                    .protocol
-                    .voting_rule
-                    .check_evidence(context.config, std::slice::from_ref(aggregate), block, view)
-                    .is_ok()
+                && follower.protocol.voting_rule.is_evidence(
+                    context.config,
+                    std::slice::from_ref(aggregate),
+                    block,
+                    view,
+                )
                 && context.verify_aggregate(aggregate)
             {
                 self.evidence
@@ -190,7 +190,7 @@ impl Bidder {
         let index = self.payloads.iter().position(|(root, _)| *root == pre_state).unwrap_or_else(|| {
             let byte_count = plan.payload_bytes;
             context.charge_work(Work::Execution { byte_count });
-            context.charge_work(Work::Encoding { byte_count: context.config.get_coding_work_bytes(byte_count) });
+            context.charge_work(Work::Encoding { byte_count });
             let payload =
                 context.backend.build_payload(&**state, slot, context.node, byte_count, &mempool.list_transfers());
             self.payloads.push((pre_state, payload));

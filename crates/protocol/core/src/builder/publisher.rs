@@ -4,7 +4,6 @@ use super::executor::Executor;
 use crate::aggregation::Broadcast;
 use crate::follower::Follower;
 use crate::shard_relay;
-use slotsim_spec::encoding;
 use slotsim_types::{
     Announcement, BlockRef, BroadcastId, Context, EncodedPayload, Event, Hashed, Message, NodeId, Output, Proof,
     ProofClaim, SigningDomain, Slot, Timer,
@@ -16,8 +15,6 @@ pub struct Publisher {
     unsent_shards: Vec<(BlockRef, Arc<dyn EncodedPayload>)>,
     /// The blocks that the prover works on, until the next observation deadline.
     unproven_blocks: Vec<BlockRef>,
-    /// P7: the blocks of the latest two slots for which no proof exists, because their shards are no codeword.
-    miscoded_blocks: Vec<BlockRef>,
     /// One for each proven block of the latest slot.
     proof_broadcasts: Vec<(Slot, Broadcast)>,
     proof_count: u64,
@@ -37,11 +34,6 @@ impl Publisher {
         let cpu_time = follower.protocol.workload.get_proving_time(context.node, entry.block.proving_cost);
         context.outputs.push(Output::Prove { block, cpu_time });
         self.unproven_blocks.push(block);
-        self.miscoded_blocks.retain(|miscoded| miscoded.slot + 1 >= block.slot);
-        if encoding::check_proof_encoding(context.config, || encoded.is_codeword()).is_err() {
-            self.miscoded_blocks.push(block);
-            context.report(Event::EncodingRejected(block));
-        }
         context.report(Event::PayloadPublished(block));
         follower.payloads.gossip.publish(context, &encoded.get_payload());
         follower.payloads.insert_encoded(context, encoded.clone());
@@ -75,12 +67,16 @@ impl Publisher {
         reference: &BlockRef,
     ) {
         self.unproven_blocks.retain(|block| block != reference);
-        if self.miscoded_blocks.contains(reference) {
-            return;
-        }
         let Some(block) = follower.chain.tree.find_entry(reference).map(|entry| entry.block.clone()) else { return };
         let Some(post_state) = executor.execute_block(context, follower, &block) else { return };
-        let claim = Hashed::new(ProofClaim::for_block(context.config.chain_id, &block, post_state.get_root()));
+        let claim = Hashed::new(ProofClaim {
+            chain_id: context.config.chain_id,
+            block: *reference,
+            pre_state: block.pre_state,
+            commitment: block.commitment,
+            proving_cost: block.proving_cost,
+            post_state: post_state.get_root(),
+        });
         let proof = Arc::new(Proof { signature: context.sign(SigningDomain::Proof, claim.get_digest()), claim });
         context.report(Event::ProofPublished(proof.clone()));
         if let Some(gossip) = &mut follower.proof_receiver.gossip {

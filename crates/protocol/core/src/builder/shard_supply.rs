@@ -1,7 +1,7 @@
 //! A5: a builder sends validators their shards of another builder's payload, as soon as it holds that payload.
 
 use crate::follower::Follower;
-use slotsim_spec::supply;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Bitmap, Context, Message, NodeId, PayloadId};
 
 struct ShardRequests {
@@ -17,6 +17,7 @@ pub struct ShardSupply {
 }
 
 impl ShardSupply {
+    /// Accepts the request if `from` asks for its own shard, or is a candidate of the current or the next slot.
     pub fn add_request(
         &mut self,
         context: &Context,
@@ -25,7 +26,11 @@ impl ShardSupply {
         payload: PayloadId,
         validators: &Bitmap,
     ) {
-        if supply::check_shard_push(context.config, context.get_slot(), from, validators).is_err()
+        let (config, slot) = (context.config, context.get_slot());
+        let is_authorized = validators.iter().eq([from])
+            || [slot, slot + 1].into_iter().any(|slot| config.is_proposer_candidate(slot, from));
+        if !is_authorized
+            || !validators.is_within(config.validator_count)
             || follower.chain.tree.find_payload_entry(&payload).is_none()
         {
             return;

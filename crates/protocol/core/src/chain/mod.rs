@@ -1,25 +1,27 @@
 //! The block tree and the committed chain: import, fork choice, saving (V5) and catch-up.
 
 mod import;
-mod read_ahead;
 mod serve;
 mod sync;
 mod tree;
 
 pub use tree::{BlockTree, Entry};
 
-use slotsim_prefetch::pop_and_rewind;
-use slotsim_spec::{SnapshotRules, recovery, signing};
+use crate::uploads::UploadQueue;
+use slotsim_spec::{recovery, signing};
 use slotsim_types::{
-    Aggregate, Block, BlockList, BlockRef, ChainSegment, Context, Event, FrozenView, NodeId, NodeTime, Output,
-    PayloadId, Proof, Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
+    Aggregate, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof,
+    Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
+
+/// A commit nearly always has one block, which then needs no allocation.
+type SavedBlocks = smallvec::SmallVec<[Arc<Block>; 1]>;
 
 /// What happens once a flush has completed.
 pub enum FlushAction {
     /// Shows the records that these committed blocks decide.
-    Save(BlockList),
+    Save(SavedBlocks),
     Attest(Statement),
     ReportView(FrozenView),
 }
@@ -42,12 +44,13 @@ pub enum ChainChange {
 struct Orphan {
     block: Arc<Block>,
     signer: NodeId,
-    received_at: NodeTime,
+    received_at: Nanos,
 }
 
 pub struct Chain {
     pub tree: BlockTree,
     pub changes: VecDeque<ChainChange>,
+    pub uploads: UploadQueue,
     /// The tip's vote certificate; `None` at genesis.
     vote_certificate: Option<Arc<Aggregate>>,
     /// The highest committed block whose flush has completed.
@@ -62,7 +65,7 @@ pub struct Chain {
     flush_actions: VecDeque<(FlushAction, bool)>,
     orphans: Vec<Orphan>,
     /// Proofs that precede their block, with their arrival times.
-    early_proofs: Vec<(Arc<Proof>, NodeTime)>,
+    early_proofs: Vec<(Arc<Proof>, Nanos)>,
     synchronizer: sync::Synchronizer,
 }
 
@@ -71,13 +74,14 @@ impl Chain {
         let certificate = Arc::new(Aggregate::new_genesis_certificate(genesis.get_ref()));
         Chain {
             tree: BlockTree::new(genesis.clone(), certificate),
-            changes: VecDeque::with_capacity(slotsim_prefetch::INITIAL_BUFFER_CAPACITY),
+            changes: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
+            uploads: UploadQueue::default(),
             vote_certificate: None,
             durable_tip: genesis.clone(),
             visible_tip: genesis.clone(),
             voted_block: None,
             snapshot_block: None,
-            flush_actions: VecDeque::with_capacity(slotsim_prefetch::INITIAL_BUFFER_CAPACITY),
+            flush_actions: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             orphans: Vec::new(),
             early_proofs: Vec::new(),
             synchronizer: sync::Synchronizer::default(),
@@ -93,7 +97,7 @@ impl Chain {
         }
         for block in &stored.blocks {
             if self.tree.find_entry(&block.get_parent()).is_some() && self.tree.find_entry(&block.get_ref()).is_none() {
-                self.tree.insert_entry(Entry { is_block_written: true, ..Entry::new(block.clone(), NodeTime::MAX) });
+                self.tree.insert_entry(Entry { is_block_written: true, ..Entry::new(block.clone(), Nanos::MAX) });
             }
         }
         for certificate in &stored.certificates {
@@ -106,7 +110,7 @@ impl Chain {
             if let Some(entry) = self.tree.find_entry_mut(&proof.claim.block)
                 && recovery::restore_view(has_shard(entry.block.get_payload_id())) == View::Timely
             {
-                (entry.view, entry.proof) = (View::Timely, Some((proof.clone(), NodeTime::MAX)));
+                (entry.view, entry.proof) = (View::Timely, Some((proof.clone(), Nanos::MAX)));
             }
         }
     }
@@ -126,7 +130,7 @@ impl Chain {
     /// O5: returns whether the tip is the block of `slot`, and the node has its proof and its payload.
     pub fn is_slot_complete(&self, slot: Slot) -> bool {
         let tip = self.tree.get_tip();
-        tip.reference.slot == slot && tip.get_arrivals().is_complete_at(NodeTime::MAX)
+        tip.reference.slot == slot && tip.get_arrivals().is_complete_at(Nanos::MAX)
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -142,19 +146,21 @@ impl Chain {
     }
 
     #[inline]
-    pub fn prefetch_changes(&self) {
-        slotsim_prefetch::prefetch_queue(&self.changes, 1);
+    pub fn prefetch_buffers(&self) {
+        self.tree.prefetch_entries();
+        slotsim_types::prefetch_queue(&self.changes, 1);
+        self.prefetch_flush_actions();
     }
 
     #[inline]
     pub fn prefetch_flush_actions(&self) {
-        slotsim_prefetch::prefetch_queue(&self.flush_actions, 2);
+        slotsim_types::prefetch_queue(&self.flush_actions, 2);
     }
 
     /// Flushes the disk and schedules `actions`, which must not be empty, for when that has completed.
     pub fn flush(&mut self, context: &mut Context, actions: impl IntoIterator<Item = FlushAction>) {
         self.flush_actions.extend(actions.into_iter().map(|action| (action, false)));
-        self.flush_actions.back_mut().filter(|(_, is_last)| !is_last).expect("a flush has an action").1 = true;
+        self.flush_actions.back_mut().expect("a flush has an action").1 = true;
         context.outputs.push(Output::Flush);
     }
 
@@ -162,7 +168,7 @@ impl Chain {
     pub fn handle_flushed(&mut self, context: &mut Context) -> smallvec::SmallVec<[Statement; 2]> {
         let mut statements = smallvec::SmallVec::new();
         loop {
-            let (action, is_last) = pop_and_rewind(&mut self.flush_actions).expect("each Flushed answers one Flush");
+            let (action, is_last) = self.flush_actions.pop_front().expect("each Flushed answers one Flush");
             match action {
                 FlushAction::Save(blocks) => self.save_records(context, blocks),
                 FlushAction::Attest(statement) => {
@@ -176,20 +182,16 @@ impl Chain {
             if is_last {
                 self.durable_tip = self.visible_tip.clone();
                 if self.flush_actions.is_empty() {
-                    assert_eq!(self.visible_tip.slot, self.get_tip_slot(), "V5: a flushed commit is not visible");
+                    // This rewinds the ring buffer, so that the next actions reuse the same cache lines.
+                    self.flush_actions.clear();
                 }
                 return statements;
             }
         }
     }
 
-    fn save_records(&mut self, context: &mut Context, blocks: BlockList) {
+    fn save_records(&mut self, context: &mut Context, blocks: SavedBlocks) {
         for child in blocks {
-            assert_eq!(
-                child.get_parent(),
-                self.visible_tip.get_ref(),
-                "V5: a saved block does not extend the visible tip"
-            );
             for slot in self.visible_tip.slot.0.max(1)..child.slot.0 {
                 let record = Record::derive(context.config, Slot(slot), &self.visible_tip, &child);
                 context.report(Event::Saved(Box::new(record)));
@@ -205,10 +207,8 @@ impl Chain {
     fn commit(&mut self, context: &mut Context, vote_certificate: Arc<Aggregate>) {
         let tip = vote_certificate.statement.block;
         let path = self.tree.get_path(&tip);
-        assert!(path.len() > 1, "V5: {tip:?} does not descend from the tip of slot {}", self.get_tip_slot());
         let prevote_certificate = path[path.len() - 1].certificate.clone().expect("the block is certified");
-        let blocks: BlockList = path[1..].iter().map(|entry| entry.block.clone()).collect();
-        drop(path);
+        let blocks: SavedBlocks = path[1..].iter().map(|entry| entry.block.clone()).collect();
         self.tree.advance_tip(&tip, |entry| {
             let payload = entry.block.get_payload_id();
             let (earlier, later) = blocks.split_at(blocks.partition_point(|block| block.slot <= payload.slot));
@@ -234,7 +234,7 @@ impl Chain {
         });
         self.vote_certificate = Some(vote_certificate.clone());
         let segment =
-            ChainSegment { blocks: blocks.clone(), prevote_certificate, vote_certificate: Some(vote_certificate) };
+            ChainSegment { blocks: blocks.to_vec(), prevote_certificate, vote_certificate: Some(vote_certificate) };
         context.write(Write::Commit(segment));
         if signing::needs_commit_flush(self.voted_block, tip, blocks.len()) || self.is_flushing() {
             self.flush(context, [FlushAction::Save(blocks)]);

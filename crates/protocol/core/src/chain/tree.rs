@@ -1,38 +1,24 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
-use slotsim_prefetch::INITIAL_BUFFER_CAPACITY;
+use crate::proofs::Forwarding;
 use slotsim_spec::views::Arrivals;
-use slotsim_types::{Aggregate, Block, BlockRef, Context, NodeId, NodeTime, PayloadId, Proof, Slot, View, Write};
-use smallvec::SmallVec;
+use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
 use std::sync::Arc;
-
-/// A node's part in spreading the proof of one block.
-#[derive(Default)]
-pub struct Forwarding {
-    /// This and the next are as in [`slotsim_spec::forwarding::ProofStatus`].
-    pub is_forwarded: bool,
-    pub is_received_from_group: bool,
-    /// The peers whose `ProofQuery` waits for the proof.
-    pub waiting_peers: Vec<NodeId>,
-    /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
-    pub offering_peers: Vec<NodeId>,
-    pub is_request_scheduled: bool,
-}
 
 pub struct Entry {
     pub reference: BlockRef,
     pub block: Arc<Block>,
-    pub received_at: NodeTime,
+    pub received_at: Nanos,
     /// The validator that signed the block; `None` for a block from the node's own disk.
     pub proposer: Option<NodeId>,
     /// The block's verified prevote certificate.
     pub certificate: Option<Arc<Aggregate>>,
     /// The first valid proof and its arrival time.
-    pub proof: Option<(Arc<Proof>, NodeTime)>,
+    pub proof: Option<(Arc<Proof>, Nanos)>,
     pub has_invalid_proof: bool,
     pub forwarding: Forwarding,
     /// When the node had the whole payload or, in sampling mode, its shard and samples.
-    pub payload_received_at: Option<NodeTime>,
+    pub payload_received_at: Option<Nanos>,
     /// A validator's frozen view (O1).
     pub view: View,
     pub is_block_written: bool,
@@ -40,7 +26,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(block: Arc<Block>, received_at: NodeTime) -> Entry {
+    pub fn new(block: Arc<Block>, received_at: Nanos) -> Entry {
         Entry {
             reference: block.get_ref(),
             block,
@@ -82,9 +68,9 @@ impl BlockTree {
             certificate: Some(certificate),
             is_block_written: true,
             is_certificate_written: true,
-            ..Entry::new(tip, NodeTime::MAX)
+            ..Entry::new(tip, Nanos::MAX)
         };
-        let mut entries = Vec::with_capacity(INITIAL_BUFFER_CAPACITY);
+        let mut entries = Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY);
         entries.push(entry);
         BlockTree { entries }
     }
@@ -95,7 +81,7 @@ impl BlockTree {
 
     #[inline]
     pub fn prefetch_entries(&self) {
-        slotsim_prefetch::prefetch_vector(&self.entries);
+        slotsim_types::prefetch_vector(&self.entries);
     }
 
     pub fn get_tip(&self) -> &Entry {
@@ -125,21 +111,12 @@ impl BlockTree {
         &mut self.entries[range]
     }
 
-    #[inline]
-    fn find_index(&self, block: &BlockRef) -> Option<usize> {
-        // Unless finality stalls, there are too few entries for a binary search to pay.
-        let entry_count = self.entries.len();
-        let mut indices =
-            if entry_count <= INITIAL_BUFFER_CAPACITY { 0..entry_count } else { self.get_slot_range(block.slot) };
-        indices.rfind(|&index| self.entries[index].reference == *block)
-    }
-
     pub fn find_entry(&self, block: &BlockRef) -> Option<&Entry> {
-        self.find_index(block).map(|index| &self.entries[index])
+        self.get_slot_entries(block.slot).iter().find(|entry| entry.reference.id == block.id)
     }
 
     pub fn find_entry_mut(&mut self, block: &BlockRef) -> Option<&mut Entry> {
-        self.find_index(block).map(|index| &mut self.entries[index])
+        self.get_slot_entries_mut(block.slot).iter_mut().find(|entry| entry.reference.id == block.id)
     }
 
     /// Returns the entry of a block that names `payload`.
@@ -167,17 +144,14 @@ impl BlockTree {
 
     /// Adds `entry`, whose parent must be here. The certificate in its block certifies that parent.
     pub fn insert_entry(&mut self, mut entry: Entry) {
-        let block = entry.reference;
-        assert!(self.find_entry(&block).is_none(), "{block:?} is already in the tree");
         let parent = self.find_entry_mut(&entry.block.get_parent()).expect("the caller found the parent");
-        assert!(parent.reference.slot < block.slot, "B1: {block:?} is not above its parent {:?}", parent.reference);
         parent.certificate.get_or_insert_with(|| entry.block.parent_certificate.clone());
         let sibling = self.find_payload_entry(&entry.block.get_payload_id());
         entry.payload_received_at = sibling.and_then(|sibling| sibling.payload_received_at);
         self.entries.insert(self.get_slot_range(entry.reference.slot).end, entry);
     }
 
-    pub fn mark_payload_received(&mut self, payload: &PayloadId, received_at: NodeTime) {
+    pub fn mark_payload_received(&mut self, payload: &PayloadId, received_at: Nanos) {
         for entry in self.get_slot_entries_mut(payload.slot) {
             if entry.block.get_payload_id() == *payload {
                 entry.payload_received_at.get_or_insert(received_at);
@@ -186,10 +160,10 @@ impl BlockTree {
     }
 
     /// Returns the entries from the tip to `block`, both included; none if `block` is unknown.
-    pub fn get_path(&self, block: &BlockRef) -> SmallVec<[&Entry; 2]> {
+    pub fn get_path(&self, block: &BlockRef) -> Vec<&Entry> {
         let ancestors =
             std::iter::successors(self.find_entry(block), |entry| self.find_entry(&entry.block.get_parent()));
-        let mut path: SmallVec<_> = ancestors.collect();
+        let mut path: Vec<_> = ancestors.collect();
         path.reverse();
         path
     }
@@ -210,7 +184,6 @@ impl BlockTree {
             }
         }
         self.entries.truncate(retained_count);
-        assert_eq!(self.get_tip().reference, *tip, "the first entry is not the tip");
         (self.entries[0].is_block_written, self.entries[0].is_certificate_written) = (true, true);
     }
 

@@ -13,8 +13,7 @@ use download::Download;
 use rebuild::Rebuild;
 use slotsim_gossip::PayloadGossip;
 use slotsim_types::{
-    Context, EncodedPayload, Fragment, Message, Nanos, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart,
-    Slot, Timer,
+    Context, EncodedPayload, Fragment, Message, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart, Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -63,8 +62,6 @@ pub struct Payloads {
     /// The certified snapshots that this node may retrieve. They are coded like payloads.
     snapshots: Vec<PayloadId>,
     timer_count: u64,
-    /// From the latest acknowledged request to its acknowledgement.
-    round_trip_time: Nanos,
 }
 
 impl Payloads {
@@ -76,7 +73,6 @@ impl Payloads {
             retrievals: Vec::new(),
             snapshots: Vec::new(),
             timer_count: 0,
-            round_trip_time: 0,
         }
     }
 
@@ -115,10 +111,6 @@ impl Payloads {
                 self.finish_retrieval(context, snapshot);
             }
         }
-    }
-
-    pub fn is_retrieving(&self) -> bool {
-        !self.retrievals.is_empty()
     }
 
     pub fn get_buffered_item_count(&self) -> usize {
@@ -286,10 +278,9 @@ impl Payloads {
     pub fn handle_rebuild_started(&mut self, context: &mut Context, from: NodeId, payload: &PayloadId) {
         if let Some(index) = self.find_retrieval_index(payload)
             && let Stage::Download(download) = &mut self.retrievals[index].stage
-            && let Some(round_trip_time) = download.acknowledge_source(context.now, from)
+            && download.acknowledge_source(from)
         {
-            self.round_trip_time = round_trip_time;
-            let timeout = download.get_timeout(context, self.round_trip_time);
+            let timeout = download.get_timeout(context);
             self.set_timer(context, index, timeout);
         }
     }
@@ -357,7 +348,7 @@ impl Payloads {
         match stage {
             Stage::Download(download) => {
                 if download.ask_next_source(context, payload) {
-                    let timeout = download.get_timeout(context, self.round_trip_time);
+                    let timeout = download.get_timeout(context);
                     self.set_timer(context, index, timeout);
                 } else {
                     *stage = Stage::Rebuild(Rebuild::new(context));
@@ -376,7 +367,7 @@ impl Payloads {
         }
     }
 
-    fn set_timer(&mut self, context: &mut Context, index: usize, timeout: Nanos) {
+    fn set_timer(&mut self, context: &mut Context, index: usize, timeout: slotsim_types::Nanos) {
         self.timer_count += 1;
         self.retrievals[index].timer_id = self.timer_count;
         context.set_timer(context.now + timeout, Timer::Retrieval(self.timer_count));

@@ -1,8 +1,7 @@
-//! Collection of K distinct shards from their custodians (P3).
+//! Collection of W shards from their custodians (P3).
 
 use super::snapshot_parts::SnapshotParts;
-use slotsim_spec::payloads::check_rebuild;
-use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, PayloadId, ShardSet, derive_index};
+use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, PayloadId, derive_index};
 
 /// How often each validator is asked before the rebuild fails.
 const PASS_COUNT: u32 = 3;
@@ -18,7 +17,6 @@ pub struct Rebuild {
     previous_shard_count: usize,
     pub snapshot_parts: SnapshotParts,
     holders: Bitmap,
-    distinct_shards: ShardSet,
     shards: Vec<Fragment>,
 }
 
@@ -33,7 +31,6 @@ impl Rebuild {
             previous_shard_count: 0,
             snapshot_parts: SnapshotParts::default(),
             holders: Bitmap::default(),
-            distinct_shards: ShardSet::default(),
             shards: Vec::new(),
         }
     }
@@ -57,11 +54,7 @@ impl Rebuild {
                 context.send(validator, Message::ShardRequest(payload));
             }
         }
-        // A pass that precedes the arrival of the previous one's shards only duplicates them.
-        let (config, shard_length) = (context.config, context.config.get_custody_length(payload.length));
-        let shard_time = config.get_slow_start_time(shard_length.into())
-            + config.get_upload_time(context.node, validator_count as usize * shard_length as usize);
-        Some(if wave_end == pass_end { (relay_timeout + shard_time) * (2 << pass) } else { relay_timeout / 2 })
+        Some(if wave_end == pass_end { relay_timeout * (2 << pass) } else { relay_timeout / 2 })
     }
 
     /// Like [`Self::request_shards`], for a certified snapshot. It has no last pass.
@@ -82,9 +75,8 @@ impl Rebuild {
         let holder = NodeId(shard.index);
         if context.config.is_validator(holder) && !self.holders.contains(holder) && context.verify_shard(shard) {
             self.holders.insert(holder);
-            self.distinct_shards.add_holder(context.config, holder);
             self.shards.push(shard.clone());
         }
-        check_rebuild(context.config, &self.distinct_shards).is_ok().then_some(&self.shards)
+        (self.shards.len() >= context.config.get_witness_threshold()).then_some(&self.shards)
     }
 }

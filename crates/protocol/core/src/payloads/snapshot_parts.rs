@@ -3,9 +3,7 @@
 //! The size of a snapshot does not follow the workload, so one shard may take a slow link many slots. Each holder therefore
 //! sends its shard in parts, one for each request, and the requests continue for as long as the snapshot is needed.
 
-use slotsim_types::{
-    Bitmap, Blob, Context, Fragment, Message, Nanos, NodeId, PayloadId, RepairMessage, ShardPart, ShardSet,
-};
+use slotsim_types::{Bitmap, Blob, Context, Fragment, Message, Nanos, NodeId, PayloadId, RepairMessage, ShardPart};
 use std::collections::BTreeMap;
 
 /// The parts of one shard that have arrived.
@@ -47,7 +45,7 @@ impl SnapshotParts {
         let mut sources: Bitmap = started.map(|(&validator, _)| validator).collect();
         let get_validator = |visit| NodeId((first_validator + visit) % validator_count);
         let visits = self.visit_count..self.visit_count + validator_count;
-        let missing_count = ShardSet::from_holders(config, holders.iter()).count_missing_holders(config);
+        let missing_count = config.get_witness_threshold() - holders.len();
         for visit in
             visits.filter(|&visit| !holders.contains(get_validator(visit))).take((3 * missing_count).div_ceil(2))
         {
@@ -58,11 +56,10 @@ impl SnapshotParts {
         for source in sources.iter() {
             request_part(context, source, snapshot, self.partial_shards.entry(source).or_default().part_count);
             let part_bytes =
-                config.get_custody_length(snapshot.length) / config.get_shard_part_count(&snapshot, source, node);
+                config.get_shard_length(snapshot.length) / config.get_shard_part_count(&snapshot, source, node);
             let link_times = [source, node].map(|sender| config.get_upload_time(sender, part_bytes as usize));
             // Every builder may have a part in the holder's queue.
-            let queue_time =
-                (Nanos::from(config.builder_count) * link_times[0]).min(config.timing.slot_duration) + link_times[1];
+            let queue_time = Nanos::from(config.builder_count) * link_times[0] + link_times[1];
             transfer_time = transfer_time.max(queue_time + config.get_slow_start_time(part_bytes.into()));
         }
         let pass = self.visit_count / validator_count;

@@ -4,20 +4,22 @@ use super::repair::Repair;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
-use crate::samples::{self, CustodyPart};
-use slotsim_spec::{ProposerRules, payloads::check_repair, supply};
+use crate::uploads::UploadQueue;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Aggregate, Bitmap, BlockRef, Context, Fragment, Message, NodeId, NodeTime, Outcome, Output, PayloadId, PayloadPart,
-    Read, ReadPurpose, Slot, StatementKind, StoredState, View, Write,
+    Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
+    ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
 };
 use smallvec::SmallVec;
 use std::sync::Arc;
 
 const MAX_WAITING_SAMPLERS: usize = 256;
+/// The builders that a validator asks for its missing shard. The proposer's request to all covers faulty ones.
+const SHARD_SOURCE_COUNT: usize = 2;
 
 struct HeldShard {
     shard: Fragment,
-    received_at: NodeTime,
+    received_at: Nanos,
 }
 
 #[derive(Default)]
@@ -31,19 +33,19 @@ pub struct Custody {
     /// proposer can sign both of its bids.
     early_shards: Vec<(NodeId, HeldShard)>,
     /// Peers that requested a shard of the current slot before it arrived.
-    waiting_peers: Vec<(PayloadId, NodeId, CustodyPart)>,
+    waiting_peers: Vec<(PayloadId, NodeId)>,
     /// Unverified `timely` observations of a block, kept until that block is the head.
     timely_observations: Option<Arc<Aggregate>>,
 }
 
 impl Custody {
     pub fn new() -> Custody {
-        Custody { shards: Vec::with_capacity(slotsim_prefetch::INITIAL_BUFFER_CAPACITY), ..Custody::default() }
+        Custody { shards: Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY), ..Custody::default() }
     }
 
     pub fn restore(&mut self, stored: StoredState) {
         let shards = stored.working_set.shards.into_iter();
-        self.shards = shards.map(|shard| HeldShard { shard, received_at: NodeTime::MAX }).collect();
+        self.shards = shards.map(|shard| HeldShard { shard, received_at: Nanos::MAX }).collect();
         stored.missing_shards.into_iter().for_each(|payload| self.repair.add_missing_shard(payload));
     }
 
@@ -53,7 +55,7 @@ impl Custody {
 
     #[inline]
     pub fn prefetch_buffers(&self) {
-        slotsim_prefetch::prefetch_vector(&self.shards);
+        slotsim_types::prefetch_vector(&self.shards);
     }
 
     fn find_shard(&self, payload: &PayloadId) -> Option<&HeldShard> {
@@ -64,10 +66,6 @@ impl Custody {
         self.find_shard(payload).is_some()
     }
 
-    pub fn has_waiting_peers(&self) -> bool {
-        !self.waiting_peers.is_empty()
-    }
-
     pub fn is_shard_unflushed(&self, payload: &PayloadId) -> bool {
         self.unflushed_payloads.contains(payload)
     }
@@ -76,7 +74,7 @@ impl Custody {
         self.unflushed_payloads.clear();
     }
 
-    pub fn get_arrival_time(&self, payload: &PayloadId) -> Option<NodeTime> {
+    pub fn get_arrival_time(&self, payload: &PayloadId) -> Option<Nanos> {
         self.find_shard(payload).map(|held| held.received_at)
     }
 
@@ -97,7 +95,7 @@ impl Custody {
         follower: &Follower,
         from: NodeId,
         shard: Fragment,
-        received_at: NodeTime,
+        received_at: Nanos,
     ) {
         let payload = shard.payload;
         let is_known = follower.chain.tree.find_payload_entry(&payload).is_some();
@@ -125,14 +123,10 @@ impl Custody {
     }
 
     /// Answers the requests that preceded their shard.
-    pub fn serve_waiting_peers(&mut self, context: &mut Context) {
-        if self.waiting_peers.is_empty() {
-            return;
-        }
+    pub fn serve_waiting_peers(&mut self, context: &mut Context, uploads: &mut UploadQueue) {
         for HeldShard { shard, .. } in &self.shards {
-            for (_, peer, part) in self.waiting_peers.extract_if(.., |(payload, ..)| *payload == shard.payload) {
-                let response = samples::create_response(context, shard, part);
-                context.send(peer, response);
+            for (_, peer) in self.waiting_peers.extract_if(.., |(payload, _)| *payload == shard.payload) {
+                uploads.send_answer(context, peer, Message::Shard(shard.clone()));
             }
         }
     }
@@ -155,8 +149,12 @@ impl Custody {
             if entry.payload_received_at.is_some() || self.has_shard(&payload) {
                 continue;
             }
+            let mut builders: Vec<_> = context.config.iter_builders().filter(|&it| it != entry.block.builder).collect();
+            let counters = [context.node.0.into(), slot.0];
+            let first_index = derive_index(context.config.seed, "shard source", &counters, builders.len().max(1));
+            builders.rotate_left(first_index);
             let validators = Arc::new(Bitmap::from_iter([context.node]));
-            for builder in supply::list_shard_sources(context.config, context.node, &entry.block) {
+            for builder in builders.into_iter().take(SHARD_SOURCE_COUNT) {
                 context.send(builder, Message::ShardPushRequest { payload, validators: validators.clone() });
             }
         }
@@ -182,11 +180,11 @@ impl Custody {
 
     /// Notes which block the quorum of observations after a slot without a vote certificate shows to be `timely`.
     pub fn handle_observations(&mut self, context: &Context, aggregates: &[Arc<Aggregate>]) {
-        let has_honest_observer = |aggregate: &&Arc<Aggregate>| {
+        let is_evidence = |aggregate: &&Arc<Aggregate>| {
             aggregate.statement.kind == StatementKind::Observation(View::Timely)
                 && aggregate.signers.len() >= context.config.get_witness_threshold()
         };
-        self.timely_observations = aggregates.iter().find(has_honest_observer).cloned();
+        self.timely_observations = aggregates.iter().find(is_evidence).cloned();
     }
 
     /// Retrieves the head's shard before a block that proves the head requires it (V3). Validators that return from
@@ -198,30 +196,22 @@ impl Custody {
         let payload = tree.get_head().block.get_payload_id();
         if !self.has_shard(&payload) && context.verify_aggregate(&observations) {
             // Every requester chooses the same observer, which has just shown that it is up and has had the payload.
-            let observer = observations.signers.draw_member(context.config.seed, "observer", &[context.get_slot().0]);
-            let sources: Vec<_> = observer.into_iter().chain([tree.get_head().block.builder]).collect();
+            let observers = &observations.signers;
+            let index = derive_index(context.config.seed, "observer", &[context.get_slot().0], observers.len());
+            let sources: Vec<_> =
+                observers.iter().nth(index).into_iter().chain([tree.get_head().block.builder]).collect();
             follower.payloads.retrieve_shard_in_background(context, payload, &sources);
         }
     }
 
-    pub fn serve_shard(
-        &mut self,
-        context: &mut Context,
-        follower: &mut Follower,
-        peer: NodeId,
-        payload: PayloadId,
-        part: CustodyPart,
-    ) {
+    pub fn serve_shard(&mut self, context: &mut Context, follower: &mut Follower, peer: NodeId, payload: PayloadId) {
         let held_shard = self.find_shard(&payload).map(|held| &held.shard);
         if let Some(shard) = held_shard.or_else(|| self.repair.find_unstored_shard(&payload)) {
-            let response = samples::create_response(context, shard, part);
-            context.send(peer, response);
-        } else if part == CustodyPart::Whole && payload.slot < follower.chain.get_tip_slot() {
+            follower.chain.uploads.send_answer(context, peer, Message::Shard(shard.clone()));
+        } else if payload.slot < follower.chain.get_tip_slot() {
             context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read: Read::Shard(payload) });
-        } else if self.waiting_peers.len() < MAX_WAITING_SAMPLERS
-            && !self.waiting_peers.contains(&(payload, peer, part))
-        {
-            self.waiting_peers.push((payload, peer, part));
+        } else if self.waiting_peers.len() < MAX_WAITING_SAMPLERS && !self.waiting_peers.contains(&(payload, peer)) {
+            self.waiting_peers.push((payload, peer));
         }
     }
 
@@ -233,11 +223,8 @@ impl Custody {
                     self.store_shard(context, held);
                 }
             }
+            ChainChange::Proven(payload) if !self.has_shard(&payload) => self.repair.add_missing_shard(payload),
             ChainChange::Proven(payload) | ChainChange::Discarded(payload) => {
-                let outcome = if matches!(change, ChainChange::Proven(_)) { Outcome::Proven } else { Outcome::Noop };
-                if check_repair(payload.slot, outcome, self.has_shard(&payload)).is_ok() {
-                    self.repair.add_missing_shard(payload);
-                }
                 self.shards.retain(|held| held.shard.payload != payload);
                 self.unflushed_payloads.retain(|unflushed| *unflushed != payload);
             }
@@ -245,7 +232,7 @@ impl Custody {
     }
 
     pub fn handle_deadline(&mut self, context: &mut Context, follower: &mut Follower) {
-        self.serve_waiting_peers(context);
+        self.serve_waiting_peers(context, &mut follower.chain.uploads);
         self.waiting_peers.clear();
         self.early_shards.retain(|(_, held)| held.shard.payload.slot.0.abs_diff(context.get_slot().0) <= 1);
         self.repair.handle_deadline(context, follower);

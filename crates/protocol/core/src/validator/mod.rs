@@ -1,30 +1,24 @@
 //! The validator: routes each input to its parts, then lets them act on the new state.
 
 mod custody;
-mod head_certificate;
 mod outcome;
-mod prefetch;
 mod proposer;
 mod recovery;
 mod relay;
 mod repair;
 mod sampling;
-mod silence;
 mod snapshots;
-mod uploads;
 mod voter;
 
 use crate::aggregation::Round;
 use crate::chain::ChainChange;
-use crate::follower::{Follower, send_read_result};
-use crate::payloads::{Requester, RetrievalResult};
+use crate::follower::Follower;
+use crate::payloads::RetrievalResult;
 use crate::proof_receiver::ProofInput;
-use crate::samples::CustodyPart;
-use crate::{Protocol, demand, proofs, shard_relay};
-use slotsim_spec::payloads::check_readiness;
+use crate::{Protocol, proofs, shard_relay};
 use slotsim_types::{
-    Announcement, Availability, Context, Fragment, Input, Message, MessageClasses, Node, NodeId, NodeTime, Payload,
-    PayloadId, PrefetchStage, ReadPurpose, ReadResult, RepairMessage, Slot, StateParts, Status, Timer,
+    Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
+    ReadResult, RepairMessage, Slot, Status, Timer, prefetch_value,
 };
 use std::sync::Arc;
 
@@ -36,10 +30,8 @@ pub struct Validator {
     sampler: sampling::Sampler,
     proposer: proposer::Proposer,
     snapshots: snapshots::SnapshotCustodian,
-    uploads: uploads::UploadQueue,
 }
 
-#[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 impl Validator {
     pub fn new(protocol: &Arc<Protocol>, node: NodeId) -> Validator {
         Validator {
@@ -50,13 +42,10 @@ impl Validator {
             sampler: sampling::Sampler::default(),
             proposer: proposer::Proposer::default(),
             snapshots: snapshots::SnapshotCustodian::default(),
-            uploads: uploads::UploadQueue::default(),
         }
     }
 
-    /// Inlined, so that the message is not copied out of its input.
-    #[inline(always)]
-    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: NodeTime, message: Message) {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, message: Message) {
         let follower = &mut self.follower;
         match message {
             Message::Gossip(message) => {
@@ -106,79 +95,39 @@ impl Validator {
             Message::ShardRequest(id) if self.snapshots.is_snapshot(&id) => {
                 return self.snapshots.serve_shard(context, from, id);
             }
-            Message::Snapshot(page) => return self.snapshots.import_page(context, follower, from, *page),
-            Message::SnapshotAttestation(attestation) => {
-                return self.snapshots.add_attestation(context, follower, from, *attestation);
+            Message::Snapshot(_)
+            | Message::SnapshotAttestation(_)
+            | Message::SnapshotCertificateRequest
+            | Message::SnapshotCertificate(_) => {
+                return self.snapshots.handle_message(context, follower, from, message);
             }
-            Message::SnapshotCertificateRequest => return self.snapshots.serve_certificates(context, from),
-            Message::SnapshotCertificate(certificate) => {
-                return self.snapshots.import_certificate(context, follower, from, certificate);
-            }
-            Message::ShardRequest(payload) => {
-                return self.custody.serve_shard(context, follower, from, payload, CustodyPart::Whole);
-            }
-            Message::SampleRequest { payload, .. } => {
-                return self.custody.serve_shard(context, follower, from, payload, CustodyPart::Sample);
-            }
-            Message::Sample(sample) => self.sampler.add_sample(context, &sample, received_at),
+            Message::ShardRequest(payload) => return self.custody.serve_shard(context, follower, from, payload),
             Message::ShardRange(range) => {
                 let Some(shard) = shard_relay::forward_shards(context, from, &range) else { return };
-                self.handle_shard(context, from, received_at, shard)
+                return self.handle_message(context, from, received_at, Message::Shard(shard));
             }
             Message::Shard(shard) => {
-                self.handle_shard(context, from, received_at, shard);
-                if context.config.availability == Availability::Full && !self.is_shard_awaited() {
-                    return;
+                follower.payloads.handle_shard(context, from, &shard);
+                if shard.index == context.node.0 {
+                    self.custody.receive_shard(context, follower, from, shard, received_at);
+                } else {
+                    self.sampler.add_sample(context, &shard, received_at);
                 }
             }
-            Message::SyncRequest { after_slot, target } => {
-                follower.chain.serve_sync_request(context, from, after_slot, &target)
-            }
-            Message::SyncResponse(segment) => follower.chain.handle_sync_response(context, from, &segment, received_at),
-            Message::ProofRequest(block) => follower.chain.serve_proof_request(context, from, &block),
-            Message::ProofGossip(gossip) => {
-                follower.receive_proof(context, from, received_at, ProofInput::Gossip(gossip))
-            }
-            Message::ProofOffer(block) => follower.handle_proof_offer(context, from, &block),
-            Message::PayloadRequest { payload, part } => {
-                follower.payloads.handle_payload_request(context, from, payload, part)
-            }
-            Message::RebuildStarted(payload) => follower.payloads.handle_rebuild_started(context, from, &payload),
-            Message::PayloadChunk(chunk) => follower.payloads.handle_chunk(context, from, chunk),
-            // These are for builders, or for the fault wrapper.
-            Message::Transfer(_)
-            | Message::ShardPushRequest { .. }
-            | Message::SnapshotRequest { .. }
-            | Message::ProofPrefix(_)
-            | Message::ProofSuffix(_)
-            | Message::SecretProof(_)
-            | Message::Twin(_) => {}
+            message => follower.handle_input(context, Input::Message { from, received_at, message }),
         }
         self.advance(context);
-    }
-
-    fn handle_shard(&mut self, context: &mut Context, from: NodeId, received_at: NodeTime, shard: Fragment) {
-        let follower = &mut self.follower;
-        follower.payloads.handle_shard(context, from, &shard);
-        if shard.index == context.node.0 {
-            self.custody.receive_shard(context, follower, from, shard, received_at);
-        } else {
-            self.sampler.add_sample(context, &shard, received_at);
-        }
     }
 
     fn handle_announcement(
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: NodeTime,
+        received_at: Nanos,
         announcement: Announcement,
     ) {
         if let Some(round) = Round::from_announcement(&announcement) {
             self.relay.handle_solicitation(context, &self.follower, from, round);
-        }
-        if let Announcement::PrevoteCertificate(certificate, _) = &announcement {
-            head_certificate::request_missing_block(context, &self.follower.chain, from, certificate.statement.block);
         }
         if let Announcement::Observations(aggregates) = &announcement {
             self.voter.handle_observations(context, aggregates);
@@ -198,21 +147,12 @@ impl Validator {
             Timer::Broadcast(id) => return self.proposer.handle_broadcast_timer(context, &self.follower, id),
             Timer::ObservationCollection(slot) => self.proposer.request_observations(context, &self.follower, slot),
             Timer::ObservationDemand(slot) if self.relay.is_observation_solicited(slot) => return,
-            Timer::ObservationDemand(slot) => return demand::handle_timer(context, &self.follower.chain, slot),
+            Timer::ObservationDemand(_) => return self.follower.handle_input(context, Input::Timer(timer)),
             Timer::Sampling(slot) => return self.sampler.handle_timer(context, slot),
             Timer::Repair => self.custody.repair.handle_request_timer(context),
             Timer::RepairCollection(id) => return self.custody.repair.handle_collection_timer(context, id),
-            Timer::SlotStart(_) | Timer::EarlyBlock(_) => {}
-            Timer::Gossip(_) if self.follower.is_timer_obsolete(timer) => return,
-            Timer::Gossip(timer) => self.follower.payloads.gossip.handle_timer(context, timer),
-            Timer::Sync(request_id) => self.follower.chain.handle_sync_timer(context, request_id),
-            Timer::Proof(timer, slot) => self.follower.handle_proof_timer(context, timer, slot),
-            Timer::Retrieval(timer_id) => self.follower.payloads.handle_timer(context, timer_id),
-            Timer::Uploads => unreachable!("handle_input handles {timer:?}"),
-            Timer::Bid(_) | Timer::Shards | Timer::EarlyRequests(_) => {
-                unreachable!("a validator does not set {timer:?}")
-            }
-            Timer::Fault(_) => {}
+            Timer::SlotStart(_) => {}
+            timer => self.follower.handle_input(context, Input::Timer(timer)),
         }
         self.advance(context);
     }
@@ -221,7 +161,6 @@ impl Validator {
         // The timer is early only if the clock has stepped back, in which case it is set again.
         if context.now >= context.config.get_observation_deadline(slot) {
             self.voter.observe_slot(context, &mut self.follower, &mut self.custody, slot);
-            head_certificate::send_to_candidates(context, &self.follower.chain, slot);
             proofs::schedule_query(context, &self.follower.chain);
             proofs::query_large_proof(context, &self.follower.protocol.groups, &self.follower.chain, slot);
             self.custody.request_missing_shards(context, &self.follower, slot);
@@ -253,7 +192,7 @@ impl Validator {
                 && payload.slot > context.get_slot()
             {
                 // V1: holds a block that is slightly early.
-                context.set_timer(context.config.get_slot_start(payload.slot), Timer::EarlyBlock(payload.slot));
+                context.set_timer(context.config.get_slot_start(payload.slot), Timer::SlotStart(payload.slot));
             }
             self.custody.handle_change(context, change);
         }
@@ -275,25 +214,15 @@ impl Validator {
         if self.proposer.is_active() {
             self.proposer.advance(context, follower, self.voter.get_first_slot());
         }
-        self.custody.serve_waiting_peers(context);
+        self.custody.serve_waiting_peers(context, &mut follower.chain.uploads);
         self.custody.repair.advance(context, follower);
-        // A request for a shard that the validator can derive has its result at once.
-        if !follower.payloads.results.is_empty() {
-            self.advance(context);
-        }
     }
 }
 
 impl Node for Validator {
-    #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
     fn handle_input(&mut self, context: &mut Context, input: Input) {
-        let first_output_index = context.outputs.len();
         match input {
-            Input::Message { from, received_at, message } if cfg!(debug_assertions) => {
-                self.handle_checked_message(context, from, received_at, message)
-            }
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
-            Input::Timer(Timer::Uploads) => return self.uploads.handle_timer(context),
             Input::Timer(timer) => self.handle_timer(context, timer),
             Input::ClockStepped => self.handle_clock_step(context),
             Input::Flushed => {
@@ -310,36 +239,39 @@ impl Node for Validator {
                     self.custody.restore(*stored);
                 }
             }
-            Input::ReadCompleted { purpose: ReadPurpose::Serve(peer), result } => {
-                send_read_result(context, peer, result)
-            }
-            Input::ReadCompleted { purpose: ReadPurpose::ServePart { peer, part_index }, result } => {
-                if let ReadResult::Shard(Some(shard)) = result {
-                    snapshots::send_shard_part(context, peer, &shard, part_index);
-                }
-            }
+            Input::ReadCompleted {
+                purpose: ReadPurpose::ServePart { peer, part_index },
+                result: ReadResult::Shard(Some(shard)),
+            } => snapshots::send_shard_part(context, peer, &shard, part_index),
             Input::ShardLost(id) if self.snapshots.is_snapshot(&id) => self.snapshots.forget_shard(&id),
             Input::ShardLost(payload) => self.custody.repair.add_missing_shard(payload),
             Input::ShardFound(payload) => self.custody.repair.remove_missing_shard(context, &payload),
             Input::BackgroundCompleted(result) => {
                 self.custody.repair.handle_background_result(context, &self.follower, result)
             }
-            Input::PayloadRequested(payload) => {
-                self.follower.payloads.retrieve(context, payload, Requester::Client, &[])
-            }
-            Input::ProofComputed(_) | Input::ReadCompleted { purpose: ReadPurpose::Replay, .. } => {
-                unreachable!("a validator requests no {input:?}")
-            }
-            // Only builders take transfers from clients.
-            Input::TransferSubmitted(_) => {}
+            input => self.follower.handle_input(context, input),
         }
-        self.uploads.pace_outputs(context, first_output_index);
     }
 
-    fn prefetch_state(&self, parts: StateParts, stage: PrefetchStage) {
-        match stage {
-            PrefetchStage::Fields => self.prefetch_fields(parts),
-            PrefetchStage::Buffers => self.prefetch_buffers(parts),
+    fn prefetch_state(&self, input: &Input, stage: PrefetchStage) {
+        let Follower { chain, payloads, .. } = &self.follower;
+        match (input, stage) {
+            (Input::Message { message: Message::Gossip(_), .. } | Input::Timer(Timer::Gossip(_)), _) => {
+                payloads.gossip.prefetch_state(input, stage);
+                prefetch_value(&payloads.results);
+                prefetch_value(&self.proposer);
+            }
+            (_, PrefetchStage::Fields) => prefetch_value(self),
+            (Input::Flushed, PrefetchStage::Buffers) => {
+                chain.prefetch_flush_actions();
+                self.relay.prefetch_buffers();
+            }
+            (_, PrefetchStage::Buffers) => {
+                chain.prefetch_buffers();
+                payloads.gossip.prefetch_state(input, stage);
+                self.relay.prefetch_buffers();
+                self.custody.prefetch_buffers();
+            }
         }
     }
 
@@ -351,10 +283,6 @@ impl Node for Validator {
         }
     }
 
-    fn get_silent_classes(&self) -> MessageClasses {
-        self.find_silent_classes()
-    }
-
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.follower.payloads.get_payload(id)
     }
@@ -364,8 +292,7 @@ impl Node for Validator {
         let buffered_item_count = status.buffered_item_count + self.custody.get_buffered_item_count();
         let missing_shard_count = self.custody.repair.get_missing_shard_count();
         let has_snapshot = self.snapshots.is_ready(&self.follower);
-        let pending_shard_count = self.custody.repair.get_pending_shard_count();
-        let is_ready = has_snapshot && check_readiness(self.follower.get_restart_slot(), pending_shard_count).is_ok();
+        let is_ready = status.is_ready && has_snapshot && self.custody.repair.is_complete();
         Status { is_ready, missing_shard_count, buffered_item_count, ..status }
     }
 }

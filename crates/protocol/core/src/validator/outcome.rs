@@ -53,7 +53,7 @@ impl OutcomeCheck {
     ) -> bool {
         let (block, claimed_view) = (entry.reference, entry.block.get_claimed_view());
         let mut verify_evidence = |parts: &[Arc<Aggregate>]| {
-            rule.check_evidence(context.config, parts, parent.reference, claimed_view).is_ok()
+            rule.is_evidence(context.config, parts, parent.reference, claimed_view)
                 && parts.iter().all(|part| context.verify_aggregate(part))
         };
         let index = self.verdicts.iter().position(|&(known, _)| known == block).unwrap_or_else(|| {

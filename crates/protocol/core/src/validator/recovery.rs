@@ -48,7 +48,7 @@ impl Recovery {
 
     fn verify_pending(&mut self, context: &mut Context, restart_slot: Slot, head_slot: Slot) {
         let is_countable = |aggregate: &mut Arc<Aggregate>| {
-            recovery::check_recovery_observation(&aggregate.statement, restart_slot, head_slot).is_ok()
+            recovery::counts_toward_recovery(&aggregate.statement, restart_slot, head_slot)
         };
         for aggregate in self.pending.extract_if(.., is_countable) {
             if context.verify_aggregate(&aggregate) {

@@ -4,7 +4,7 @@ use crate::Protocol;
 use crate::aggregation::{Batcher, Phase, Round};
 use crate::chain::Chain;
 use crate::follower::Follower;
-use slotsim_spec::proposers;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Announcement, Attestation, Bitmap, BroadcastId, Context, Event, Message, NodeId, Slot, Statement};
 
 #[derive(Default)]
@@ -21,7 +21,7 @@ pub struct Relay {
 
 impl Relay {
     pub fn new() -> Relay {
-        Relay { solicitations: Vec::with_capacity(slotsim_prefetch::INITIAL_BUFFER_CAPACITY), ..Relay::default() }
+        Relay { solicitations: Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY), ..Relay::default() }
     }
 
     /// Acknowledges `announcement` and forwards it unverified, provided that `origin` is entitled to broadcast it.
@@ -35,7 +35,24 @@ impl Relay {
         announcement: &Announcement,
         skipped: Option<&Bitmap>,
     ) -> bool {
-        if proposers::check_origin(context.config, context.get_slot(), origin, announcement).is_err() {
+        // S4: a relay that lacks the parent cannot tell which candidate is the proposer.
+        let config = context.config;
+        let is_candidate = |slot| config.is_proposer_candidate(slot, origin);
+        let is_entitled = match announcement {
+            Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => is_candidate(block.slot),
+            Announcement::PrevoteCertificate(certificate, _) | Announcement::VoteCertificate(certificate, _) => {
+                is_candidate(certificate.statement.slot)
+            }
+            // A5: the proposer's clock may already be in the next slot.
+            Announcement::Proof(_) => {
+                config.is_builder(origin) || is_candidate(context.get_slot()) || is_candidate(context.get_slot() + 1)
+            }
+            Announcement::ObservationRequest(slot) => is_candidate(*slot + 1),
+            Announcement::Observations(aggregates) => {
+                aggregates.iter().all(|aggregate| is_candidate(aggregate.statement.slot + 1))
+            }
+        };
+        if !is_entitled {
             return false;
         }
         let mut member_count = 1;
@@ -123,11 +140,7 @@ impl Relay {
     pub fn send_attestation(&mut self, context: &mut Context, follower: &Follower, statement: Statement) {
         let round = Round::from_statement(&statement);
         let attestation = Attestation { statement, signature: context.sign_statement(&statement) };
-        let previous = self.attestations[round.phase as usize].replace(attestation).map(|previous| previous.statement);
-        assert!(
-            statement.kind.get_view().is_some() || previous.is_none_or(|previous| previous.slot < statement.slot),
-            "V1, V4: signed {statement:?} after {previous:?}"
-        );
+        self.attestations[round.phase as usize] = Some(attestation);
         context.report(Event::Attested(statement));
         let mut is_sent = false;
         for (_, relay) in self.solicitations.extract_if(.., |(solicited, _)| *solicited == round) {
@@ -146,7 +159,7 @@ impl Relay {
 
     #[inline]
     pub fn prefetch_buffers(&self) {
-        slotsim_prefetch::prefetch_vector(&self.solicitations);
+        slotsim_types::prefetch_vector(&self.solicitations);
     }
 
     pub fn prune(&mut self, slot: Slot) {

@@ -2,9 +2,9 @@
 
 use super::custody::Custody;
 use crate::chain::BlockTree;
-use crate::samples;
-use slotsim_spec::payloads;
-use slotsim_types::{Availability, Block, Context, Fragment, Message, Nanos, NodeId, NodeTime, PayloadId, Slot, Timer};
+use slotsim_types::{
+    Availability, Bitmap, Block, Context, Fragment, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
+};
 
 struct Sampling {
     payload: PayloadId,
@@ -12,27 +12,19 @@ struct Sampling {
     /// The custodians whose shards have not arrived, which may include this validator.
     outstanding: Vec<NodeId>,
     /// `None` until a shard shows that the builder has published. No sample is requested from it before that.
-    latest_arrival: Option<NodeTime>,
+    latest_arrival: Option<Nanos>,
     /// P6: the first timer asks the builder for this validator's own shard, before the validators that sample it do.
     is_waiting_for_relay: bool,
     /// The builder is asked this long after `requested_at`. It doubles with each attempt.
     timeout: Nanos,
-    requested_at: NodeTime,
+    requested_at: Nanos,
 }
 
 impl Sampling {
     fn start(context: &mut Context, block: &Block, sample_count: u32, has_shard: bool) -> Sampling {
         let (payload, relay_timeout) = (block.get_payload_id(), context.config.timing.relay_timeout);
-        let mut outstanding = payloads::draw_custodians(
-            context.config,
-            context.node,
-            payload.slot,
-            &block.parent_certificate.signers,
-            sample_count,
-        );
-        for &custodian in &outstanding {
-            context.send(custodian, samples::create_request(context.config, payload, custodian));
-        }
+        let mut outstanding = draw_custodians(context, payload.slot, &block.parent_certificate.signers, sample_count);
+        outstanding.iter().for_each(|&custodian| context.send(custodian, Message::ShardRequest(payload)));
         outstanding.push(context.node);
         let (requested_at, timeout) = (context.now, 3 * relay_timeout);
         let first_timeout = if has_shard { timeout } else { 2 * relay_timeout };
@@ -50,7 +42,7 @@ impl Sampling {
 
     /// Returns when to ask the builder. Arrivals do not postpone that, because a slow relay or custodian could then make
     /// the answer late (`journal/shard-relays.md`).
-    fn get_due_time(&self, context: &Context) -> NodeTime {
+    fn get_due_time(&self, context: &Context) -> Nanos {
         match self.latest_arrival {
             Some(_) => self.requested_at + self.timeout,
             None => context.now + context.config.timing.relay_timeout,
@@ -90,17 +82,14 @@ impl Sampler {
                 sampling.latest_arrival = sampling.latest_arrival.max(shard_received_at);
                 sampling.is_waiting_for_relay = false;
             }
-            entry.payload_received_at =
-                sampling.latest_arrival.filter(|_| payloads::check_samples(&sampling.outstanding).is_ok());
+            entry.payload_received_at = sampling.latest_arrival.filter(|_| sampling.outstanding.is_empty());
         }
     }
 
-    /// A sample does not replace the validator's own shards, of which it may be only the first.
-    pub fn add_sample(&mut self, context: &mut Context, shard: &Fragment, received_at: NodeTime) {
-        if shard.index != context.node.0
-            && let Some(sampling) = self.samplings.iter_mut().find(|sampling| sampling.payload == shard.payload)
+    pub fn add_sample(&mut self, context: &mut Context, shard: &Fragment, received_at: Nanos) {
+        if let Some(sampling) = self.samplings.iter_mut().find(|sampling| sampling.payload == shard.payload)
             && let Some(index) = sampling.outstanding.iter().position(|custodian| custodian.0 == shard.index)
-            && context.verify_sample(shard)
+            && context.verify_shard(shard)
         {
             sampling.outstanding.swap_remove(index);
             sampling.latest_arrival = sampling.latest_arrival.max(Some(received_at));
@@ -131,12 +120,26 @@ impl Sampler {
         }
     }
 
-    #[inline]
-    pub fn prefetch_buffers(&self) {
-        self.samplings.iter().for_each(slotsim_prefetch::prefetch_value);
-    }
-
     pub fn prune(&mut self, slot: Slot) {
         self.samplings.retain(|sampling| sampling.payload.slot == slot || sampling.payload.slot == slot + 1);
     }
+}
+
+/// Draws distinct other validators among `responsive`, the signers of the parent, or among all if those are too few.
+fn draw_custodians(context: &Context, slot: Slot, responsive: &Bitmap, sample_count: u32) -> Vec<NodeId> {
+    let (config, node) = (context.config, context.node);
+    let sample_count = sample_count.min(config.validator_count - 1) as usize;
+    let is_restricted = responsive.len() > sample_count;
+    let mut custodians = Vec::with_capacity(sample_count + 1);
+    let mut draw_count = 0;
+    while custodians.len() < sample_count {
+        draw_count += 1;
+        let index =
+            derive_index(config.seed, "sample", &[node.0.into(), slot.0, draw_count], config.validator_count as usize);
+        let custodian = NodeId(index as u32);
+        if custodian != node && (!is_restricted || responsive.contains(custodian)) && !custodians.contains(&custodian) {
+            custodians.push(custodian);
+        }
+    }
+    custodians
 }

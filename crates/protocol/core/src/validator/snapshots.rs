@@ -2,19 +2,25 @@
 //!
 //! No step is on the slot path, and no step requests a flush: a write is durable once a later commit is.
 
-use crate::aggregation::AggregateCollector;
+use crate::aggregation::Collector;
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
-use slotsim_spec::SnapshotRules;
 use slotsim_spec::blocks::validate_snapshot_certificate;
-use slotsim_spec::snapshots::{self, QueryStatus};
 use slotsim_types::{
     Aggregate, Attestation, Bitmap, Block, Context, Event, Fragment, Message, NodeId, Output, PayloadId, PayloadPart,
     Read, ReadPurpose, RepairMessage, ShardPart, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage,
     SnapshotWrite, Work, Write, derive_index,
 };
 use std::sync::Arc;
+
+/// Validators send their attestations to another collector after this many slots without a certificate.
+const COLLECTION_SLOT_COUNT: u64 = 2;
+/// A restarted validator asks all others for their certificates within this many slots, and at least
+/// `MIN_QUERY_BATCH_SIZE` in each. A restart of the whole cluster then takes few messages a slot.
+const QUERY_SLOT_COUNT: u32 = 32;
+const MIN_QUERY_BATCH_SIZE: u32 = 16;
+const SHORT_QUERY_SIZE: u32 = 3;
 
 /// A shard that the disk holds. Its bytes are not kept in memory.
 struct HeldShard {
@@ -27,7 +33,7 @@ struct HeldShard {
 struct Certification {
     block: Arc<Block>,
     attestation: Option<Attestation>,
-    collector: AggregateCollector,
+    collector: Collector,
 }
 
 /// C5: a restarted validator's search for the highest certificate.
@@ -64,10 +70,13 @@ impl SnapshotCustodian {
         self.advance_query(context, follower);
     }
 
+    /// C5: returns whether the validator knows the highest certificate and holds its shard durably. Without
+    /// retention the payloads alone yield the state, so readiness does not wait for a snapshot.
     pub fn is_ready(&self, follower: &Follower) -> bool {
-        let missing_snapshot = self.get_certified_snapshot().filter(|snapshot| !self.is_durable(follower, snapshot));
-        let answer_count = self.query.as_ref().map(|query| query.responders.len());
-        snapshots::check_snapshot_readiness(&follower.protocol.config, answer_count, missing_snapshot).is_ok()
+        if follower.protocol.config.custody_retention_slots.is_none() {
+            return true;
+        }
+        self.query.is_none() && self.get_certified_snapshot().is_none_or(|id| self.is_durable(follower, &id))
     }
 
     fn get_certified_snapshot(&self) -> Option<PayloadId> {
@@ -118,7 +127,6 @@ impl SnapshotCustodian {
         // A download that is under way yields the shard of a certified snapshot without loading other validators.
         if let Some(snapshot) = self.get_certified_snapshot()
             && !self.has_shard(&snapshot)
-            && !follower.chain.is_far_behind()
             && self.download.as_ref().is_none_or(|(slot, _)| *slot != snapshot.slot)
         {
             follower.payloads.retrieve(context, snapshot, Requester::Local(PayloadPart::Shard), &[]);
@@ -126,13 +134,7 @@ impl SnapshotCustodian {
         // While catching up, the chain's latest snapshot block is not the one that the others work on.
         if follower.get_restart_slot().is_none() {
             request_missed_certificate(context, follower);
-            if snapshots::is_deletion_overdue(
-                context.config,
-                follower.certified_snapshot_slot,
-                follower.chain.get_tip_slot(),
-            ) {
-                context.report(Event::DeletionOverdue);
-            }
+            report_overdue_deletion(context, follower);
             self.advance_download(context);
             self.send_attestations(context, follower);
         }
@@ -145,7 +147,7 @@ impl SnapshotCustodian {
         let latest_slot = self.certifications.last().map_or(certified_slot, |open| open.block.slot);
         if let Some(block) = follower.chain.get_snapshot_block().filter(|block| block.slot > latest_slot) {
             self.certifications.retain(|open| context.config.outranks_snapshot(open.block.slot, block.slot));
-            let (block, collector) = (block.clone(), AggregateCollector::default());
+            let (block, collector) = (block.clone(), Collector::default());
             self.certifications.push(Certification { block, attestation: None, collector });
         }
         self.download.take_if(|(slot, download)| {
@@ -168,22 +170,25 @@ impl SnapshotCustodian {
         }
     }
 
-    /// C5: ends the query, or asks the next validators.
+    /// Ends the query once W validators have answered, of which one is not faulty, or once no higher certificate can
+    /// exist. Otherwise asks the next validators. Without retention a missed certificate costs only time, so a few
+    /// answers are enough.
     fn advance_query(&mut self, context: &mut Context, follower: &Follower) {
-        let (config, node, validator_count) = (context.config, context.node, context.config.validator_count);
-        let Some(query) = &mut self.query else { return };
-        let status = QueryStatus {
-            clock_slot: context.get_slot(),
-            tip_slot: follower.chain.get_tip_slot(),
-            certified_slot: follower.certified_snapshot_slot,
-            is_caught_up: follower.get_restart_slot().is_none(),
-            answer_count: query.responders.len(),
+        let (config, node) = (context.config, context.node);
+        let (Some(query), interval) = (&mut self.query, config.get_snapshot_interval()) else { return };
+        let (validator_count, tip_slot) = (config.validator_count, follower.chain.get_tip_slot());
+        let is_latest = follower.get_restart_slot().is_none()
+            && follower.certified_snapshot_slot.0 / interval == tip_slot.0 / interval;
+        let (answer_count, batch_size) = match config.custody_retention_slots {
+            Some(_) => (config.get_witness_threshold(), (validator_count / QUERY_SLOT_COUNT).max(MIN_QUERY_BATCH_SIZE)),
+            None => (SHORT_QUERY_SIZE as usize, SHORT_QUERY_SIZE),
         };
-        if snapshots::check_query_end(config, status).is_ok() {
+        let is_first_interval = context.get_slot().0 < interval && config.custody_retention_slots.is_none();
+        if is_latest || is_first_interval || query.responders.len() >= answer_count.min(validator_count as usize - 1) {
             self.query = None;
             return;
         }
-        for _ in 0..snapshots::get_query_batch_size(config) {
+        for _ in 0..batch_size.min(validator_count) {
             query.request_count = (query.request_count + 1) % validator_count;
             let peer = NodeId((node.0 + query.request_count) % validator_count);
             if peer != node && !query.responders.contains(peer) {
@@ -202,7 +207,8 @@ impl SnapshotCustodian {
         if self.download.is_none()
             && let Some(Certification { block, .. }) = self.certifications.last()
             && self.find_held_snapshot(block.slot).is_none()
-            && snapshots::check_download_start(config, node, block.slot, context.get_slot()).is_ok()
+            && context.get_slot()
+                >= block.slot + u64::from(node.0 / config.builder_count) % config.get_snapshot_window()
         {
             self.download = Some((block.slot, Box::new(StateDownload::new(block.pre_state))));
         }
@@ -218,7 +224,9 @@ impl SnapshotCustodian {
         let (config, slot) = (context.config, context.get_slot());
         for index in 0..self.certifications.len() {
             let snapshot_slot = self.certifications[index].block.slot;
-            let Ok(collector) = snapshots::check_attestation(config, snapshot_slot, slot) else { return };
+            if slot <= snapshot_slot + config.get_snapshot_window() || !slot.0.is_multiple_of(COLLECTION_SLOT_COUNT) {
+                return;
+            }
             let snapshot =
                 self.find_held_snapshot(snapshot_slot).filter(|snapshot| self.is_durable(follower, snapshot));
             let message = snapshot.map_or(Message::SnapshotCertificateRequest, |snapshot| {
@@ -229,7 +237,8 @@ impl SnapshotCustodian {
                     },
                 )))
             });
-            context.send(collector, message);
+            let collector = derive_index(config.seed, "snapshot collector", &[slot.0], config.validator_count as usize);
+            context.send(NodeId(collector as u32), message);
         }
     }
 
@@ -244,49 +253,45 @@ impl SnapshotCustodian {
         self.latest_certificate = Some(certificate);
     }
 
-    pub fn serve_certificates(&self, context: &mut Context, from: NodeId) {
-        // A snapshot that too few validators hold must not hide the earlier one that the others still hold.
-        if self.stored_certificate != self.latest_certificate && context.config.is_builder(from) {
-            context.send(from, Message::SnapshotCertificate(self.stored_certificate.clone()));
-        }
-        context.send(from, Message::SnapshotCertificate(self.latest_certificate.clone()));
-    }
-
-    pub fn import_certificate(
-        &mut self,
-        context: &mut Context,
-        follower: &mut Follower,
-        from: NodeId,
-        certificate: Option<Arc<SnapshotCertificate>>,
-    ) {
-        if !context.config.is_validator(from) {
-            return;
-        }
-        self.query.iter_mut().for_each(|query| _ = query.responders.insert(from));
-        if let Some(certificate) = certificate
-            && certificate.snapshot.slot > follower.certified_snapshot_slot
-            && validate_snapshot_certificate(context, &certificate).is_ok()
-        {
-            self.set_certificate(context, follower, certificate);
+    /// Handles the messages about snapshots, and ignores the rest.
+    pub fn handle_message(&mut self, context: &mut Context, follower: &mut Follower, from: NodeId, message: Message) {
+        match message {
+            Message::Snapshot(page) => self.import_page(context, follower, from, *page),
+            Message::SnapshotAttestation(attestation) => self.add_attestation(context, follower, from, *attestation),
+            Message::SnapshotCertificateRequest => {
+                // A snapshot that too few validators hold must not hide the earlier one that the others still hold.
+                if self.stored_certificate != self.latest_certificate && context.config.is_builder(from) {
+                    context.send(from, Message::SnapshotCertificate(self.stored_certificate.clone()));
+                }
+                context.send(from, Message::SnapshotCertificate(self.latest_certificate.clone()));
+            }
+            Message::SnapshotCertificate(certificate) if context.config.is_validator(from) => {
+                self.query.iter_mut().for_each(|query| _ = query.responders.insert(from));
+                if let Some(certificate) = certificate
+                    && certificate.snapshot.slot > follower.certified_snapshot_slot
+                    && validate_snapshot_certificate(context, &certificate).is_ok()
+                {
+                    self.set_certificate(context, follower, certificate);
+                }
+            }
+            _ => {}
         }
     }
 
     /// C2: every validator that gets bytes with the block's pre-state root derives the same commitment from them.
-    pub fn import_page(&mut self, context: &mut Context, follower: &Follower, from: NodeId, page: SnapshotPage) {
+    fn import_page(&mut self, context: &mut Context, follower: &Follower, from: NodeId, page: SnapshotPage) {
         let Some((slot, download)) = &mut self.download else { return };
         let Some(snapshot) = download.add_page(context, from, page) else { return };
         context.charge_work(Work::Hashing { byte_count: slotsim_types::SNAPSHOT_BYTES });
         if let Some(encoded) = context.backend.encode_snapshot(*slot, &download.root, &snapshot) {
-            context.charge_work(Work::Encoding {
-                byte_count: context.config.get_coding_work_bytes(encoded.get_id().length),
-            });
+            context.charge_work(Work::Encoding { byte_count: encoded.get_id().length });
             self.store_shard(context, follower, encoded.get_shard(context.node));
         }
         self.download = None;
     }
 
     /// C3: collects the attestations that equal this validator's own, and sends the certificate to every validator.
-    pub fn add_attestation(
+    fn add_attestation(
         &mut self,
         context: &mut Context,
         follower: &mut Follower,
@@ -330,11 +335,22 @@ impl SnapshotCustodian {
 /// C5: asks one validator for the certificate of the previous interval, if this one has missed it. It would otherwise
 /// try to repair shards that the others have deleted, and not be ready until the next certificate.
 fn request_missed_certificate(context: &mut Context, follower: &Follower) {
-    let config = context.config;
-    if snapshots::has_missed_certificate(config, follower.certified_snapshot_slot, follower.chain.get_tip_slot()) {
+    let (config, tip_slot) = (context.config, follower.chain.get_tip_slot());
+    let interval = config.get_snapshot_interval();
+    if follower.certified_snapshot_slot.0 / interval + 1 < tip_slot.0 / interval {
         let counters = [context.node.0.into(), context.get_slot().0];
         let index = derive_index(config.seed, "certificate source", &counters, config.validator_count as usize);
         context.send(NodeId(index as u32), Message::SnapshotCertificateRequest);
+    }
+}
+
+/// C4: reports that expired shards stay for longer than the two intervals that they may take without faults.
+fn report_overdue_deletion(context: &mut Context, follower: &Follower) {
+    if let Some(retention_slot_count) = context.config.custody_retention_slots {
+        let max_age_slots = retention_slot_count.max(2 * context.config.get_snapshot_interval());
+        if follower.certified_snapshot_slot + max_age_slots < follower.chain.get_tip_slot() - 1 {
+            context.report(Event::DeletionOverdue);
+        }
     }
 }
 

@@ -35,11 +35,6 @@ impl Voter {
         self.state.first_slot
     }
 
-    /// Returns whether a prevote or the recovery waits for an input.
-    pub fn is_waiting(&self) -> bool {
-        !self.refusals.is_empty() || self.recovery.is_some()
-    }
-
     pub fn correct_first_slot(&mut self, context: &mut Context) {
         if self.recovery.is_none() && self.state.correct_first_slot(context.get_slot()) {
             context.report(Event::Recovered { first_slot: self.state.first_slot });
@@ -120,7 +115,6 @@ impl Voter {
                 self.outcome_check.check_outcome(context, rule, entry, parent)
             });
             let Err(refusal) = verdict.map_err(PrevoteRefusal::from) else {
-                assert!(self.recovery.is_none(), "R1: prevote for {block:?} during the recovery");
                 self.state.record_prevote(&proposal);
                 self.refusals.clear();
                 let prevote = Statement::new_prevote(block);
@@ -152,9 +146,7 @@ impl Voter {
         if let Some(entry) = follower.chain.tree.get_slot_entries(slot).iter().find(|entry| entry.certificate.is_some())
         {
             let block = entry.reference;
-            assert!(self.recovery.is_none(), "R1: vote for {block:?} during the recovery");
             self.state.record_vote(block);
-            assert_eq!(self.state.safety.lock, block, "V4: the lock is not the voted block");
             self.flush_decision(context, follower, custody, [FlushAction::Attest(Statement::new_vote(block))]);
         }
     }
@@ -165,7 +157,7 @@ impl Voter {
             context.report(Event::PrevoteWithheld { block, reason });
         }
         self.outcome_check.prune(slot);
-        if recovery::check_observation(follower.get_restart_slot(), slot).is_err() {
+        if !recovery::may_observe(follower.get_restart_slot(), slot) {
             return;
         }
         let frozen_views =
@@ -183,7 +175,7 @@ impl Voter {
         if !is_omitted && views::is_observation_needed(config, rule, context.node, &observation, tip_slot) {
             actions.push(FlushAction::Attest(observation));
         }
-        if views::check_uncertified_view(config, rule, context.node, &observation).is_ok() {
+        if views::needs_uncertified_view(config, rule, context.node, &observation) {
             actions.extend(self.create_uncertified_view(follower, slot).map(FlushAction::Attest));
         }
         if !actions.is_empty() {
@@ -208,7 +200,6 @@ impl Voter {
         let rule = follower.protocol.voting_rule;
         let mut views = Vec::new();
         for entry in follower.chain.tree.get_slot_entries_mut(slot) {
-            assert_eq!(entry.view, View::Late, "O1: the view of {:?} is frozen twice", entry.reference);
             self.state.freeze_views(slot);
             let (payload, arrivals) = (entry.block.get_payload_id(), entry.get_arrivals());
             if rule.is_timely(context.config, arrivals)

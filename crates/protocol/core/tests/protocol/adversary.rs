@@ -6,9 +6,8 @@
 use crate::support::*;
 use slotsim_backend::ModelledBackend;
 use slotsim_core::Protocol;
-use slotsim_fixtures::create_uniform_config;
+use slotsim_core::testing::{Cluster, Disk, LATENCY};
 use slotsim_spec::ProposerRules;
-use slotsim_test_cluster::{Cluster, Disk, LATENCY};
 use slotsim_types::{
     Announcement, Availability, Backend, Bid, BidPlan, Block, Config, Event, Hashed, Header, Input, MILLISECOND,
     Message, Nanos, NodeId, Outcome, SigningDomain, Slot, Statement, StatementKind, Workload,
@@ -33,7 +32,7 @@ impl Workload for FixedWorkload {
 
 /// Returns a cluster and its validators, of which the first proposes slot 4.
 fn create_attacked_cluster(availability: Availability) -> (Cluster, [NodeId; 4]) {
-    let config = Arc::new(Config { availability, ..create_uniform_config(4, 2) });
+    let config = Arc::new(Config { availability, ..Config::new_uniform(4, 2) });
     let validators = std::array::from_fn(|index| NodeId((config.get_scheduled_proposer(Slot(4)).0 + index as u32) % 4));
     let backend = Arc::new(ModelledBackend::new(config.clone()));
     let protocol = Protocol::new(config, &*backend, Arc::new(FixedWorkload)).unwrap();
@@ -181,8 +180,7 @@ fn clock_that_steps_back_allows_no_vote_below_a_prevote() {
     assert_eq!(vote.slot, Slot(4));
     cluster.hosts[node.as_usize()].clock_offset = received_at - cluster.now;
     let message = Message::Announcement(Announcement::PrevoteCertificate(certificate, None));
-    cluster
-        .deliver_input(node, Input::Message { from: validators[0], received_at: received_at.to_node_time(0), message });
+    cluster.deliver_input(node, Input::Message { from: validators[0], received_at, message });
     cluster.run_until(cluster.now + 10 * MILLISECOND);
     assert!(!list_statements(&cluster, node).contains(&vote));
 }
@@ -276,8 +274,7 @@ fn discarded_sibling_with_the_same_payload_removes_no_shard() {
     let sibling = Arc::new(Block { bid: Bid { header, signature: bid_signature }, signature });
     for node in validators {
         let message = Message::Announcement(Announcement::Block(sibling.clone()));
-        cluster
-            .deliver_input(node, Input::Message { from: proposer, received_at: cluster.now.to_node_time(0), message });
+        cluster.deliver_input(node, Input::Message { from: proposer, received_at: cluster.now, message });
     }
     cluster.run_until_slot(8);
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 5), "PPPPP");
@@ -303,9 +300,6 @@ fn orphan_with_an_unknown_builder_causes_no_message_to_it() {
     let signature = backend.sign(proposer, SigningDomain::Block, header.get_digest());
     let orphan = Arc::new(Block { bid: Bid { header, signature: block.bid.signature }, signature });
     let message = Message::Announcement(Announcement::Block(orphan));
-    cluster.deliver_input(
-        isolated_node,
-        Input::Message { from: proposer, received_at: cluster.now.to_node_time(0), message },
-    );
+    cluster.deliver_input(isolated_node, Input::Message { from: proposer, received_at: cluster.now, message });
     cluster.run_until_slot(7);
 }

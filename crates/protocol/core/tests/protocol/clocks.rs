@@ -1,14 +1,14 @@
 //! Clocks that are wrong or step.
 
 use crate::support::*;
+use slotsim_core::testing::Disk;
 use slotsim_spec::ProposerRules;
-use slotsim_test_cluster::Disk;
 use slotsim_types::{
     Announcement, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos, NodeId, SECOND, Slot, StatementKind,
 };
 use std::sync::Arc;
 
-fn assert_no_repeated_vote(cluster: &slotsim_test_cluster::Cluster, node: NodeId) {
+fn assert_no_repeated_vote(cluster: &slotsim_core::testing::Cluster, node: NodeId) {
     for kind in [StatementKind::Prevote, StatementKind::Vote] {
         let slots: Vec<_> = list_statements(cluster, node)
             .iter()
@@ -19,7 +19,7 @@ fn assert_no_repeated_vote(cluster: &slotsim_test_cluster::Cluster, node: NodeId
     }
 }
 
-fn has_prevoted(cluster: &slotsim_test_cluster::Cluster, node: NodeId, slot: u64) -> bool {
+fn has_prevoted(cluster: &slotsim_core::testing::Cluster, node: NodeId, slot: u64) -> bool {
     list_statements(cluster, node)
         .iter()
         .any(|statement| statement.kind == StatementKind::Prevote && statement.slot == Slot(slot))
@@ -48,10 +48,7 @@ fn ignores_a_block_for_a_far_future_slot() {
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid, signature })));
         for node in list_nodes(&cluster) {
             let item_count = cluster.get_status(node).buffered_item_count;
-            cluster.deliver_input(
-                node,
-                Input::Message { from, received_at: cluster.now.to_node_time(0), message: message.clone() },
-            );
+            cluster.deliver_input(node, Input::Message { from, received_at: cluster.now, message: message.clone() });
             assert_eq!(cluster.get_status(node).buffered_item_count, item_count);
         }
     }

@@ -1,7 +1,7 @@
 //! Retrieval and repair of payloads (P3, P4, V3).
 
 use crate::support::*;
-use slotsim_test_cluster::Disk;
+use slotsim_core::testing::Disk;
 use slotsim_types::{Attestation, Input, Message, NodeId, RepairMessage, Slot, StatementKind, View};
 
 #[test]

@@ -1,8 +1,7 @@
 //! What is on disk before a validator signs or shows something, and how few flushes that takes (V3, V5, V7).
 
 use crate::support::*;
-use slotsim_fixtures::create_uniform_config;
-use slotsim_test_cluster::{Cluster, LATENCY};
+use slotsim_core::testing::{Cluster, LATENCY};
 use slotsim_types::{Config, Input, MILLISECOND, Message, NodeId, ObservationMode, Slot, StatementKind};
 use std::{cell::RefCell, rc::Rc};
 
@@ -15,7 +14,7 @@ fn list_prevoted_slots(cluster: &Cluster, node: NodeId) -> Vec<u64> {
 #[test]
 fn shard_is_durable_before_a_proven_prevote() {
     let observation_mode = ObservationMode::OnDemandVolatile;
-    let mut cluster = create_configured_cluster(Config { observation_mode, ..create_uniform_config(4, 2) });
+    let mut cluster = create_configured_cluster(Config { observation_mode, ..Config::new_uniform(4, 2) });
     cluster.filter = Box::new(|_, _, _, message| {
         let is_delayed = matches!(message, Message::Shard(_)) && is_payload_data_of(message, 3);
         Some(if is_delayed { 150 * MILLISECOND } else { 0 })
@@ -84,8 +83,7 @@ fn lease_prevents_a_second_prevote_after_a_restart_with_an_earlier_clock() {
     cluster.restart_node(node);
     for (received_at, from, message) in messages.take() {
         cluster.run_until(received_at + clock_lag);
-        cluster
-            .deliver_input(node, Input::Message { from, received_at: cluster.now.to_node_time(-clock_lag), message });
+        cluster.deliver_input(node, Input::Message { from, received_at, message });
     }
     assert_eq!(list_prevoted_slots(&cluster, node), [1, 2, 3, 4, 5, 6, 7, 8]);
 }

@@ -1,9 +1,8 @@
 //! The spreading of the proof of slot 3 (F1 to F5), and what a large one requires (V6, A5).
 
 use crate::support::*;
-use slotsim_fixtures::create_uniform_config;
+use slotsim_core::testing::Cluster;
 use slotsim_spec::ProposerRules;
-use slotsim_test_cluster::Cluster;
 use slotsim_types::{Announcement, Config, Event, Input, MILLISECOND, Message, NodeId, PrevoteRefusal, Slot, View};
 use std::{cell::RefCell, rc::Rc};
 
@@ -14,7 +13,7 @@ const PROVER: NodeId = NodeId(VALIDATOR_COUNT);
 const LARGE_PROOF_BYTES: u32 = 300_000;
 
 fn create_cluster_with_proof_size(validator_count: u32, proof_wire_bytes: u32) -> Cluster {
-    create_configured_cluster(Config { proof_wire_bytes, ..create_uniform_config(validator_count, 3) })
+    create_configured_cluster(Config { proof_wire_bytes, ..Config::new_uniform(validator_count, 3) })
 }
 
 fn count_events(cluster: &Cluster, is_counted: impl Fn(&Event) -> bool) -> usize {
@@ -33,10 +32,7 @@ fn deliver_proof(cluster: &mut Cluster, from: NodeId, holders: &[NodeId]) {
     cluster.run_until(cluster.protocol.config.get_slot_start(Slot(3)) + 200 * MILLISECOND);
     let message = Message::Announcement(Announcement::Proof(find_published_proof(cluster, 3)));
     for &holder in holders {
-        cluster.deliver_input(
-            holder,
-            Input::Message { from, received_at: cluster.now.to_node_time(0), message: message.clone() },
-        );
+        cluster.deliver_input(holder, Input::Message { from, received_at: cluster.now, message: message.clone() });
     }
 }
 
@@ -140,7 +136,7 @@ fn proposer_sends_a_large_proof_that_the_quorum_needs() {
 /// F5 and A2: only the group of the next proposer, whose uplink has the given rate, gets the proof from the builder.
 /// Returns how many others have the proof at the start of slot 4, and the outcomes.
 fn run_with_one_timely_group(uplink_bits_per_second: u64) -> (usize, String) {
-    let mut config = Config { proof_wire_bytes: LARGE_PROOF_BYTES, ..create_uniform_config(12, 3) };
+    let mut config = Config { proof_wire_bytes: LARGE_PROOF_BYTES, ..Config::new_uniform(12, 3) };
     let (proposer, groups) = (config.get_scheduled_proposer(Slot(4)), config.list_validator_groups());
     config.placements[proposer.as_usize()].uplink_bits_per_second = uplink_bits_per_second;
     let mut cluster = create_configured_cluster(config);
@@ -164,44 +160,4 @@ fn next_proposer_supplies_the_groups_that_lack_a_large_proof() {
 #[test]
 fn proposer_that_cannot_supply_a_large_proof_in_time_prefers_noop() {
     assert_eq!(run_with_one_timely_group(1_000_000), (0, "PPNPP".into()));
-}
-
-/// A2: the proposer of slot 4 gets neither the payload nor the proof before its slot ends, and `late_count` other
-/// validators get the proof after the deadline. The bids of builder 14 for which `is_dropped` holds do not arrive.
-fn run_with_slow_proposer(late_count: usize, is_dropped: fn(View) -> bool) -> String {
-    let mut cluster = create_cluster_with_proof_size(12, LARGE_PROOF_BYTES);
-    let config = cluster.protocol.config.clone();
-    let (proposer, late) = (config.get_scheduled_proposer(Slot(4)), list_non_proposers(&cluster, 4..=4));
-    let late: Vec<_> = late.into_iter().step_by(2).take(late_count).collect();
-    cluster.filter = Box::new(move |now, from, to, message| {
-        let is_lost = match message {
-            Message::Bid(bid) => {
-                from == NodeId(14) && bid.header.slot == Slot(4) && is_dropped(bid.header.get_claimed_view())
-            }
-            _ if to == proposer => {
-                config.get_slot_at(now) <= Slot(4) && (is_proof_of(message, 3) || is_payload_data_of(message, 3))
-            }
-            _ => {
-                late.contains(&to)
-                    && is_proof_of(message, 3)
-                    && now.to_node_time(0) < config.get_observation_deadline(Slot(3))
-            }
-        };
-        (!is_lost).then_some(0)
-    });
-    cluster.run_until_slot(7);
-    assert_eq!(count_timely_views(&cluster), 11 - late_count);
-    assert_agreement(&cluster, &[NodeId(12)], 5)
-}
-
-#[test]
-fn proposer_without_the_data_overrules_late_evidence_that_needs_its_own_view() {
-    assert_eq!(run_with_slow_proposer(4, |view| view == View::Timely), "PPPPP");
-    assert_eq!(run_with_slow_proposer(5, |view| view == View::Timely), "PPNPP");
-}
-
-#[test]
-fn proposer_without_the_data_relies_on_half_of_the_validators_and_every_bidder() {
-    assert_eq!(run_with_slow_proposer(5, |_| true), "PPPPP");
-    assert_eq!(run_with_slow_proposer(6, |_| true), "PPNPP");
 }

@@ -3,7 +3,6 @@
 mod adversary;
 mod aggregation;
 mod clocks;
-mod coding;
 mod custody;
 mod durability;
 mod forwarding;

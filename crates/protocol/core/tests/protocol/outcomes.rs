@@ -1,7 +1,6 @@
 //! Proven, no-op and empty slots (O1 to O3, V2, V5, A1).
 
 use crate::support::*;
-use slotsim_fixtures::create_uniform_config;
 use slotsim_types::{Announcement, Availability, Config, Input, MILLISECOND, Message, NodeId, Slot, Transfer};
 
 #[test]
@@ -17,7 +16,7 @@ fn proves_every_slot_at_every_size() {
 fn proves_every_slot_under_every_voting_rule_and_with_sampling() {
     for name in slotsim_core::voting::list_rule_names() {
         for availability in [Availability::Full, Availability::Sampling { sample_count: 4 }] {
-            let mut config = Config { availability, ..create_uniform_config(20, 3) };
+            let mut config = Config { availability, ..Config::new_uniform(20, 3) };
             (config.voting_rule.name, config.voting_rule.committee_size, config.voting_rule.committee_threshold) =
                 (name.into(), 9, 5);
             let mut cluster = create_configured_cluster(config);
@@ -31,7 +30,7 @@ fn proves_every_slot_under_every_voting_rule_and_with_sampling() {
 
 /// Delivers the proof of slot 3 in time to validators below `timely_count`, and 5 ms late to the others.
 fn run_split_view(rule: &str, timely_count: u32) -> String {
-    let mut config = create_uniform_config(10, 2);
+    let mut config = Config::new_uniform(10, 2);
     config.voting_rule.name = rule.into();
     let deadline = config.get_observation_deadline(Slot(3));
     let mut cluster = create_configured_cluster(config);
@@ -39,7 +38,7 @@ fn run_split_view(rule: &str, timely_count: u32) -> String {
     cluster.run_until(deadline - MILLISECOND);
     let message = Message::Announcement(Announcement::Proof(find_published_proof(&cluster, 3)));
     for node in (0..10).map(NodeId) {
-        let received_at = (deadline + if node.0 < timely_count { 0 } else { 5 * MILLISECOND }).to_node_time(0);
+        let received_at = if node.0 < timely_count { deadline } else { deadline + 5 * MILLISECOND };
         cluster.deliver_input(node, Input::Message { from: NodeId(11), received_at, message: message.clone() });
     }
     cluster.run_until_slot(8);
@@ -88,7 +87,7 @@ fn transfer_in_a_noop_executes_later_exactly_once() {
     cluster.run_until_slot(3);
     let transfer = Transfer { from: 1, to: 2, amount: 5, nonce: 0 };
     let get_state =
-        |cluster: &slotsim_test_cluster::Cluster| cluster.get_node(NodeId(5)).get_saved_state().unwrap().state;
+        |cluster: &slotsim_core::testing::Cluster| cluster.get_node(NodeId(5)).get_saved_state().unwrap().state;
     let balance = get_state(&cluster).get_account(1).unwrap().balance;
     cluster.deliver_input(NodeId(4), Input::TransferSubmitted(transfer));
     cluster.run_until_slot(9);

@@ -2,9 +2,8 @@
 
 use crate::support::*;
 use slotsim_backend::ModelledBackend;
-use slotsim_fixtures::create_uniform_config;
+use slotsim_core::testing::{Cluster, Disk};
 use slotsim_spec::ProposerRules;
-use slotsim_test_cluster::{Cluster, Disk};
 use slotsim_types::{
     Aggregate, Announcement, Backend, Bitmap, Block, BlockRef, Config, Digest, Event, Header, Input, Message, NodeId,
     ProposerSelection, SigningDomain, Slot, Statement,
@@ -12,7 +11,7 @@ use slotsim_types::{
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 fn create_config(validator_count: u32, seed: u64) -> Config {
-    Config { seed, proposer_selection: ProposerSelection::SkipAbsent, ..create_uniform_config(validator_count, 2) }
+    Config { seed, proposer_selection: ProposerSelection::SkipAbsent, ..Config::new_uniform(validator_count, 2) }
 }
 
 fn has_candidate_outside(config: &Config, slot: u64, down: &[NodeId]) -> bool {
@@ -122,10 +121,7 @@ fn block_of_another_candidate_is_invalid_after_a_certified_slot() {
     for (signer, expected_prevote) in [(other, false), (proposer, true)] {
         let signature = backend.sign(signer, SigningDomain::Block, bid.header.get_digest());
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid: (*bid).clone(), signature })));
-        cluster.deliver_input(
-            NodeId(0),
-            Input::Message { from: signer, received_at: cluster.now.to_node_time(0), message },
-        );
+        cluster.deliver_input(NodeId(0), Input::Message { from: signer, received_at: cluster.now, message });
         cluster.run_until(cluster.now + config.timing.aggregator_timeout);
         let has_prevoted = list_statements(&cluster, NodeId(0)).iter().any(|statement| statement.slot == Slot(5));
         assert_eq!(has_prevoted, expected_prevote, "signer {signer}");

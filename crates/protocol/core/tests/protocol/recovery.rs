@@ -1,7 +1,7 @@
 //! Restarts with kept and lost disks (R1 to R4).
 
 use crate::support::*;
-use slotsim_test_cluster::Disk;
+use slotsim_core::testing::Disk;
 use slotsim_types::{Aggregate, Announcement, BlockRef, Input, Message, NodeId, Slot, Statement, StatementKind, View};
 use std::sync::Arc;
 
@@ -56,7 +56,7 @@ fn observations_of_blocks_that_do_not_exist_cannot_prevent_recovery() {
         for &node in &nodes {
             cluster.deliver_input(
                 node,
-                Input::Message { from: NodeId(0), received_at: cluster.now.to_node_time(0), message: message.clone() },
+                Input::Message { from: NodeId(0), received_at: cluster.now, message: message.clone() },
             );
         }
         cluster.run_until_slot(slot.0 + 1);

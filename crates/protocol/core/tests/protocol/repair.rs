@@ -1,8 +1,7 @@
 //! Shard repair and readiness (P4, P5).
 
 use crate::support::*;
-use slotsim_fixtures::create_uniform_config;
-use slotsim_test_cluster::{Cluster, Disk, LATENCY};
+use slotsim_core::testing::{Cluster, Disk, LATENCY};
 use slotsim_types::{
     Config, Input, InventoryQuery, Message, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Slot,
 };
@@ -189,11 +188,8 @@ fn loss_needs_fresh_answers_of_distinct_validators_and_is_revoked_by_a_shard() {
         (from.0 == 0 || to.0 == 0) && matches!(message, Message::Repair(_))
     });
     let deliver = |cluster: &mut Cluster, from, message| {
-        let message = Input::Message {
-            from: NodeId(from),
-            received_at: cluster.now.to_node_time(0),
-            message: Message::Repair(message),
-        };
+        let message =
+            Input::Message { from: NodeId(from), received_at: cluster.now, message: Message::Repair(message) };
         cluster.deliver_input(NodeId(0), message);
     };
     let deny = |query| RepairMessage::Inventory { query, segments: vec![SegmentState::Incomplete; 1024] };
@@ -236,7 +232,7 @@ fn repair_continues_after_restarts_without_repeating_stored_shards() {
 #[test]
 fn readiness_does_not_wait_for_expired_shards() {
     let mut cluster =
-        create_configured_cluster(Config { custody_retention_slots: Some(40), ..create_uniform_config(7, 1) });
+        create_configured_cluster(Config { custody_retention_slots: Some(40), ..Config::new_uniform(7, 1) });
     cluster.run_until_slot(300);
     // The in-memory disks delete nothing, so a request for an expired shard would succeed.
     erase_disk(&mut cluster, 0);
@@ -270,10 +266,7 @@ fn malformed_repair_messages_are_ignored() {
         .chain([RepairMessage::InventoryRequest(query), RepairMessage::Inventory { query, segments: Vec::new() }]);
     drop_repair_messages(&mut cluster, |_, message| panic!("the validator answered with {message:?}"));
     for message in messages.map(Message::Repair) {
-        cluster.deliver_input(
-            NodeId(0),
-            Input::Message { from: NodeId(1), received_at: cluster.now.to_node_time(0), message },
-        );
+        cluster.deliver_input(NodeId(0), Input::Message { from: NodeId(1), received_at: cluster.now, message });
     }
     run_slots(&mut cluster, 2);
 }

@@ -2,15 +2,14 @@
 
 use crate::support::*;
 use slotsim_backend::RealBackend;
-use slotsim_fixtures::create_uniform_config;
-use slotsim_test_cluster::{Cluster, Disk};
+use slotsim_core::testing::{Cluster, Disk};
 use slotsim_types::{
     Attestation, BlsSignature, Config, Input, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId, Slot, SnapshotCertificate,
 };
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 fn create_config(validator_count: u32, builder_count: u32) -> Config {
-    Config { custody_retention_slots: Some(1), ..create_uniform_config(validator_count, builder_count) }
+    Config { custody_retention_slots: Some(1), ..Config::new_uniform(validator_count, builder_count) }
 }
 
 fn replace_disk(cluster: &mut Cluster, node: NodeId) {
@@ -169,10 +168,7 @@ fn certificate_of_another_snapshot_is_ignored() {
     let forged_certificate = SnapshotCertificate { aggregate: Arc::new(forged_aggregate), ..certificate.clone() };
     for certificate in [certificate, forged_certificate] {
         let message = Message::SnapshotCertificate(Some(Arc::new(certificate)));
-        cluster.deliver_input(
-            NodeId(0),
-            Input::Message { from: NodeId(1), received_at: cluster.now.to_node_time(0), message },
-        );
+        cluster.deliver_input(NodeId(0), Input::Message { from: NodeId(1), received_at: cluster.now, message });
         assert!(cluster.get_status(NodeId(0)).is_ready);
     }
 }
@@ -228,8 +224,7 @@ fn builder_that_syncs_without_a_vote_certificate_recovers() {
     replace_disk(&mut cluster, builder);
     cluster.run_until(config.get_slot_start(Slot(46)) - config.timing.slot_duration / 6);
     let message = Message::SyncResponse(Arc::new(segment));
-    cluster
-        .deliver_input(builder, Input::Message { from: NodeId(0), received_at: cluster.now.to_node_time(0), message });
+    cluster.deliver_input(builder, Input::Message { from: NodeId(0), received_at: cluster.now, message });
     assert_chain_continues(&mut cluster);
 }
 
@@ -241,7 +236,7 @@ fn invalid_attestation_does_not_prevent_the_certificate() {
     let statement = SnapshotCertificate::create_statement(&snapshot);
     let message = Message::SnapshotAttestation(Box::new(Attestation { statement, signature: BlsSignature([0; 48]) }));
     for validator in (0..7).map(NodeId) {
-        let (from, received_at, message) = (NodeId(6), cluster.now.to_node_time(0), message.clone());
+        let (from, received_at, message) = (NodeId(6), cluster.now, message.clone());
         cluster.deliver_input(validator, Input::Message { from, received_at, message });
     }
     cluster.run_until_slot(26);

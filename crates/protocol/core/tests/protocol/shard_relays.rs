@@ -2,8 +2,7 @@
 
 use crate::support::*;
 use slotsim_backend::RealBackend;
-use slotsim_fixtures::create_uniform_config;
-use slotsim_test_cluster::Cluster;
+use slotsim_core::testing::Cluster;
 use slotsim_types::{Availability, Config, Event, MILLISECOND, Message, NodeId, Slot, View};
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
@@ -12,7 +11,7 @@ const VALIDATOR_COUNT: u32 = 24;
 const SAMPLING: Availability = Availability::Sampling { sample_count: 4 };
 
 fn create_config(availability: Availability) -> Config {
-    Config { availability, shard_message_limit: Some(6), ..create_uniform_config(VALIDATOR_COUNT, 3) }
+    Config { availability, shard_message_limit: Some(6), ..Config::new_uniform(VALIDATOR_COUNT, 3) }
 }
 
 /// Runs `cluster` past slot 3, and returns the number of `timely` views of that slot's block.

@@ -3,12 +3,11 @@
 
 use crate::support::*;
 use slotsim_backend::ModelledBackend;
-use slotsim_fixtures::create_uniform_config;
+use slotsim_core::testing::{Cluster, LATENCY};
 use slotsim_spec::ProposerRules;
-use slotsim_test_cluster::{Cluster, LATENCY};
 use slotsim_types::{
     Announcement, Availability, Backend, Bid, Block, Config, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos,
-    NodeId, ProtocolTime, SigningDomain, Slot, Statement, StatementKind, View,
+    NodeId, SigningDomain, Slot, StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -17,28 +16,28 @@ const VALIDATOR_COUNT: u32 = 12;
 const HOP_DELAY: Nanos = LATENCY + 100 * MILLISECOND;
 const SLOT_3_BUILDER: NodeId = NodeId(12);
 const SLOT_4_BUILDER: NodeId = NodeId(13);
-const SLOT_4_START: ProtocolTime = ProtocolTime::from_nanos(4800 * MILLISECOND);
-const SLOT_3_DEADLINE: ProtocolTime = ProtocolTime::from_nanos(4500 * MILLISECOND);
+const SLOT_4_START: Nanos = 4800 * MILLISECOND;
+const SLOT_3_DEADLINE: Nanos = 4500 * MILLISECOND;
 const SAMPLING: Availability = Availability::Sampling { sample_count: 2 };
 
 /// `get_extra_delay` returns the delay beyond `HOP_DELAY`, or `None` to drop the message.
 fn create_delayed_cluster(
     availability: Availability,
-    get_extra_delay: impl Fn(ProtocolTime, NodeId, NodeId, &Message) -> Option<Nanos> + 'static,
+    get_extra_delay: impl Fn(Nanos, NodeId, NodeId, &Message) -> Option<Nanos> + 'static,
 ) -> Cluster {
-    let mut cluster = create_configured_cluster(Config { availability, ..create_uniform_config(VALIDATOR_COUNT, 3) });
+    let mut cluster = create_configured_cluster(Config { availability, ..Config::new_uniform(VALIDATOR_COUNT, 3) });
     cluster.filter =
         Box::new(move |now, from, to, message| Some(HOP_DELAY - LATENCY + get_extra_delay(now, from, to, message)?));
     cluster
 }
 
 /// Returns the delay after which a message that is sent at `now` arrives just after the deadline of slot 3.
-fn get_delay_past_deadline(now: ProtocolTime) -> Nanos {
+fn get_delay_past_deadline(now: Nanos) -> Nanos {
     (SLOT_3_DEADLINE + MILLISECOND - HOP_DELAY - now).max(0)
 }
 
 /// Returns the extra delay that makes the proof of slot 3 late for the validators from `timely_count` on.
-fn split_views(timely_count: u32, now: ProtocolTime, to: NodeId, message: &Message) -> Nanos {
+fn split_views(timely_count: u32, now: Nanos, to: NodeId, message: &Message) -> Nanos {
     let is_late = (timely_count..VALIDATOR_COUNT).contains(&to.0) && is_proof_of(message, 3);
     if is_late { get_delay_past_deadline(now) } else { 0 }
 }
@@ -125,11 +124,7 @@ fn late_certificate_costs_no_successor() {
             });
             let message = Message::Announcement(Announcement::PrevoteCertificate(certificate.unwrap(), None));
             for node in informed_step.into_iter().flat_map(|step| (0..VALIDATOR_COUNT).step_by(step)) {
-                let input = Input::Message {
-                    from: SLOT_3_BUILDER,
-                    received_at: cluster.now.to_node_time(0),
-                    message: message.clone(),
-                };
+                let input = Input::Message { from: SLOT_3_BUILDER, received_at: cluster.now, message: message.clone() };
                 cluster.deliver_input(NodeId(node), input);
             }
             assert_eq!(
@@ -166,10 +161,7 @@ fn block_that_contains_uncertified_views_is_invalid() {
         let signature = backend.sign(proposer, SigningDomain::Block, header.get_digest());
         let bid = Bid { signature: backend.sign(header.builder, SigningDomain::Bid, header.get_digest()), header };
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid, signature })));
-        cluster.deliver_input(
-            NodeId(0),
-            Input::Message { from: proposer, received_at: cluster.now.to_node_time(0), message },
-        );
+        cluster.deliver_input(NodeId(0), Input::Message { from: proposer, received_at: cluster.now, message });
         cluster.run_until(SLOT_4_START + 10 * MILLISECOND);
         list_statements(&cluster, NodeId(0)).iter().any(|statement| statement.slot == Slot(4))
     };
@@ -268,7 +260,7 @@ fn proposer_with_early_samples_waits_for_a_proven_bid() {
 /// A4: `late` evidence forms before the slot, and the `timely` observations reach the proposer 50 ms into it.
 #[test]
 fn proposer_with_early_data_waits_for_timely_observations() {
-    let proposer = create_uniform_config(VALIDATOR_COUNT, 3).get_scheduled_proposer(Slot(4));
+    let proposer = Config::new_uniform(VALIDATOR_COUNT, 3).get_scheduled_proposer(Slot(4));
     let cluster = create_delayed_cluster(Availability::Full, move |now, _, to, message| match message {
         Message::Aggregate(aggregate)
             if aggregate.statement.slot == Slot(3) && aggregate.statement.kind.get_view() == Some(View::Timely) =>
@@ -277,33 +269,6 @@ fn proposer_with_early_data_waits_for_timely_observations() {
         }
         _ if to == proposer => Some(0),
         _ => Some(split_views(6, now, to, message)),
-    });
-    assert_eq!(run_slots(cluster), "PPPPP");
-}
-
-/// A5: Q validators are `timely`, but one of them does not prevote, and no unserved validator's own request is answered.
-#[test]
-fn builders_push_shards_despite_conclusive_evidence() {
-    let (proposer, others) = {
-        let cluster = create_cluster(VALIDATOR_COUNT, 3);
-        (cluster.protocol.config.get_scheduled_proposer(Slot(4)), list_non_proposers(&cluster, 1..=6))
-    };
-    let cluster = create_delayed_cluster(SAMPLING, move |now, from, to, message| {
-        let (abstainer, unserved) = (others[0], &others[1..5]);
-        let is_withheld = |statement: Statement| {
-            (from, statement.kind, statement.slot) == (abstainer, StatementKind::Prevote, Slot(4))
-        };
-        let is_dropped = match message {
-            Message::Attestation(attestation) => is_withheld(attestation.statement),
-            // A retry makes the abstainer a relay, whose aggregate contains its own prevote.
-            Message::Aggregate(aggregate) => is_withheld(aggregate.statement),
-            Message::Bid(bid) => {
-                from == SLOT_4_BUILDER && bid.header.slot == Slot(4) && bid.header.parent_proof.is_some()
-            }
-            Message::ShardPushRequest { .. } | Message::PayloadRequest { .. } => from != proposer,
-            _ => now < SLOT_3_DEADLINE && unserved.contains(&to) && is_payload_data_of(message, 3),
-        };
-        (!is_dropped).then_some(0)
     });
     assert_eq!(run_slots(cluster), "PPPPP");
 }

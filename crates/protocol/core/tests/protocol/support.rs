@@ -1,14 +1,13 @@
 //! Clusters and assertions that the tests share.
 
 use slotsim_backend::{ModelledBackend, RealBackend};
-use slotsim_fixtures::create_uniform_config;
+use slotsim_core::testing::Cluster;
 use slotsim_spec::ProposerRules;
-use slotsim_test_cluster::Cluster;
-use slotsim_types::{Block, Config, Event, Message, NodeId, Outcome, Proof, ProtocolTime, Slot, Statement};
+use slotsim_types::{Block, Config, Event, Message, Nanos, NodeId, Outcome, Proof, Slot, Statement};
 use std::sync::Arc;
 
 pub fn create_cluster(validator_count: u32, builder_count: u32) -> Cluster {
-    create_configured_cluster(create_uniform_config(validator_count, builder_count))
+    create_configured_cluster(Config::new_uniform(validator_count, builder_count))
 }
 
 pub fn create_configured_cluster(config: Config) -> Cluster {
@@ -17,7 +16,7 @@ pub fn create_configured_cluster(config: Config) -> Cluster {
 }
 
 pub fn create_real_cluster(validator_count: u32, builder_count: u32) -> Cluster {
-    let config = create_uniform_config(validator_count, builder_count);
+    let config = Config::new_uniform(validator_count, builder_count);
     let backend = Arc::new(RealBackend::from_seed(Arc::new(config.clone())).unwrap());
     Cluster::new(config, backend)
 }
@@ -29,7 +28,7 @@ pub fn list_nodes(cluster: &Cluster) -> Vec<NodeId> {
 /// Drops the messages for which `is_dropped(slot, from, to, message)` holds.
 pub fn drop_messages(cluster: &mut Cluster, is_dropped: impl Fn(u64, NodeId, NodeId, &Message) -> bool + 'static) {
     let config = cluster.protocol.config.clone();
-    cluster.filter = Box::new(move |now: ProtocolTime, from, to, message| {
+    cluster.filter = Box::new(move |now: Nanos, from, to, message| {
         (!is_dropped(config.get_slot_at(now).0, from, to, message)).then_some(0)
     });
 }

@@ -146,14 +146,13 @@ fn get_mean_uplink(config: &Config, nodes: impl ExactSizeIterator<Item = NodeId>
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_fixtures::create_uniform_config;
     use slotsim_types::{Placement, derive_index};
 
     #[test]
     fn every_node_descends_from_the_publisher_through_validators() {
         for seed in 0..500 {
             let draw_index = |stream, counter: usize, bound| derive_index(seed, stream, &[counter as u64], bound);
-            let mut config = create_uniform_config(1 + draw_index("validators", 0, 80) as u32, 1 + seed as u32 % 9);
+            let mut config = Config::new_uniform(1 + draw_index("validators", 0, 80) as u32, 1 + seed as u32 % 9);
             config.gossip.stripe_count = 1 + draw_index("stripes", 0, MAX_STRIPE_COUNT as usize) as u32;
             for (index, placement) in config.placements.iter_mut().enumerate() {
                 let region = draw_index("region", index, 1 + seed as usize % 7) as u16;

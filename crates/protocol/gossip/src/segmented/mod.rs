@@ -17,7 +17,7 @@ use crate::router::{Entry, Strategy, get_repair_timer};
 use forest::PUBLISHER;
 use repair::Repair;
 use serving::Serving;
-use slotsim_types::{Context, GossipMessage, GossipTimer, Nanos, NodeId, NodeTime, Slot, StripeMask, Timer};
+use slotsim_types::{Context, GossipMessage, GossipTimer, Nanos, NodeId, Slot, StripeMask, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use stripes::Stripes;
@@ -43,7 +43,7 @@ pub(crate) struct Segmented {
 pub(crate) struct State {
     /// The stripes of which the static parent sent a chunk.
     parent_stripes: StripeMask,
-    expected_at: NodeTime,
+    expected_at: Nanos,
     /// Present from the first repair round.
     repair: Option<Box<Repair>>,
     /// Present from the first query or request of a peer.
@@ -68,15 +68,13 @@ impl Segmented {
     #[inline]
     fn forward_chunk(&self, context: &mut Context, entry: &Entry<State>, index: u32, from: NodeId) {
         let stripe = self.stripes.get_stripe(index);
-        if self.interior_stripes >> stripe & 1 == 1 || !self.subscribers.is_empty() {
-            self.push_chunk(context, entry, index, from);
+        let children = match self.interior_stripes >> stripe & 1 {
+            1 => self.forest.trees[stripe as usize].get_children(context.node),
+            _ => &[],
+        };
+        if children.is_empty() && self.subscribers.is_empty() {
+            return;
         }
-    }
-
-    #[inline(never)]
-    fn push_chunk(&self, context: &mut Context, entry: &Entry<State>, index: u32, from: NodeId) {
-        let stripe = self.stripes.get_stripe(index);
-        let children = self.forest.trees[stripe as usize].get_children(context.node);
         // A subscription to a builder that is not a relay covers only the payloads that it publishes.
         let pushes_to_subscribers =
             self.forest.members.relays.contains(&context.node.0) || entry.builder == Some(context.node);
@@ -206,13 +204,6 @@ impl Strategy for Segmented {
         entries.iter().all(|entry| entry.assembly.is_complete() || get_repair_timer(&entry.assembly.id) != timer)
     }
 
-    fn get_silent_stripes(&self, entries: &[Entry<State>]) -> StripeMask {
-        let is_pulled = |Entry { assembly, state, .. }: &Entry<State>| {
-            !assembly.is_complete() && (state.repair.is_some() || state.serving.is_some())
-        };
-        if self.subscribers.is_empty() && !entries.iter().any(is_pulled) { !self.interior_stripes } else { 0 }
-    }
-
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
         for Entry { assembly, state, builder, last_received_at, .. } in entries.iter() {
             if assembly.id.slot != slot || builder.is_none() {
@@ -221,7 +212,7 @@ impl Strategy for Segmented {
             if assembly.is_complete() {
                 let was_pushed = state.repair.as_ref().is_none_or(|repair| !repair.has_downloads());
                 self.push_duration =
-                    if was_pushed { last_received_at.signed_duration_since(state.expected_at).max(0) } else { 0 };
+                    if was_pushed { last_received_at.saturating_sub(state.expected_at).max(0) } else { 0 };
             }
             if state.repair.is_none() && self.subscriptions.is_empty() {
                 continue;

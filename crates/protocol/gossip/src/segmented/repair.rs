@@ -10,13 +10,13 @@ use super::{
 };
 use crate::{
     assembly::Assembly,
-    members::{Members, get_transmission_time, get_uplink},
+    members::{get_transmission_time, get_uplink},
     router::get_repair_timer,
 };
 use slotsim_types::{
-    Config, Context, GossipMessage, Message, Nanos, NodeId, NodeTime, PayloadId, StripeMask, Timer, derive_index,
+    Config, Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask, Timer, derive_index,
 };
-use std::{cmp::Reverse, ops::Range};
+use std::cmp::Reverse;
 
 const QUERIES_PER_ROUND: u32 = 4;
 
@@ -36,7 +36,6 @@ const HEDGED_REQUEST_COUNT: u32 = 3;
 pub(super) struct Repair {
     stripes: Stripes,
     builder: NodeId,
-    relays: Range<u32>,
     round_count: u32,
     is_timer_set: bool,
     was_deferred: bool,
@@ -60,11 +59,11 @@ struct Download {
     is_replaceable: bool,
     request_count: u32,
     /// When that request was sent, or last yielded a chunk.
-    last_active_at: NodeTime,
+    last_active_at: Nanos,
     /// When the first chunk of the stripe that was not requested arrived, at the latest.
-    push_started_at: Option<NodeTime>,
+    push_started_at: Option<Nanos>,
     /// Until then the rest of the stripe is probably waiting for the pusher's window, and a request would duplicate it.
-    push_expires_at: NodeTime,
+    push_expires_at: Nanos,
     /// The peer whose response completed the stripe.
     server: Option<NodeId>,
 }
@@ -95,17 +94,16 @@ impl Repair {
         stripes: Stripes,
         builder: NodeId,
         assembly: &Assembly,
-        last_received_at: NodeTime,
+        last_received_at: Nanos,
     ) -> Box<Repair> {
         let mut repair = Box::new(Repair {
             stripes,
             builder,
-            relays: Members::new(config).relays,
             round_count: 0,
             is_timer_set: false,
             was_deferred: false,
             peers: Vec::new(),
-            downloads: vec![Download { push_expires_at: NodeTime::MIN, ..Download::default() }; stripes.count as usize],
+            downloads: vec![Download { push_expires_at: Nanos::MIN, ..Download::default() }; stripes.count as usize],
         });
         for index in (0..assembly.chunk_count).filter(|&index| assembly.has_chunk(index)) {
             repair.record_push(config, &assembly.id, stripes.get_stripe(index), last_received_at);
@@ -113,9 +111,8 @@ impl Repair {
         repair
     }
 
-    /// Returns the relay or the publisher that served `stripe`. Another builder would push nothing to a subscriber.
     pub fn get_server(&self, stripe: u32) -> Option<NodeId> {
-        self.downloads[stripe as usize].server.filter(|&node| node == self.builder || self.relays.contains(&node.0))
+        self.downloads[stripe as usize].server
     }
 
     /// Returns whether a peer is sending, or has sent, a stripe on request.
@@ -129,7 +126,7 @@ impl Repair {
         context: &mut Context,
         forest: &Forest,
         assembly: &Assembly,
-        last_received_at: NodeTime,
+        last_received_at: Nanos,
         parent_stripes: StripeMask,
     ) {
         self.is_timer_set = false;
@@ -205,14 +202,14 @@ impl Repair {
 
     /// Waits a round trip for the next pushed chunk of `stripe`, but in all no longer than slow start can take, because
     /// the pusher may be Byzantine.
-    fn record_push(&mut self, config: &Config, payload: &PayloadId, stripe: u32, received_at: NodeTime) {
+    fn record_push(&mut self, config: &Config, payload: &PayloadId, stripe: u32, received_at: Nanos) {
         let slow_start_time = config.get_slow_start_time((payload.length / self.stripes.count).into());
         let download = &mut self.downloads[stripe as usize];
         let started_at = *download.push_started_at.get_or_insert(received_at);
         download.push_expires_at = (received_at + config.timing.relay_timeout).min(started_at + slow_start_time);
     }
 
-    fn needs_request(&self, now: NodeTime, assembly: &Assembly, stripe: u32) -> bool {
+    fn needs_request(&self, now: Nanos, assembly: &Assembly, stripe: u32) -> bool {
         now >= self.downloads[stripe as usize].push_expires_at && !self.stripes.is_complete(assembly, stripe)
     }
 
@@ -298,13 +295,6 @@ impl Repair {
             (0..QUERIES_PER_ROUND).map(|index| NodeId(relays.start + draw_index(index, relays.len()) as u32)).collect();
         if draw_index(QUERIES_PER_ROUND, forest.members.all.len()) < PUBLISHER_QUERY_COUNT << self.round_count {
             targets.push(self.builder);
-        }
-        let config = context.config;
-        // The few relays then need to serve only the first builders.
-        if config.has_builder_majority() && !relays.contains(&context.node.0) {
-            let indices =
-                (1..=QUERIES_PER_ROUND).map(|rank| draw_index(QUERIES_PER_ROUND + rank, config.builder_count as usize));
-            targets.extend(indices.map(|index| config.get_builder_id(index as u32)));
         }
         targets.sort_unstable();
         targets.dedup();

@@ -1,7 +1,7 @@
 //! Responses to the repair of other nodes.
 
 use crate::assembly::Assembly;
-use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, NodeTime, PayloadId, StripeMask};
+use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask};
 
 /// The most peers that a node serves for one payload.
 const MAX_CLIENT_COUNT: usize = 128;
@@ -19,7 +19,7 @@ pub(super) struct Serving {
     payload: PayloadId,
     clients: Vec<Client>,
     /// When the chunks served so far will have used up their share of the uplink.
-    busy_until: NodeTime,
+    busy_until: Nanos,
 }
 
 struct Client {
@@ -31,7 +31,7 @@ struct Client {
 
 impl Serving {
     pub fn new(payload: PayloadId) -> Box<Serving> {
-        Box::new(Serving { payload, clients: Vec::new(), busy_until: NodeTime::MIN })
+        Box::new(Serving { payload, clients: Vec::new(), busy_until: Nanos::MIN })
     }
 
     /// Offers the `queried` stripes that are `complete`, and remembers the others for [`Self::send_offers`].

@@ -11,7 +11,7 @@ use crate::{
     router::{Entry, Strategy},
 };
 use slotsim_types::{
-    Context, GossipConfig, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, NodeTime, Slot, Timer,
+    Context, GossipConfig, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, Slot, Timer,
     derive_index,
 };
 use uploads::Uploads;
@@ -34,11 +34,11 @@ pub(crate) struct Whole {
 #[derive(Default)]
 pub(crate) struct State {
     /// The peers that sent IDONTWANT, and when.
-    holders: Vec<(NodeId, NodeTime)>,
+    holders: Vec<(NodeId, Nanos)>,
     /// The sender of each IWANT that was answered.
     served_peers: Vec<NodeId>,
     /// The recipient and time of each IWANT that this node sent.
-    requests: Vec<(NodeId, NodeTime)>,
+    requests: Vec<(NodeId, Nanos)>,
     remaining_announcement_count: u8,
 }
 
@@ -55,9 +55,8 @@ impl State {
     fn should_request(&self, context: &Context, announcer: NodeId) -> bool {
         let gossip = &context.config.gossip;
         let request_count = self.requests.iter().filter(|&&(peer, _)| peer == announcer).count();
-        let is_expired = |&(_, sent_at): &(NodeId, NodeTime)| {
-            context.has_timed_out(sent_at, IWANT_HEARTBEAT_COUNT * gossip.heartbeat)
-        };
+        let is_expired =
+            |&(_, sent_at): &(NodeId, Nanos)| context.has_timed_out(sent_at, IWANT_HEARTBEAT_COUNT * gossip.heartbeat);
         request_count < MAX_RETRANSMISSION_COUNT
             && (gossip.library == GossipsubLibrary::Go || self.requests.last().is_none_or(is_expired))
     }
@@ -100,9 +99,6 @@ impl Whole {
         if entry.builder == Some(context.node) {
             let added_count = get_publishing_degree(context, id.length).saturating_sub(recipients.len());
             recipients.extend(self.mesh.sample_other_peers(context, added_count));
-            let validators = self.mesh.sample_ungraftable_peers(context);
-            recipients.retain(|peer| !validators.contains(peer));
-            recipients.splice(..0, validators);
         }
         self.uploads.send_payload(context, &entry.assembly, recipients);
         entry.state.remaining_announcement_count = ANNOUNCEMENT_COUNT;
@@ -115,7 +111,7 @@ impl Whole {
             let interval = context.config.gossip.heartbeat.max(1);
             let phase = derive_index(context.config.seed, "gossip/phase", &[context.node.0.into()], interval as usize);
             let phase = context.config.timing.round_to_tick(phase as Nanos);
-            let at = context.now + interval - (context.now - phase).as_nanos().rem_euclid(interval);
+            let at = context.now + interval - (context.now - phase).rem_euclid(interval);
             context.set_timer(at, Timer::Gossip(GossipTimer::Heartbeat));
         }
     }

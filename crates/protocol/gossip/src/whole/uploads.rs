@@ -1,13 +1,13 @@
 //! How concurrent uploads of whole messages share a node's uplink.
 //!
 //! The uplink sends bytes in the order in which they were written. Uploads that start together take turns, each
-//! writing one window or one chunk, and an upload that starts later follows them.
+//! writing one window, and an upload that starts later follows them.
 
 use crate::{
     assembly::Assembly,
     members::{get_transmission_time, get_uplink},
 };
-use slotsim_types::{CongestionControl, Context, GossipMessage, Message, NodeId, NodeTime, SECOND};
+use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, SECOND};
 
 /// The initial receive window of a yamux stream, over which libp2p sends gossipsub messages. Like a socket's buffer, it
 /// grows to the bandwidth-delay product.
@@ -16,9 +16,9 @@ const MIN_WINDOW_BYTES: u32 = 256 * 1024;
 #[derive(Default)]
 pub(super) struct Uploads {
     /// The peers with an unfinished upload, and when it will have left the uplink. The last entry ends last.
-    busy_peers: Vec<(NodeId, NodeTime)>,
+    busy_peers: Vec<(NodeId, Nanos)>,
     /// When `busy_peers` was last updated, to detect a clock that has stepped back.
-    updated_at: NodeTime,
+    updated_at: Nanos,
 }
 
 impl Uploads {
@@ -39,10 +39,7 @@ impl Uploads {
 
         let uplink = get_uplink(config, context.node);
         let bandwidth_delay_bytes = (uplink as f64 / 8.0 * config.gossip.round_trip_time as f64 / SECOND as f64) as u32;
-        // Linux's sockets share an uplink equally, whatever was written first.
-        let has_equal_shares = config.congestion_control != CongestionControl::Reno && !config.transport.is_ideal();
-        let window_bytes = bandwidth_delay_bytes.max(MIN_WINDOW_BYTES);
-        let window_chunk_count = if has_equal_shares { 1 } else { window_bytes.div_ceil(config.gossip.chunk_bytes) };
+        let window_chunk_count = bandwidth_delay_bytes.max(MIN_WINDOW_BYTES).div_ceil(config.gossip.chunk_bytes);
         let mut finish = self.busy_peers.last().map_or(now, |&(_, finish)| finish);
         for first_index in (0..assembly.chunk_count).step_by(window_chunk_count as usize) {
             let end_index = assembly.chunk_count.min(first_index + window_chunk_count);

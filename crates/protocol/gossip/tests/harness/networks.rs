@@ -41,7 +41,7 @@ impl Third {
 
 /// Applies `effect` to every pair of nodes.
 pub fn add_network_effect(simulation: &mut Simulation, effect: NetworkEffect) {
-    simulation.add_network_rule(NetworkRule { effect, node_groups: None, one_way: false });
+    simulation.conditions.rules.push(NetworkRule { effect, node_groups: None, one_way: false });
 }
 
 pub(super) fn get_plain_options(config: &Config) -> TopologyOptions {

@@ -2,7 +2,6 @@
 
 use super::{Simulation, SlotReport, networks::get_plain_options};
 use rayon::prelude::*;
-use slotsim_fixtures::create_uniform_config;
 use slotsim_link::{LinkClass, Profile, Region, Topology};
 use slotsim_types::{Config, GossipMode, GossipsubLibrary, MILLISECOND, Nanos, SECOND, TransportModel};
 
@@ -118,8 +117,7 @@ impl Network {
     /// Returns parameters in real-world time, with a slot that outlasts the slowest delivery and one builder.
     fn create_config(self, seed: u64) -> Config {
         let validator_count = if matches!(self, Network::Eip8411(_)) { 499 } else { 999 };
-        let mut config =
-            Config { seed, transport: TransportModel::TcpWarm, ..create_uniform_config(validator_count, 1) };
+        let mut config = Config { seed, transport: TransportModel::TcpWarm, ..Config::new_uniform(validator_count, 1) };
         config.max_payload_bytes = 4 << 20;
         config.timing.slot_duration *= 50;
         config.timing.observation_deadline *= 50;

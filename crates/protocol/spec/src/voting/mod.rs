@@ -10,8 +10,8 @@ mod view_merge_unsigned;
 
 pub use parameter::{Parameter, Unit};
 
-use crate::{arrivals::Arrivals, require, signing::PrevoteRejection};
-use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, Statement, View};
+use crate::{require, signing::PrevoteRejection, views::Arrivals};
+use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, View};
 use std::sync::Arc;
 
 const RULES: &[(&str, &dyn VotingRule)] = &[
@@ -89,15 +89,6 @@ pub trait VotingRule: Send + Sync {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EvidenceRejection {
-    RuleWithoutEvidence,
-    WrongPartCount { part_count: usize },
-    WrongStatement { statement: Statement },
-    UnknownSigner { validator_count: u32 },
-    TooFewObservers { observer_count: usize, threshold: usize },
-}
-
 impl dyn VotingRule {
     pub fn has_evidence(&self, config: &Config) -> bool {
         self.get_evidence_threshold(config, View::Late).is_some()
@@ -108,47 +99,31 @@ impl dyn VotingRule {
         self.observes_on_demand(config) && self.has_evidence(config)
     }
 
-    /// O3, O4: `parts` are evidence of `view` for `block`, provided that their signatures verify.
-    pub fn check_evidence(
-        &self,
-        config: &Config,
-        parts: &[Arc<Aggregate>],
-        block: BlockRef,
-        view: View,
-    ) -> Result<(), EvidenceRejection> {
-        for &Aggregate { statement, ref signers, .. } in parts.iter().map(Arc::as_ref) {
-            let validator_count = config.validator_count;
-            require!(
-                statement.kind.get_view() == Some(view) && statement.block == block,
-                EvidenceRejection::WrongStatement { statement }
-            );
-            require!(signers.is_within(validator_count), EvidenceRejection::UnknownSigner { validator_count });
-        }
+    /// Returns whether `parts` are evidence (O3, O4) of `view` for `block`, provided that their signatures verify.
+    pub fn is_evidence(&self, config: &Config, parts: &[Arc<Aggregate>], block: BlockRef, view: View) -> bool {
+        let is_relevant = |part: &Arc<Aggregate>| {
+            part.statement.kind.get_view() == Some(view)
+                && part.statement.block == block
+                && part.signers.is_within(config.validator_count)
+        };
         match parts {
-            [only] => self.check_threshold(config, only, view),
-            [first, second] => {
+            [only] => is_relevant(only) && self.meets_threshold(config, only, view),
+            [first, second] if is_relevant(first) && is_relevant(second) => {
                 let mut union = Aggregate::clone(first);
                 union.signers.union_with(&second.signers);
-                self.check_threshold(config, &union, view)
+                self.meets_threshold(config, &union, view)
             }
-            _ => Err(EvidenceRejection::WrongPartCount { part_count: parts.len() }),
+            _ => false,
         }
     }
 
-    /// O3: the signers of `observations` are enough for evidence of `view`.
-    pub fn check_threshold(
-        &self,
-        config: &Config,
-        observations: &Aggregate,
-        view: View,
-    ) -> Result<(), EvidenceRejection> {
-        let threshold = self.get_evidence_threshold(config, view).ok_or(EvidenceRejection::RuleWithoutEvidence)?;
-        let observer_count = self.count_observers(config, observations);
-        require!(observer_count >= threshold, EvidenceRejection::TooFewObservers { observer_count, threshold });
-        Ok(())
+    /// Returns whether the signers of `observations` are enough for evidence of `view`.
+    pub fn meets_threshold(&self, config: &Config, observations: &Aggregate, view: View) -> bool {
+        self.get_evidence_threshold(config, view)
+            .is_some_and(|threshold| self.count_observers(config, observations) >= threshold)
     }
 
-    /// O3: returns whether the signers of `timely_observations` rule out `late` evidence.
+    /// Returns whether the signers of `timely_observations` rule out `late` evidence.
     pub fn is_conclusive(&self, config: &Config, timely_observations: &Aggregate) -> bool {
         self.get_conclusive_threshold(config)
             .is_some_and(|threshold| self.count_observers(config, timely_observations) >= threshold)
@@ -172,11 +147,10 @@ pub fn find_rule(name: &str) -> Result<&'static dyn VotingRule, UnknownVotingRul
 mod tests {
     use super::*;
     use View::{Late, Timely};
-    use slotsim_fixtures::create_uniform_config;
 
     #[test]
     fn rules_differ_only_when_the_outcome_contradicts_the_view() {
-        let (config, arrivals) = (&create_uniform_config(4, 1), Arrivals::default());
+        let (config, arrivals) = (&Config::new_uniform(4, 1), Arrivals::default());
         // Columns: (claimed view, own view, is_next_slot).
         let conflicts = [(Timely, Late, true), (Late, Timely, true), (Timely, Late, false), (Late, Timely, false)];
         for (name, expected) in [
@@ -198,7 +172,7 @@ mod tests {
     fn any_quorum_of_observations_contains_evidence() {
         let rule = find_rule("view-merge").unwrap();
         for validator_count in 1..200 {
-            let config = create_uniform_config(validator_count, 1);
+            let config = Config::new_uniform(validator_count, 1);
             let [timely, late] = [Timely, Late].map(|view| rule.get_evidence_threshold(&config, view).unwrap());
             assert!(timely + late - 1 <= config.get_quorum(), "validator_count = {validator_count}");
         }
@@ -206,7 +180,7 @@ mod tests {
 
     #[test]
     fn committee_has_the_configured_size_and_changes_by_slot() {
-        let (rule, config) = (find_rule("committee").unwrap(), create_uniform_config(1000, 1));
+        let (rule, config) = (find_rule("committee").unwrap(), Config::new_uniform(1000, 1));
         let list_members =
             |slot| config.iter_validators().filter(|&node| rule.is_observer(&config, slot, node)).collect::<Vec<_>>();
         assert!((1..50).all(|slot| list_members(Slot(slot)).len() == 512));

@@ -9,7 +9,7 @@ use slotsim_types::Config;
 /// ```
 /// use slotsim_spec::views::Arrivals;
 /// use slotsim_spec::voting::{Ballot, Parameter, Unit, VotingRule};
-/// use slotsim_types::{Config, MILLISECOND, NodeTime};
+/// use slotsim_types::{Config, MILLISECOND};
 ///
 /// const PAYLOAD_DEADLINE: Parameter = Parameter { name: "payload_deadline", unit: Unit::Time, default_percent: 50 };
 ///
@@ -31,9 +31,8 @@ use slotsim_types::Config;
 ///     }
 /// }
 ///
-/// let mut config = slotsim_fixtures::create_uniform_config(4, 1);
-/// let [payload, proof] = [700, 800].map(|offset| Some(NodeTime::ZERO + offset * MILLISECOND));
-/// let arrivals = Arrivals { payload, proof, ..Arrivals::default() };
+/// let mut config = Config::new_uniform(4, 1);
+/// let arrivals = Arrivals { payload: Some(700 * MILLISECOND), proof: Some(800 * MILLISECOND), ..Arrivals::default() };
 /// assert!(!TwoDeadlines.is_timely(&config, arrivals));
 /// config.voting_rule.parameters.insert("payload_deadline".into(), 700 * MILLISECOND);
 /// assert!(TwoDeadlines.is_timely(&config, arrivals));

@@ -5,13 +5,11 @@
 //! Uncertified blocks change no honest state beyond their slot, so they are left out.
 
 use crate::{SAFETY, find_violation};
-use slotsim_fixtures::create_uniform_config;
 use slotsim_spec::signing::{self, Proposal, SigningState};
 use slotsim_spec::voting::{self, Ballot, VotingRule};
-use slotsim_spec::{encoding, recovery, views::Arrivals};
+use slotsim_spec::{recovery, views::Arrivals};
 use slotsim_types::{
-    Aggregate, Availability, BlockRef, BlsSignature, Config, Digest, EncodingCheck, NodeId, SafetyState, Slot,
-    Statement, StatementKind, View,
+    Aggregate, BlockRef, BlsSignature, Config, Digest, NodeId, SafetyState, Slot, Statement, StatementKind, View,
 };
 use stateright::{Model, Property};
 
@@ -39,8 +37,6 @@ struct Cluster {
     block_limit: usize,
     /// Only this many blocks, the first ones, have a proof.
     proof_limit: usize,
-    /// Whether the shards of every payload are its encoding.
-    is_codeword: bool,
 }
 
 /// A certified block. The first byte of its id is its index.
@@ -83,7 +79,6 @@ enum Violation {
     LateProofAccepted,
     TimelyProofDropped,
     TooFewShards,
-    MiscodedPayloadProven,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -130,8 +125,8 @@ enum Action {
 
 impl Cluster {
     fn new(rule_name: &str, fault: Fault, slot_count: u64, block_limit: usize, proof_limit: usize) -> Cluster {
-        let (config, rule) = (create_uniform_config(VALIDATOR_COUNT as u32, 1), voting::find_rule(rule_name).unwrap());
-        Cluster { config, rule, fault, last_slot: Slot(slot_count), block_limit, proof_limit, is_codeword: true }
+        let (config, rule) = (Config::new_uniform(VALIDATOR_COUNT as u32, 1), voting::find_rule(rule_name).unwrap());
+        Cluster { config, rule, fault, last_slot: Slot(slot_count), block_limit, proof_limit }
     }
 
     fn count_byzantine(&self) -> usize {
@@ -146,7 +141,7 @@ impl Cluster {
         let statement = Statement { kind: StatementKind::Observation(view), slot: block.slot, block };
         let signers = (0..(honest_count + self.count_byzantine()) as u32).map(NodeId).collect();
         let aggregate = Aggregate { statement, signers, signature: BlsSignature([0; 48]) };
-        self.rule.check_evidence(&self.config, &[aggregate.into()], block, view).is_ok()
+        self.rule.is_evidence(&self.config, &[aggregate.into()], block, view)
     }
 
     fn certify_block(&self, state: &mut State, certification: Certification) -> Option<()> {
@@ -178,10 +173,9 @@ impl Cluster {
             (is_proven && !is_on_time, Violation::LateProofAccepted),
             (!is_proven && state.validators.len() - late_count >= config.get_quorum(), Violation::TimelyProofDropped),
             (
-                is_proven && (shard_holders.count_ones() as usize) < config.get_holder_threshold(),
+                is_proven && (shard_holders.count_ones() as usize) < config.get_witness_threshold(),
                 Violation::TooFewShards,
             ),
-            (is_proven && !self.is_codeword, Violation::MiscodedPayloadProven),
         ]
         .into_iter()
         .find_map(|(has_occurred, violation)| has_occurred.then_some(violation));
@@ -216,20 +210,14 @@ impl Cluster {
 
     fn create_arrivals(&self, slot: Slot, is_on_time: bool) -> Arrivals {
         let deadline = self.config.get_observation_deadline(slot);
-        // Samples verify whether or not the shards are a codeword.
-        let has_payload = self.config.availability != Availability::Full
-            || encoding::check_received_encoding(&self.config, || self.is_codeword).is_ok();
-        let proof = encoding::check_proof_encoding(&self.config, || self.is_codeword)
-            .is_ok()
-            .then(|| deadline + i64::from(!is_on_time));
-        Arrivals { slot, block: deadline, payload: has_payload.then_some(deadline), proof }
+        Arrivals { slot, block: deadline, payload: Some(deadline), proof: Some(deadline + i64::from(!is_on_time)) }
     }
 
     fn observe_slot(&self, state: &mut State, head_index: usize, is_on_time: bool) {
         let (slot, index, head) = (state.slot, state.blocks.len() - 1, state.blocks[head_index].reference);
         let (validator, block) = (&mut state.validators[0], &mut state.blocks[index]);
         let has_proof = block.reference.slot == slot && index <= self.proof_limit;
-        if recovery::check_observation(validator.restart_slot, slot).is_ok() {
+        if recovery::may_observe(validator.restart_slot, slot) {
             block.is_on_time |= has_proof && is_on_time;
             if has_proof && self.rule.is_timely(&self.config, self.create_arrivals(slot, is_on_time)) {
                 validator.timely_blocks |= 1 << index;
@@ -251,8 +239,8 @@ impl Cluster {
         let is_counted = |validator: &&Validator| {
             let block = validator.signing.safety.lock;
             let observation = Statement { kind: StatementKind::Observation(validator.get_view(&block)), slot, block };
-            recovery::check_observation(validator.restart_slot, slot).is_ok()
-                && recovery::check_recovery_observation(&observation, restart_slot, head.slot).is_ok()
+            recovery::may_observe(validator.restart_slot, slot)
+                && recovery::counts_toward_recovery(&observation, restart_slot, head.slot)
         };
         let observer_count = state.validators.iter().filter(is_counted).count();
         let recovery_slot =
@@ -379,19 +367,4 @@ fn published_rule_accepts_a_late_proof() {
         Cluster::new("view-merge-unsigned", Fault::Byzantine, 2, 2, 1),
         Some(Violation::LateProofAccepted),
     );
-}
-
-#[test]
-fn miscoded_payload_is_proven_only_if_its_recipients_check_and_sample() {
-    let sampling = Availability::Sampling { sample_count: 3 };
-    for (availability, encoding_check, expected) in [
-        (Availability::Full, EncodingCheck::Proof, None),
-        (sampling, EncodingCheck::Proof, None),
-        (Availability::Full, EncodingCheck::Recipients, None),
-        (sampling, EncodingCheck::Recipients, Some(Violation::MiscodedPayloadProven)),
-    ] {
-        let model = Cluster::new("view-merge", Fault::Byzantine, 3, 3, 2);
-        let config = Config { availability, encoding_check, ..model.config };
-        assert_violation(Cluster { config, is_codeword: false, ..model }, expected);
-    }
 }

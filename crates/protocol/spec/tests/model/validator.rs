@@ -4,7 +4,6 @@
 //! relies on: the validator's statements never conflict, and the data behind each is on its disk. Peers are arbitrary.
 
 use crate::{SAFETY, find_violation};
-use slotsim_fixtures::create_uniform_config;
 use slotsim_spec::signing::{self, Proposal, SigningState};
 use slotsim_spec::{recovery, views, voting};
 use slotsim_types::{BlockRef, Config, NodeId, SafetyState, Slot, View};
@@ -145,7 +144,7 @@ impl State {
     fn sign_observation(&mut self, config: &Config) -> Option<()> {
         let (slot, tip_slot) = (self.clock_slot, self.memory.tip_slot);
         let rule = voting::find_rule(&config.voting_rule.name).unwrap();
-        recovery::check_observation(self.restart_slot, slot).ok()?;
+        recovery::may_observe(self.restart_slot, slot).then_some(())?;
         let observation = self.signing.observe_head(slot, create_block(tip_slot), |_| View::Late);
         views::is_observation_needed(config, rule, NodeId(0), &observation, tip_slot).then_some(())?;
         self.flush_disk();
@@ -252,7 +251,7 @@ impl Model for Validator {
         // No action reads this field, and resetting it merges states.
         state.signing.frozen_slot = Slot::GENESIS;
         let tip_slot = state.memory.tip_slot;
-        state.restart_slot.take_if(|restart_slot| recovery::check_catch_up(*restart_slot, tip_slot).is_ok());
+        state.restart_slot.take_if(|restart_slot| recovery::is_caught_up(*restart_slot, tip_slot));
         if state.restart_slot.is_none() {
             state.check_condition(tip_slot >= state.history.tip_slot, Violation::RecordRolledBack);
             state.history.tip_slot = tip_slot;
@@ -272,7 +271,7 @@ impl Model for Validator {
 
 fn assert_safety(has_wipes: bool) {
     // V6 applies only to large proofs.
-    let config = Config { proof_wire_bytes: 1_000_000, ..create_uniform_config(4, 1) };
+    let config = Config { proof_wire_bytes: 1_000_000, ..Config::new_uniform(4, 1) };
     if let Some((state, actions)) = find_violation(Validator { config, has_wipes }) {
         panic!("{:?} after {actions:?}", state.violation);
     }

@@ -2,9 +2,8 @@
 //!
 //! Each claims a wrong post-state, so a node that skips the check saves a state that the audit cannot reproduce.
 
-use crate::ActiveFaults;
 use crate::forgery::{alter_digest, alter_post_state};
-use crate::kinds::{InvalidProof, ReplayProof};
+use slotsim_scenario::BuilderFaults;
 use slotsim_types::{Context, Hashed, Header, Proof, ProofClaim, SigningDomain};
 use std::sync::Arc;
 
@@ -16,12 +15,10 @@ pub enum ProofForgery {
 
 impl ProofForgery {
     /// A builder that has no `earlier_proof` to replay publishes an invalid one instead.
-    pub fn new(faults: &ActiveFaults, earlier_proof: Option<Arc<Proof>>) -> Option<ProofForgery> {
-        match earlier_proof.filter(|_| faults.contains::<ReplayProof>()) {
+    pub fn new(faults: &BuilderFaults, earlier_proof: Option<Arc<Proof>>) -> Option<ProofForgery> {
+        match earlier_proof.filter(|_| faults.replay_proof) {
             Some(proof) => Some(ProofForgery::Replay(proof)),
-            None => {
-                (faults.contains::<InvalidProof>() || faults.contains::<ReplayProof>()).then_some(ProofForgery::Invalid)
-            }
+            None => (faults.invalid_proof || faults.replay_proof).then_some(ProofForgery::Invalid),
         }
     }
 

@@ -4,24 +4,19 @@ mod false_proof;
 mod payload_release;
 mod proof_release;
 mod rational;
-mod release_log;
-mod withholding;
+mod snapshot_release;
 
-pub use withholding::Withholding;
-
-use crate::kinds::{
-    BadEncoding, InvalidProof, OmitProof, ProverKiller, ReplayProof, SlowBuilder, SplitView, Vanish, WithholdProof,
-};
-use crate::{ActiveFaults, delay::DelayedOutputs, fault::Fault, forgery, schedule::SharedFaultSchedule};
+use crate::{delay::DelayedOutputs, forgery};
 use payload_release::PayloadRelease;
 use proof_release::ProofRelease;
+use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
 use slotsim_types::{
-    Aggregate, Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof,
-    Slot, Snapshot, Status, Timer, Workload,
+    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof, Slot,
+    Snapshot, Status, Timer, Workload,
 };
-use std::{any::TypeId, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-/// The most faulty blocks that a wrapper tracks. It forgets the oldest first.
+/// The most unsaved faulty blocks that a wrapper tracks. It forgets the oldest first.
 const MAX_FAULTY_BLOCK_COUNT: usize = 64;
 
 /// A block of this builder. A field is `None` if the builder publishes that item honestly.
@@ -39,8 +34,6 @@ pub struct BuilderWrapper {
     faulty_blocks: BTreeMap<Slot, FaultyBlock>,
     /// The payloads of the bids for the latest slot.
     bid_payloads: Vec<PayloadId>,
-    /// The parent's certificate in the latest bid.
-    parent_certificate: Option<Arc<Aggregate>>,
     delayed_outputs: DelayedOutputs,
     /// The latest proof that a bid has carried, for `replay-proof`.
     earlier_proof: Option<Arc<Proof>>,
@@ -52,38 +45,12 @@ enum Publication {
     Proof(Slot),
 }
 
-/// Returns the fault of type `F` if it takes precedence over the other `faults` of the same proof.
-pub fn find_decisive_proof_fault<F: Fault>(faults: &ActiveFaults) -> Option<&F> {
-    fn find_type<F: Fault>(faults: &ActiveFaults) -> Option<TypeId> {
-        faults.contains::<F>().then(TypeId::of::<F>)
-    }
-    let precedence = [
-        find_type::<Vanish>,
-        find_type::<ReplayProof>,
-        find_type::<InvalidProof>,
-        find_type::<WithholdProof>,
-        find_type::<SplitView>,
-        find_type::<ProverKiller>,
-        find_type::<SlowBuilder>,
-    ];
-    faults.find().filter(|_| precedence.iter().find_map(|find_type| find_type(faults)) == Some(TypeId::of::<F>()))
-}
-
-/// Returns the slot of the proof that `message` carries or gossips, outside a bid or a block.
-pub fn get_published_proof_slot(message: &Message) -> Option<Slot> {
-    match message {
-        Message::ProofGossip(gossip) => gossip.message.get_payload_id().map(|id| id.slot),
-        _ => message.get_proof().map(|proof| proof.claim.block.slot),
-    }
-}
-
-pub fn get_published_payload(message: &Message) -> Option<&PayloadId> {
+fn get_published_payload(message: &Message) -> Option<&PayloadId> {
     match message {
         Message::Gossip(message) => message.get_payload_id(),
-        Message::Shard(fragment)
-        | Message::ShardRange(fragment)
-        | Message::Sample(fragment)
-        | Message::PayloadChunk(fragment) => Some(&fragment.payload),
+        Message::Shard(fragment) | Message::ShardRange(fragment) | Message::PayloadChunk(fragment) => {
+            Some(&fragment.payload)
+        }
         Message::RebuildStarted(payload) => Some(payload),
         _ => None,
     }
@@ -93,9 +60,12 @@ fn classify_output(output: &Output) -> Option<Publication> {
     match output {
         Output::Report(Event::PayloadPublished(block)) => Some(Publication::Payload(block.slot, None)),
         Output::Report(Event::ProofPublished(proof)) => Some(Publication::Proof(proof.claim.block.slot)),
+        Output::Send { message: Message::ProofGossip(gossip), .. } => {
+            gossip.message.get_payload_id().map(|id| Publication::Proof(id.slot))
+        }
         Output::Send { message, .. } => get_published_payload(message)
             .map(|payload| Publication::Payload(payload.slot, Some(*payload)))
-            .or_else(|| get_published_proof_slot(message).map(Publication::Proof)),
+            .or_else(|| message.get_proof().map(|proof| Publication::Proof(proof.claim.block.slot))),
         _ => None,
     }
 }
@@ -106,20 +76,11 @@ impl BuilderWrapper {
         schedule: SharedFaultSchedule,
         workload: Arc<dyn Workload>,
     ) -> BuilderWrapper {
-        let (faulty_blocks, bid_payloads, parent_certificate, delayed_outputs, earlier_proof) = Default::default();
-        BuilderWrapper {
-            honest_node,
-            schedule,
-            workload,
-            faulty_blocks,
-            bid_payloads,
-            parent_certificate,
-            delayed_outputs,
-            earlier_proof,
-        }
+        let (faulty_blocks, bid_payloads, delayed_outputs, earlier_proof) = Default::default();
+        BuilderWrapper { honest_node, schedule, workload, faulty_blocks, bid_payloads, delayed_outputs, earlier_proof }
     }
 
-    fn get_faults(&self, context: &Context, slot: Slot) -> ActiveFaults {
+    fn get_faults(&self, context: &Context, slot: Slot) -> BuilderFaults {
         self.schedule.load().get_builder_faults(slot, context.node)
     }
 
@@ -128,7 +89,7 @@ impl BuilderWrapper {
             output,
             Output::Prove { .. }
                 | Output::Report(Event::ProofOverdue(_))
-                | Output::Send { message: Message::Bid(_), .. }
+                | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. }
         ) || classify_output(output).is_some_and(|(Publication::Payload(slot, _) | Publication::Proof(slot))| {
             self.faulty_blocks.contains_key(&slot)
         })
@@ -152,8 +113,12 @@ impl BuilderWrapper {
             }
             (None, Output::Prove { block, cpu_time }) => self.start_block(context, block, cpu_time),
             (None, Output::Report(Event::ProofOverdue(block)))
-                if self.get_faults(context, block.slot).contains::<Vanish>() => {}
+                if self.get_faults(context, block.slot).vanish.is_some() => {}
             (None, Output::Send { to, message: Message::Bid(bid) }) => self.rewrite_bid(context, to, bid),
+            (None, Output::Send { to, message: Message::Snapshot(snapshot) }) => {
+                let faults = self.get_faults(context, context.get_slot());
+                snapshot_release::send_snapshot(context, &faults, to, snapshot)
+            }
             (None, output) => context.outputs.push(output),
         }
     }
@@ -165,17 +130,11 @@ impl BuilderWrapper {
         if let Some(option) = self.workload.find_proof_option(block.slot, context.node) {
             rational::apply_option(&mut faults, option);
         }
-        if !faults.contains::<Vanish>() {
-            let cpu_time = faults.find().map_or(cpu_time, |SlowBuilder { factor }| (cpu_time as f64 * factor) as Nanos);
+        if faults.vanish.is_none() {
+            let cpu_time = faults.proving_time_factor.map_or(cpu_time, |factor| (cpu_time as f64 * factor) as Nanos);
             context.outputs.push(Output::Prove { block, cpu_time });
         }
-        let parent_signers = self.parent_certificate.as_ref().map(|it| it.signers.clone()).unwrap_or_default();
-        let mut payload_release = PayloadRelease::new(context.config, block.slot, &faults, &parent_signers);
-        if let Some(release) = &mut payload_release {
-            let earlier = self.faulty_blocks.get_mut(&block.slot).and_then(|earlier| earlier.payload_release.take());
-            release.log = earlier.map(|earlier| earlier.log).unwrap_or_default();
-            release.log.add_block(block, faults.contains::<BadEncoding>());
-        }
+        let payload_release = PayloadRelease::new(context.config, block.slot, &faults);
         let proof_release = ProofRelease::new(context, block.slot, &faults, self.earlier_proof.clone());
         if payload_release.is_some() || proof_release.is_some() {
             let payloads = self.bid_payloads.clone();
@@ -191,14 +150,13 @@ impl BuilderWrapper {
         let header = &bid.header;
         self.bid_payloads.retain(|payload| payload.slot == header.slot);
         self.bid_payloads.push(header.get_payload_id());
-        self.parent_certificate = Some(header.parent_certificate.clone());
         let parent = self.faulty_blocks.get(&header.get_parent().slot);
         let release = parent.and_then(|parent| parent.proof_release.as_ref()).filter(|_| header.parent_proof.is_some());
         let is_proof_secret = release.is_some_and(|release| !release.is_valid_proof_published(context.now));
         let false_header = release
             .and_then(ProofRelease::get_false_proof)
             .map(|false_proof| false_proof::replace_parent_proof(header, false_proof));
-        let is_omitted = is_proof_secret || self.get_faults(context, header.slot).contains::<OmitProof>();
+        let is_omitted = is_proof_secret || self.get_faults(context, header.slot).omit_proof;
         let noop_header = is_omitted.then(|| forgery::omit_parent_proof(header)).flatten();
         if noop_header.is_none() {
             self.earlier_proof = header.parent_proof.clone().or(self.earlier_proof.take());
@@ -217,9 +175,7 @@ impl Node for BuilderWrapper {
             Input::Timer(Timer::Fault(timer_id)) => return self.delayed_outputs.handle_timer(context, timer_id),
             Input::Timer(Timer::Deadline(_)) if !self.faulty_blocks.is_empty() => {
                 let saved_slot = self.honest_node.get_status().saved_slot;
-                self.faulty_blocks.retain(|&slot, block| {
-                    slot > saved_slot || block.payload_release.as_ref().is_some_and(PayloadRelease::is_permanent)
-                });
+                self.faulty_blocks.retain(|&slot, _| slot > saved_slot);
             }
             _ => {}
         }
@@ -232,10 +188,7 @@ impl Node for BuilderWrapper {
             self.rewrite_output(context, output);
         }
         for block in self.faulty_blocks.values_mut() {
-            if let Some(release) = &mut block.payload_release {
-                release.send_chunks(context, &mut *self.honest_node);
-                release.log.report_changes(context);
-            }
+            block.payload_release.iter_mut().for_each(|release| release.send_chunks(context, &mut *self.honest_node));
             block.proof_release.iter_mut().for_each(ProofRelease::end_first_broadcast);
         }
     }

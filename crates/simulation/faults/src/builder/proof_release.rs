@@ -1,11 +1,9 @@
 //! `withhold-proof` and `split-view`: who gets a proof, and when. It also substitutes a false proof for the valid one.
 
 use super::false_proof::ProofForgery;
-use crate::ActiveFaults;
 use crate::delay::DelayedOutputs;
-use crate::kinds::{SplitView, WithholdProof};
-use slotsim_types::{Announcement, BlockRef, Context, Event, Message, NodeId, NodeTime, Output, Proof, Slot};
-use slotsim_values::selection::NodeSet;
+use slotsim_scenario::{BuilderFaults, NodeSet};
+use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, Slot};
 use std::sync::Arc;
 
 /// The data of one TCP segment. `split-view` sends a larger proof in two parts.
@@ -14,12 +12,12 @@ const MAX_UNDIVIDED_PROOF_BYTES: u32 = 1448;
 pub struct ProofRelease {
     /// The validators that get the proof directly. Relays would pass it to their whole group.
     recipients: NodeSet,
-    recipients_release_at: NodeTime,
+    recipients_release_at: Nanos,
     /// Whether the recipients get all but the last bytes as soon as the proof is computed. Whole copies would arrive
     /// over a longer time than the first recipients need to forward theirs to everybody.
     sends_prefix: bool,
     /// When the honest broadcast goes out; `None` for never.
-    release_at: Option<NodeTime>,
+    release_at: Option<Nanos>,
     forgery: Option<ProofForgery>,
     false_proof: Option<Arc<Proof>>,
     /// True from the report of the publication until the end of that call to the honest builder.
@@ -31,13 +29,13 @@ impl ProofRelease {
     pub fn new(
         context: &Context,
         slot: Slot,
-        faults: &ActiveFaults,
+        faults: &BuilderFaults,
         earlier_proof: Option<Arc<Proof>>,
     ) -> Option<ProofRelease> {
         let forgery = ProofForgery::new(faults, earlier_proof);
         let mut sends_prefix = false;
-        let (recipients, recipients_offset, offset) = match (faults.find(), faults.find::<SplitView>()) {
-            (Some(WithholdProof(withholding)), _) => (withholding.recipients.clone(), 0, withholding.release_at),
+        let (recipients, recipients_offset, offset) = match (&faults.withhold_proof, &faults.split_view) {
+            (Some(withholding), _) => (withholding.recipients.clone(), 0, withholding.release_at),
             (None, Some(split)) => {
                 sends_prefix = context.config.proof_wire_bytes > MAX_UNDIVIDED_PROOF_BYTES;
                 let final_message_bytes = match sends_prefix {
@@ -65,11 +63,11 @@ impl ProofRelease {
     }
 
     /// Returns the earliest time at which any node is sent the proof.
-    fn get_first_release_time(&self) -> Option<NodeTime> {
+    fn get_first_release_time(&self) -> Option<Nanos> {
         if self.recipients.is_empty() { self.release_at } else { Some(self.recipients_release_at) }
     }
 
-    pub fn is_valid_proof_published(&self, now: NodeTime) -> bool {
+    pub fn is_valid_proof_published(&self, now: Nanos) -> bool {
         self.forgery.is_none() && self.get_first_release_time().is_some_and(|time| time <= now)
     }
 
@@ -85,8 +83,6 @@ impl ProofRelease {
     pub fn filter_output(&mut self, context: &mut Context, delayed_outputs: &mut DelayedOutputs, mut output: Output) {
         match &mut output {
             Output::Report(Event::ProofPublished(proof)) => return self.publish_proof(context, delayed_outputs, proof),
-            // A retry for an earlier block of the slot would reveal its valid proof.
-            _ if self.forgery.is_some() && self.false_proof.is_none() => return,
             Output::Send {
                 message: Message::Relay { announcement, .. } | Message::Announcement(announcement), ..
             } => {

@@ -1,12 +1,9 @@
 //! Builder faults.
 
 use crate::{Fixture, VALIDATOR_COUNT};
-use slotsim_types::{
-    Event, GossipMessage, Input, MILLISECOND, Message, Nanos, NodeId, PayloadPart, ProtocolTime, Slot, View,
-};
-use std::collections::BTreeSet;
+use slotsim_types::{Event, Input, MILLISECOND, Message, Nanos, NodeId, PayloadPart, Slot, View};
 
-const SLOT_3_START: ProtocolTime = ProtocolTime::from_nanos(3600 * MILLISECOND);
+const SLOT_3_START: Nanos = 3600 * MILLISECOND;
 const SLOT_3_BUILDER: NodeId = NodeId(VALIDATOR_COUNT);
 
 /// Returns whether a payload and a proof of slot 3 were reported as published.
@@ -98,10 +95,7 @@ fn withheld_items_are_not_served_on_request() {
             create_request(PayloadPart::Shard),
             Message::ProofRequest(block.get_ref()),
         ] {
-            fixture.cluster.deliver_input(
-                SLOT_3_BUILDER,
-                Input::Message { from: NodeId(0), received_at: received_at.to_node_time(0), message },
-            );
+            fixture.cluster.deliver_input(SLOT_3_BUILDER, Input::Message { from: NodeId(0), received_at, message });
         }
         assert_eq!(fixture.run_slots(5), "PPNPP");
         assert_eq!(get_publications(&fixture), [false, false]);
@@ -232,30 +226,4 @@ fn omitting_block_is_proven_when_a_weaker_rule_accepts_it() {
     let mut fixture =
         Fixture::with_options("{ kind = 'omit-proof', slots = '3-4' }", &["protocol.voting_rule=frozen-only"], true);
     assert_eq!(fixture.run_slots(5), "PNEPP");
-}
-
-#[test]
-fn withheld_shards_leave_the_builder_in_no_message() {
-    // The three released shards are one too few. Of six, the other builders rebuild the payload.
-    for (share, custody_count, expected_count) in [("70%", 1, 3), ("70%", 2, 3), ("40%", 2, 6), ("100%", 1, 0)] {
-        let custody = format!("protocol.custody_count={custody_count}");
-        let assignments = ["protocol.availability=sampling", "protocol.shard_message_limit=6", &custody];
-        let fault = format!("{{ kind = 'withhold-shards', slots = 2, share = '{share}' }}");
-        let mut fixture = Fixture::with_options(&fault, &assignments, true);
-        assert_eq!(fixture.run_slots(3), "PNP");
-        let config = &fixture.cluster.protocol.config;
-        let released = fixture.select_messages(|sent| match &sent.message {
-            _ if sent.from != config.get_builder_id(2) => None,
-            Message::Shard(shard) if shard.payload.slot == Slot(2) => {
-                Some(config.iter_custody_indices(NodeId(shard.index)).collect())
-            }
-            Message::Sample(sample) if sample.payload.slot == Slot(2) => Some(vec![sample.index]),
-            Message::ShardRange(data) | Message::PayloadChunk(data) | Message::Gossip(GossipMessage::Chunk(data)) => {
-                assert_ne!(data.payload.slot, Slot(2));
-                None
-            }
-            _ => None,
-        });
-        assert_eq!(BTreeSet::from_iter(released.concat()).len(), expected_count, "{share}, {custody}");
-    }
 }

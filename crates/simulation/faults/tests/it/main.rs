@@ -5,16 +5,16 @@ mod combined;
 mod validator;
 
 use slotsim_backend::{ModelledBackend, RealBackend};
+use slotsim_core::testing::{Cluster, RotatingWorkload};
 use slotsim_core::{Protocol, voting::list_rule_names};
 use slotsim_scenario::{Overrides, Scenario, SharedFaultSchedule};
-use slotsim_test_cluster::{Cluster, create_protocol};
-use slotsim_types::{Backend, Digest, Event, FrozenView, Message, NodeId, Outcome, ProtocolTime, Slot};
+use slotsim_types::{Backend, Digest, Event, FrozenView, Message, Nanos, NodeId, Outcome, Slot};
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 const VALIDATOR_COUNT: u32 = 10;
 
 struct SentMessage {
-    time: ProtocolTime,
+    time: Nanos,
     from: NodeId,
     to: NodeId,
     message: Message,
@@ -45,14 +45,10 @@ impl Fixture {
             true => Arc::new(RealBackend::from_seed(config.clone()).unwrap()),
             false => Arc::new(ModelledBackend::new(config.clone())),
         };
-        let protocol = create_protocol(config, &*backend);
+        let protocol = Protocol::new(config.clone(), &*backend, Arc::new(RotatingWorkload(config))).unwrap();
         let schedule = scenario.create_shared_fault_schedule();
         let node_schedule = schedule.clone();
-        let create_node = move |protocol: &Arc<Protocol>, node| {
-            let node_protocol = protocol.clone();
-            let create_node = move || slotsim_core::create_node(&node_protocol, node);
-            slotsim_faults::wrap_node(create_node, node, &node_schedule, protocol.genesis.get_ref(), &protocol.workload)
-        };
+        let create_node = move |protocol: &_, node| slotsim_faults::create_node(protocol, &node_schedule, node);
         let mut cluster = Cluster::with_nodes(protocol, backend.clone(), Box::new(create_node));
         let sent_messages = Rc::new(RefCell::new(Vec::new()));
         let log = sent_messages.clone();

@@ -1,9 +1,9 @@
 //! Validator faults. Validators 0 to 2 are faulty, which leaves exactly a quorum of honest ones.
 
 use crate::{Fixture, VALIDATOR_COUNT};
+use slotsim_core::testing::Disk;
 use slotsim_scenario::{FaultChange, FaultCommand};
 use slotsim_spec::ProposerRules;
-use slotsim_test_cluster::Disk;
 use slotsim_types::{Aggregate, Event, Input, Message, NodeId, RepairMessage, Slot, Statement, StatementKind, View};
 use std::collections::HashSet;
 
@@ -129,10 +129,7 @@ fn false_sync_serves_every_kind_of_wrong_history() {
     let mut request_history = |server, after_slot| {
         let (received_at, message) =
             (fixture.cluster.now, Message::SyncRequest { after_slot: Slot(after_slot), target });
-        fixture.cluster.deliver_input(
-            NodeId(server),
-            Input::Message { from: NodeId(9), received_at: received_at.to_node_time(0), message },
-        );
+        fixture.cluster.deliver_input(NodeId(server), Input::Message { from: NodeId(9), received_at, message });
         fixture.cluster.run_until(received_at);
         let responses = fixture.select_messages(|sent| match &sent.message {
             Message::SyncResponse(segment) if sent.to == NodeId(9) => Some(segment.clone()),

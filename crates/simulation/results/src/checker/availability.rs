@@ -2,7 +2,7 @@
 
 use super::Checker;
 use crate::recording::PayloadAudit;
-use slotsim_types::{Bitmap, NodeId, Slot};
+use slotsim_types::{Bitmap, Slot};
 
 const SAVE_OCCASION: &str = "when it was saved";
 const FINAL_HOLDINGS: &str = "final_holdings";
@@ -61,7 +61,7 @@ impl Checker {
     fn check_rebuild(&mut self, audit: &PayloadAudit, faulty: &Bitmap, occasion: &str) {
         self.check_holders(audit.slot, &audit.holders, faulty, occasion);
         let holder_count = audit.holders.len();
-        if !audit.is_rebuilt && self.config.can_rebuild(&audit.holders) && self.custody.lost_slots.insert(audit.slot) {
+        if !audit.is_rebuilt && holder_count >= self.witness_threshold && self.custody.lost_slots.insert(audit.slot) {
             let message = format!("payload lost: the shards of {holder_count} holders did not rebuild it {occasion}");
             self.promises.availability.add_violation(audit.slot, message);
         }
@@ -86,14 +86,13 @@ impl Checker {
         slots.filter_map(|slot| self.chain.get_proven_payload(slot))
     }
 
-    /// Returns whether H honest `holders` remain with any third of the validators down.
+    /// Returns whether W honest `holders` remain with any third of the validators down.
     pub fn tolerates_any_third(&self, holders: &Bitmap) -> bool {
-        self.count_honest(holders) >= self.config.get_holder_threshold() + self.config.validator_count as usize / 3
+        self.count_honest(holders) >= self.witness_threshold + self.config.validator_count as usize / 3
     }
 
-    /// Requires K distinct shards. While fewer than W validators are faulty, it also requires H honest holders to remain
-    /// when the rest of a third is down (P3, P4), at any coding rate. Fewer than H can have K shards if C exceeds 1, so
-    /// a quorum of holders (V3) is reported only if an outage is found that leaves fewer than K shards.
+    /// Requires W holders. While fewer than W validators are faulty, it also requires W honest holders to remain when
+    /// the rest of a third is down (P3, P4).
     fn check_holders(&mut self, slot: Slot, holders: &Bitmap, faulty: &Bitmap, occasion: &str) {
         let holder_count = self.count_honest(holders);
         let third = self.config.validator_count as usize / 3;
@@ -104,31 +103,17 @@ impl Checker {
             state.has_lost_disk_since(slot) && faulty.contains(node) && !holders.contains(node)
         });
         let faulty_count = self.count_honest(&faulty.subtract(holders)) + self.byzantine.len();
-        let down_count = third.saturating_sub(faulty_count);
-        let required_count = self.config.get_holder_threshold() + down_count;
-        let has_quorum = holder_count + faulty_count >= self.quorum;
+        let required_count = self.witness_threshold + third.saturating_sub(faulty_count);
         if self.excesses.is_empty() {
             self.check_faulty_validators(&lost_disks, &Bitmap::default());
         }
-        if !self.config.can_rebuild(holders) {
+        if holders.len() < self.witness_threshold {
             self.add_lost_payload(slot, holders, occasion);
-        } else if holder_count < required_count
-            && faulty_count < self.witness_threshold
-            && !(has_quorum && self.can_rebuild_after_outage(holders, down_count))
-        {
-            let cause = if has_quorum { " for a third to be down at this coding_rate" } else { "" };
+        } else if holder_count < required_count && faulty_count < self.witness_threshold {
             let message = format!(
-                "{holder_count} honest validators held a shard {occasion}; with {faulty_count} faulty, {required_count} are required{cause}"
+                "{holder_count} honest validators held a shard {occasion}; with {faulty_count} faulty, {required_count} are required"
             );
             self.promises.availability.add_violation(slot, message);
         }
-    }
-
-    /// Returns whether K shards remain without `down_count` of the honest `holders`. The remaining holders are consecutive
-    /// in the shard cycle, so that their shards overlap.
-    fn can_rebuild_after_outage(&self, holders: &Bitmap, down_count: usize) -> bool {
-        let honest_holders = holders.subtract(&self.byzantine);
-        let cycle = self.config.iter_shard_cycle(0).map(NodeId).filter(|&node| honest_holders.contains(node));
-        self.config.can_rebuild(&cycle.skip(down_count).collect())
     }
 }

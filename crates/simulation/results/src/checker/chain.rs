@@ -1,10 +1,10 @@
 //! Derives the records from the committed blocks, and compares every node's reports with them (promises 1 and 4).
 
 use super::{Checker, describe_node};
-use crate::slot_data::BlockTerms;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Aggregate, Backend, Block, Config, Digest, NodeId, Outcome, PayloadId, Record, SigningDomain, Slot, StatementKind,
+    Aggregate, Backend, Block, Config, Digest, Nanos, NodeId, Outcome, PayloadId, Record, SigningDomain, Slot,
+    StatementKind,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,6 +13,13 @@ pub(crate) struct ChainSlot {
     pub record: Record,
     /// `None` if the slot is empty.
     pub block: Option<BlockTerms>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct BlockTerms {
+    pub payload_length: u32,
+    pub proving_cost: Nanos,
+    pub bid_value: u64,
 }
 
 /// The committed chain, as far as a verified vote certificate covers it.

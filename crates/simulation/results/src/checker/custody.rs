@@ -2,14 +2,14 @@
 
 use super::Checker;
 use crate::recording::CustodyAudit;
-use slotsim_types::{Bitmap, NodeId, ShardSet, Slot};
+use slotsim_types::{Bitmap, NodeId, Slot};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub(crate) struct Custody {
     /// Validators that lost disk contents and still lacked a shard at the latest audit.
     pub unrepaired: Bitmap,
-    /// The proven payloads that had fewer than K distinct shards at any time before their expiry.
+    /// The proven payloads that had fewer than W shards at any time before their expiry.
     pub lost_slots: BTreeSet<Slot>,
 }
 
@@ -41,18 +41,16 @@ impl Checker {
         }
     }
 
-    /// Records that the shards of `holders`, which are fewer than K, were all that remained of the payload of `slot`.
+    /// Records that the shards of `holders`, which are fewer than W, were all that remained of the payload of `slot`.
     pub(super) fn add_lost_payload(&mut self, slot: Slot, holders: &Bitmap, occasion: &str) {
-        let possible_holders = self.list_validators(|node, _| self.unobserved.contains(node) || holders.contains(node));
-        if self.config.can_rebuild(&possible_holders) {
-            let unread_count = possible_holders.len() - holders.len();
+        let (holder_count, required_count) = (holders.len(), self.witness_threshold);
+        let unread_count = self.count_validators(|node, _| self.unobserved.contains(node) && !holders.contains(node));
+        if holder_count + unread_count >= required_count {
             let message = format!("the disks of {unread_count} validators could not be read {occasion}");
             self.promises.availability.add_missing_data(slot, message);
         } else if self.custody.lost_slots.insert(slot) {
-            let shard_count = ShardSet::from_holders(&self.config, holders.iter()).count_shards();
-            let required_count = self.config.get_data_shard_count();
             let message =
-                format!("payload lost: {shard_count} shards remained {occasion}, and {required_count} are required");
+                format!("payload lost: {holder_count} shards remained {occasion}, and {required_count} are required");
             self.promises.availability.add_violation(slot, message);
         }
     }

@@ -130,10 +130,11 @@ impl Checker {
                 }
             }
         }
-        let mut possible_holders = pending.unobserved;
-        possible_holders.union_with(&holders);
-        let were_shards_lost = !audit.is_rebuilt && !self.config.can_rebuild(&audit.holders);
-        if self.config.can_rebuild(&possible_holders) && (were_shards_lost || !self.config.can_rebuild(&holders)) {
+        let unknown_count = pending.unobserved.subtract(&holders).len();
+        let were_shards_lost = !audit.is_rebuilt && audit.holders.len() < self.witness_threshold;
+        if holders.len() + unknown_count >= self.witness_threshold
+            && (were_shards_lost || holders.len() < self.witness_threshold)
+        {
             let message = "disks with shards of the payload were lost before the audit read them";
             self.promises.availability.add_missing_data(slot, message.into());
         } else {

@@ -9,6 +9,7 @@ mod byzantine;
 mod certified;
 mod chain;
 mod custody;
+mod delays;
 mod failures;
 mod fault_model;
 mod findings;
@@ -26,15 +27,14 @@ mod state;
 mod validity;
 
 use crate::{
-    CodingGuarantees, EngineReport, FORMAT_VERSION, ModelExcess, Outcomes, PromiseStatus, Promises, SlotRow, Summary,
-    activity::SlotActivity,
+    EngineReport, FORMAT_VERSION, ModelExcess, Outcomes, PromiseStatus, Promises, SlotRow, Summary,
     arrivals::Arrivals,
     attacks::AttackTally,
-    compute_percentiles,
     histogram::to_milliseconds,
     recording::{Action, Entry, Frame, SampleKind, SlotConditions},
-    statistics::Statistics,
+    statistics::{Statistics, compute_percentiles},
 };
+use activity::SlotActivity;
 use byzantine::ByzantineFaults;
 use certified::UnreportedSignatures;
 pub(crate) use chain::Chain;
@@ -106,9 +106,6 @@ pub(crate) struct Checker {
     /// Those of the latest frame, and those of the next one.
     conditions: SlotConditions,
     next_conditions: SlotConditions,
-    next_diverged_clocks: Option<Bitmap>,
-    /// The validators and builders that have not caught up since a disk loss.
-    unrecovered_nodes: Bitmap,
     next_arrivals: Arrivals,
     /// In the order of their first slots.
     excesses: Vec<ModelExcess>,
@@ -129,8 +126,6 @@ pub(crate) struct Checker {
     pending_rows: BTreeMap<Slot, PendingRow>,
     /// Final rows that the caller has not taken yet.
     pub rows: Vec<SlotRow>,
-    /// For each node, the rows in whose `false_acceptance_count` it is.
-    pub false_acceptance_counts: Vec<u64>,
 }
 
 impl Checker {
@@ -162,8 +157,6 @@ impl Checker {
             late_views: BTreeMap::new(),
             conditions: SlotConditions::default(),
             next_conditions: SlotConditions::default(),
-            next_diverged_clocks: None,
-            unrecovered_nodes: Bitmap::default(),
             next_arrivals: Arrivals::default(),
             excesses: Vec::new(),
             custody: Custody::default(),
@@ -181,7 +174,6 @@ impl Checker {
             promises,
             pending_rows: BTreeMap::new(),
             rows: Vec::new(),
-            false_acceptance_counts: vec![0; config.get_node_count()],
             config,
             backend,
         }
@@ -206,17 +198,9 @@ impl Checker {
             Entry::Retrieval(audit) => self.check_failed_retrieval(audit),
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::Conditions(conditions) => self.next_conditions = (**conditions).clone(),
-            Entry::DivergedClocks(nodes) => self.next_diverged_clocks = Some(nodes.clone()),
             Entry::Economics(economics) => {
                 if let Some(activity) = self.get_activity(economics.slot) {
                     activity.economics = Some(economics.clone());
-                }
-            }
-            Entry::BlockFaults(labels) => {
-                for (block, label) in labels {
-                    if let Some(block) = self.get_block_activity(*block) {
-                        block.fault_label = Some(label.clone());
-                    }
                 }
             }
             Entry::AttackTargets(targets) => self.attacks.add_targets(targets),
@@ -279,7 +263,6 @@ impl Checker {
             fault_model_exceeded_in_slot: self.excesses.first().map(|excess| excess.first_slot),
             fault_model_excesses: self.excesses.clone(),
             lost_payload_count: self.custody.lost_slots.len() as u64,
-            coding: Some(CodingGuarantees::new(config)),
             attacks: self.attacks.results.clone(),
             dropped_faults: report.dropped_faults,
             notes: Vec::new(),
@@ -306,7 +289,7 @@ impl Checker {
     fn apply_frame(&mut self, frame: &Frame) {
         self.check_unaudited_retrievals();
         if frame.slot != self.next_frame_slot {
-            let message = format!("the recording continues with slot {}", frame.slot);
+            let message = format!("the evidence continues with slot {}", frame.slot);
             self.promises.agreement.add_missing_data(self.next_frame_slot, message);
         }
         (self.current_slot, self.next_frame_slot) = (frame.slot, frame.slot + 1);
@@ -353,9 +336,7 @@ impl Checker {
             self.list_validators(|node, state| state.is_absent(frame.slot) || paused.contains(node));
         let paused_candidates =
             self.config.iter_proposer_candidates(frame.slot).filter(|&node| paused.contains(node)).collect();
-        let byzantine = self.byzantine.clone();
         if let Some(activity) = self.get_activity(frame.slot) {
-            activity.byzantine = byzantine;
             (activity.paused_candidates, activity.absent_validators) = (paused_candidates, absent_validators);
             activity.absent_candidates = absent_candidates;
             activity.down_validator_count = down_validator_count;
@@ -404,7 +385,7 @@ impl Checker {
 }
 
 /// Names a node as scenarios do.
-pub fn describe_node(config: &Config, node: NodeId) -> String {
+fn describe_node(config: &Config, node: NodeId) -> String {
     match node.0.checked_sub(config.validator_count) {
         Some(builder) => format!("builder {builder}"),
         None => format!("validator {node}"),

@@ -1,12 +1,10 @@
 //! Holds each checked row until the nodes that are up have saved its slot, so that its times to save cover them all.
 
-use super::Checker;
+use super::{Checker, activity::SlotActivity};
 use crate::{
     SlotRow,
-    activity::SlotActivity,
-    histogram::{BinScale, Histogram},
+    histogram::{BinScale, Histogram, get_percentile_rank, to_milliseconds},
     recording::{Frame, SampleKind},
-    slot_data::SlotSaves,
 };
 use slotsim_types::Slot;
 
@@ -65,14 +63,19 @@ impl Checker {
         nodes.count() as u64
     }
 
+    /// The `missing_count` saves rank last, so a percentile that falls among them is unknown.
     fn complete_row(&self, pending: &PendingRow, missing_count: u64) -> SlotRow {
-        let mut row = pending.row.clone();
-        row.update_from_saves(&SlotSaves {
-            scale: BinScale::new(self.config.timing.slot_duration),
-            times: &pending.save_times,
-            wall_times: &pending.wall_save_times,
-            missing_count,
-        });
-        row
+        let scale = BinScale::new(self.config.timing.slot_duration);
+        let get_milliseconds = |times: &Histogram, percent| {
+            let bin = times.get_bin_at_rank(get_percentile_rank(times.get_count() + missing_count, percent))?;
+            Some(to_milliseconds(scale.get_time(bin)))
+        };
+        SlotRow {
+            time_to_save_p50_ms: get_milliseconds(&pending.save_times, 50),
+            time_to_save_p99_ms: get_milliseconds(&pending.save_times, 99),
+            time_to_save_max_ms: get_milliseconds(&pending.save_times, 100),
+            wall_time_to_save_p99_ms: get_milliseconds(&pending.wall_save_times, 99),
+            ..pending.row.clone()
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! Says why a slot has its outcome, and names the cause of each lost slot.
 
 use super::Checker;
-use crate::activity::{BlockActivity, SlotActivity};
+use super::activity::{BlockActivity, SlotActivity};
+use super::delays::PAYLOAD_FAULTS;
 use crate::histogram::BinScale;
 use crate::recording::{MilestoneKind, SampleKind};
-use crate::slot_data::PAYLOAD_FAULTS;
 use crate::{LossCause, Reason};
-use slotsim_types::{Availability, Bitmap, Config, PrevoteRefusal, ProtocolTime, Slot, View};
+use slotsim_types::{Availability, Bitmap, Config, Nanos, PrevoteRefusal, Slot, View};
 
 /// Returns whether the views that were not frozen, or do not count, matter more than the `late` ones.
 fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
@@ -38,13 +38,7 @@ pub(super) fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
 fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
     let has_happened = |kind| block.get_milestone_time(kind).is_some();
-    // If validators had only the proof, it was another builder that rejected the payload, and that decided nothing.
-    let has_only_proof = has_arrived(SampleKind::ProofArrival) && !has_arrived(SampleKind::PayloadArrival);
-    if block.timely.is_empty() && has_happened(MilestoneKind::EncodingRejected) && !has_only_proof {
-        Reason::PayloadMiscoded
-    } else if !activity.has_fault(&["bad-encoding"]) && block.list_false_acceptors().is_some_and(|it| !it.is_empty()) {
-        Reason::ShardsWithheld
-    } else if !block.timely.is_empty() || are_views_missing(config, block) || was_data_on_time(block) {
+    if !block.timely.is_empty() || are_views_missing(config, block) || was_data_on_time(block) {
         explain_split(config, block)
     } else if block.payload_on_time_count <= block.proof_on_time_count {
         // Validators that sample do not report a payload that is complete only after the deadline.
@@ -182,7 +176,7 @@ impl Checker {
 
 /// Says why the proposer chose an outcome that too many validators refused.
 fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> LossCause {
-    let proposed_at = block.proposal.map_or(ProtocolTime::MAX, |(_, time)| time);
+    let proposed_at = block.proposal.map_or(Nanos::MAX, |(_, time)| time);
     let is_in_time = |times, view| has_view_by(times, view, proposed_at);
     let views = [View::Timely, View::Late].into_iter();
     let mut supported_views = views.filter(|&view| is_in_time(&activity.evidence_times, view)).peekable();
@@ -197,6 +191,6 @@ fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> L
     }
 }
 
-fn has_view_by(times: &[(View, ProtocolTime)], view: View, deadline: ProtocolTime) -> bool {
+fn has_view_by(times: &[(View, Nanos)], view: View, deadline: Nanos) -> bool {
     times.iter().any(|&(known, time)| known == view && time <= deadline)
 }

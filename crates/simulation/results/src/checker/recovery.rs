@@ -1,7 +1,7 @@
 //! Promise 5: every restarted honest node catches up to the same records.
 
 use super::{Checker, describe_node};
-use crate::{RecoveryTimes, compute_percentiles, recording::Frame};
+use crate::{RecoveryTimes, recording::Frame, statistics::compute_percentiles};
 use slotsim_types::Slot;
 use std::collections::BTreeMap;
 

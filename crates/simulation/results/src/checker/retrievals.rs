@@ -1,14 +1,14 @@
-//! Judges clients' retrievals. Wrong bytes are always a violation, and so is a failure of a node that could reach K
-//! distinct shards, or all but a third of the validators. Overloaded links are named as a cause, and excuse nothing.
+//! Judges clients' retrievals. Wrong bytes are always a violation, and so is a failure of a node that could reach W
+//! holders of the payload's shards. Overloaded links are named as a cause, and excuse nothing.
 
 use super::{Checker, describe_node, nodes::NodeState};
 use crate::{
     RetrievalResult,
     recording::{CounterKind, Frame, RetrievalAudit},
 };
-use slotsim_types::{Bitmap, NodeId, ShardSet, Slot};
+use slotsim_types::{NodeId, Slot};
 
-/// Under message loss, the answers to one round of requests must reach H at this many standard deviations below their mean.
+/// Under message loss, the answers to one round of requests must reach W at this many standard deviations below their mean.
 const ANSWER_DEVIATION_COUNT: f64 = 3.0;
 /// No retrieval takes longer.
 pub const MAX_RETRIEVAL_SLOTS: u64 = 16;
@@ -56,45 +56,29 @@ impl Checker {
                     || is_cut_off(holder)
                     || is_cut_off(audit.node))
         };
-        let reachable_holders = audit.holders.iter().filter(|(holder, _)| is_reachable(holder));
-        let probabilities = reachable_holders.clone().map(|&(_, probability)| probability);
+        let probabilities =
+            audit.holders.iter().filter(|(holder, _)| is_reachable(holder)).map(|&(_, probability)| probability);
         let mean: f64 = probabilities.clone().sum();
         let variance: f64 = probabilities.map(|probability| probability * (1.0 - probability)).sum();
         let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
-        let lossless_holders = reachable_holders.filter(|&&(_, probability)| probability == 1.0);
-        let shards = ShardSet::from_holders(&self.config, lossless_holders.map(|&(holder, _)| holder));
-        let holders: Bitmap = audit.holders.iter().map(|&(holder, _)| holder).collect();
-        let intact_non_holder_count = self.count_validators(|node, state| {
-            !holders.contains(node) && is_reachable(&node) && !state.has_lost_disk_since(audit.slot)
-        });
-        let absent_count = self.config.validator_count as usize - reachable_count - intact_non_holder_count;
-        let (threshold, third) = (self.config.get_holder_threshold(), self.config.validator_count as usize / 3);
-        let (shard_count, required_count) = (shards.count_shards(), self.config.get_data_shard_count());
-        let circumstance = if reachable_count >= threshold {
-            Some(format!("although it could reach {reachable_count} holders and needed {threshold}"))
-        } else if shard_count >= required_count {
-            Some(format!("although it could reach {shard_count} shards and needed {required_count}"))
-        } else {
-            // The promise covers a third, also if the settings do not.
-            (threshold + third > self.quorum && absent_count <= third).then(|| {
-                format!(
-                    "with {absent_count} validators down, faulty or unreachable, which coding_rate does not tolerate"
-                )
-            })
-        };
-        let circumstance = circumstance.map(|text| text + &self.describe_overload(audit.first_slot));
+        let circumstance = format!(
+            "although it could reach {reachable_count} holders and needed {}{}",
+            self.witness_threshold,
+            self.describe_overload(audit.first_slot)
+        );
+        let could_retrieve = reachable_count >= self.witness_threshold;
         // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
         let is_undecidable = self.retrievals.forced_release_slot >= Some(audit.first_slot);
-        if circumstance.is_some() && is_undecidable && self.is_retrievable(audit.slot) {
+        if could_retrieve && is_undecidable && self.is_retrievable(audit.slot) {
             let name = describe_node(&self.config, audit.node);
             let message = format!("{name} failed to return the payload while the clock ran without some nodes");
             return self.promises.availability.add_missing_data(audit.slot, message);
         }
-        self.add_failure(audit.node, audit.slot, circumstance.as_deref());
+        self.add_failure(audit.node, audit.slot, could_retrieve.then_some(&circumstance));
     }
 
     /// Judges the failures that have no audit, as in a recording before version 3. Their holders, duration and links are
-    /// unknown, so each is a violation only if even the least favourable ones leave H holders.
+    /// unknown, so each is a violation only if even the least favourable ones leave W holders.
     pub(super) fn check_unaudited_retrievals(&mut self) {
         let first_slot = self.current_slot - MAX_RETRIEVAL_SLOTS;
         for (node, slot) in std::mem::take(&mut self.retrievals.pending_failures) {
@@ -104,7 +88,7 @@ impl Checker {
             let could_answer = |state: &NodeState| !state.was_down_since(first_slot) && state.saved_slot >= slot;
             let could_retrieve = self.nodes.get(node.as_usize()).is_some_and(could_answer)
                 && self.retrievals.disruption_slot < Some(first_slot)
-                && self.quorum >= absent_count + self.config.get_holder_threshold();
+                && self.quorum >= absent_count + self.witness_threshold;
             let circumstance = format!("with at most a third down{}", self.describe_overload(first_slot));
             self.add_failure(node, slot, could_retrieve.then_some(&circumstance));
         }
@@ -114,7 +98,7 @@ impl Checker {
         self.chain.get_proven_payload(slot).is_some() && self.is_retained(slot)
     }
 
-    /// `circumstance` is `None` if the failure is excused.
+    /// `circumstance` is `None` if the node could not reach W holders.
     fn add_failure(&mut self, node: NodeId, slot: Slot, circumstance: Option<&str>) {
         match circumstance.filter(|_| self.is_retrievable(slot)) {
             Some(circumstance) => {

@@ -17,7 +17,7 @@ pub(super) struct RestartHistory {
     is_backdated: bool,
 }
 
-/// What `clock-offset` and `clock-drift` faults have done so far.
+/// What `clock-offset` faults have done so far.
 #[derive(Default)]
 pub(super) struct ClockEffects {
     has_offset: bool,
@@ -27,7 +27,7 @@ pub(super) struct ClockEffects {
 
 impl ClockEffects {
     pub fn add_frame(&mut self, frame: &Frame) {
-        self.has_offset |= frame.faults.iter_kinds().any(|kind| matches!(kind, "clock-offset" | "clock-drift"));
+        self.has_offset |= frame.faults.iter_kinds().any(|kind| kind == "clock-offset");
         let get_active_slot = |action: &Action| match action {
             Action::Attested(statement) => Some(statement.block.slot),
             Action::Saved(_) | Action::Started { .. } => Some(action.get_slot() + 1),

@@ -1,15 +1,18 @@
 //! Turns the activity of a saved slot into its row, after the checks that need all of that activity.
 
-use super::{Checker, reasons::explain_split};
-use crate::recording::MilestoneKind;
+use super::{
+    Checker,
+    activity::{BlockActivity, SlotActivity},
+    reasons::explain_split,
+};
 use crate::{
     Reason, RowOutcome, SlotRow,
-    activity::{BlockActivity, SlotActivity},
-    slot_data::SlotData,
+    attacks::AttackOutcome,
+    histogram::{BinScale, to_milliseconds},
+    recording::{CounterKind, MilestoneKind, SampleKind},
 };
-use slotsim_faults::AttackOutcome;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Bitmap, BlockRef, NodeId, Outcome, Slot, View};
+use slotsim_types::{BlockRef, Nanos, NodeId, Outcome, Slot};
 
 impl Checker {
     /// Makes the rows of the verified slots final that were saved during `saved_in_slot` or before.
@@ -28,7 +31,6 @@ impl Checker {
     /// Adds rows for the slots of the run that were never saved.
     pub(super) fn add_unsaved_rows(&mut self) {
         for slot in (self.final_slot.0 + 1..=self.slot_count).map(Slot) {
-            self.revise_frame_cause(slot);
             let activity = self.activities.remove(&slot).unwrap_or_default();
             self.add_row(slot, activity);
         }
@@ -38,7 +40,7 @@ impl Checker {
         let saved = self.chain.get_slot(slot).filter(|_| slot <= self.final_slot);
         let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
         let block_id = record.as_ref().and_then(|record| record.block_id);
-        activity.select_main_block(record.as_ref());
+        activity.select_arrivals(record.as_ref());
         let (activity, inactive_block) = (&activity, BlockActivity::default());
         let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
         let (outcome, reason) = match record.as_ref().map(|record| (record.outcome, record)) {
@@ -64,44 +66,92 @@ impl Checker {
         if slot.0 > self.slot_count {
             return;
         }
-        let row = SlotRow::from_slot(&SlotData {
-            config: &self.config,
-            quorum: self.quorum,
-            number: slot,
-            proposer: self.get_proposer(slot, activity),
-            record: record.as_ref(),
-            terms,
+        let is_lost = outcome == RowOutcome::Empty;
+        let victim = block.proposal.filter(|_| is_lost);
+        let mut row = SlotRow {
+            block_id,
+            builder: record.as_ref().and_then(|record| record.builder),
             outcome,
             reason,
-            loss_cause: (outcome == RowOutcome::Empty).then(|| self.find_loss_cause(slot, activity, block)),
-            activity,
-            block,
-        });
+            pre_state: record.as_ref().map(|record| record.pre_state),
+            post_state: record.as_ref().map(|record| record.post_state),
+            payload_bytes: terms.map(|terms| terms.payload_length),
+            proving_cost_ms: terms.map(|terms| to_milliseconds(terms.proving_cost)),
+            bid_value: terms.map(|terms| terms.bid_value),
+            block_value: terms.map(|_| slotsim_scenario::draw_base_value(self.config.seed, slot)),
+            saved_in_slot: record.and(activity.saved_in_slot).map(|slot| slot.0),
+            loss_cause: is_lost.then(|| self.find_loss_cause(slot, activity, block)),
+            victim_block_id: victim.map(|_| block.id),
+            victim_builder: victim.map(|(builder, _)| builder.0.saturating_sub(self.config.validator_count)),
+            ..self.measure_slot(slot, activity, block)
+        };
+        activity.economics.iter().for_each(|economics| economics.complete_row(&mut row));
+        self.measure_delays(&mut row, activity, block);
         let attack_outcome = AttackOutcome {
             timely_count: block.timely.len(),
             proof_on_time_count: block.proof_on_time_count,
             payload_on_time_count: block.payload_on_time_count,
-            block_on_time_count: block.receivers.len(),
-            vote_count: block.voters.len(),
-            has_prevote_certificate: block.is_certified(),
-            has_vote_certificate: block.get_milestone_time(MilestoneKind::VoteCertificate).is_some(),
-            has_proven_bid: (self.activities.get(&(slot + 1)))
-                .is_some_and(|next| next.bid_times.iter().any(|&(view, _)| view == View::Timely)),
             proposer: NodeId(row.proposer),
             proposed_block_count: activity.blocks.iter().filter(|block| block.proposal.is_some()).count(),
         };
         self.attacks.add_outcome(BlockRef { slot, id: block.id }, &attack_outcome);
-        for validator in block.list_false_acceptors().iter().flat_map(Bitmap::iter) {
-            self.false_acceptance_counts[validator.as_usize()] += 1;
-        }
         self.statistics.add_row(&row);
         self.add_pending_row(row, activity);
     }
 
-    /// Iterates over the blocks that were proposed for `slot` in the frames so far, with their builders.
-    pub fn iter_proposals(&self, slot: Slot) -> impl Iterator<Item = (BlockRef, NodeId)> {
-        let blocks = self.activities.get(&slot).into_iter().flat_map(|activity| &activity.blocks);
-        blocks.filter_map(move |block| Some((BlockRef { slot, id: block.id }, block.proposal?.0)))
+    /// Returns a row with the columns that do not depend on the record.
+    fn measure_slot(&self, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> SlotRow {
+        use {MilestoneKind::*, SampleKind::*};
+        let scale = BinScale::new(self.config.timing.slot_duration);
+        let get_samples = |kind: SampleKind| &activity.samples[kind as usize];
+        let get_time = |kind, percent| get_samples(kind).get_percentile(percent).map(|bin| scale.get_time(bin));
+        let get_milliseconds = |kind, percent| get_time(kind, percent).map(to_milliseconds);
+        let get_offset = |kind| block.get_milestone_time(kind).map(|time| time - self.config.get_slot_start(slot));
+        let get_count = |kind: CounterKind| activity.counters[kind as usize];
+        let prover_cpu_time = get_count(CounterKind::ProverCpu) as Nanos;
+        SlotRow {
+            slot: slot.0,
+            proposer: self.get_proposer(slot, activity).0,
+            timely_count: block.timely.len() as u32,
+            prevote_count: block.prevoters.len() as u32,
+            vote_count: block.voters.len() as u32,
+            fault: activity.fault_label.clone(),
+            unplanned_failure: Vec::from_iter(activity.failure_kinds.iter().map(ToString::to_string)).join("+"),
+            proposer_down: self.is_proposer_down(slot, activity),
+            down_validator_count: activity.down_validator_count,
+            prover_cpu_ms: (prover_cpu_time > 0).then(|| to_milliseconds(prover_cpu_time)),
+            payload_release_ms: get_offset(PayloadPublished).map(to_milliseconds),
+            proof_release_ms: get_offset(ProofPublished).map(to_milliseconds),
+            block_received_count: get_samples(BlockArrival).get_count(),
+            block_p50_ms: get_milliseconds(BlockArrival, 50),
+            block_p99_ms: get_milliseconds(BlockArrival, 99),
+            payload_received_count: get_samples(PayloadArrival).get_count(),
+            payload_p10_ms: get_milliseconds(PayloadArrival, 10),
+            payload_p50_ms: get_milliseconds(PayloadArrival, 50),
+            payload_p90_ms: get_milliseconds(PayloadArrival, 90),
+            payload_p99_ms: get_milliseconds(PayloadArrival, 99),
+            payload_max_ms: get_milliseconds(PayloadArrival, 100),
+            proof_received_count: get_samples(ProofArrival).get_count(),
+            proof_p50_ms: get_milliseconds(ProofArrival, 50),
+            proof_p99_ms: get_milliseconds(ProofArrival, 99),
+            prevote_certificate_ms: get_offset(PrevoteCertificate).map(to_milliseconds),
+            vote_certificate_ms: get_offset(VoteCertificate).map(to_milliseconds),
+            bytes: get_count(CounterKind::Bytes),
+            messages: get_count(CounterKind::Messages),
+            duplicate_bytes: get_count(CounterKind::DuplicateBytes),
+            repaired_shard_count: get_count(CounterKind::RepairedShards),
+            host_lateness_p99_ms: activity.host_delay.map(|delay| to_milliseconds(delay.p99)),
+            host_lateness_max_ms: activity.host_delay.map(|delay| to_milliseconds(delay.max)),
+            proof_host_lateness_p99_ms: activity.host_delay.and_then(|delay| delay.proof_p99).map(to_milliseconds),
+            payload_host_lateness_p99_ms: get_milliseconds(PayloadHostDelay, 99),
+            vote_host_lateness_p99_ms: get_milliseconds(VoteHostDelay, 99),
+            ..SlotRow::default()
+        }
+    }
+
+    /// Returns the builder of a block that was proposed for `slot` in the frames so far.
+    pub fn find_proposed_builder(&self, slot: Slot) -> Option<NodeId> {
+        self.activities.get(&slot)?.blocks.iter().find_map(|block| block.proposal).map(|(builder, _)| builder)
     }
 
     pub(super) fn get_proposer(&self, slot: Slot, activity: &SlotActivity) -> NodeId {

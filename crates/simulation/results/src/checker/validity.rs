@@ -1,7 +1,11 @@
 //! Promise 2: no post-state without a valid, on-time proof and an available payload.
 
-use super::{Checker, describe_node, fault_model::describe_validators};
-use crate::activity::{BlockActivity, SlotActivity};
+use super::{
+    Checker,
+    activity::{BlockActivity, SlotActivity},
+    describe_node,
+    fault_model::describe_validators,
+};
 use crate::recording::{MilestoneKind, ViewReport};
 use slotsim_types::{Bitmap, Block, BlockRef, Digest, ProofClaim, Record, SigningDomain, Slot, View};
 

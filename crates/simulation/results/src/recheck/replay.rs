@@ -1,6 +1,6 @@
 //! Applies a run's recording to a new checker.
 
-use crate::recording::Seal;
+use super::seal::Seal;
 use crate::{
     EngineReport, RECORDING_FILE, Result, RunDirectory, SlotRow, Summary, checker::Checker, error::WithPath,
     recording::Entry, recording_file::RecordingReader,

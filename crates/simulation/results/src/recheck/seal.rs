@@ -4,17 +4,28 @@
 //! mistakes, and is no signature: whoever rewrites the recording can rewrite the seal.
 
 use super::{FileCheck, difference::find_difference};
-use crate::recording::{Seal, SealedFile};
 use crate::{
     MANIFEST_FILE, NODES_CSV_FILE, Result, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, TRACE_FILE,
     error::WithPath,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::Value;
 use slotsim_types::{Digest, Slot};
-use std::fs;
+use std::{collections::BTreeMap, fs};
 
 /// Where several hosts that share the run's file system keep their stores, each in a subdirectory.
 const HOST_DATA_DIRECTORY: &str = "host-data";
+
+/// By path in the run directory. A later seal adds to the earlier ones.
+pub type Seal = BTreeMap<String, SealedFile>;
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum SealedFile {
+    /// The whole document as JSON, so that a change can be named.
+    Document(String),
+    Digest(Digest),
+    Directory,
+}
 
 impl SealedFile {
     pub fn from_toml(text: &str) -> Result<SealedFile, toml::de::Error> {

@@ -31,7 +31,7 @@ impl FileCheck<'_> {
         }
         let (found_count, expected_count) = (rows.len(), expected_rows.len());
         if found_count > expected_count || (has_ended && found_count < expected_count) {
-            let message = format!("{SLOTS_CSV_FILE} has {found_count} rows and the recording has {expected_count}");
+            let message = format!("{SLOTS_CSV_FILE} has {found_count} rows and the evidence has {expected_count}");
             self.findings.add_missing_data(Slot(found_count.min(expected_count) as u64 + 1), message);
         }
     }

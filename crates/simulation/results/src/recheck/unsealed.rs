@@ -76,8 +76,7 @@ impl FileCheck<'_> {
         has_byzantine_faults: bool,
     ) -> Result<()> {
         let (recorded, (columns, rows)) = (RecordedSummary::read(self.directory)?, self.read_table()?);
-        // No version without a seal wrote `coding`.
-        let mut expected = Summary { coding: None, ..summary.clone() };
+        let mut expected = summary.clone();
         expected.digest = rows.iter().fold(Digest::default(), |digest, row| row.extend_digest(digest, columns.len()));
         expected.slots =
             SlotStatistics { outcomes: summary.slots.outcomes, ..SlotStatistics::from_rows(config, &rows) };

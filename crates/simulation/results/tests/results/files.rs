@@ -200,11 +200,3 @@ fn manual_names_every_column() {
         SlotRow::COLUMNS.iter().filter(|(name, _)| !manual.contains(&format!("`{name}`"))).collect();
     assert!(undocumented.is_empty(), "{undocumented:?}");
 }
-
-#[test]
-fn manual_names_every_metric() {
-    let manual = include_str!("../../../../../docs/guides/sweeps.md");
-    let names = slotsim_results::METRICS.iter().map(|metric| metric.name);
-    let undocumented: Vec<_> = names.filter(|name| !manual.contains(&format!("`{name}`"))).collect();
-    assert!(undocumented.is_empty(), "{undocumented:?}");
-}

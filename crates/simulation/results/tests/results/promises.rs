@@ -53,7 +53,7 @@ pub fn set_views(run: &mut Run, slot: u64, validators: std::ops::Range<u32>, vie
             _ if event_slot != slot || !validators.contains(&node) => {}
             Event::ViewFrozen(frozen) => {
                 frozen.view = view;
-                frozen.proof_received_at = (view == View::Timely).then_some(get_time(slot, 900).to_node_time(0));
+                frozen.proof_received_at = (view == View::Timely).then_some(get_time(slot, 900));
             }
             Event::Attested(Statement { kind: StatementKind::Observation(observed), .. }) => *observed = view,
             _ => {}
@@ -294,8 +294,8 @@ fn validity_compares_arrival_times_with_deadline() {
         });
         run
     };
-    assert_holds(create_run(get_time(2, 900).to_node_time(0)));
-    assert_violation(create_run(get_time(2, 900).to_node_time(0) + 1), "validity", 2, "without having the proof");
+    assert_holds(create_run(get_time(2, 900)));
+    assert_violation(create_run(get_time(2, 900) + 1), "validity", 2, "without having the proof");
 }
 
 #[test]
@@ -494,7 +494,7 @@ fn late_payload_does_not_excuse_a_failed_retrieval() {
     run.alter_events(|_, _, event| {
         match event {
             Event::PayloadReceived { payload, received_at } if payload.slot == Slot(3) => {
-                *received_at = get_time(3, 1600).to_node_time(0)
+                *received_at = get_time(3, 1600)
             }
             _ => {}
         }

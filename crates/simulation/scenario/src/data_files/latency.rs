@@ -4,9 +4,8 @@ use super::numbers::NumberFormat;
 use super::table::{Row, Table};
 use super::{DataError, DataResult};
 use crate::error::describe_unknown_name;
-use crate::latency_matrix::LATENCY_RANGE;
 use crate::latency_matrix::resolve_matrix;
-use crate::network::{MAX_ENTRY_COUNT, create_base_profile};
+use crate::network::{LATENCY_RANGE, MAX_ENTRY_COUNT, create_base_profile};
 use crate::settings::{NetworkSettings, RegionSettings};
 use crate::units::{Duration, MatrixEntry, Proportion};
 use slotsim_link::Region;
@@ -83,21 +82,10 @@ fn read_matrix(table: &Table) -> DataResult<Measurements> {
     let columns: Vec<usize> = (1..column_count).filter(has_times).collect();
     let format = NumberFormat::detect(table, &rows, &columns)?;
     let mut measurements = Measurements::default();
-    let destinations =
-        columns.iter().map(|&column| measurements.add_region(header, column)).collect::<DataResult<Vec<_>>>()?;
-    let sources = rows.iter().map(|row| measurements.add_region(row, 0)).collect::<DataResult<Vec<_>>>()?;
-    // Two spellings of one name would otherwise be two regions, each with the times of the opposite direction.
-    let find_unmatched = |ids: &[usize], other_ids: &[usize]| ids.iter().position(|id| !other_ids.contains(id));
-    if let Some(row_index) = find_unmatched(&sources, &destinations)
-        && let Some(column_index) = find_unmatched(&destinations, &sources)
-    {
-        let (row, column_name) = (&rows[row_index], header.get_cell(columns[column_index]));
-        let message = format!("the row `{}` has no column, and the column `{column_name}` has no row", row.get_cell(0));
-        return Err(DataError::new(row.line, message));
-    }
-    for (row, &source) in rows.iter().zip(&sources) {
-        for (&column, &destination) in columns.iter().zip(&destinations) {
-            measurements.add_time((source, destination), read_time(table, format, row, column)?);
+    for row in &rows {
+        for &column in &columns {
+            let pair = (measurements.add_region(row, 0)?, measurements.add_region(header, column)?);
+            measurements.add_time(pair, read_time(table, format, row, column)?);
         }
     }
     Ok(measurements)

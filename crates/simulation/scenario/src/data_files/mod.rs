@@ -8,7 +8,6 @@ mod workload;
 
 use crate::Settings;
 use crate::error::{SettingError, SettingResult};
-use crate::settings::DataFile;
 use crate::settings::WorkloadTable;
 use crate::units::Size;
 use std::{fmt::Display, fs::File, io::Read, path::Path, sync::Arc};
@@ -16,6 +15,14 @@ use std::{fmt::Display, fs::File, io::Read, path::Path, sync::Arc};
 pub(crate) use workload::{WorkloadRow, parse_workload_rows};
 
 const MAX_FILE_SIZE: Size = Size(64_000_000);
+
+/// The unchanged contents of a data file, for the copy in a run directory.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DataFile {
+    /// The file name of the copy.
+    pub name: &'static str,
+    pub bytes: Arc<[u8]>,
+}
 
 /// Why a data file was refused.
 #[derive(Debug, thiserror::Error)]

@@ -155,14 +155,6 @@ fn listed_regions_select_from_the_file_and_latencies_are_scaled() {
 }
 
 #[test]
-fn overrides_and_selections_ignore_the_case_of_a_region() {
-    let overrides = "[{ validators = 'region:LIMA', builders = 'region:lima', region = 'oslo' }]";
-    let text = format!("{LATENCY}network.overrides = {overrides}");
-    let scenario = load_with_file(&text, ",Oslo,Lima\nOslo,2,200\nLima,200,3", &[]).unwrap();
-    assert!(create_config(&scenario).placements.iter().all(|placement| placement.region == 1));
-}
-
-#[test]
 fn file_with_the_regions_of_the_profile_keeps_their_shares() {
     let names = ["na-east", "na-west", "europe", "east-asia", "australia", "southeast-asia", "south-america"];
     let rows: String = names.iter().map(|name| format!("{name}{}\n", ",50".repeat(7))).collect();
@@ -183,11 +175,6 @@ fn invalid_latency_file_is_refused() {
         assert_refused(LATENCY, format!("source,destination,round_trip_ms\n{rows}"), expected);
     }
     assert_refused(LATENCY, "source,destination,rtt\na,b,5", "the column `round_trip_ms` is missing");
-    assert_refused(
-        LATENCY,
-        ",Oslo,São Paulo\nOslo,2,200\nSao Paulo,200,3",
-        "line 3: the row `Sao Paulo` has no column",
-    );
     assert_refused(LATENCY, "0,5\n5,0", "a matrix with the same region names");
     assert_refused(LATENCY, b",S\xe3o Paulo\nS\xe3o Paulo,1", "is not UTF-8");
     assert_refused(

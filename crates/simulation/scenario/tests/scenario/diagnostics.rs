@@ -92,9 +92,6 @@ fn invalid_faults_name_line_and_value() {
         ("kind = 'split-view'\nrecipients = 1001", "selects 1001 validators"),
         ("kind = 'partition'\ngroups = [{ validators = '0-5' }, { validators = '5-9' }]", "validator 5"),
         ("kind = 'delay'\namount = '-1ms'", "-1ms is negative"),
-        ("kind = 'bandwidth'\nuplink = '1bit/s'", "out of range"),
-        ("kind = 'clock-drift'\namount = '51%'", "out of range"),
-        ("kind = 'choose-winner'\nwehn = 'always'", "did you mean `when`"),
     ] {
         assert_error(&format!("slots = 100\n[[faults]]\n{fault}"), &[], &["study.toml:4: faults.0.", expected]);
     }

@@ -1,6 +1,5 @@
 //! Block values, bids and options.
 
-use crate::diagnostics::assert_error;
 use crate::*;
 use slotsim_scenario::draw_base_value;
 use slotsim_types::{MILLISECOND, NodeId, Slot, Workload};
@@ -97,10 +96,10 @@ fn invalid_economics_are_refused() {
         ("economics.value_volatility = 30", "3000% is out of range"),
         ("economics.size_weight = '80%'", "economics.cost_weight: 25% is out of range; expected 0% to 20%"),
         ("economics.decision_time = '80%'", "960ms is out of range"),
-        ("builders.strategies = [{ builders = '2%', strategy = 'rational' }]", "of 40 builders rounds down to none"),
         ("builders.strategies = [{ builders = 40, strategy = 'rational' }]", "builder 40 of `40` does not exist"),
         ("builders.strategies = [{ builders = 0, strategy = 'rationl' }]", "did you mean `rational`"),
     ] {
-        assert_error(text, &[], &[expected]);
+        let message = try_parse_scenario(text, &[]).map(|_| ()).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }

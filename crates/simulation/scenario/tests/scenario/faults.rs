@@ -1,9 +1,9 @@
 use crate::*;
-use slotsim_faults::kinds::{SplitView, Vanish, WithholdProof};
 use slotsim_scenario::NodeAction::*;
 use slotsim_scenario::*;
-use slotsim_types::{MILLISECOND, Nanos, NodeId, ProtocolTime, SECOND, Slot};
+use slotsim_types::{MILLISECOND, Nanos, NodeId, SECOND, Slot};
 use std::sync::Arc;
+use strum::VariantArray;
 
 const BUILDER: NodeId = NodeId(10);
 
@@ -15,57 +15,40 @@ fn parse_faults(faults: &str) -> Arc<FaultSchedule> {
 }
 
 fn list_all_actions(schedule: &Arc<FaultSchedule>) -> Vec<TimedNodeAction> {
-    let actions: Vec<_> = NodeActionCursor::new(schedule.clone()).take_actions(ProtocolTime::MAX).collect();
-    let (mut cursor, mut timely_action_count) = (NodeActionCursor::new(schedule.clone()), 0);
-    while let Some(time) = cursor.find_next_action_time(3) {
-        timely_action_count += cursor.take_actions(time).filter(|action| action.time == time).count();
-    }
-    assert_eq!(timely_action_count, actions.len(), "find_next_action_time skipped an action");
-    actions
+    NodeActionCursor::new(schedule.clone()).take_actions(Nanos::MAX).collect()
 }
 
 /// Returns the actions on `node` with their times in ms.
 fn list_actions(schedule: &Arc<FaultSchedule>, node: u32) -> Vec<(Nanos, NodeAction)> {
     let actions = list_all_actions(schedule).into_iter().filter(|action| action.node == NodeId(node));
-    actions.map(|action| (action.time.as_nanos() / MILLISECOND, action.action)).collect()
+    actions.map(|action| (action.time / MILLISECOND, action.action)).collect()
 }
 
 fn create_add_command(time: Nanos, kind: &str, options: &[&str]) -> FaultCommand {
     let options: Vec<String> = options.iter().map(ToString::to_string).collect();
-    let command =
-        FaultCommand { time: ProtocolTime::from_nanos(time), change: FaultChange::parse_add(kind, &options).unwrap() };
+    let command = FaultCommand { time, change: FaultChange::parse_add(kind, &options).unwrap() };
     serde_json::from_str(&serde_json::to_string(&command).unwrap()).unwrap()
 }
 
 fn create_end_command(time: Nanos, kind: &str) -> FaultCommand {
-    FaultCommand { time: ProtocolTime::from_nanos(time), change: FaultChange::parse_end(kind).unwrap() }
+    FaultCommand { time, change: FaultChange::parse_end(kind).unwrap() }
 }
 
 #[test]
 fn every_kind_takes_effect_in_its_slots_only() {
-    for kind in FaultKind::ALL {
-        let keys = kind.get_definition().list_key_names();
-        let parameters = [
-            ("validators", "'all'"),
-            ("builders", "'0'"),
-            ("amount", "'10%'"),
-            ("uplink", "'1Mbit/s'"),
-            ("groups", "[{ validators = '0-4' }]"),
-        ]
-        .map(|(key, value)| if keys.contains(&key) { format!(", {key} = {value}") } else { String::new() });
+    for kind in FaultKind::VARIANTS {
+        let keys = kind.get_parameter_keys();
+        let parameters = [("validators", "'1'"), ("amount", "'10%'"), ("groups", "[{ validators = '0-4' }]")]
+            .map(|(key, value)| if keys.contains(&key) { format!(", {key} = {value}") } else { String::new() });
         let schedule = parse_faults(&format!("{{ kind = '{kind}', slots = 5{} }}", parameters.concat()));
         for slot in 4..=6 {
-            let conditions = schedule.get_network_conditions(ProtocolTime::from_nanos(slot as Nanos * SECOND));
-            let has_effect = !schedule.get_builder_faults(Slot(slot), BUILDER).is_empty()
-                || !schedule.get_validator_faults(Slot(slot), NodeId(1)).is_empty()
-                || !conditions.rules.is_empty()
-                || conditions.limited_topology.is_some()
-                || list_all_actions(&schedule)
-                    .first()
-                    .is_some_and(|action| action.time == ProtocolTime::from_nanos(slot as Nanos * SECOND));
+            let has_effect = schedule.get_builder_faults(Slot(slot), BUILDER) != BuilderFaults::default()
+                || schedule.get_validator_faults(Slot(slot), NodeId(1)) != ValidatorFaults::default()
+                || !schedule.get_network_conditions(slot as Nanos * SECOND).rules.is_empty()
+                || list_all_actions(&schedule).first().is_some_and(|action| action.time == slot as Nanos * SECOND);
             assert_eq!(has_effect, slot == 5, "{kind} in slot {slot}");
             assert_eq!(
-                schedule.get_slot_label(Slot(slot), Some(BUILDER)),
+                schedule.get_slot_label(Slot(slot), None),
                 if slot == 5 { kind.to_string() } else { String::new() }
             );
         }
@@ -93,7 +76,7 @@ fn standard_has_its_rates_and_scripted_no_op_runs() {
 fn draws_of_a_fault_do_not_depend_on_other_faults() {
     let list_slots = |faults: &str| -> Vec<u64> {
         let schedule = parse_faults(faults);
-        (1..=100).filter(|slot| schedule.get_builder_faults(Slot(*slot), BUILDER).contains::<Vanish>()).collect()
+        (1..=100).filter(|slot| schedule.get_builder_faults(Slot(*slot), BUILDER).vanish.is_some()).collect()
     };
     let fault = "{ kind = 'vanish', probability = 0.5 }";
     assert_eq!(list_slots(fault), list_slots(&format!("{{ kind = 'omit-proof' }}, {fault}")));
@@ -108,14 +91,13 @@ fn builder_faults_resolve_recipients_times_and_builders() {
     );
     let faults = schedule.get_builder_faults(Slot(1), BUILDER);
     let recipients = [NodeId(2), NodeId(3)].into_iter().collect();
-    let WithholdProof(withholding) = faults.find().unwrap();
-    assert_eq!((withholding.release_at, &withholding.recipients), (Some(1500 * MILLISECOND), &recipients));
-    let split = faults.find::<SplitView>().unwrap();
+    assert_eq!(faults.withhold_proof, Some(Withholding { release_at: Some(1500 * MILLISECOND), recipients }));
+    let split = faults.split_view.unwrap();
     assert_eq!(
         (split.recipients.len(), split.early_release_at, split.late_release_at),
         (3, 740 * MILLISECOND, 760 * MILLISECOND)
     );
-    assert!(!schedule.get_builder_faults(Slot(1), NodeId(11)).contains::<WithholdProof>());
+    assert_eq!(schedule.get_builder_faults(Slot(1), NodeId(11)).withhold_proof, None);
     assert_eq!(schedule.get_slot_label(Slot(1), Some(BUILDER)), "withhold-proof+split-view");
     assert_eq!(schedule.get_slot_label(Slot(1), Some(NodeId(11))), "split-view");
 }
@@ -170,11 +152,7 @@ fn repeated_random_partition_moves_and_ends() {
         "{ kind = 'partition', groups = [{ validators = 'random:3' }, { validators = 'random:3' }], slots = '10-11', every = 2, until = 15 }",
     );
     let get_groups = |slot| {
-        schedule
-            .get_network_conditions(ProtocolTime::from_nanos(slot * SECOND))
-            .rules
-            .first()
-            .map(|rule| rule.node_groups.clone().unwrap())
+        schedule.get_network_conditions(slot * SECOND).rules.first().map(|rule| rule.node_groups.clone().unwrap())
     };
     assert_eq!((get_groups(-1), get_groups(9), get_groups(16)), (None, None, None));
     assert_eq!(get_groups(10), get_groups(11));
@@ -219,13 +197,10 @@ fn commands_add_and_end_faults_for_every_clone() {
         [(50_000, Crash), (51_000, Restart(DiskMode::Keep))],
         "the later scheduled crash remains"
     );
-    let vanishes = [5, 6, 7, 8].map(|slot| schedule.get_builder_faults(Slot(slot), BUILDER).contains::<Vanish>());
+    let vanishes = [5, 6, 7, 8].map(|slot| schedule.get_builder_faults(Slot(slot), BUILDER).vanish.is_some());
     assert_eq!(vanishes, [false, true, true, false]);
-    let is_partitioned = |time| {
-        schedule
-            .get_network_conditions(ProtocolTime::from_nanos(time * MILLISECOND))
-            .is_partitioned(NodeId(0), NodeId(5))
-    };
+    let is_partitioned =
+        |time| schedule.get_network_conditions(time * MILLISECOND).is_partitioned(NodeId(0), NodeId(5));
     assert_eq!([5499, 5500, 7699, 7700].map(is_partitioned), [false, true, true, false]);
 }
 
@@ -247,31 +222,5 @@ fn invalid_commands_are_rejected_with_their_cause() {
 #[test]
 fn clock_offset_takes_a_negative_share_of_the_slot() {
     let schedule = parse_faults("{ kind = 'clock-offset', validators = 2, slots = 3, amount = '-30%' }");
-    assert_eq!(
-        schedule.get_local_faults(NodeId(2), ProtocolTime::from_nanos(3000 * MILLISECOND)).clock_offset,
-        -300 * MILLISECOND
-    );
-}
-
-#[test]
-fn clock_drift_accumulates_within_each_occurrence() {
-    let schedule =
-        parse_faults("{ kind = 'clock-drift', validators = 0, slots = '2-3', every = 5, until = 7, amount = '-5ms' }");
-    let expected = [(2000, -5), (3000, -10), (4000, 0), (7000, -5), (8000, 0)];
-    assert_eq!(list_actions(&schedule, 0), expected.map(|(time, offset)| (time, SetClockOffset(offset * MILLISECOND))));
-}
-
-#[test]
-fn strategies_with_equal_selections_have_the_same_members_and_pass_partitions_in_their_slots() {
-    let schedule = parse_faults(
-        "{ kind = 'fork', validators = 'random:3', slots = 5 }, { kind = 'replay-messages', validators = 'random:3', slots = 7 },
-         { kind = 'partition', groups = [{ validators = 'all' }] }",
-    );
-    let members: Vec<_> = (0..10).map(NodeId).filter(|&node| schedule.is_byzantine_validator(node)).collect();
-    assert_eq!(members.len(), 3);
-    for slot in 4..=8 {
-        let conditions = schedule.get_network_conditions(ProtocolTime::from_nanos(slot * SECOND));
-        let connected: Vec<_> = (0..10).map(NodeId).filter(|&node| !conditions.is_partitioned(BUILDER, node)).collect();
-        assert_eq!(connected, if [5, 7].contains(&slot) { &members[..] } else { &[] });
-    }
+    assert_eq!(schedule.get_local_faults(NodeId(2), 3000 * MILLISECOND).clock_offset, -300 * MILLISECOND);
 }

@@ -1,5 +1,4 @@
 use crate::*;
-use slotsim_fixtures::create_uniform_config;
 use slotsim_scenario::{BUILTIN_SCENARIOS, Settings, generate_json_schema};
 use slotsim_types::{Availability, MILLISECOND, NodeId, Slot, TransportModel, Workload};
 
@@ -15,8 +14,7 @@ fn defaults_are_the_standard_run_without_faults() {
         chain_id: config.chain_id,
         placements: config.placements.clone(),
         transport: TransportModel::Tcp,
-        congestion_control: slotsim_types::CongestionControl::Cubic,
-        ..create_uniform_config(1000, 40)
+        ..Config::new_uniform(1000, 40)
     };
     assert!((10 * MILLISECOND..15 * MILLISECOND).contains(&config.gossip.round_trip_time));
     expected.gossip.round_trip_time = config.gossip.round_trip_time;

@@ -1,6 +1,5 @@
 //! Tests of the scenario crate through its public API.
 
-mod coding;
 mod data_files;
 mod diagnostics;
 mod economics;

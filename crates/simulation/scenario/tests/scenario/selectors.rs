@@ -1,11 +1,9 @@
 //! Node selectors, in every setting that takes one.
 
-use crate::diagnostics::assert_error;
 use crate::{create_config, parse_scenario, try_parse_scenario};
-use slotsim_faults::kinds::{Equivocate, SplitView, WithholdProof};
 use slotsim_scenario::{NodeAction, NodeActionCursor, NodeSelection};
 use slotsim_spec::ProposerRules;
-use slotsim_types::{MILLISECOND, NodeId, ProtocolTime, Slot};
+use slotsim_types::{MILLISECOND, NodeId, Slot};
 
 /// Ten validators, of which 4 and 7 have the fast uplink.
 fn format_scenario(extra_override: &str, fault: &str) -> String {
@@ -49,8 +47,7 @@ fn recipients_and_groups_take_a_count_of_the_fastest() {
     let faults = "{ kind = 'split-view', recipients = 'fastest:1' }, { kind = 'partition', groups = [{ validators = 'fastest:1' }] }";
     let scenario = parse_scenario(&format_scenario("", faults));
     let schedule = scenario.get_fault_schedule();
-    let faults = schedule.get_builder_faults(Slot(1), NodeId(10));
-    let split = faults.find::<SplitView>().unwrap();
+    let split = schedule.get_builder_faults(Slot(1), NodeId(10)).split_view.unwrap();
     assert_eq!(split.recipients.iter().collect::<Vec<_>>(), [NodeId(4)]);
     let conditions = schedule.get_network_conditions(create_config(&scenario).get_slot_start(Slot(1)));
     let isolated: Vec<_> = (0..10).filter(|&index| conditions.is_partitioned(NodeId(10), NodeId(index))).collect();
@@ -85,8 +82,7 @@ fn regions_and_classes_select_their_nodes_after_the_earlier_overrides() {
     let fault = "{ kind = 'partition', groups = [{ validators = 'region:australia' }, { validators = '7-8' }] }";
     let scenario = parse_scenario(&format!("{}\ntrace.validators = 'region:australia'", format_scenario(moves, fault)));
     assert!(scenario.get_trace_filter().unwrap().nodes.iter().eq([4, 7].map(NodeId)));
-    let rules =
-        scenario.get_fault_schedule().get_network_conditions(ProtocolTime::from_nanos(1200 * MILLISECOND)).rules;
+    let rules = scenario.get_fault_schedule().get_network_conditions(1200 * MILLISECOND).rules;
     assert_eq!(rules[0].node_groups.as_ref().unwrap()[..10], [2, 2, 2, 2, 0, 2, 2, 1, 1, 2]);
     assert_eq!(parse_scenario(&scenario.to_toml()).get_settings(), scenario.get_settings());
 }
@@ -118,15 +114,14 @@ fn proposers_are_selected_by_validator_faults_recipients_and_groups() {
     let (config, schedule) = (create_config(&scenario), scenario.get_fault_schedule());
     let faulty_slots = [2, 5, 8].map(Slot);
     for slot in (1..30).map(Slot) {
-        let recipients =
-            schedule.get_builder_faults(slot, NodeId(10)).find::<WithholdProof>().unwrap().0.recipients.clone();
+        let recipients = schedule.get_builder_faults(slot, NodeId(10)).withhold_proof.unwrap().recipients;
         assert!(recipients.iter().eq([config.get_scheduled_proposer(slot + 1)]));
         let groups = schedule.get_network_conditions(config.get_slot_start(slot)).rules[0].node_groups.clone().unwrap();
         for validator in config.iter_validators() {
             let is_proposer = |&slot: &Slot| validator == config.get_scheduled_proposer(slot);
             assert_eq!(groups[validator.as_usize()], u8::from(!is_proposer(&slot)));
             let is_faulty = is_proposer(&slot) && faulty_slots.contains(&slot);
-            assert_eq!(schedule.get_validator_faults(slot, validator).contains::<Equivocate>(), is_faulty);
+            assert_eq!(schedule.get_validator_faults(slot, validator).equivocate, is_faulty);
             assert_eq!(schedule.is_byzantine_validator(validator), faulty_slots.iter().any(is_proposer));
         }
     }
@@ -140,6 +135,7 @@ fn selector_without_nodes_is_refused() {
         ("trace.validators = 'proposer'", "changes with the slot"),
         ("faults = [{ kind = 'crash', builders = 'proposer' }]", "is a validator, not a builder"),
     ] {
-        assert_error(text, &[], &[expected]);
+        let message = try_parse_scenario(text, &[]).map(|_| ()).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }

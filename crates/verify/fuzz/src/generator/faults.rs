@@ -1,11 +1,10 @@
-//! The faults of one epoch. They overlap freely, and are limited only by the fault model of `docs/concepts/promises.md`.
+//! The faults of one epoch. They overlap freely, and are limited only by the fault model of `docs/concepts/protocol.md`.
 
-use super::clock_budget::{ClockBudget, MAX_RECOVERY_CLOCK_SPREAD};
-use super::{coalition::draw_strategy, random::Random, settings::Settings};
+use super::{random::Random, settings::Settings};
 use std::ops::RangeInclusive;
 
 pub const VALIDATOR_KINDS: [&str; 4] = ["equivocate", "false-observation", "false-sync", "invalid-signature"];
-pub const BUILDER_KINDS: [&str; 11] = [
+pub const BUILDER_KINDS: [&str; 9] = [
     "slow-builder",
     "prover-killer",
     "vanish",
@@ -14,24 +13,16 @@ pub const BUILDER_KINDS: [&str; 11] = [
     "split-view",
     "invalid-proof",
     "replay-proof",
-    "withhold-shards",
-    "bad-encoding",
     "omit-proof",
 ];
 /// The faults that a builder commits with its own block: all but `omit-proof`.
 pub const BLOCK_FAULT_KINDS: &[&str] = BUILDER_KINDS.split_last().unwrap().1;
-
-const OVERLOAD_PAYLOAD_KB: u64 = 2000;
-const REAL_WORLD_SLOT_SECONDS: u64 = 12;
 
 #[derive(Default)]
 pub struct Epoch {
     pub tables: String,
     /// The most slots by which a validator and a builder may have been ahead together.
     pub max_clock_lead_slots: u64,
-    /// Whether this epoch or an earlier one has payloads at the limit, which clients may retrieve.
-    pub has_overload: bool,
-    clock_budget: ClockBudget,
 }
 
 impl Epoch {
@@ -42,9 +33,8 @@ impl Epoch {
         slots: RangeInclusive<u64>,
         byzantine: &[u32],
         faulty: &[u32],
-        has_overload: bool,
     ) -> Epoch {
-        let mut writer = EpochWriter { random, settings, slots, epoch: Epoch { has_overload, ..Epoch::default() } };
+        let mut writer = EpochWriter { random, settings, slots, epoch: Epoch::default() };
         // Each epoch omits some classes altogether, so that the others are not always hidden by a stalled chain.
         writer.repeat_fault(70, 4, EpochWriter::add_builder_fault);
         writer.repeat_fault(60, 4, EpochWriter::add_network_fault);
@@ -55,10 +45,9 @@ impl Epoch {
         }
         // Recovery from a lost disk assumes clocks within one slot. Otherwise only validity depends on clocks: steps
         // that make W validators faulty may let a late proof be accepted, and nothing else.
-        let has_disk_loss = writer.random.draw_boolean(60) && writer.epoch.clock_budget.try_add_disk_loss();
-        if has_disk_loss {
+        if writer.random.draw_boolean(60) {
             writer.repeat_fault(100, 3, |writer| writer.add_disk_loss(faulty));
-            writer.repeat_fault(30, 1, |writer| writer.add_clock_step(MAX_RECOVERY_CLOCK_SPREAD));
+            writer.repeat_fault(30, 1, |writer| writer.add_clock_step(950));
         } else {
             writer.repeat_fault(60, 2, |writer| writer.add_clock_step(4000));
             writer.repeat_fault(50, 1, EpochWriter::add_long_clock_step);
@@ -72,14 +61,6 @@ impl Epoch {
         if !faulty.is_empty() {
             writer.repeat_fault(25, 1, |writer| writer.add_slow_clock_attack(faulty));
         }
-        if !byzantine.is_empty() {
-            writer.repeat_fault(60, 3, |writer| writer.add_strategy(byzantine));
-        }
-        writer.repeat_fault(20, 2, EpochWriter::add_late_proposer);
-        if !has_disk_loss {
-            writer.repeat_fault(50, 1, EpochWriter::add_clock_drift);
-        }
-        writer.repeat_fault(25, 2, EpochWriter::add_bandwidth_limit);
         writer.epoch
     }
 }
@@ -191,9 +172,6 @@ impl EpochWriter<'_> {
                 let release = self.random.choose_item(&[deadline - 60..=deadline + 20, 0..=2500]);
                 format!("release_at = {}\n", self.draw_time(release))
             }
-            "withhold-shards" if self.random.draw_boolean(75) => {
-                format!("share = \"{}%\"\n", self.random.draw_integer(0..=100))
-            }
             "split-view" => format!("margin = {}\n", self.draw_time(lead..=lead + 60)),
             _ => String::new(),
         };
@@ -215,10 +193,8 @@ impl EpochWriter<'_> {
     fn add_overload(&mut self) {
         let first_slot = self.random.draw_integer(self.slots.clone());
         let last_slot = (first_slot + 3).min(*self.slots.end());
-        self.epoch.tables += &format!(
-            "\n[[payload.overrides]]\nslots = \"{first_slot}-{last_slot}\"\nsize = \"{OVERLOAD_PAYLOAD_KB}kB\"\n"
-        );
-        self.epoch.has_overload = true;
+        self.epoch.tables +=
+            &format!("\n[[payload.overrides]]\nslots = \"{first_slot}-{last_slot}\"\nsize = \"2MB\"\n");
     }
 
     fn add_validator_fault(&mut self, byzantine: &[u32]) {
@@ -229,20 +205,6 @@ impl EpochWriter<'_> {
         };
         let kind = self.random.choose_item(&VALIDATOR_KINDS);
         self.add_slot_fault(kind, &format_nodes("validators", &validators));
-    }
-
-    fn add_strategy(&mut self, byzantine: &[u32]) {
-        let builders = self.random.choose_nonempty_subset(&self.settings.builders);
-        let (strategy, keys) = draw_strategy(self.random, self.settings, byzantine, &builders);
-        self.add_slot_fault(strategy, &keys);
-    }
-
-    fn add_late_proposer(&mut self) {
-        let deadline = self.settings.prevote_percent * 10;
-        let permille = self.random.choose_item(&[0..=deadline, deadline - 40..=deadline, 0..=1000]);
-        let [validators, _] = self.draw_selections();
-        let keys = format!("{validators}\namount = {}\n", self.draw_time(permille));
-        self.add_slot_fault("late-proposer", &keys);
     }
 
     /// Prefers the counts next to a threshold.
@@ -307,18 +269,6 @@ impl EpochWriter<'_> {
         self.add_timed_fault(kind, &(nodes + &keys));
     }
 
-    /// A link still carries 16 of the largest payloads in a slot. Gossip alone can fill a slower one, and a retrieval that
-    /// then fails is a violation.
-    fn add_bandwidth_limit(&mut self) {
-        let payload_kb = if self.epoch.has_overload { OVERLOAD_PAYLOAD_KB } else { self.settings.max_payload_kb };
-        let min_kilobits = (16 * 8 * payload_kb).div_ceil(REAL_WORLD_SLOT_SECONDS).max(500);
-        let (mut keys, kilobits) = (self.draw_nodes(), min_kilobits * self.random.choose_item(&[1, 2, 5]));
-        for direction in self.random.choose_item::<&[&str]>(&[&["uplink"], &["downlink"], &["uplink", "downlink"]]) {
-            keys += &format!("{direction} = \"{kilobits}kbit/s\"\n");
-        }
-        self.add_timed_fault("bandwidth", &keys);
-    }
-
     fn add_disk_loss(&mut self, faulty: &[u32]) {
         let mut keys = format!("disk = \"{}\"\n", self.random.choose_item(&["empty", "stale", "corrupt"]));
         let has_validators = !faulty.is_empty() && self.random.draw_boolean(85);
@@ -348,34 +298,18 @@ impl EpochWriter<'_> {
     /// Restarts every builder, so that none has the current state.
     fn add_state_loss(&mut self) {
         let disk = self.random.choose_item(&["keep", "stale", "corrupt", "empty", "empty"]);
-        let disk = if disk != "keep" && self.epoch.clock_budget.try_add_disk_loss() { disk } else { "keep" };
         self.add_timed_fault("crash", &format!("builders = \"all\"\ndisk = \"{disk}\"\n"));
     }
 
     fn add_clock_step(&mut self, max_permille: u64) {
         let max_permille = self.random.choose_item(&[100, max_permille]);
         let permille = self.random.draw_integer(1..=max_permille);
-        self.add_clock_fault("clock-offset", permille, permille);
-    }
-
-    /// The error stays within four slots, even if the drift lasts for the whole epoch.
-    fn add_clock_drift(&mut self) {
-        let slot_count = self.slots.end() - self.slots.start() + 1;
-        let permille = self.random.draw_integer(1..=(4000 / slot_count).min(500));
-        self.add_clock_fault("clock-drift", permille, permille * slot_count);
-    }
-
-    /// Adds a fault with an `amount` of either sign. That and `max_error` are in thousandths of a slot.
-    fn add_clock_fault(&mut self, kind: &str, amount: u64, max_error: u64) {
-        if !self.epoch.clock_budget.try_add_clock_error(max_error) {
-            return;
-        }
         let sign = self.random.choose_item(&[-1, 1]);
         if sign > 0 {
-            self.epoch.max_clock_lead_slots += max_error.div_ceil(1000);
+            self.epoch.max_clock_lead_slots += permille.div_ceil(1000);
         }
-        let keys = format!("{}amount = {}\n", self.draw_nodes(), self.settings.format_time(sign * amount as i64));
-        self.add_timed_fault(kind, &keys);
+        let keys = format!("{}amount = {}\n", self.draw_nodes(), self.settings.format_time(sign * permille as i64));
+        self.add_timed_fault("clock-offset", &keys);
     }
 
     /// Releases proofs after the deadline, but before the slow clocks of the `faulty` validators show it. Those are too
@@ -383,9 +317,6 @@ impl EpochWriter<'_> {
     fn add_slow_clock_attack(&mut self, faulty: &[u32]) {
         let (slots, deadline) = (self.draw_slots(), self.settings.observation_percent * 10);
         let lag = self.random.draw_integer(50..=190);
-        if !self.epoch.clock_budget.try_add_clock_error(lag) {
-            return;
-        }
         let keys =
             format!("{}amount = {}\n", format_nodes("validators", faulty), self.settings.format_time(-(lag as i64)));
         self.epoch.tables += &format_fault("clock-offset", slots.clone(), &keys);
@@ -398,9 +329,6 @@ impl EpochWriter<'_> {
     fn add_long_clock_step(&mut self) {
         let magnitude = self.random.choose_item(&[20, 100, 20_000]) * self.settings.slot_ms;
         let milliseconds = self.random.draw_integer(magnitude / 2..=magnitude);
-        if !self.epoch.clock_budget.try_add_clock_error(1000 * milliseconds / self.settings.slot_ms) {
-            return;
-        }
         let (nodes, sign) = if self.random.draw_boolean(50) {
             (self.draw_nodes(), "-")
         } else {

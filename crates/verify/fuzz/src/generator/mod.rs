@@ -1,8 +1,6 @@
 //! Draws a case: the settings, then one to three epochs of faults, each followed by an interval that requires progress.
 
 mod bounded;
-mod clock_budget;
-mod coalition;
 mod faults;
 mod random;
 mod replacement;
@@ -25,25 +23,17 @@ const PROVEN_SLOTS: u64 = 7;
 pub fn generate_case(seed: u64) -> String {
     let mut random = Random::new(seed);
     let is_bounded = random.fork("bounded attacks").draw_boolean(20);
-    let has_slow_links = !is_bounded && random.fork("slow links").draw_integer(1..=200) == 1;
-    let settings =
-        if has_slow_links { Settings::draw_slow_links(&mut random) } else { Settings::draw(&mut random, is_bounded) };
+    let settings = Settings::draw(&mut random, is_bounded);
     let mut schedule =
         Schedule { random, settings: &settings, last_slot: 0, comments: String::new(), tables: String::new() };
     if is_bounded {
         schedule.add_bounded_attacks();
-    } else if has_slow_links {
-        schedule.add_late_state_loss(state_loss::SLOW_LINK_RECOVERY_SLOTS);
-        schedule.add_fault_free_interval(state_loss::SLOW_LINK_RECOVERY_SLOTS);
     } else if schedule.random.fork("successors").draw_boolean(20) {
         schedule.add_successor_attacks();
     } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("disk replacement").draw_boolean(5) {
         schedule.add_disk_replacement();
     } else if schedule.random.fork("late state loss").draw_boolean(4) {
-        schedule.add_late_state_loss(state_loss::RECOVERY_SLOTS);
-        schedule.add_fault_free_interval(GRACE_SLOTS);
-    } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("coalition").draw_boolean(20) {
-        schedule.add_coalition_attacks();
+        schedule.add_late_state_loss();
     } else if schedule.random.draw_boolean(12) {
         schedule.add_third_down();
     } else {
@@ -148,14 +138,12 @@ impl Schedule<'_> {
             let slot_count = self.random.draw_integer(230..=280);
             self.append_slots(slot_count);
         }
-        let mut has_overload = false;
         for _ in 0..self.random.choose_item(&[1, 1, 1, 2, 3]) {
             let faulty = self.extend_subset(&byzantine, max_faulty_count);
             let slot_count = if self.random.draw_boolean(2) { 100..=200 } else { 6..=40 };
             let slot_count = self.random.draw_integer(slot_count);
             let slots = self.append_slots(slot_count);
-            let epoch = Epoch::draw(&mut self.random, self.settings, slots, &byzantine, &faulty, has_overload);
-            has_overload = epoch.has_overload;
+            let epoch = Epoch::draw(&mut self.random, self.settings, slots, &byzantine, &faulty);
             self.tables += &epoch.tables;
             // Blocks that were certified by clocks ahead stay the head until true time has passed them.
             let grace_slots = GRACE_SLOTS + epoch.max_clock_lead_slots;

@@ -12,8 +12,6 @@ pub struct Settings {
     pub prevote_percent: u64,
     pub observation_percent: u64,
     pub has_retention: bool,
-    pub max_payload_kb: u64,
-    pub skips_absent_proposers: bool,
     /// The TOML tables of these and all other settings.
     pub tables: String,
 }
@@ -51,7 +49,6 @@ impl Settings {
         let sample_count = random.draw_integer(1..=(validator_count - 1).min(6));
         let relay_count = random.choose_item(&[1, 1, 2, 3]);
         let shard_message_limit = random.fork("shard relays").choose_item(&[6, 1024]);
-        let mut coding_random = random.fork("coding");
         let max_kb = override_value(random.choose_item(&[1, 20, 70, 200]), &[2000, 600]);
         let size = match override_value(random.draw_integer(1..=3), &[1]) {
             1 => format!("\"{max_kb}kB\""),
@@ -82,10 +79,6 @@ impl Settings {
         let retention_slots = retention_random.choose_item(&[1, 1, 1, 2, 8, 20, 50]);
         let retention =
             if has_retention { format!("custody_retention_slots = {retention_slots}\n") } else { "".into() };
-        let coding = draw_coding(&mut coding_random, validator_count, shard_message_limit, max_kb);
-        // Validators that sample cannot check an encoding.
-        let encoding_check =
-            coding_random.choose_item(if availability == "full" { &["proof", "recipients"] } else { &["proof"] });
         let tables = format!(
             r#"
 [validators]
@@ -110,8 +103,7 @@ availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}
 shard_message_limit = {shard_message_limit}
-encoding_check = "{encoding_check}"
-{coding}{retention}
+{retention}
 [payload]
 size = {size}
 
@@ -134,17 +126,7 @@ work_time_factor = {work_time_factor:?}
         );
         let list_indices = |count| (0..count as u32).collect();
         let (validators, builders) = (list_indices(validator_count), list_indices(builder_count));
-        Settings {
-            validators,
-            builders,
-            slot_ms,
-            prevote_percent,
-            observation_percent,
-            has_retention,
-            max_payload_kb: max_kb,
-            skips_absent_proposers: proposer_selection == "skip-absent",
-            tables,
-        }
+        Settings { validators, builders, slot_ms, prevote_percent, observation_percent, has_retention, tables }
     }
 
     /// Returns W - 1, the most validators that may be Byzantine or have lost their disks.
@@ -171,25 +153,5 @@ work_time_factor = {work_time_factor:?}
     /// Formats `permille` of a slot as a TOML duration.
     pub fn format_time(&self, permille: i64) -> String {
         format!("\"{}us\"", permille * self.slot_ms as i64)
-    }
-}
-
-/// Returns the keys of a code that tolerates a third of the validators, often with no holder to spare; none for the default.
-fn draw_coding(random: &mut Random, validator_count: u64, shard_message_limit: u64, max_payload_kb: u64) -> String {
-    /// The shards of the largest payload that does not load the links, at the default rate.
-    const MAX_SHARD_TOTAL_KB: u64 = 600;
-    let max_holder_threshold = validator_count - 2 * (validator_count / 3);
-    let any_holder_threshold = random.draw_integer(1..=max_holder_threshold);
-    let holder_threshold = random.choose_item(&[max_holder_threshold, any_holder_threshold]);
-    let custody_count = random.choose_item(&[1, 2, 2, 3, 5, 8]);
-    let data_shard_count = holder_threshold + custody_count - 1;
-    let storage_factor = (validator_count * custody_count).div_ceil(data_shard_count);
-    let range_length = validator_count.div_ceil(shard_message_limit).next_power_of_two();
-    if (range_length * custody_count..=validator_count).contains(&data_shard_count)
-        && storage_factor <= (MAX_SHARD_TOTAL_KB / max_payload_kb).min(128)
-    {
-        format!("coding_rate = \"{data_shard_count}/{validator_count}\"\ncustody_count = {custody_count}\n")
-    } else {
-        String::new()
     }
 }

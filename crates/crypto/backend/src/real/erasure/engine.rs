@@ -13,16 +13,12 @@ pub struct StripeEngine(Box<dyn Engine>);
 
 impl StripeEngine {
     pub fn new() -> StripeEngine {
-        StripeEngine(find_gfni_engine().unwrap_or_else(|| Box::new(DefaultEngine::new())))
+        #[cfg(target_arch = "x86_64")]
+        if let Some(engine) = super::gfni::GfniEngine::new() {
+            return StripeEngine(Box::new(engine));
+        }
+        StripeEngine(Box::new(DefaultEngine::new()))
     }
-}
-
-pub fn find_gfni_engine() -> Option<Box<dyn Engine>> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(engine) = super::gfni::GfniEngine::new() {
-        return Some(Box::new(engine));
-    }
-    None
 }
 
 impl Engine for StripeEngine {

@@ -1,4 +1,4 @@
-//! The systematic Reed-Solomon code of P1: shards `0..K` are the zero-padded payload, and the rest are recovery shards.
+//! The systematic Reed-Solomon code of P1: shards `0..W` are the zero-padded payload, and the rest are recovery shards.
 //!
 //! Each 64-byte column of the shards is coded independently. The library therefore gets one stripe of columns at a
 //! time, which keeps its work buffer in the L2 cache (`journal/erasure-coding.md`).
@@ -28,10 +28,9 @@ pub struct ErasureCode {
 
 impl ErasureCode {
     pub fn new(config: Arc<Config>) -> Result<ErasureCode, BackendError> {
-        let original_count = config.get_data_shard_count();
+        let original_count = config.get_witness_threshold();
         let recovery_count = config.validator_count as usize - original_count;
-        if original_count == 0 || (recovery_count > 0 && !ReedSolomonEncoder::supports(original_count, recovery_count))
-        {
+        if config.validator_count != 1 && !ReedSolomonEncoder::supports(original_count, recovery_count) {
             return Err(BackendError::UnsupportedValidatorCount(config.validator_count));
         }
         let stripe_width = (STRIPE_BYTES / config.validator_count as usize / 64).max(1) * 64;
@@ -68,7 +67,7 @@ impl ErasureCode {
         Ok(())
     }
 
-    /// Returns the payload of `length` bytes, or `None` unless `shards` has K distinct indices. Each item is an index
+    /// Returns the payload of `length` bytes, or `None` unless `shards` has W distinct indices. Each item is an index
     /// below N and a shard of the right length. Wrong shards give a wrong payload, which the caller must detect.
     pub fn decode<'a>(&self, length: u32, shards: impl Iterator<Item = (usize, &'a [u8])>) -> Option<Vec<u8>> {
         let shards: BTreeMap<usize, &[u8]> = shards.collect();
@@ -109,27 +108,21 @@ impl ErasureCode {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_fixtures::create_uniform_config;
     use slotsim_types::derive_index;
-    use std::io::{Write, stderr};
 
     #[test]
     fn supports_the_documented_validator_counts() {
         let is_supported =
-            |validator_count| ErasureCode::new(Arc::new(create_uniform_config(validator_count, 1))).is_ok();
+            |validator_count| ErasureCode::new(Arc::new(Config::new_uniform(validator_count, 1))).is_ok();
         assert_eq!([0, 1, 2, 10_000, 49_153, 49_154].map(is_supported), [false, true, true, true, true, false]);
     }
 
     #[test]
     fn shards_equal_those_of_the_default_engine_and_decode_to_the_payload() {
-        if engine::find_gfni_engine().is_none() {
-            // Unlike `eprintln!`, a direct write is not captured by the test harness.
-            writeln!(stderr(), "SKIPPED the GFNI erasure coder: AVX-512 GFNI is unavailable").unwrap();
-        }
         let mut random_bytes = vec![0; 2_000_000];
         blake3::Hasher::new().finalize_xof().fill(&mut random_bytes);
         for validator_count in (2..=26).chain([64, 97, 100, 385, 767, 769, 1000, 1537, 10_000, 49_153]) {
-            let config = Arc::new(create_uniform_config(validator_count, 1));
+            let config = Arc::new(Config::new_uniform(validator_count, 1));
             let code = ErasureCode::new(config.clone()).unwrap();
             let stripe_length = (code.original_count * code.stripe_width) as u32;
             for length in [0, 1, 50_000, stripe_length, stripe_length + 1, 2_000_000] {

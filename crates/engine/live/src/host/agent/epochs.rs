@@ -1,6 +1,5 @@
 //! The agent's side of the protocol clock: epochs, the barrier, and the nodes for which the clock waits.
 
-use slotsim_types::ProtocolTime;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
@@ -33,11 +32,7 @@ impl Agent {
         if self.state.acceptance.is_none_or(|acceptance| acceptance.proposal_id != membership.proposal_id) {
             sync_path(self.context.layout.get_root())?;
             let (time, is_running) = (clock.switch.end_epoch(), self.epoch_number.is_some());
-            let stored_time = if self.is_late && !is_running {
-                read_time_bound(&self.context.layout)? + 1
-            } else {
-                ProtocolTime::ZERO
-            };
+            let stored_time = if self.is_late && !is_running { read_time_bound(&self.context.layout)? + 1 } else { 0 };
             clock.connect_members(membership, host_index);
             let acceptance = Acceptance {
                 epoch: membership.epoch,
@@ -66,7 +61,8 @@ impl Agent {
         // The checker needs the earlier events of this host before its limit lets another round end.
         clock.table.raise_watermark(start.time);
         let on_failure = move |error| _ = events.send(AgentEvent::Failed(error));
-        self.disk_write_count = start_bound_writer(&self.context.layout, clock.clone(), slot_duration, on_failure)?;
+        self.disk_write_count =
+            start_bound_writer(&self.context.layout, clock.table.clone(), slot_duration, on_failure)?;
         if self.is_late {
             self.skip_actions(self.state.time.max(start.time - MAX_SKIPPED_SLOTS * slot_duration).min(start.time));
         }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use slotsim_results::FailureKind;
-use slotsim_types::{Nanos, NodeId, ProtocolTime};
+use slotsim_types::{Nanos, NodeId};
 
 use super::Agent;
 use crate::host::jobs::Outage;
@@ -27,7 +27,7 @@ impl Agent {
             (running.is_killed, running.has_timed_out, running.process.stderr_offset);
         let (context, is_stopping) = (&*self.context, self.stop_requested_at.is_some());
         (node.state, self.is_report_due) = (NodeState::Down, true);
-        let mut time = self.plan.get_time().unwrap_or(ProtocolTime::ZERO);
+        let mut time = self.plan.get_time().unwrap_or(0);
         if let Some(clock) = &context.clock {
             if clock.switch.disconnect_node(id).is_some_and(|report| report.is_caught_up) {
                 node.failure_count = 0;

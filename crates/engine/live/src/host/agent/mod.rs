@@ -19,15 +19,15 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_results::FailureKind;
 use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction, derive_disk_seed};
 use slotsim_store::DiskFault;
-use slotsim_types::{MILLISECOND, Nanos, NodeId, ProtocolTime};
+use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
 use super::reporter::Report;
 use super::timeline::Timeline;
 use super::watchdog::Watchdog;
-use crate::plan::ClockFigures;
 use crate::plan::{HostPhase, HostState, Plan};
+use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
 use crate::stopwatch::Stopwatch;
 
@@ -49,7 +49,7 @@ pub enum AgentEvent {
 }
 
 /// The protocol time, the monotonic time, the CPU time and the switch's counters.
-type CpuMeasurement = (ProtocolTime, Nanos, CpuTime, Vec<(&'static str, u64)>);
+type CpuMeasurement = (Nanos, Nanos, CpuTime, Vec<(&'static str, u64)>);
 
 pub struct Agent {
     context: Arc<JobContext>,
@@ -80,7 +80,7 @@ pub struct Agent {
     started_at: Instant,
     reported_at: Instant,
     /// The time of the previous iteration of the event loop.
-    active_at: Option<ProtocolTime>,
+    active_at: Option<Nanos>,
     is_report_due: bool,
     stop_requested_at: Option<Instant>,
 }
@@ -133,9 +133,9 @@ impl Agent {
     }
 
     fn add_initial_nodes(&mut self) {
-        let late_start_time = self.plan.get_time().filter(|&time| time >= ProtocolTime::ZERO);
+        let late_start_time = self.plan.get_time().filter(|&time| time >= 0);
         let active_at = late_start_time.or(self.plan.interrupted_at);
-        self.skip_actions(active_at.unwrap_or(ProtocolTime::MIN));
+        self.skip_actions(active_at.unwrap_or(Nanos::MIN));
         let restart_time = late_start_time.filter(|_| !self.plan.has_ended(&self.context.config, &self.scenario));
         for id in self.plan.list_host_nodes(&self.context.config, self.context.host_index) {
             self.add_node(id, active_at.is_some(), restart_time.map(|time| (time, 0)));
@@ -143,10 +143,10 @@ impl Agent {
     }
 
     /// `restart` holds the time and the wall time lost, if the node ended with an earlier process of any host.
-    fn add_node(&mut self, id: NodeId, has_run: bool, restart: Option<(ProtocolTime, Nanos)>) {
+    fn add_node(&mut self, id: NodeId, has_run: bool, restart: Option<(Nanos, Nanos)>) {
         let mut node = HostedNode::new(id, has_run, self.active_faults[id.as_usize()]);
-        let is_lost = restart.map(|(time, _)| time).or(self.plan.interrupted_at) > Some(ProtocolTime::ZERO)
-            && self.context.is_store_missing(id);
+        let is_lost =
+            restart.map(|(time, _)| time).or(self.plan.interrupted_at) > Some(0) && self.context.is_store_missing(id);
         node.pending_disk_faults.extend(is_lost.then_some(DiskFault::Empty));
         let kind = if is_lost { FailureKind::HostLost } else { FailureKind::HostRestart };
         node.outage = restart.map(|(time, wall_time_lost)| {
@@ -157,15 +157,14 @@ impl Agent {
     }
 
     /// Notes the faults that are in force after the actions up to `time`, which an earlier process has applied.
-    fn skip_actions(&mut self, time: ProtocolTime) {
+    fn skip_actions(&mut self, time: Nanos) {
         self.timeline
             .take_due_actions(time)
-            .into_iter()
             .for_each(|past| self.active_faults[past.node.as_usize()].apply_action(past.action));
     }
 
     /// Returns the time from the start of this process's clock until its stop.
-    fn get_running_time(&self) -> Option<ProtocolTime> {
+    fn get_running_time(&self) -> Option<Nanos> {
         let has_started = self.context.clock.is_none() || self.epoch_number.is_some();
         self.plan.get_time().filter(|_| has_started && self.stop_requested_at.is_none())
     }
@@ -228,7 +227,7 @@ impl Agent {
 
     fn apply_due_actions(&mut self) {
         let Some(now) = self.get_running_time() else { return };
-        let actions = self.timeline.take_due_actions(now);
+        let actions: Vec<_> = self.timeline.take_due_actions(now).collect();
         self.apply_actions(&actions);
     }
 
@@ -251,7 +250,7 @@ impl Agent {
     }
 
     fn update_nodes(&mut self) {
-        let now = self.plan.get_time().max(self.plan.interrupted_at).unwrap_or(ProtocolTime::ZERO);
+        let now = self.plan.get_time().max(self.plan.interrupted_at).unwrap_or(0);
         for node in self.nodes.values_mut() {
             let (id, context, events) = (node.id, &self.context, &self.event_sender);
             match (&mut node.state, self.stop_requested_at) {
@@ -261,7 +260,7 @@ impl Agent {
                 (NodeState::Running(_), None) => node.update_process(&self.plan),
                 (NodeState::Down, _) if node.outage.is_some() || !node.pending_disk_faults.is_empty() => {
                     let (outage, mut disk_faults) = (node.outage.take(), mem::take(&mut node.pending_disk_faults));
-                    if node.has_run && now > ProtocolTime::ZERO && context.is_store_missing(id) {
+                    if node.has_run && now > 0 && context.is_store_missing(id) {
                         disk_faults = vec![DiskFault::Empty];
                     }
                     if disk_faults.iter().any(|&fault| fault != DiskFault::DropUnsynced) {

@@ -42,12 +42,8 @@ impl Agent {
         let figures = clock.switch.get_figures();
         let mut counters = vec![("grants", figures.grant_count)];
         if let Some((mesh, _)) = &clock.mesh {
-            counters.extend([
-                ("rounds", figures.round_count),
-                ("clock_frames", figures.clock_frame_count),
-                ("data_frames", figures.data_frame_count),
-                ("received_bytes", mesh.get_traffic().received_byte_count),
-            ]);
+            counters
+                .extend([("rounds", figures.round_count), ("received_bytes", mesh.get_traffic().received_byte_count)]);
         }
         counters
     }

@@ -5,8 +5,7 @@ use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
-use rustix::io::Errno;
-use slotsim_types::{CongestionControl, ProtocolTime};
+use slotsim_types::{CongestionControl, Nanos};
 use socket2::{Domain, Socket, Type};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
@@ -34,7 +33,7 @@ pub struct Outbound {
     pub queued_bytes: usize,
     pub background_bytes: usize,
     /// When the socket last accepted bytes, or the queue last became non-empty.
-    pub active_at: ProtocolTime,
+    pub active_at: Nanos,
 }
 
 impl Outbound {
@@ -42,7 +41,7 @@ impl Outbound {
     pub fn connect(
         address: SocketAddr,
         congestion_control: Option<CongestionControl>,
-        now: ProtocolTime,
+        now: Nanos,
     ) -> io::Result<Outbound> {
         // The options precede the SYN: a socket that connects under BBR keeps its pacing under another algorithm.
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -52,7 +51,7 @@ impl Outbound {
             None => socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?,
         }
         match socket.connect(&address.into()) {
-            Err(error) if error.raw_os_error() == Some(Errno::INPROGRESS.raw_os_error()) => {}
+            Err(error) if error.raw_os_error() == Some(libc::EINPROGRESS) => {}
             result => result?,
         }
         let stream = TcpStream::from_std(socket.into());
@@ -66,7 +65,7 @@ impl Outbound {
         })
     }
 
-    pub fn queue_frame(&mut self, frame: Frame, is_background: bool, now: ProtocolTime) {
+    pub fn queue_frame(&mut self, frame: Frame, is_background: bool, now: Nanos) {
         if self.queued_bytes == 0 {
             self.active_at = now;
         }
@@ -84,7 +83,7 @@ impl Outbound {
     }
 
     /// Writes until the queue is empty or the socket is full. After an error the connection is unusable.
-    pub fn write_queue(&mut self, now: ProtocolTime) -> io::Result<()> {
+    pub fn write_queue(&mut self, now: Nanos) -> io::Result<()> {
         while self.queued_bytes > 0 {
             if let Some(frame) = self.background_frames.pop_front_if(|_| self.queue.is_empty()) {
                 self.background_bytes -= frame.get_length();
@@ -115,9 +114,7 @@ pub struct Inbound {
     /// The sender has been asked to close the connection.
     pub is_closing: bool,
     /// When the connection was accepted, or last completed a frame.
-    pub active_at: ProtocolTime,
-    /// Whether the connection crosses a real network, which loses and reorders packets.
-    can_reorder: bool,
+    pub active_at: Nanos,
     /// The prefix of the frame whose body is being read.
     current_prefix: Option<[u8; PREFIX_BYTES]>,
     body: Vec<u8>,
@@ -128,13 +125,12 @@ pub struct Inbound {
 }
 
 impl Inbound {
-    pub fn new(stream: TcpStream, can_reorder: bool, now: ProtocolTime) -> Inbound {
+    pub fn new(stream: TcpStream, now: Nanos) -> Inbound {
         Inbound {
             stream,
             is_authenticated: false,
             is_closing: false,
             active_at: now,
-            can_reorder,
             current_prefix: None,
             body: Vec::new(),
             body_offset: 0,
@@ -145,12 +141,12 @@ impl Inbound {
 
     /// Reads until the socket is empty, and appends complete frames to `received`. Each call to the kernel reads the
     /// rest of a body into its final buffer, and the next prefix with it. After an error the connection is unusable.
-    pub fn read_frames(&mut self, codec: &Codec, now: ProtocolTime, received: &mut Vec<Received>) -> io::Result<()> {
+    pub fn read_frames(&mut self, codec: &Codec, now: Nanos, received: &mut Vec<Received>) -> io::Result<()> {
         loop {
             let body_remainder = self.body.len() - self.body_offset;
             let overflow = &mut self.next_prefix[self.next_prefix_length..];
             let capacity = body_remainder + overflow.len();
-            let (byte_count, mut unix_time) =
+            let (byte_count, unix_time) =
                 match sys::receive_stream(&self.stream, [&mut self.body[self.body_offset..], overflow]) {
                     Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
@@ -160,10 +156,6 @@ impl Inbound {
             self.body_offset += byte_count.min(body_remainder);
             if let Some(prefix) = self.current_prefix.take_if(|_| self.body_offset == self.body.len()) {
                 self.body_offset = 0;
-                // A packet keeps its timestamp while it waits for the retransmission of an earlier one.
-                if self.can_reorder {
-                    unix_time = unix_time.max(sys::get_in_order_receipt_time(&self.stream)?);
-                }
                 let body = Bytes::from(mem::take(&mut self.body));
                 let envelope = codec.decode_frame(&prefix, &body, |range| body.slice(range));
                 received.push(Received {
@@ -183,7 +175,7 @@ impl Inbound {
         }
     }
 
-    fn start_frame(&mut self, codec: &Codec, now: ProtocolTime) -> Option<()> {
+    fn start_frame(&mut self, codec: &Codec, now: Nanos) -> Option<()> {
         if !self.is_authenticated {
             self.is_authenticated = codec.verify_handshake(&self.next_prefix, now);
             return self.is_authenticated.then_some(());

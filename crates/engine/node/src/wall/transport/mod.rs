@@ -16,7 +16,7 @@ use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES};
 use frame::Codec;
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
-use slotsim_types::{Config, Message, Nanos, NodeId, ProtocolTime, RepairMessage, TransportModel, UnixTime};
+use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage, TransportModel};
 use std::{io, mem, net::SocketAddr};
 use stream::Streams;
 
@@ -27,7 +27,7 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 #[derive(Debug)]
 pub struct Received {
     pub envelope: Envelope,
-    pub unix_time: UnixTime,
+    pub unix_time: Nanos,
     pub frame_length: usize,
 }
 
@@ -65,12 +65,11 @@ impl Transport {
     }
 
     /// Queues a message for [`Transport::send_queued_messages`]. Returns false if it was dropped.
-    pub fn queue_message(&mut self, Outgoing { to, stamp, message }: Outgoing, now: ProtocolTime) -> bool {
+    pub fn queue_message(&mut self, Outgoing { to, stamp, message }: Outgoing, now: Nanos) -> bool {
         // Short chunks also need flow control, because they come in bursts.
         let is_chunk = message.is_gossip_chunk() || matches!(message, Message::PayloadChunk(_));
         let is_repair_shard = matches!(message, Message::Repair(RepairMessage::Shard(_)));
-        let is_control =
-            !is_repair_shard && !matches!(message, Message::Shard(_) | Message::ShardRange(_) | Message::Sample(_));
+        let is_control = !is_repair_shard && !matches!(message, Message::Shard(_) | Message::ShardRange(_));
         let frame = self.codec.encode_frame(to, stamp, message);
         let address = self.addresses[to.as_usize()];
         if is_chunk || frame.get_length() > MAX_DATAGRAM_BYTES {
@@ -82,7 +81,7 @@ impl Transport {
         }
     }
 
-    pub fn send_queued_messages(&mut self, now: ProtocolTime) {
+    pub fn send_queued_messages(&mut self, now: Nanos) {
         self.datagrams.send_queued_frames(get_monotonic_time());
         self.streams.send_queued_frames(now);
     }
@@ -111,7 +110,7 @@ impl Transport {
         &mut self,
         readiness: &[bool],
         were_streams_watched: bool,
-        now: ProtocolTime,
+        now: Nanos,
         received: &mut Vec<Received>,
     ) -> io::Result<()> {
         for (socket_index, &is_ready) in readiness[1..].iter().enumerate() {
@@ -126,7 +125,7 @@ impl Transport {
     }
 
     /// Closes idle and stalled connections. Call it about once a slot.
-    pub fn expire_connections(&mut self, now: ProtocolTime, received: &mut Vec<Received>) {
+    pub fn expire_connections(&mut self, now: Nanos, received: &mut Vec<Received>) {
         self.streams.expire_connections(&self.codec, now, received);
     }
 }

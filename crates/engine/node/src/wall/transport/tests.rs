@@ -3,10 +3,8 @@
 use super::frame::{Frame, PREFIX_BYTES};
 use super::stream::{MAX_CONNECTION_COUNT, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
 use super::*;
-use crate::clock::Clock;
 use crate::network::Stamp;
 use crate::{PortReservation, sys};
-use slotsim_fixtures::create_uniform_config;
 use slotsim_types::*;
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpStream, UdpSocket};
@@ -15,12 +13,12 @@ use std::time::{Duration, Instant};
 
 const KEY: TransportKey = TransportKey([1; 32]);
 const FOREIGN_KEY: TransportKey = TransportKey([2; 32]);
-const STAMP: Stamp = Stamp { arrival: ProtocolTime::from_nanos(5), host_delay: 7 };
+const STAMP: Stamp = Stamp { arrival: 5, host_delay: 7 };
 const SENDER: NodeId = NodeId(0);
 const RECIPIENT: NodeId = NodeId(1);
 
 fn create_config() -> Config {
-    Config { proof_wire_bytes: 300_000, ..create_uniform_config(2, 1) }
+    Config { proof_wire_bytes: 300_000, ..Config::new_uniform(2, 1) }
 }
 
 fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
@@ -80,8 +78,8 @@ impl Pair {
 
     fn send_message(&mut self, message: Message) -> bool {
         let is_queued =
-            self.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, Clock::Wall.get_time());
-        self.sender.send_queued_messages(Clock::Wall.get_time());
+            self.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time());
+        self.sender.send_queued_messages(sys::get_unix_time());
         is_queued
     }
 
@@ -123,7 +121,7 @@ fn poll_transport(transport: &mut Transport, received: &mut Vec<Received>) {
     let mut descriptors = Vec::new();
     transport.append_descriptors(&mut descriptors, true);
     let readiness = sys::poll_descriptors(&mut descriptors, false).unwrap();
-    transport.receive_messages(&readiness, true, Clock::Wall.get_time(), received).unwrap();
+    transport.receive_messages(&readiness, true, sys::get_unix_time(), received).unwrap();
 }
 
 #[test]
@@ -211,7 +209,7 @@ fn receipt_time_is_that_of_the_kernel_not_of_the_read() {
         pair.expect_only_valid_traffic();
         assert!(pair.send_message(create_block()) && pair.send_message(create_chunk(0)));
         std::thread::sleep(Duration::from_millis(20));
-        let read_time = slotsim_clock::get_unix_time();
+        let read_time = sys::get_unix_time();
         pair.poll_until(|pair| pair.received.len() == 2);
         pair.received.drain(..).all(|received| received.unix_time < read_time)
     });
@@ -222,9 +220,9 @@ fn refuses_peer_without_the_key() {
     let mut pair = Pair::new();
     let mut foreign = bind_transport(&pair.ports, NodeId(2), FOREIGN_KEY);
     for message in [create_block(), create_chunk(7)] {
-        assert!(foreign.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, Clock::Wall.get_time()));
+        assert!(foreign.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time()));
     }
-    foreign.send_queued_messages(Clock::Wall.get_time());
+    foreign.send_queued_messages(sys::get_unix_time());
     pair.expect_only_valid_traffic();
     pair.poll_until(|pair| pair.recipient.streams.get_inbound_count() == 1);
     assert!(pair.received.is_empty());
@@ -233,18 +231,15 @@ fn refuses_peer_without_the_key() {
 #[test]
 fn refuses_old_handshake() {
     let [sender, recipient] = [SENDER, RECIPIENT].map(|node| Codec::new(&create_config(), node, KEY));
-    let handshake = join_parts(sender.encode_handshake(RECIPIENT, ProtocolTime::ZERO)).try_into().unwrap();
-    assert_eq!(
-        [SECOND, 61 * SECOND].map(|time| recipient.verify_handshake(&handshake, ProtocolTime::from_nanos(time))),
-        [true, false]
-    );
+    let handshake = join_parts(sender.encode_handshake(RECIPIENT, 0)).try_into().unwrap();
+    assert_eq!([SECOND, 61 * SECOND].map(|time| recipient.verify_handshake(&handshake, time)), [true, false]);
 }
 
 #[test]
 fn ignores_garbage_truncated_and_oversized_frames() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
-    let handshake = join_parts(codec.encode_handshake(RECIPIENT, Clock::Wall.get_time()));
+    let handshake = join_parts(codec.encode_handshake(RECIPIENT, sys::get_unix_time()));
     let chunk = join_parts(codec.encode_frame(RECIPIENT, STAMP, create_chunk(5)));
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     for body in
@@ -266,7 +261,7 @@ fn reassembles_frames_that_arrive_in_pieces() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
     let messages = [create_block(), Message::Shard(create_fragment(1, 700)), create_block()];
-    let mut bytes = join_parts(codec.encode_handshake(RECIPIENT, Clock::Wall.get_time()));
+    let mut bytes = join_parts(codec.encode_handshake(RECIPIENT, sys::get_unix_time()));
     bytes.extend(messages.iter().flat_map(|message| join_parts(codec.encode_frame(RECIPIENT, STAMP, message.clone()))));
     for piece_length in [1, 47, 48, 49, 1000] {
         let mut stream = TcpStream::connect(pair.get_recipient_address()).unwrap();
@@ -286,7 +281,7 @@ fn bounds_and_expires_silent_connections() {
     let _silent: Vec<_> = (0..MAX_UNAUTHENTICATED_COUNT + 40).map(connect).collect();
     pair.expect_only_valid_traffic();
     assert!((2..=MAX_UNAUTHENTICATED_COUNT + 1).contains(&pair.recipient.streams.get_inbound_count()));
-    pair.recipient.expire_connections(Clock::Wall.get_time() + STALL_TIMEOUT, &mut pair.received);
+    pair.recipient.expire_connections(sys::get_unix_time() + STALL_TIMEOUT, &mut pair.received);
     assert_eq!(pair.recipient.streams.get_inbound_count(), 1);
     pair.expect_only_valid_traffic();
 }
@@ -295,7 +290,7 @@ fn bounds_and_expires_silent_connections() {
 fn reads_a_frame_that_is_written_to_an_evicted_connection() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
-    let handshake = join_parts(codec.encode_handshake(RECIPIENT, Clock::Wall.get_time()));
+    let handshake = join_parts(codec.encode_handshake(RECIPIENT, sys::get_unix_time()));
     let mut streams = Vec::new();
     for count in 1..=MAX_CONNECTION_COUNT + 1 {
         streams.push(TcpStream::connect(pair.get_recipient_address()).unwrap());
@@ -320,8 +315,8 @@ fn drops_for_a_stalled_peer_and_reconnects_to_a_restarted_one() {
     drop(recipient);
     for _ in 0..3 {
         poll_transport(&mut sender, &mut Vec::new());
-        sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message: chunk.clone() }, Clock::Wall.get_time());
-        sender.send_queued_messages(Clock::Wall.get_time());
+        sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message: chunk.clone() }, sys::get_unix_time());
+        sender.send_queued_messages(sys::get_unix_time());
     }
     let mut pair = Pair { recipient: bind_transport(&ports, RECIPIENT, KEY), ports, sender, received };
     pair.poll_until(|pair| {
@@ -336,9 +331,9 @@ fn chunk_overtakes_queued_repair_shards() {
     let mut pair = Pair::new();
     let shard = Message::Repair(RepairMessage::Shard(create_fragment(1, 700_000)));
     for message in std::iter::repeat_n(shard, 16).chain([create_chunk(0)]) {
-        assert!(pair.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, Clock::Wall.get_time()));
+        assert!(pair.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time()));
     }
-    pair.sender.send_queued_messages(Clock::Wall.get_time());
+    pair.sender.send_queued_messages(sys::get_unix_time());
     pair.poll_until(|pair| pair.received.len() == 17);
     assert_eq!(pair.received[0].envelope.message, create_chunk(0));
 }

@@ -1,23 +1,28 @@
 //! A2: the proposer's choice among the bids.
 
-use super::offers::{Offer, Offers};
 use super::support::{AuctionInputs, BidAssessment};
 use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::payloads::Requester;
+use slotsim_spec::ProposerRules;
 use slotsim_spec::auction::{Support, get_rank};
 use slotsim_spec::blocks;
 use slotsim_types::{
-    Aggregate, Announcement, Bid, Context, Event, Message, NodeId, PayloadPart, Slot, StatementKind, View,
+    Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, NodeId, PayloadPart, Slot, StatementKind, View,
 };
 use std::{cmp::Reverse, sync::Arc};
 
 /// A builder bids for both outcomes, and again when it learns of a new head.
 const MAX_BIDS_PER_BUILDER: usize = 6;
 
+struct Offer {
+    bid: Arc<Bid>,
+    has_valid_evidence: bool,
+}
+
 #[derive(Default)]
 pub struct Auction {
-    pub offers: Offers,
+    offers: Vec<Offer>,
     valid_evidence: Vec<Arc<Aggregate>>,
 }
 
@@ -29,8 +34,7 @@ impl Auction {
 
     pub fn add_bid(&mut self, context: &mut Context, follower: &mut Follower, bid: Arc<Bid>) {
         let header = &bid.header;
-        if self.offers.0.iter().filter(|offer| offer.bid.header.builder == header.builder).count()
-            >= MAX_BIDS_PER_BUILDER
+        if self.offers.iter().filter(|offer| offer.bid.header.builder == header.builder).count() >= MAX_BIDS_PER_BUILDER
         {
             return;
         }
@@ -48,21 +52,25 @@ impl Auction {
             let announcement = Announcement::PrevoteCertificate(head_certificate.clone(), None);
             context.send(header.builder, Message::Announcement(announcement));
         }
-        if self.offers.iter_bidders(parent, view).next().is_none() {
+        if self.iter_bidders(parent, view).next().is_none() {
             context.report(Event::BidReceived { slot: header.slot, parent, view });
         }
         let has_valid_evidence = header.evidence.as_ref().is_some_and(|evidence| {
-            follower
-                .protocol
-                .voting_rule
-                .check_evidence(context.config, header.evidence.as_slice(), parent, view)
-                .is_ok()
+            follower.protocol.voting_rule.is_evidence(context.config, header.evidence.as_slice(), parent, view)
                 && (self.valid_evidence.contains(evidence) || context.verify_aggregate(evidence))
         });
         if view == View::Timely {
             fetch_head_payload(context, follower, header.slot, &[header.builder]);
         }
-        self.offers.0.push(Offer { bid, has_valid_evidence });
+        self.offers.push(Offer { bid, has_valid_evidence });
+    }
+
+    /// Iterates over the builders of the bids that give `parent` the outcome for which `view` stands.
+    pub fn iter_bidders(&self, parent: BlockRef, view: View) -> impl Iterator<Item = NodeId> + '_ {
+        let headers = self.offers.iter().map(|offer| &offer.bid.header);
+        headers
+            .filter(move |header| (header.get_parent(), header.get_claimed_view()) == (parent, view))
+            .map(|header| header.builder)
     }
 
     /// Returns the best bid that is valid and acceptable now, and whether it has valid evidence of its own. Invalid
@@ -70,20 +78,20 @@ impl Auction {
     pub fn select_bid(&mut self, context: &mut Context, inputs: AuctionInputs) -> Option<(Arc<Bid>, bool)> {
         let follower = inputs.follower;
         loop {
-            let ranked_offers = self.offers.0.iter().enumerate().filter_map(|(index, offer)| {
+            let ranked_offers = self.offers.iter().enumerate().filter_map(|(index, offer)| {
                 let header = &offer.bid.header;
                 let parent = follower.chain.tree.find_entry(&header.get_parent())?;
-                let support = offer.find_support(context, inputs, &self.offers, parent)?;
+                let support = offer.find_support(context, inputs, self, parent)?;
                 Some((get_rank(header, support), index, parent))
             });
             let (_, index, parent) = ranked_offers.min_by_key(|&(rank, ..)| Reverse(rank))?;
-            let Offer { bid, has_valid_evidence } = &self.offers.0[index];
+            let Offer { bid, has_valid_evidence } = &self.offers[index];
             if follower.chain.has_valid_parent_certificate(context, bid)
                 && blocks::validate_bid(context, bid, &parent.block, parent.get_proof().map(|proof| &**proof)).is_ok()
             {
                 return Some((bid.clone(), *has_valid_evidence));
             }
-            self.offers.0.remove(index);
+            self.offers.remove(index);
         }
     }
 }
@@ -94,11 +102,16 @@ impl Offer {
         &self,
         context: &Context,
         inputs: AuctionInputs,
-        offers: &Offers,
+        auction: &Auction,
         parent: &Entry,
     ) -> Option<Support> {
-        let assessment = BidAssessment::new(inputs, offers, parent, &self.bid.header, self.has_valid_evidence);
-        assessment.get_status(context).check_bid(context.now).ok()
+        let (config, header) = (context.config, &self.bid.header);
+        let assessment = BidAssessment::new(inputs, auction, parent, header, self.has_valid_evidence);
+        let support = assessment.get_support(context);
+        let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
+            && context.now >= config.get_slot_start(header.slot) + assessment.get_waiting_time(context, support)
+            && !assessment.lacks_proof(config);
+        is_acceptable.then_some(support)
     }
 }
 

@@ -7,11 +7,9 @@ use super::{
     supply,
     support::{AuctionInputs, BidAssessment},
 };
-use crate::aggregation::{AggregateCollector, Broadcast, Phase, RELAY_GROWTH_FACTOR, Round};
+use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
-use crate::validator::head_certificate;
-use slotsim_spec::auction::{check_proposal, list_timeouts};
-use slotsim_spec::supply::{SampledParent, check_proposer_rebuild};
+use slotsim_spec::auction::{list_timeouts, may_propose};
 use slotsim_types::{
     Aggregate, Announcement, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId,
     SigningDomain, Slot, Statement, StatementKind, Timer, View,
@@ -26,13 +24,11 @@ pub struct Duty {
     pub auction: Auction,
     pub proof_supply: ProofSupply,
     pub observations: ObservationCollection,
-    /// O7: the slot of the latest head whose certificate went to the builders.
-    announced_head_slot: Slot,
     are_demands_answered: bool,
     /// O6: the proposed block, while it has neither evidence for a parent that was presumed `timely` nor a certificate.
     block_without_evidence: Option<Arc<Block>>,
     /// The prevote or vote that is being collected for the proposed block.
-    collection: Option<(Statement, AggregateCollector)>,
+    collection: Option<(Statement, Collector)>,
     broadcasts: Vec<Broadcast>,
     broadcast_count: u64,
     responsive: Bitmap,
@@ -46,7 +42,6 @@ impl Duty {
             auction: Auction::default(),
             proof_supply: ProofSupply::default(),
             observations: ObservationCollection::new(slot - 1),
-            announced_head_slot: Slot::GENESIS,
             are_demands_answered: false,
             block_without_evidence: None,
             collection: None,
@@ -101,8 +96,7 @@ impl Duty {
     /// did. R1 keeps a restart from causing a second block, so nothing is written first.
     pub fn try_propose(&mut self, context: &mut Context, follower: &Follower) -> bool {
         let (config, head_slot) = (context.config, follower.chain.tree.get_head().reference.slot);
-        if check_proposal(config, context.now, self.slot, head_slot, || self.observations.has_quorum(config, head_slot))
-            .is_err()
+        if !may_propose(config, context.now, self.slot, head_slot, || self.observations.has_quorum(context, head_slot))
         {
             return false;
         }
@@ -125,17 +119,17 @@ impl Duty {
     fn propose(&mut self, context: &mut Context, follower: &Follower, bid: &Bid, has_valid_evidence: bool) {
         let signature = context.sign(SigningDomain::Block, bid.header.get_digest());
         let block = Arc::new(Block { bid: bid.clone(), signature });
-        self.collection = Some((Statement::new_prevote(block.get_ref()), AggregateCollector::default()));
+        self.collection = Some((Statement::new_prevote(block.get_ref()), Collector::default()));
         context.report(Event::Proposed(block.clone()));
         // The winner comes first, because its proof is on the critical path.
         context.send(block.builder, Message::Announcement(Announcement::Block(block.clone())));
         let parent = follower.chain.tree.find_entry(&block.get_parent()).expect("the bid was validated");
         let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
-        let assessment = BidAssessment::new(inputs, &self.auction.offers, parent, &bid.header, has_valid_evidence);
+        let assessment = BidAssessment::new(inputs, &self.auction, parent, &bid.header, has_valid_evidence);
         let mut needed_proof = None;
         if block.parent_proof.is_some() {
             supply::supply_shards(context, &assessment);
-            needed_proof = supply::find_needed_proof(context, &assessment);
+            needed_proof = supply::find_needed_proof(context, &assessment, self.slot);
             if assessment.is_presumed_timely(context.config)
                 && !has_valid_evidence
                 && assessment.find_attachment().is_none()
@@ -190,37 +184,19 @@ impl Duty {
         }
     }
 
+    /// A5: under `sampling`, rebuilds a payload whose samples were early and that has `late` evidence nonetheless. No
+    /// other builder may bid `proven`, and the observations alone do not show that enough shards exist.
     pub fn rebuild_parent_payload(&self, context: &mut Context, follower: &mut Follower) {
         let (config, head) = (context.config, follower.chain.tree.get_head());
-        if config.availability == Availability::Full {
-            return;
-        }
-        let mut bidders = self.auction.offers.iter_bidders(head.reference, View::Timely);
-        let status = SampledParent {
-            slot: self.slot,
-            parent: &head.block,
-            arrivals: head.get_arrivals(),
-            own_view: head.view,
-            late_count: self
-                .observations
-                .find_evidence(head.reference, View::Late)
-                .map(|_| self.observations.get_viewers(head.reference, View::Late).len()),
-            other_bidder: bidders.find(|&builder| builder != head.block.builder),
-        };
-        if check_proposer_rebuild(config, context.now, context.node, &status).is_ok() {
-            follower.payloads.rebuild_from_every_validator(context, head.block.get_payload_id());
-        }
-    }
-
-    /// O7.
-    pub fn announce_head(&mut self, context: &mut Context, follower: &Follower) {
-        let (head_slot, observed_slot) = (follower.chain.tree.get_head().reference.slot, self.slot - 1);
-        if (self.announced_head_slot + 1..self.slot).contains(&head_slot)
-            && context.now >= context.config.get_observation_deadline(observed_slot)
-            && let Some(announcement) = head_certificate::find_announcement(&follower.chain, observed_slot)
+        if config.availability != Availability::Full
+            && context.now < config.get_slot_start(self.slot)
+            && self.observations.find_evidence(head.reference, View::Late).is_some()
+            && head.view == View::Timely
+            && supply::is_payload_early(config, head)
+            && supply::can_send_shards(context, head, self.observations.get_viewers(head.reference, View::Late).len())
+            && self.auction.iter_bidders(head.reference, View::Timely).all(|builder| builder == head.block.builder)
         {
-            self.announced_head_slot = head_slot;
-            send_to_builders(context, &announcement);
+            follower.payloads.rebuild_from_every_validator(context, head.block.get_payload_id());
         }
     }
 

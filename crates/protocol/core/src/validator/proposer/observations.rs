@@ -1,8 +1,7 @@
 //! A proposer's collection of the previous slot's observations into evidence (O3, O4) and into a quorum (R2).
 
-use crate::aggregation::AggregateCollector;
+use crate::aggregation::Collector;
 use crate::follower::Follower;
-use slotsim_spec::views;
 use slotsim_types::{
     Aggregate, Bitmap, BlockRef, Config, Context, Event, Evidence, NodeId, Slot, Statement, StatementKind, View,
 };
@@ -20,9 +19,9 @@ pub enum Publication {
 
 pub struct ObservationCollection {
     slot: Slot,
-    collector: AggregateCollector,
+    collector: Collector,
     /// Apart from the observations, because they show no lock and so must not count toward R2.
-    uncertified_views: AggregateCollector,
+    uncertified_views: Collector,
     evidence: Vec<(BlockRef, View, Evidence)>,
     /// The observations have had their time, so `timely` evidence is no longer held back until it is conclusive.
     pub is_overdue: bool,
@@ -37,8 +36,8 @@ impl ObservationCollection {
     pub fn new(slot: Slot) -> ObservationCollection {
         ObservationCollection {
             slot,
-            collector: AggregateCollector::default(),
-            uncertified_views: AggregateCollector::default(),
+            collector: Collector::default(),
+            uncertified_views: Collector::default(),
             evidence: Vec::new(),
             is_overdue: false,
             is_quorum_published: false,
@@ -55,8 +54,9 @@ impl ObservationCollection {
     /// O6: returns whether the absence of demands shows that every validator inside the delay bound is `timely` for `block`.
     pub fn is_presumed_timely(&self, config: &Config, follower: &Follower, block: BlockRef) -> bool {
         let tip = follower.chain.tree.get_tip();
-        let (rule, timely_tip) = (follower.protocol.voting_rule, (tip.view == View::Timely).then_some(tip.reference));
-        views::check_presumption(config, rule, self.slot, block, timely_tip, self.may_have_late_view).is_ok()
+        follower.protocol.voting_rule.observes_on_demand(config)
+            && !self.may_have_late_view
+            && (tip.reference, tip.view, block.slot) == (block, View::Timely, self.slot)
     }
 
     pub fn add_aggregate(&mut self, follower: &Follower, relay: NodeId, aggregate: Arc<Aggregate>) {
@@ -93,8 +93,8 @@ impl ObservationCollection {
     }
 
     /// Returns whether a quorum is claimed to have observed blocks up to `block_slot`, as R2 counts them.
-    pub fn has_quorum(&self, config: &Config, block_slot: Slot) -> bool {
-        self.collector.get_signers(|statement| statement.block.slot <= block_slot).len() >= config.get_quorum()
+    pub fn has_quorum(&self, context: &Context, block_slot: Slot) -> bool {
+        self.collector.get_signers(|statement| statement.block.slot <= block_slot).len() >= context.config.get_quorum()
     }
 
     fn needs_quorum(&self, follower: &Follower) -> bool {
@@ -139,8 +139,7 @@ impl ObservationCollection {
             && !self.has_evidence(block)
             && context.now < config.get_slot_start(self.slot + 1);
         let is_sufficient = |claim: &Aggregate| {
-            rule.check_threshold(config, claim, view).is_ok()
-                && (!needs_conclusion || rule.is_conclusive(config, claim))
+            rule.meets_threshold(config, claim, view) && (!needs_conclusion || rule.is_conclusive(config, claim))
         };
         let recent_signers = &follower.chain.tree.get_head_certificate().signers;
         let statement = Statement { kind: StatementKind::Observation(view), slot: self.slot, block };
@@ -159,12 +158,12 @@ impl ObservationCollection {
                 collector.build_aggregate(context, &statement, recent_signers, |_| true)
             })
             .collect();
-        rule.check_evidence(config, &parts, block, view).is_ok().then(|| Arc::new(parts))
+        rule.is_evidence(config, &parts, block, view).then(|| Arc::new(parts))
     }
 
     fn build_quorum(&mut self, context: &mut Context, follower: &Follower) -> Option<Vec<Arc<Aggregate>>> {
         let head_slot = follower.chain.tree.get_head().reference.slot;
-        if !self.needs_quorum(follower) || !self.has_quorum(context.config, head_slot) {
+        if !self.needs_quorum(follower) || !self.has_quorum(context, head_slot) {
             return None;
         }
         let claims = self.collector.iter_claims().filter(|claim| claim.statement.block.slot <= head_slot);

@@ -2,20 +2,27 @@
 //! request and its response would add two hops to the block's two.
 
 use super::support::BidAssessment;
-use slotsim_spec::supply;
-use slotsim_types::{Announcement, Bitmap, Context, Message};
+use crate::chain::Entry;
+use slotsim_spec::auction::list_timeouts;
+use slotsim_types::{Announcement, Bitmap, Config, Context, Message, Nanos, Slot, View};
 use std::sync::Arc;
 
 /// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
 /// all but one may withhold, and that one may still be rebuilding the payload.
 pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
-    let status = assessment.get_status(context);
-    let Ok(validators) = supply::check_shard_supply(&status).map(Arc::new) else { return };
+    let validators = Arc::new(assessment.get_viewers(View::Late));
+    if validators.is_empty()
+        || assessment.is_conclusive(context.config)
+        || assessment.has_payload_spread(context.config)
+    {
+        return;
+    }
     let payload = assessment.parent.block.get_payload_id();
     for builder in context.config.iter_builders() {
         context.send(builder, Message::ShardPushRequest { payload, validators: validators.clone() });
     }
-    if supply::needs_proposer_shards(&status)
+    // The shards are up to twice the payload, so the proposer's own uplink is the last resort.
+    if assessment.get_other_bidders(View::Timely).is_empty()
         && let Some(payload) = assessment.follower.payloads.get_payload(&payload)
         && let Some(encoded) = context.encode_payload(&payload)
     {
@@ -23,9 +30,31 @@ pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
     }
 }
 
-/// Returns the parent's large proof and the validators that have it, if the quorum may need others.
-pub fn find_needed_proof(context: &Context, assessment: &BidAssessment) -> Option<(Announcement, Bitmap)> {
-    let proof = assessment.parent.get_proof()?;
-    let holders = supply::check_proof_supply(&assessment.get_status(context)).ok()?;
-    Some((Announcement::Proof(proof.clone()), holders))
+/// Returns the time one delay bound before the observation deadline of `entry`.
+pub fn get_early_arrival_deadline(config: &Config, entry: &Entry) -> Nanos {
+    config.get_observation_deadline(entry.reference.slot) - config.get_delay_bound()
+}
+
+/// Returns whether this validator had the payload of `entry` one delay bound before the deadline.
+pub fn is_payload_early(config: &Config, entry: &Entry) -> bool {
+    entry.payload_received_at.is_some_and(|time| time <= get_early_arrival_deadline(config, entry))
+}
+
+/// Returns whether `shard_count` shards of `parent` arrive by the prevote deadline if they are sent after A4's first wait.
+pub fn can_send_shards(context: &Context, parent: &Entry, shard_count: usize) -> bool {
+    let config = context.config;
+    let shard_length = config.get_shard_length(parent.block.payload_length);
+    let transfer_time = config.get_upload_time(context.node, shard_count * shard_length as usize)
+        + config.get_slow_start_time(shard_length.into());
+    list_timeouts(config)[0] + config.get_delay_bound() / 3 + transfer_time <= config.timing.prevote_deadline
+}
+
+/// Returns the parent's large proof and the validators that have it, if the quorum of `slot` may need others. After a
+/// slot without a certified block that is assumed, because faulty validators may have claimed to be `timely`.
+pub fn find_needed_proof(context: &Context, assessment: &BidAssessment, slot: Slot) -> Option<(Announcement, Bitmap)> {
+    let (config, parent) = (context.config, assessment.parent);
+    let proof = parent.get_proof().filter(|_| !config.has_small_proofs())?;
+    let is_needed = parent.reference.slot + 1 < slot
+        || !(assessment.get_viewers(View::Late).is_empty() || assessment.is_conclusive(config));
+    is_needed.then(|| (Announcement::Proof(proof.clone()), assessment.get_viewers(View::Timely)))
 }

@@ -1,11 +1,14 @@
-//! Gathers what a proposer knows about a bid's parent, from which A2, A4 and A5 decide.
+//! A2 and A4: how sure a proposer is that a quorum will prevote the outcome that a bid gives its parent.
 
-use super::{observations::ObservationCollection, offers::Offers, proof_supply::ProofSupply};
+use super::supply::{self, is_payload_early};
+use super::{auction::Auction, observations::ObservationCollection, proof_supply::ProofSupply};
 use crate::chain::Entry;
 use crate::follower::Follower;
-use slotsim_spec::auction::OutcomeStatus;
-use slotsim_spec::estimates::{BidStatus, ParentKnowledge};
-use slotsim_types::{Aggregate, Bitmap, Config, Context, Evidence, Header, Slot, View};
+use slotsim_spec::auction::{self, OutcomeStatus, Support, list_timeouts};
+use slotsim_types::{
+    Aggregate, Availability, Bitmap, BlsSignature, Config, Context, Evidence, Header, Nanos, Slot, Statement,
+    StatementKind, View,
+};
 
 /// What a proposer knows besides the bids.
 #[derive(Clone, Copy)]
@@ -20,7 +23,7 @@ pub struct BidAssessment<'a> {
     pub follower: &'a Follower,
     observations: &'a ObservationCollection,
     proof_supply: &'a ProofSupply,
-    offers: &'a Offers,
+    auction: &'a Auction,
     pub parent: &'a Entry,
     slot: Slot,
     view: View,
@@ -31,7 +34,7 @@ pub struct BidAssessment<'a> {
 impl<'a> BidAssessment<'a> {
     pub fn new(
         inputs: AuctionInputs<'a>,
-        offers: &'a Offers,
+        auction: &'a Auction,
         parent: &'a Entry,
         header: &'a Header,
         has_valid_evidence: bool,
@@ -42,7 +45,7 @@ impl<'a> BidAssessment<'a> {
             follower,
             observations,
             proof_supply,
-            offers,
+            auction,
             slot: header.slot,
             parent,
             view: header.get_claimed_view(),
@@ -50,61 +53,155 @@ impl<'a> BidAssessment<'a> {
         }
     }
 
-    pub fn get_status<'b>(&'b self, context: &Context<'b>) -> BidStatus<'b> {
+    pub fn get_support(&self, context: &Context) -> Support {
         let (config, parent) = (context.config, self.parent.reference);
-        let outcome = OutcomeStatus {
+        let status = OutcomeStatus {
             parent_slot: parent.slot,
             claimed_view: self.view,
             own_view: self.parent.view,
             has_bid_evidence: self.bid_evidence.is_some(),
             has_timely_evidence: self.observations.find_evidence(parent, View::Timely).is_some(),
-            // `late` evidence can stand beside a `timely` quorum after disks are lost, or through equivocation.
-            has_late_evidence: self.observations.find_evidence(parent, View::Late).is_some(),
+            has_late_evidence: self.has_late_evidence(),
             is_presumed_timely: self.is_presumed_timely(config),
         };
-        BidStatus {
-            config,
-            rule: self.follower.protocol.voting_rule,
-            proposer: context.node,
-            slot: self.slot,
-            head_slot: self.follower.chain.tree.get_head().reference.slot,
-            parent: &self.parent.block,
-            arrivals: self.parent.get_arrivals(),
-            outcome,
-            bid_evidence: self.bid_evidence,
-            knowledge: self,
-        }
+        auction::get_support(config, self.follower.protocol.voting_rule, status, || {
+            (self.is_conclusive(config) && !status.has_late_evidence)
+                || (self.can_quorum_have_shards(context) && self.can_quorum_have_proof(config))
+        })
     }
 
     pub fn is_presumed_timely(&self, config: &Config) -> bool {
         self.observations.is_presumed_timely(config, self.follower, self.parent.reference)
     }
 
+    /// Returns whether an honest builder or this proposer holds the payload, and so sends the missing shards (A5).
+    /// Some bids may come from accomplices of the parent's builder, so they count only beside the proposer's own arrival.
+    fn can_quorum_have_shards(&self, context: &Context) -> bool {
+        let config = context.config;
+        match self.get_other_bidders(View::Timely).len() {
+            0 if config.availability == Availability::Full => is_payload_early(config, self.parent),
+            0 => {
+                self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
+                    && self.can_send_shards(context)
+            }
+            holder_count => {
+                holder_count + 1 == config.builder_count as usize
+                    || is_payload_early(config, self.parent)
+                    || (self.parent.payload_received_at.is_some() && self.has_every_bidder_payload())
+            }
+        }
+    }
+
+    /// Returns whether gossip has had a delay bound before the deadline to bring every validator the payload, from which
+    /// each derives its shard, and has brought it to every bidder.
+    pub fn has_payload_spread(&self, config: &Config) -> bool {
+        config.availability == Availability::Full
+            && is_payload_early(config, self.parent)
+            && self.has_every_bidder_payload()
+    }
+
+    fn has_every_bidder_payload(&self) -> bool {
+        self.get_other_bidders(View::Late).subtract(&self.get_other_bidders(View::Timely)).is_empty()
+    }
+
+    /// Returns whether this proposer, once it has rebuilt the payload, can send the `late` validators their shards.
+    fn can_send_shards(&self, context: &Context) -> bool {
+        supply::can_send_shards(context, self.parent, self.get_viewers(View::Late).len())
+    }
+
+    /// Returns the builders, other than the parent's, that have bid the outcome for which `view` stands.
+    pub fn get_other_bidders(&self, view: View) -> Bitmap {
+        let bidders = self.auction.iter_bidders(self.parent.reference, view);
+        bidders.filter(|&builder| builder != self.parent.block.builder).collect()
+    }
+
+    /// Returns whether `proven` lacks only a bid, or this proposer's rebuild, to outrank `late` evidence.
+    fn lacks_only_shard_source(&self, config: &Config) -> bool {
+        // A sample from one slow validator can keep the proposer's own arrival from being early.
+        let has_samples = config.availability != Availability::Full && self.parent.view == View::Timely;
+        self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
+            && (has_samples || is_payload_early(config, self.parent))
+            && self.can_quorum_have_proof(config)
+    }
+
+    /// Returns whether this proposer had the parent's data early, and outstanding observations can still let `proven`
+    /// outrank `late` evidence. False `late` observations can arrive before the `timely` ones.
+    fn expects_timely_observations(&self, config: &Config) -> bool {
+        let rule = self.follower.protocol.voting_rule;
+        let possibly_timely = config.iter_validators().collect::<Bitmap>().subtract(&self.get_viewers(View::Late));
+        self.parent.get_arrivals().is_complete_at(supply::get_early_arrival_deadline(config, self.parent))
+            && !possibly_timely.subtract(&self.get_viewers(View::Timely)).is_empty()
+            && rule.meets_threshold(config, &self.create_timely_claim(possibly_timely), View::Timely)
+    }
+
+    /// V6: returns whether Q observers have the proof, or can receive it by the prevote deadline.
+    fn can_quorum_have_proof(&self, config: &Config) -> bool {
+        config.has_small_proofs() || {
+            let (mut holders, mut observers) = (self.get_viewers(View::Timely), self.get_viewers(View::Late));
+            observers.union_with(&holders);
+            let (supply, parent) = (self.proof_supply, self.parent.reference);
+            holders.union_with(&supply.list_reachable_observers(config, self.follower, self.slot, parent, &observers));
+            holders.len() >= config.get_quorum()
+        }
+    }
+
+    /// `late` evidence can stand beside a `timely` quorum after disks are lost, or through equivocation.
+    fn has_late_evidence(&self) -> bool {
+        self.observations.find_evidence(self.parent.reference, View::Late).is_some()
+    }
+
+    /// Returns whether the bid names a large proof that validators may need (V6) and the proposer cannot send them.
+    pub fn lacks_proof(&self, config: &Config) -> bool {
+        self.view == View::Timely
+            && !config.has_small_proofs()
+            && self.parent.proof.is_none()
+            && !self.is_conclusive(config)
+    }
+
+    /// Returns the validators that are claimed to have `view` of the parent.
+    pub fn get_viewers(&self, view: View) -> Bitmap {
+        self.observations.get_viewers(self.parent.reference, view)
+    }
+
     /// Returns the evidence to attach to the block, unless the bid has its own.
     pub fn find_attachment(&self) -> Option<&'a Evidence> {
         self.observations.find_evidence(self.parent.reference, self.view).filter(|_| self.bid_evidence.is_none())
     }
-}
 
-impl ParentKnowledge for BidAssessment<'_> {
-    fn get_viewers(&self, view: View) -> Bitmap {
-        self.observations.get_viewers(self.parent.reference, view)
+    /// Returns whether so many validators are `timely` that the others are not needed.
+    pub fn is_conclusive(&self, config: &Config) -> bool {
+        let rule = self.follower.protocol.voting_rule;
+        self.bid_evidence.is_some_and(|evidence| rule.is_conclusive(config, evidence))
+            || rule.is_conclusive(config, &self.create_timely_claim(self.get_viewers(View::Timely)))
     }
 
-    fn get_other_bidders(&self, view: View) -> Bitmap {
-        let bidders = self.offers.iter_bidders(self.parent.reference, view);
-        bidders.filter(|&builder| builder != self.parent.block.builder).collect()
+    /// Returns unsigned `timely` observations of the parent by `signers`, for comparison with a threshold.
+    fn create_timely_claim(&self, signers: Bitmap) -> Aggregate {
+        let block = self.parent.reference;
+        let statement = Statement { kind: StatementKind::Observation(View::Timely), slot: block.slot, block };
+        Aggregate { statement, signers, signature: BlsSignature([0; 48]) }
     }
 
-    fn list_reachable_observers(&self, config: &Config, observers: &Bitmap) -> Bitmap {
-        self.proof_supply.list_reachable_observers(config, self.follower, self.slot, self.parent.reference, observers)
-    }
-
-    fn has_whole_payload(&self) -> bool {
-        self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
-    }
-
-    fn has_quorum(&self, config: &Config) -> bool {
-        self.observations.has_quorum(config, self.parent.reference.slot)
+    /// A4: returns how long into its slot the proposer waits for a better bid or for evidence, before it takes this.
+    pub fn get_waiting_time(&self, context: &Context, support: Support) -> Nanos {
+        let (config, observations) = (context.config, self.observations);
+        let [evidence_timeout, bid_timeout] = list_timeouts(config);
+        let (parent, head) = (self.parent.reference, self.follower.chain.tree.get_head().reference);
+        match support {
+            // V1: the validators may have locked the head.
+            _ if parent.slot < head.slot && !observations.has_quorum(context, parent.slot) => bid_timeout,
+            _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
+            Support::LateEvidence if self.lacks_only_shard_source(config) => evidence_timeout,
+            Support::LateEvidence if self.expects_timely_observations(config) => evidence_timeout,
+            Support::LateEvidence | Support::EvidenceWithData => 0,
+            Support::EvidenceWithoutData if !self.has_late_evidence() => {
+                // Without a source of shards, liars may have completed this evidence, and `late` evidence may follow.
+                let has_source =
+                    self.can_quorum_have_shards(context) || !self.get_other_bidders(View::Timely).is_empty();
+                if has_source || config.builder_count == 1 { 0 } else { evidence_timeout }
+            }
+            _ if observations.has_evidence(parent) || self.is_presumed_timely(config) => bid_timeout,
+            _ => evidence_timeout,
+        }
     }
 }

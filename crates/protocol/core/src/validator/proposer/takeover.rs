@@ -1,7 +1,7 @@
 //! S3: in the two slots after one without a certified block, the first candidate that is up proposes.
 
 use crate::follower::Follower;
-use slotsim_spec::{ProposerRules, proposers};
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Context, Message, NodeId, Slot};
 
 #[derive(Default)]
@@ -29,8 +29,8 @@ impl Takeover {
 
     /// Returns whether S3 applies to `slot` and an earlier candidate is up.
     pub fn has_yielded(&self, context: &Context, follower: &Follower, slot: Slot) -> bool {
-        let parent = follower.chain.tree.get_expected_parent(slot);
-        proposers::check_takeover(context.config, slot, parent, self.yielded_slots.contains(&slot)).is_err()
+        self.yielded_slots.contains(&slot)
+            && context.config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot))
     }
 }
 

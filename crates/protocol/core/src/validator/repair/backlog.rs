@@ -22,8 +22,8 @@ impl Backlog {
         self.missing.len() + self.lost.len() + self.unstored.len()
     }
 
-    pub fn get_pending_shard_count(&self) -> usize {
-        self.missing.len() + self.unstored.len()
+    pub fn is_complete(&self) -> bool {
+        self.missing.is_empty() && self.unstored.is_empty()
     }
 
     pub fn get_unstored_bytes(&self) -> usize {

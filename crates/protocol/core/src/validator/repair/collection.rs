@@ -1,10 +1,8 @@
-//! The first part of a rebuild: asking every validator for its inventory of a batch, then enough holders for their shards.
+//! The first part of a rebuild: asking every validator for its inventory of a batch, then W holders for their shards.
 
-use super::{BATCH_SLOT_COUNT, Batch, send_message};
-use slotsim_spec::payloads::{check_loss, check_rebuild};
+use super::{BATCH_SLOT_COUNT, Batch, is_loss, send_message};
 use slotsim_types::{
-    Bitmap, Config, Context, Fragment, InventoryQuery, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState,
-    ShardSet, Timer,
+    Bitmap, Context, Fragment, InventoryQuery, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Timer,
 };
 
 /// The answers to one wave of queries, and the shards in flight, each fit in a socket buffer of 2 MiB.
@@ -15,7 +13,7 @@ const MIN_SHARD_BYTES: usize = 2048;
 /// Large shards use streams, which have their own flow control. This many may be in flight whatever their size.
 const MIN_REQUESTED_SHARDS: usize = 4 * BATCH_SLOT_COUNT as usize;
 
-/// Consecutive timeouts without progress after which a payload fails, if it has too few holders and otherwise.
+/// Consecutive timeouts without progress after which a payload fails, if it has fewer than W holders and otherwise.
 /// Each is twice as long as the previous one.
 const MAX_QUERY_TIMEOUTS: u32 = 3;
 const MAX_SHARD_TIMEOUTS: u32 = 6;
@@ -25,11 +23,8 @@ struct Item {
     payload: PayloadId,
     /// The validators that lack their shard.
     recipients: Bitmap,
-    /// Those of them that have said so in their inventory.
-    non_holders: Bitmap,
-    /// The distinct shards in the inventories, and in `shards`.
-    offered_shards: ShardSet,
-    received_shards: ShardSet,
+    lacking_count: usize,
+    holder_count: usize,
     /// The index in `Collection::holders` of the next one to ask.
     holder_index: usize,
     /// Shards that are requested and have neither arrived nor timed out.
@@ -44,13 +39,12 @@ impl Item {
         (self.payload.slot.0 % BATCH_SLOT_COUNT) as usize
     }
 
-    fn needs_request(&self, config: &Config) -> bool {
-        self.offered_shards.can_rebuild(config)
-            && self.requested_count < self.received_shards.count_missing_holders(config)
+    fn needs_request(&self, threshold: usize) -> bool {
+        self.holder_count >= threshold && self.shards.len() + self.requested_count < threshold
     }
 }
 
-/// Verified shards that rebuild a payload, and the validators that lack theirs.
+/// W verified shards of a payload, and the validators that lack theirs.
 pub struct CollectedPayload {
     pub shards: Vec<Fragment>,
     pub recipients: Bitmap,
@@ -79,9 +73,8 @@ impl Collection {
         let create_item = |payload| Item {
             payload,
             recipients: [requester].into_iter().collect(),
-            non_holders: Bitmap::default(),
-            offered_shards: ShardSet::default(),
-            received_shards: ShardSet::default(),
+            lacking_count: 0,
+            holder_count: 0,
             holder_index: 0,
             requested_count: 0,
             senders: Bitmap::default(),
@@ -140,11 +133,11 @@ impl Collection {
         for item in &mut self.items {
             match segments[item.get_offset()] {
                 SegmentState::Complete => {
-                    item.offered_shards.add_holder(context.config, from);
+                    item.holder_count += 1;
                     held_slots |= 1 << item.get_offset();
                 }
                 SegmentState::Incomplete => {
-                    item.non_holders.insert(from);
+                    item.lacking_count += 1;
                     item.recipients.insert(from);
                 }
                 SegmentState::Unknown => {}
@@ -153,7 +146,7 @@ impl Collection {
         self.holders.extend((held_slots != 0).then_some((from, held_slots)));
         self.has_progressed = true;
         self.is_scan_complete |= self.respondents.len() == context.config.validator_count as usize;
-        self.fail_items(RebuildStatus::Lost, |item| check_loss(context.config, &item.non_holders).is_ok());
+        self.fail_items(RebuildStatus::Lost, |item| is_loss(context, item.lacking_count));
     }
 
     /// Returns the payload's shards if the holder's own `shard` is the last one needed.
@@ -163,12 +156,9 @@ impl Collection {
         if item.senders.insert(NodeId(shard.index)) {
             self.has_progressed = true;
             item.requested_count = item.requested_count.saturating_sub(1);
-            if context.verify_shard(shard) {
-                item.received_shards.add_holder(context.config, NodeId(shard.index));
-                item.shards.push(shard.clone());
-            }
+            item.shards.extend(context.verify_shard(shard).then(|| shard.clone()));
         }
-        check_rebuild(context.config, &item.received_shards).is_ok().then(|| {
+        (item.shards.len() >= context.config.get_witness_threshold()).then(|| {
             let Item { shards, recipients, .. } = self.items.remove(index);
             CollectedPayload { shards, recipients }
         })
@@ -186,24 +176,23 @@ impl Collection {
         self.request_shards(context);
         // Both the holder and this validator may have as many bytes queued for other rebuilds.
         let transfer_time = config.get_upload_time(context.node, self.get_requested_bytes(context));
-        let shard_lengths = self.items.iter().map(|item| u64::from(config.get_custody_length(item.payload.length)));
+        let shard_lengths = self.items.iter().map(|item| u64::from(config.get_shard_length(item.payload.length)));
         let slow_start_time = config.get_slow_start_time(shard_lengths.max().unwrap_or(0));
         let timeout = (config.timing.relay_timeout + slow_start_time + 2 * transfer_time) << self.timeout_count;
         context.set_timer(context.now + timeout, Timer::RepairCollection(self.query.id));
     }
 
-    /// Expires the outstanding requests, and retries them.
+    /// Gives up on the outstanding answers, and asks again.
     fn handle_timeout(&mut self, context: &mut Context) {
-        let (config, timeout_count) = (context.config, self.timeout_count + 1);
+        let (threshold, timeout_count) = (context.config.get_witness_threshold(), self.timeout_count + 1);
         (self.is_scan_complete, self.timeout_count) = (true, timeout_count);
         self.fail_items(RebuildStatus::Unavailable, |item| {
-            timeout_count
-                >= if item.offered_shards.can_rebuild(config) { MAX_SHARD_TIMEOUTS } else { MAX_QUERY_TIMEOUTS }
+            timeout_count >= if item.holder_count < threshold { MAX_QUERY_TIMEOUTS } else { MAX_SHARD_TIMEOUTS }
         });
         let mut lacks_holders = false;
         for item in &mut self.items {
             item.requested_count = 0;
-            if !item.offered_shards.can_rebuild(config) || item.holder_index == self.holders.len() {
+            if item.holder_count < threshold || item.holder_index == self.holders.len() {
                 (lacks_holders, item.holder_index) = (true, 0);
             }
         }
@@ -230,22 +219,23 @@ impl Collection {
     }
 
     fn get_requested_bytes(&self, context: &Context) -> usize {
-        let get_shard_bytes = |item: &Item| context.config.get_custody_length(item.payload.length) as usize;
+        let get_shard_bytes = |item: &Item| context.config.get_shard_length(item.payload.length) as usize;
         self.items.iter().map(|item| item.requested_count * get_shard_bytes(item).max(MIN_SHARD_BYTES)).sum()
     }
 
     /// Asks the next holders, each for all of its needed shards at once.
     fn request_shards(&mut self, context: &mut Context) {
-        let config = context.config;
+        let threshold = context.config.get_witness_threshold();
         while self.is_scan_complete
             && let Some(index) =
-                self.items.iter().filter(|item| item.needs_request(config)).map(|item| item.holder_index).min()
+                self.items.iter().filter(|item| item.needs_request(threshold)).map(|item| item.holder_index).min()
             && let Some(&(holder, held_slots)) = self.holders.get(index)
             && (self.items.iter().map(|item| item.requested_count).sum::<usize>() < MIN_REQUESTED_SHARDS
                 || self.get_requested_bytes(context) < MAX_REQUESTED_BYTES)
         {
             let mut payloads = Vec::new();
-            for item in self.items.iter_mut().filter(|item| item.needs_request(config) && item.holder_index == index) {
+            for item in self.items.iter_mut().filter(|item| item.needs_request(threshold) && item.holder_index == index)
+            {
                 item.holder_index += 1;
                 if held_slots >> item.get_offset() & 1 == 1 && !item.senders.contains(holder) {
                     item.requested_count += 1;

@@ -1,7 +1,6 @@
 //! P5: finding the payloads that are lost. A requester counts the answers itself, because a rebuilder may lie.
 
-use super::{Batch, backlog::MAX_SEGMENT_COUNT, send_message};
-use slotsim_spec::payloads::check_loss;
+use super::{Batch, backlog::MAX_SEGMENT_COUNT, is_loss, send_message};
 use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, Slot};
 
 /// Every validator may run a scan at once, so each asks only this many others in a slot.
@@ -16,8 +15,8 @@ pub struct LossScan {
     /// Validators visited so far, over all passes.
     visit_count: u32,
     respondents: Bitmap,
-    /// For each slot, the respondents that lack its shard; `None` once they have shown the payload to be lost.
-    non_holders: Vec<Option<Bitmap>>,
+    /// For each slot, the respondents that lack its shard.
+    lacking_counts: Vec<u32>,
 }
 
 impl LossScan {
@@ -30,8 +29,8 @@ impl LossScan {
             segment_slot_count: 1,
             segment_count: MAX_SEGMENT_COUNT,
         };
-        let non_holders = vec![Some(Bitmap::default()); MAX_SEGMENT_COUNT as usize];
-        let mut scan = LossScan { query, visit_count: 0, respondents: Bitmap::default(), non_holders };
+        let lacking_counts = vec![0; MAX_SEGMENT_COUNT as usize];
+        let mut scan = LossScan { query, visit_count: 0, respondents: Bitmap::default(), lacking_counts };
         scan.send_wave(context);
         scan
     }
@@ -62,11 +61,10 @@ impl LossScan {
     ) -> Vec<Slot> {
         let mut lost_slots = Vec::new();
         if *query == self.query && self.respondents.insert(from) {
-            for ((non_holders, &state), offset) in self.non_holders.iter_mut().zip(segments).zip(0..) {
-                if let Some(validators) = non_holders.as_mut().filter(|_| state == SegmentState::Incomplete) {
-                    validators.insert(from);
-                    if check_loss(context.config, validators).is_ok() {
-                        *non_holders = None;
+            for ((count, &state), offset) in self.lacking_counts.iter_mut().zip(segments).zip(0..) {
+                if state == SegmentState::Incomplete {
+                    *count += 1;
+                    if is_loss(context, *count as usize) && !is_loss(context, *count as usize - 1) {
                         lost_slots.push(query.first_slot + offset);
                     }
                 }

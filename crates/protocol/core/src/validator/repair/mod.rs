@@ -53,6 +53,11 @@ fn is_valid_batch(context: &Context, payloads: &[PayloadId]) -> bool {
         && payloads.iter().all(|payload| payload.length <= context.config.max_payload_bytes)
 }
 
+/// Returns whether `lacking_count` validators without a shard leave fewer than W that can have one (P5).
+fn is_loss(context: &Context, lacking_count: usize) -> bool {
+    lacking_count + context.config.get_witness_threshold() > context.config.validator_count as usize
+}
+
 #[derive(Default)]
 pub struct Repair {
     /// `None` while this validator has all of its shards.
@@ -71,9 +76,9 @@ impl Repair {
         self.get_backlog().map_or(0, Backlog::len)
     }
 
-    /// Returns [`Self::get_missing_shard_count`] without the shards of lost payloads.
-    pub fn get_pending_shard_count(&self) -> usize {
-        self.get_backlog().map_or(0, Backlog::get_pending_shard_count)
+    /// P5: returns whether the disk has every unexpired shard, except those of lost payloads.
+    pub fn is_complete(&self) -> bool {
+        self.get_backlog().is_none_or(Backlog::is_complete)
     }
 
     pub fn get_buffered_item_count(&self) -> usize {

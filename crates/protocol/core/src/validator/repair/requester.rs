@@ -10,8 +10,8 @@ use super::window::{Latency, MAX_WINDOW_BYTES, MIN_WINDOW_SIZE, Window, compute_
 use super::{Batch, send_message};
 use crate::follower::Follower;
 use slotsim_types::{
-    Context, Fragment, InventoryQuery, Nanos, NodeId, NodeTime, PayloadId, RebuildStatus, RepairMessage, SegmentState,
-    Slot, Timer, derive_index, derive_random,
+    Context, Fragment, InventoryQuery, Nanos, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Slot,
+    Timer, derive_index, derive_random,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,8 +32,8 @@ struct Request {
     rebuilder: NodeId,
     attempt: u64,
     cost: usize,
-    first_sent_at: NodeTime,
-    sent_at: NodeTime,
+    first_sent_at: Nanos,
+    sent_at: Nanos,
     is_acknowledged: bool,
 }
 
@@ -171,7 +171,7 @@ impl Requester {
     pub fn handle_deadline(&mut self, context: &mut Context, follower: &Follower) {
         let slot = context.get_slot();
         self.retry_expired_requests(context);
-        if self.round_slot != Some(slot) && !follower.chain.is_far_behind() {
+        if self.round_slot != Some(slot) {
             // This round runs into the next slot, and the host may already be short of time.
             if is_vote_outstanding(follower, slot) {
                 self.window.halve();
@@ -225,7 +225,7 @@ impl Requester {
     }
 
     /// Returns the cost of the request.
-    fn send_request(&mut self, context: &mut Context, batch: Batch, attempt: u64, first_sent_at: NodeTime) -> usize {
+    fn send_request(&mut self, context: &mut Context, batch: Batch, attempt: u64, first_sent_at: Nanos) -> usize {
         let payloads: Vec<_> = self.backlog.iter_missing(batch.get_slots()).collect();
         let (rebuilder, cost) = (draw_rebuilder(context, batch, attempt), compute_cost(context.config, &payloads));
         let request = Request { rebuilder, attempt, cost, first_sent_at, sent_at: context.now, is_acknowledged: false };
@@ -291,7 +291,7 @@ impl Requester {
 }
 
 /// Returns the time of `slot` from which a round no longer waits for a block, a payload or a proof.
-fn get_idle_time(context: &Context, slot: Slot) -> NodeTime {
+fn get_idle_time(context: &Context, slot: Slot) -> Nanos {
     context.config.get_prevote_deadline(slot).midpoint(context.config.get_observation_deadline(slot))
 }
 

@@ -13,7 +13,7 @@ pub const MAX_WINDOW_BYTES: usize = MAX_WINDOW_SIZE * UNIT_BYTES as usize;
 
 /// Returns the part of the window that a request for `payloads` occupies.
 pub fn compute_cost(config: &Config, payloads: &[PayloadId]) -> usize {
-    payloads.iter().map(|payload| config.get_custody_length(payload.length).div_ceil(UNIT_BYTES) as usize).sum()
+    payloads.iter().map(|payload| config.get_shard_length(payload.length).div_ceil(UNIT_BYTES) as usize).sum()
 }
 
 /// How long a request took to complete.

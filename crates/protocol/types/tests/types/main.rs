@@ -1,2 +1,0 @@
-mod coding;
-mod shard_range;

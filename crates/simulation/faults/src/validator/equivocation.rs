@@ -1,0 +1,173 @@
+//! `equivocate`: two blocks for one slot, attestations of every block, and observations of both views.
+//!
+//! The honest proposer broadcasts the first block, and this module the second. It also collects the attestations of
+//! both, unsolicited ones included, so that a protocol which lets both reach a quorum has conflicting certificates.
+
+use super::attestations::{is_observation, sign_attestation};
+use crate::{delay::DelayedOutputs, forgery::invert_view};
+use slotsim_spec::ProposerRules;
+use slotsim_types::{
+    Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, Output, SigningDomain,
+    Statement, StatementKind,
+};
+use std::sync::Arc;
+
+const MAX_BID_COUNT: usize = 1024;
+
+/// The latest statements that are remembered, so that a repeated announcement is not signed again.
+const MAX_STATEMENT_COUNT: usize = 8;
+
+#[derive(Default)]
+pub struct Equivocation {
+    bids: Vec<Arc<Bid>>,
+    signed_statements: Vec<Statement>,
+    second_block: Option<Arc<Block>>,
+    /// The prevote or vote that is being collected for each block, with the sum of its parts so far.
+    collections: Vec<(Statement, Option<Aggregate>)>,
+}
+
+/// Validators with an odd index get the second block first.
+fn is_in_second_half(validator: NodeId) -> bool {
+    validator.0 % 2 == 1
+}
+
+impl Equivocation {
+    pub fn record_bid(&mut self, context: &Context, message: &Message) {
+        if let Message::Bid(bid) = message {
+            self.bids.retain(|bid| bid.header.slot >= context.get_slot());
+            if self.bids.len() < MAX_BID_COUNT {
+                self.bids.push(bid.clone());
+            }
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, message: &Message) {
+        match (message, message.get_announcement()) {
+            (_, Some(Announcement::Block(block) | Announcement::BlockWithEvidence(block, _))) => {
+                self.attest_statement(context, Statement::new_prevote(block.get_ref()))
+            }
+            (_, Some(Announcement::PrevoteCertificate(certificate, _))) => {
+                self.attest_statement(context, Statement::new_vote(certificate.statement.block))
+            }
+            (Message::Aggregate(aggregate), _) => _ = self.collect_aggregate(context, aggregate),
+            _ => {}
+        }
+    }
+
+    /// Signs `statement` regardless of V1 to V4, and sends it straight to every candidate for proposer.
+    fn attest_statement(&mut self, context: &mut Context, statement: Statement) {
+        if self.signed_statements.contains(&statement) {
+            return;
+        }
+        self.signed_statements.truncate(MAX_STATEMENT_COUNT - 1);
+        self.signed_statements.insert(0, statement);
+        let signers = Bitmap::from_iter([context.node]);
+        let aggregate = Arc::new(Aggregate { statement, signers, signature: context.sign_statement(&statement) });
+        context.report(Event::Attested(statement));
+        for candidate in context.config.iter_proposer_candidates(statement.slot) {
+            context.send(candidate, Message::Aggregate(aggregate.clone()));
+        }
+    }
+
+    /// Adds `part` to the collection for its block, and announces a certificate that it completes.
+    fn collect_aggregate(&mut self, context: &mut Context, part: &Aggregate) -> Option<()> {
+        let (statement, sum) = self.collections.iter_mut().find(|(statement, _)| *statement == part.statement)?;
+        let mut merged = part.clone();
+        if let Some(sum) = sum.as_ref() {
+            (sum.signers.count_common(&part.signers) == 0).then_some(())?;
+            merged.signers.union_with(&sum.signers);
+            merged.signature = context.combine_signatures(&[sum.signature, part.signature])?;
+        }
+        context.verify_aggregate(&merged).then_some(())?;
+        *sum = Some(merged);
+        let certificate = Arc::new(sum.take_if(|sum| sum.signers.len() >= context.config.get_quorum())?);
+        context.report(Event::CertificateFormed(certificate.clone()));
+        let announcement = if statement.kind == StatementKind::Prevote {
+            *statement = Statement::new_vote(statement.block);
+            Announcement::PrevoteCertificate(certificate, None)
+        } else {
+            self.collections.retain(|(statement, _)| *statement != certificate.statement);
+            Announcement::VoteCertificate(certificate, None)
+        };
+        for node in context.config.iter_validators().chain(context.config.iter_builders()) {
+            context.send(node, Message::Announcement(announcement.clone()));
+        }
+        Some(())
+    }
+
+    pub fn rewrite_output(&mut self, context: &mut Context, delayed_outputs: &mut DelayedOutputs, output: Output) {
+        match &output {
+            Output::Report(Event::Proposed(block)) => {
+                context.outputs.push(output.clone());
+                return self.propose_second_block(context, delayed_outputs, block);
+            }
+            Output::Send { to, message: Message::Relay { id, announcement, skipped } } => {
+                let slot = announcement.get_block().map(|block| block.slot);
+                if let Some(second_block) = self.second_block.as_ref().filter(|second| Some(second.slot) == slot) {
+                    let blocks = [announcement.clone(), Announcement::Block(second_block.clone())];
+                    return split_broadcast(context, *to, *id, blocks, skipped.as_deref());
+                }
+            }
+            Output::Send { to, message: Message::Attestation(attestation) }
+                if is_observation(&attestation.statement) =>
+            {
+                let conflicting = sign_attestation(context, invert_view(attestation.statement));
+                context.send(*to, Message::Attestation(conflicting));
+            }
+            Output::Report(Event::Attested(statement)) if is_observation(statement) => {
+                context.report(Event::Attested(invert_view(*statement)));
+            }
+            _ => {}
+        }
+        context.outputs.push(output);
+    }
+
+    /// Signs the bid that conflicts most with `block`. A block needs a builder's signature, so one bid is not enough.
+    fn propose_second_block(
+        &mut self,
+        context: &mut Context,
+        delayed_outputs: &mut DelayedOutputs,
+        block: &Arc<Block>,
+    ) {
+        let candidates = self.bids.iter().filter(|bid| bid.header.slot == block.slot && bid.header != block.bid.header);
+        let rank_conflict = |bid: &&Arc<Bid>| {
+            let header = &bid.header;
+            (
+                header.get_parent() != block.get_parent(),
+                header.pre_state != block.pre_state,
+                header.builder != block.builder,
+            )
+        };
+        let Some(bid) = candidates.max_by_key(rank_conflict) else { return };
+        let signature = context.sign(SigningDomain::Block, bid.header.get_digest());
+        let second_block = Arc::new(Block { bid: Bid::clone(bid), signature });
+        context.report(Event::Proposed(second_block.clone()));
+        context.send(second_block.builder, Message::Announcement(Announcement::Block(second_block.clone())));
+        // Later, but in time for a second prevote, every node gets the block that it lacks.
+        let config = context.config;
+        for to in config.iter_validators().chain(config.iter_builders()) {
+            let lacked_block = if config.is_validator(to) && is_in_second_half(to) { block } else { &second_block };
+            let message = Message::Announcement(Announcement::Block(lacked_block.clone()));
+            delayed_outputs.emit_at(context, context.now + config.timing.relay_timeout, Output::Send { to, message });
+        }
+        self.collections = [block, &second_block].map(|block| (Statement::new_prevote(block.get_ref()), None)).into();
+        self.second_block = Some(second_block);
+    }
+}
+
+/// Has `relay` forward each of `blocks` to one half of its group. The relay's own half comes first.
+fn split_broadcast(
+    context: &mut Context,
+    relay: NodeId,
+    id: BroadcastId,
+    blocks: [Announcement; 2],
+    skipped: Option<&Bitmap>,
+) {
+    for is_second in [is_in_second_half(relay), !is_in_second_half(relay)] {
+        let other_half =
+            context.config.iter_validators().filter(|&validator| is_in_second_half(validator) != is_second);
+        let skipped = other_half.chain(skipped.into_iter().flat_map(Bitmap::iter)).collect();
+        let announcement = blocks[usize::from(is_second)].clone();
+        context.send(relay, Message::Relay { id, announcement, skipped: Some(Arc::new(skipped)) });
+    }
+}

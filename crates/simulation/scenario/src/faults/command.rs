@@ -1,0 +1,78 @@
+//! Adds faults to a running cluster, and ends them.
+
+use super::{FaultKind, FaultSchedule, FaultSettings};
+use crate::ScenarioError;
+use crate::load::{apply_assignment, deserialize_value};
+use arc_swap::ArcSwap;
+use serde::{Deserialize, Serialize};
+use slotsim_types::Nanos;
+use std::{ops::Deref, sync::Arc};
+
+/// A change to a schedule. Processes that apply the same commands in the same order have the same schedule.
+/// It serializes to a self-describing format such as JSON.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultCommand {
+    /// The true time at which the change takes effect. Choose one by which every process has the command. Builder and
+    /// validator faults change with the first slot that starts at or after it, and a builder reads the faults of a slot
+    /// as early as `bid_cutoff` before that start.
+    pub time: Nanos,
+    pub change: FaultChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FaultChange {
+    /// Without `slots`, the fault lasts from the command's time until it is ended, or until the last slot.
+    Add(Box<FaultSettings>),
+    /// Ends every fault of this kind that is in progress, whether scheduled or added, with its later repetitions.
+    End(FaultKind),
+}
+
+impl FaultChange {
+    /// Parses a fault from its kind and options such as `validators=0-332` or `groups.0.validators=50%`.
+    /// [`FaultSchedule::apply_command`] checks it against the scenario.
+    pub fn parse_add(kind: &str, options: &[String]) -> Result<FaultChange, ScenarioError> {
+        let mut tree = toml::Value::Table(toml::Table::from_iter([("kind".to_owned(), kind.into())]));
+        for option in options {
+            apply_assignment(&mut tree, option).map_err(|error| error.locate_at(option, None))?;
+        }
+        deserialize_value(tree).map(FaultChange::Add).map_err(|error| error.locate_at("fault", None))
+    }
+
+    /// Parses the kind of fault to end.
+    pub fn parse_end(kind: &str) -> Result<FaultChange, ScenarioError> {
+        deserialize_value(kind.into()).map(FaultChange::End).map_err(|error| error.locate_at("fault", None))
+    }
+}
+
+/// A cloneable handle to the current schedule. Reading takes no lock.
+#[derive(Clone, Debug)]
+pub struct SharedFaultSchedule(Arc<ArcSwap<FaultSchedule>>);
+
+impl SharedFaultSchedule {
+    pub fn new(schedule: Arc<FaultSchedule>) -> SharedFaultSchedule {
+        SharedFaultSchedule(Arc::new(ArcSwap::new(schedule)))
+    }
+
+    /// Returns the current schedule. Hold the result briefly: it does not see later commands.
+    #[inline]
+    pub fn load(&self) -> impl Deref<Target = Arc<FaultSchedule>> + use<> {
+        self.0.load()
+    }
+
+    /// Changes the schedule of every clone of this handle. A rejected command changes nothing.
+    pub fn apply_command(&self, command: &FaultCommand) -> Result<(), ScenarioError> {
+        let mut result = Ok(());
+        self.0.rcu(|schedule| match schedule.apply_command(command) {
+            Ok(changed_schedule) => {
+                result = Ok(());
+                Arc::new(changed_schedule)
+            }
+            Err(error) => {
+                result = Err(error);
+                schedule.clone()
+            }
+        });
+        result
+    }
+}

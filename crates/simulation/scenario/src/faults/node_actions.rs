@@ -1,0 +1,188 @@
+//! Turns node faults, which may overlap, into one consistent stream of actions for an engine.
+
+use super::fault::{Effect, Target};
+use super::slot_cache::Occurrence;
+use super::{DiskMode, FaultSchedule};
+use slotsim_types::{Nanos, NodeId};
+use std::{collections::VecDeque, sync::Arc};
+
+/// Something that an engine does to a node.
+///
+/// `Crash` and `Restart` alternate. `Pause` and `Resume` alternate while the node is up, and a crash ends a pause. The
+/// three settings persist across restarts and may change while the node is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeAction {
+    Crash,
+    Restart(DiskMode),
+    Pause,
+    Resume,
+    /// From now on the node's clock is ahead of true time by its skew plus this offset.
+    SetClockOffset(Nanos),
+    /// While true, writes fail and the node stops (R4). When it becomes false, the engine restarts a node that stopped.
+    SetDiskFull(bool),
+    /// From now on every flush takes this much longer.
+    SetDiskDelay(Nanos),
+}
+
+/// A [`NodeAction`] with its node and its true time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimedNodeAction {
+    pub time: Nanos,
+    pub node: NodeId,
+    pub action: NodeAction,
+}
+
+/// The combined faults of one node's clock and disk at one time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LocalFaults {
+    pub clock_offset: Nanos,
+    pub is_disk_full: bool,
+    pub disk_delay: Nanos,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NodeFault {
+    Crash(DiskMode),
+    Pause,
+    ClockOffset(Nanos),
+    DiskFull,
+    SlowDisk(Nanos),
+}
+
+/// The start or the end of a fault on one node.
+struct Boundary {
+    node: NodeId,
+    fault: NodeFault,
+    is_start: bool,
+}
+
+/// The combined effect of the faults of one node.
+#[derive(Clone, Copy, Default)]
+struct NodeCondition {
+    crash_count: i64,
+    /// The most damaging mode among the crashes since the node was last up.
+    disk_mode: Option<DiskMode>,
+    pause_count: i64,
+    clock_offset: Nanos,
+    disk_full_count: i64,
+    disk_delay: Nanos,
+}
+
+/// Yields the node actions of a schedule, ordered by time and then by node. Simultaneous actions on one node must be
+/// applied in this order. It resolves no slot beyond the time that it is asked for.
+pub struct NodeActionCursor {
+    schedule: Arc<FaultSchedule>,
+    /// Every action up to this time has been yielded or is in `pending_actions`.
+    time: Nanos,
+    /// The node faults that apply at `time`, in the order of the schedule.
+    active_occurrences: Vec<Occurrence>,
+    /// Indexed by [`NodeId`].
+    conditions: Vec<NodeCondition>,
+    pending_actions: VecDeque<TimedNodeAction>,
+}
+
+impl NodeActionCursor {
+    /// Returns a cursor at the start of the run.
+    pub fn new(schedule: Arc<FaultSchedule>) -> NodeActionCursor {
+        NodeActionCursor {
+            conditions: vec![NodeCondition::default(); schedule.context.config.get_node_count()],
+            schedule,
+            time: 0,
+            active_occurrences: Vec::new(),
+            pending_actions: VecDeque::new(),
+        }
+    }
+
+    /// Returns a time before which no action remains, or `None` after the last slot.
+    pub fn get_next_time(&self) -> Option<Nanos> {
+        let pending_time = self.pending_actions.front().map(|action| action.time);
+        pending_time.or_else(|| self.schedule.find_next_change_time(self.time))
+    }
+
+    /// Yields the remaining actions up to and including `time`.
+    pub fn take_actions(&mut self, time: Nanos) -> impl Iterator<Item = TimedNodeAction> {
+        std::iter::from_fn(move || {
+            loop {
+                let next_time = self.get_next_time().filter(|next_time| *next_time <= time)?;
+                if let Some(action) = self.pending_actions.pop_front() {
+                    return Some(action);
+                }
+                self.apply_occurrences(next_time, self.schedule.list_occurrences(Target::Node, next_time));
+            }
+        })
+    }
+
+    /// Continues with `schedule`, which commands have derived from the previous one. Where a command took effect before
+    /// the cursor's time, the actions that were missed come first.
+    pub fn replace_schedule(&mut self, schedule: Arc<FaultSchedule>) {
+        let previous_count = std::mem::replace(&mut self.schedule, schedule.clone()).faults.len();
+        let is_added = |occurrence: &Occurrence| occurrence.fault_index >= previous_count;
+        let cursor_time = self.time;
+        let added_at = schedule.faults[previous_count..].iter().map(|fault| fault.timing.lifetime.start).min();
+        for time in schedule.iter_change_times(added_at.unwrap_or(cursor_time)..cursor_time) {
+            let earlier_occurrences = self.active_occurrences.iter().filter(|occurrence| !is_added(occurrence));
+            let added_occurrences = schedule.list_occurrences(Target::Node, time).into_iter().filter(is_added);
+            self.apply_occurrences(time, earlier_occurrences.cloned().chain(added_occurrences).collect());
+        }
+        self.apply_occurrences(cursor_time, schedule.list_occurrences(Target::Node, cursor_time));
+    }
+
+    /// Makes `occurrences` the active ones from `time` on, and queues the actions that this takes.
+    fn apply_occurrences(&mut self, time: Nanos, occurrences: Vec<Occurrence>) {
+        let mut boundaries = Vec::new();
+        let previous = &self.active_occurrences;
+        for (changed, others, is_start) in [(previous, &occurrences, false), (&occurrences, previous, true)] {
+            for occurrence in changed {
+                if others.binary_search_by_key(&occurrence.get_key(), Occurrence::get_key).is_err()
+                    && let Effect::Node { nodes, fault } = self.schedule.get_effect(occurrence)
+                {
+                    boundaries.extend(nodes.iter().map(|node| Boundary { node, fault: *fault, is_start }));
+                }
+            }
+        }
+        boundaries.sort_by_key(|boundary| boundary.node);
+        for batch in boundaries.chunk_by(|left, right| left.node == right.node) {
+            let node = batch[0].node;
+            let actions = self.conditions[node.as_usize()].apply_boundaries(batch);
+            self.pending_actions.extend(actions.map(|action| TimedNodeAction { time, node, action }));
+        }
+        (self.time, self.active_occurrences) = (time, occurrences);
+    }
+}
+
+impl NodeCondition {
+    /// Applies simultaneous boundaries, and returns the actions that lead from the previous condition to the new one.
+    fn apply_boundaries(&mut self, boundaries: &[Boundary]) -> impl Iterator<Item = NodeAction> + use<> {
+        let previous = *self;
+        for boundary in boundaries {
+            let sign = if boundary.is_start { 1 } else { -1 };
+            match boundary.fault {
+                NodeFault::Crash(disk_mode) => {
+                    self.crash_count += sign;
+                    self.disk_mode = self.disk_mode.max(Some(disk_mode));
+                }
+                NodeFault::Pause => self.pause_count += sign,
+                NodeFault::ClockOffset(offset) => self.clock_offset += sign * offset,
+                NodeFault::DiskFull => self.disk_full_count += sign,
+                NodeFault::SlowDisk(delay) => self.disk_delay += sign * delay,
+            }
+        }
+        let is_up = self.crash_count == 0;
+        let is_disk_full = self.disk_full_count > 0;
+        [
+            (!is_up && previous.crash_count == 0).then_some(NodeAction::Crash),
+            (is_up && previous.is_paused() && !self.is_paused()).then_some(NodeAction::Resume),
+            (self.clock_offset != previous.clock_offset).then_some(NodeAction::SetClockOffset(self.clock_offset)),
+            (is_disk_full != (previous.disk_full_count > 0)).then_some(NodeAction::SetDiskFull(is_disk_full)),
+            (self.disk_delay != previous.disk_delay).then_some(NodeAction::SetDiskDelay(self.disk_delay)),
+            self.disk_mode.take_if(|_| is_up).map(NodeAction::Restart),
+            (self.is_paused() && !previous.is_paused()).then_some(NodeAction::Pause),
+        ]
+        .into_iter()
+        .flatten()
+    }
+
+    fn is_paused(&self) -> bool {
+        self.crash_count == 0 && self.pause_count > 0
+    }
+}

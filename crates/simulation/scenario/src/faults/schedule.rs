@@ -1,0 +1,279 @@
+//! The faults of a run, and the queries that engines and wrappers make.
+
+use super::fault::{BuilderFault, Effect, Fault, FaultContext, Target};
+use super::node_actions::NodeFault;
+use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
+use super::{
+    BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, InjectedCost, LocalFaults, ValidatorFaults,
+};
+use crate::distribution::convert_to_uniform;
+use crate::error::{SettingError, SettingResult};
+use crate::selection::NodeLabels;
+use crate::{IndexRanges, ScenarioError, Settings};
+use slotsim_link::{NetworkConditions, NetworkRule};
+use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
+use std::collections::{BTreeSet, HashMap};
+use std::{iter, ops::Range, sync::Arc};
+
+/// The most faults in a schedule, injected ones included.
+const MAX_FAULT_COUNT: usize = 10_000;
+
+/// An immutable schedule. All times are true times, and every fault ends with the scenario's last slot.
+#[derive(Debug)]
+pub struct FaultSchedule {
+    pub(super) context: FaultContext,
+    /// Commands only append to this list.
+    pub(super) faults: Vec<Fault>,
+    byzantine_validators: Bitmap,
+    cache: SlotCache,
+}
+
+impl FaultSchedule {
+    pub(crate) fn new(
+        settings: &Settings,
+        config: Arc<Config>,
+        labels: NodeLabels,
+        median_cost: f64,
+    ) -> SettingResult<FaultSchedule> {
+        check_fault_count(settings.faults.len())?;
+        let mut schedule = FaultSchedule {
+            context: FaultContext { config, labels: Arc::new(labels), slot_count: settings.slots, median_cost },
+            faults: Vec::with_capacity(settings.faults.len()),
+            byzantine_validators: Bitmap::default(),
+            cache: SlotCache::default(),
+        };
+        // A fault's draws depend on its kind and first slot, not on its index, so that adding or removing another
+        // fault leaves them unchanged.
+        let mut ordinals = HashMap::new();
+        for (index, fault) in settings.faults.iter().enumerate() {
+            let first_slot = fault.slots.as_ref().map_or(1, IndexRanges::get_first);
+            let ordinal = ordinals.entry((fault.kind, first_slot)).and_modify(|ordinal| *ordinal += 1).or_insert(0);
+            let seed = derive_random(settings.seed, fault.kind.into(), &[first_slot, *ordinal]);
+            schedule.add_fault(fault, seed, 0).map_err(|error| error.prefix_key(format!("faults.{index}")))?;
+        }
+        Ok(schedule)
+    }
+
+    fn add_fault(&mut self, settings: &FaultSettings, seed: u64, injected_at: Nanos) -> SettingResult {
+        let (fault, effect) = Fault::new(settings, &self.context, seed, injected_at)?;
+        if let Some(selection) = &settings.validators
+            && selection.is_proposer()
+            && fault.target == Target::Validator
+        {
+            let proposers =
+                fault.timing.iter_slots().filter_map(|slot| selection.find_proposer(&self.context.config, slot));
+            self.byzantine_validators.union_with(&proposers.collect());
+        } else if let Effect::Validator { validators } = effect {
+            self.byzantine_validators.union_with(&validators.iter().collect());
+        }
+        self.faults.push(fault);
+        Ok(())
+    }
+
+    /// Returns the schedule after `command`. It equals this one at all times before `command.time`.
+    pub fn apply_command(&self, command: &FaultCommand) -> Result<FaultSchedule, ScenarioError> {
+        let mut schedule = FaultSchedule {
+            context: self.context.clone(),
+            faults: self.faults.clone(),
+            byzantine_validators: self.byzantine_validators.clone(),
+            cache: SlotCache::default(),
+        };
+        schedule.change_faults(command).map_err(|error| error.locate_at("fault", None))?;
+        Ok(schedule)
+    }
+
+    fn change_faults(&mut self, command: &FaultCommand) -> SettingResult {
+        match &command.change {
+            FaultChange::Add(settings) => {
+                check_fault_count(self.faults.len() + 1)?;
+                let seed = derive_random(self.context.config.seed, "injected-fault", &[self.faults.len() as u64]);
+                self.add_fault(settings, seed, command.time)
+            }
+            FaultChange::End(kind) => {
+                let is_selected = |fault: &Fault| fault.kind == *kind && fault.timing.is_in_progress(command.time);
+                if !self.faults.iter().any(is_selected) {
+                    return Err(SettingError::new("", format!("no `{kind}` fault is in progress")));
+                }
+                for fault in self.faults.iter_mut().filter(|fault| is_selected(fault)) {
+                    fault.timing.lifetime.end = command.time;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns the faults of the block that `builder` bids for `slot`. They take effect if the bid wins.
+    pub fn get_builder_faults(&self, slot: Slot, builder: NodeId) -> BuilderFaults {
+        let mut result = BuilderFaults::default();
+        for (Fault { timing, .. }, occurrence) in self.iter_occurrences(&self.resolve_slot(slot), Target::Builder) {
+            let Effect::Builder { builders, fault } = self.get_effect(occurrence) else { continue };
+            if builders.as_ref().is_some_and(|builders| !builders.contains(builder)) {
+                continue;
+            }
+            match fault {
+                BuilderFault::Slow { factor } => result.proving_time_factor = Some(*factor),
+                BuilderFault::ProverKiller { cost, spread, is_factor } => {
+                    let deviation = convert_to_uniform(derive_random(timing.seed, "cost", &[slot.0]));
+                    let cost = cost * (1.0 + spread * deviation);
+                    result.proving_cost = Some(if *is_factor {
+                        InjectedCost::DrawnTimes(cost)
+                    } else {
+                        InjectedCost::Fixed(cost as Nanos)
+                    });
+                }
+                BuilderFault::Vanish(point) => result.vanish = Some(*point),
+                BuilderFault::WithholdPayload(withholding) => result.withhold_payload = Some(withholding.clone()),
+                BuilderFault::WithholdProof(withholding) => result.withhold_proof = Some(withholding.clone()),
+                BuilderFault::SplitView(split_view) => result.split_view = Some(split_view.clone()),
+                BuilderFault::InvalidProof => result.invalid_proof = true,
+                BuilderFault::ReplayProof => result.replay_proof = true,
+                BuilderFault::OmitProof => result.omit_proof = true,
+                BuilderFault::WithholdSnapshot { recipients } => result.snapshot_recipients = Some(recipients.clone()),
+                BuilderFault::FalseSnapshot => result.false_snapshot = true,
+            }
+        }
+        result
+    }
+
+    pub fn get_validator_faults(&self, slot: Slot, validator: NodeId) -> ValidatorFaults {
+        if !self.is_byzantine_validator(validator) {
+            return ValidatorFaults::default();
+        }
+        let resolved = self.resolve_slot(slot);
+        resolved.validator_faults.get_or_init(|| self.list_validator_faults(&resolved))[validator.as_usize()]
+    }
+
+    fn list_validator_faults(&self, resolved: &ResolvedSlot) -> Vec<ValidatorFaults> {
+        let mut results = vec![ValidatorFaults::default(); self.context.config.validator_count as usize];
+        for (fault, occurrence) in self.iter_occurrences(resolved, Target::Validator) {
+            let Effect::Validator { validators } = self.get_effect(occurrence) else { continue };
+            for validator in validators.iter() {
+                let result = &mut results[validator.as_usize()];
+                result.equivocate |= fault.kind == FaultKind::Equivocate;
+                result.false_observation |= fault.kind == FaultKind::FalseObservation;
+                result.false_sync |= fault.kind == FaultKind::FalseSync;
+                result.invalid_signature |= fault.kind == FaultKind::InvalidSignature;
+            }
+        }
+        results
+    }
+
+    /// Returns whether the schedule has a fault of `kind`, in any slot.
+    pub fn has_fault(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|fault| fault.kind == kind)
+    }
+
+    /// Returns whether any validator fault, in any slot, selects `node`.
+    pub fn is_byzantine_validator(&self, node: NodeId) -> bool {
+        self.byzantine_validators.contains(node)
+    }
+
+    /// Returns the faults that the process of `node` applies to itself at `time`.
+    pub fn get_local_faults(&self, node: NodeId, time: Nanos) -> LocalFaults {
+        let mut result = LocalFaults::default();
+        for occurrence in self.list_occurrences(Target::Node, time) {
+            // Their nodes need not be drawn.
+            if matches!(self.faults[occurrence.fault_index].kind, FaultKind::Crash | FaultKind::Pause) {
+                continue;
+            }
+            match self.get_effect(&occurrence) {
+                Effect::Node { nodes, .. } if !nodes.contains(node) => {}
+                Effect::Node { fault: NodeFault::ClockOffset(offset), .. } => result.clock_offset += offset,
+                Effect::Node { fault: NodeFault::DiskFull, .. } => result.is_disk_full = true,
+                Effect::Node { fault: NodeFault::SlowDisk(delay), .. } => result.disk_delay += delay,
+                _ => {}
+            }
+        }
+        result
+    }
+
+    /// Returns the conditions for a message sent at `time`. [`super::IntervalCache`] makes repeated queries cheap.
+    pub fn get_network_conditions(&self, time: Nanos) -> NetworkConditions {
+        NetworkConditions { rules: self.list_network_rules(time..time + 1) }
+    }
+
+    /// Returns the rules that apply at any of `times`, each once.
+    pub fn list_network_rules(&self, times: Range<Nanos>) -> Vec<NetworkRule> {
+        let mut occurrences: Vec<Occurrence> =
+            self.iter_change_times(times).flat_map(|time| self.list_occurrences(Target::Network, time)).collect();
+        occurrences.sort_by_key(Occurrence::get_key);
+        occurrences.dedup_by_key(|occurrence| occurrence.get_key());
+        let get_rule = |occurrence| match self.get_effect(occurrence) {
+            Effect::Network(rule) => Some(rule.clone()),
+            _ => None,
+        };
+        occurrences.iter().filter_map(get_rule).collect()
+    }
+
+    /// Yields the start of `times`, and each later one of them at which a fault may start or end.
+    pub fn iter_change_times(&self, times: Range<Nanos>) -> impl Iterator<Item = Nanos> {
+        iter::successors(Some(times.start), |time| self.find_next_change_time(*time))
+            .take_while(move |time| *time < times.end)
+    }
+
+    /// Returns the first time after `time` at which a fault may start or end.
+    pub(super) fn find_next_change_time(&self, time: Nanos) -> Option<Nanos> {
+        let is_in_run = self.context.config.get_slot_at(time).0 <= self.context.slot_count;
+        is_in_run.then(|| self.get_constant_times(time).end)
+    }
+
+    /// Returns an interval around `time`, within its slot, in which no fault starts or ends.
+    pub(super) fn get_constant_times(&self, time: Nanos) -> Range<Nanos> {
+        let change_times = &self.resolve_slot(self.context.config.get_slot_at(time)).change_times;
+        let index = change_times.partition_point(|change_time| *change_time <= time);
+        let start = index.checked_sub(1).map_or(Nanos::MIN, |index| change_times[index]);
+        start..change_times.get(index).copied().unwrap_or(Nanos::MAX)
+    }
+
+    /// Returns the occurrences with `target` that apply at `time`.
+    pub(super) fn list_occurrences(&self, target: Target, time: Nanos) -> Vec<Occurrence> {
+        let resolved = self.resolve_slot(self.context.config.get_slot_at(time));
+        let occurrences = self.iter_occurrences(&resolved, target).map(|(_, occurrence)| occurrence);
+        occurrences.filter(|occurrence| occurrence.times.contains(&time)).cloned().collect()
+    }
+
+    pub(super) fn get_effect<'a>(&self, occurrence: &'a Occurrence) -> &'a Effect {
+        occurrence.get_effect(&self.faults, &self.context)
+    }
+
+    fn iter_occurrences<'a>(
+        &'a self,
+        resolved: &'a ResolvedSlot,
+        target: Target,
+    ) -> impl Iterator<Item = (&'a Fault, &'a Occurrence)> {
+        let occurrences =
+            resolved.occurrences.iter().map(|occurrence| (&self.faults[occurrence.fault_index], occurrence));
+        occurrences.filter(move |(fault, _)| fault.target == target)
+    }
+
+    pub(super) fn resolve_slot(&self, slot: Slot) -> Arc<ResolvedSlot> {
+        self.cache.resolve_slot(slot, &self.faults, &self.context)
+    }
+
+    /// Returns the kinds of the faults injected in `slot`, sorted and without duplicates. `builder` is the builder of
+    /// the slot's block; without one, builder faults that select particular builders are left out.
+    pub fn list_slot_faults(&self, slot: Slot, builder: Option<NodeId>) -> Vec<FaultKind> {
+        let get_kind = |occurrence: &Occurrence| {
+            let fault = &self.faults[occurrence.fault_index];
+            if fault.target == Target::Builder
+                && let Effect::Builder { builders: Some(builders), .. } = self.get_effect(occurrence)
+            {
+                return builder.filter(|builder| builders.contains(*builder)).map(|_| fault.kind);
+            }
+            Some(fault.kind)
+        };
+        self.resolve_slot(slot).occurrences.iter().filter_map(get_kind).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Returns [`FaultSchedule::list_slot_faults`] as text such as `split-view+crash`; empty for a fault-free slot.
+    pub fn get_slot_label(&self, slot: Slot, builder: Option<NodeId>) -> String {
+        self.list_slot_faults(slot, builder).into_iter().map(<&str>::from).collect::<Vec<_>>().join("+")
+    }
+}
+
+fn check_fault_count(fault_count: usize) -> SettingResult {
+    if fault_count > MAX_FAULT_COUNT {
+        return Err(SettingError::new("faults", format!("{fault_count} faults exceed the limit of {MAX_FAULT_COUNT}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,335 @@
+//! The figures that a sweep takes from each run. They leave out the slots that unplanned failures have marked.
+
+use crate::{Difference, Estimate, RatePair, RateSample, estimate::UPPER_QUANTILE};
+use anyhow::{Context, Result};
+use fixedbitset::FixedBitSet;
+use serde::Serialize;
+use slotsim_results::{Percentiles, Reason, RowOutcome, SlotRow, SlotSet, Summary, compute_percentiles};
+use std::ops::RangeInclusive;
+
+/// A numeric column of `runs.csv`.
+#[derive(Serialize)]
+pub struct Metric {
+    pub name: &'static str,
+    /// The title of its plot.
+    pub title: &'static str,
+    pub unit: &'static str,
+    #[serde(skip)]
+    source: Source,
+}
+
+enum Source {
+    /// The percentage of rows that give `true`, among those that do not give `None`.
+    Rows(fn(&SlotRow) -> Option<bool>),
+    /// The percentage of slots in a set.
+    Slots(fn(&Summary) -> &SlotSet),
+    /// A figure within a range; `None` if the run has no such value.
+    Figure(fn(&Summary) -> Option<f64>, RangeInclusive<f64>),
+}
+
+/// One run's contribution to a metric.
+#[derive(Clone, Copy, Debug)]
+pub enum Sample {
+    Rate(RateSample),
+    Figure(f64),
+}
+
+impl Sample {
+    pub fn get_value(self) -> f64 {
+        match self {
+            Sample::Rate(rate) => rate.get_percent(),
+            Sample::Figure(value) => value,
+        }
+    }
+}
+
+/// A run's [`Sample`], with what pairing it with another run needs.
+pub(crate) struct Measurement {
+    pub sample: Sample,
+    /// Which slots are events; `None` for a figure, or if the run does not list them all.
+    events: Option<FixedBitSet>,
+}
+
+/// One seed's contribution to the difference of a metric.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PairSample {
+    Rate(RatePair),
+    Figure(f64),
+}
+
+impl Measurement {
+    fn from_rate(rate: RateSample, listed_events: &[bool]) -> Measurement {
+        let mut events = FixedBitSet::with_capacity(listed_events.len());
+        events.extend((0..listed_events.len()).filter(|&index| listed_events[index]));
+        let is_complete = (events.len() as u64, events.count_ones(..) as u64) == (rate.slot_count, rate.event_count);
+        Measurement { sample: Sample::Rate(rate), events: is_complete.then_some(events) }
+    }
+
+    /// Rates whose slots cannot be matched keep their common events, which only widens the interval.
+    pub fn subtract_baseline(&self, baseline: &Measurement) -> PairSample {
+        let (Sample::Rate(added), Sample::Rate(removed)) = (self.sample, baseline.sample) else {
+            return PairSample::Figure(self.sample.get_value() - baseline.sample.get_value());
+        };
+        let match_slots = || RatePair::from_events(self.events.as_ref()?, baseline.events.as_ref()?);
+        PairSample::Rate(match_slots().unwrap_or(RatePair { added, removed }))
+    }
+}
+
+impl Metric {
+    pub fn find_by_name(name: &str) -> Result<&'static Metric> {
+        METRICS.iter().find(|metric| metric.name == name).with_context(|| {
+            let names: Vec<_> = METRICS.iter().map(|metric| metric.name).collect();
+            format!("unknown metric `{name}`; expected one of {}", names.join(", "))
+        })
+    }
+
+    /// Returns whether this is a percentage of slots.
+    pub fn is_rate(&self) -> bool {
+        !matches!(self.source, Source::Figure(..))
+    }
+
+    pub fn sample_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
+        Some(self.measure_unmarked_slots(summary, rows)?.sample)
+    }
+
+    /// Returns the value in `run` minus that in `baseline`, with an interval if this is a rate.
+    pub fn subtract_runs(&self, run: (&Summary, &[SlotRow]), baseline: (&Summary, &[SlotRow])) -> Option<Difference> {
+        let [run, baseline] = [run, baseline].map(|(summary, rows)| self.measure_run(summary, rows));
+        estimate_difference(&[run?.subtract_baseline(&baseline?)])
+    }
+
+    pub fn get_difference_unit(&self) -> &'static str {
+        if self.unit.starts_with('%') { "percentage points" } else { self.unit }
+    }
+
+    pub(crate) fn measure_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
+        let Measurement { sample, events } = self.measure_unmarked_slots(summary, rows)?;
+        // Without the marked slots, the index of an event is no longer its slot.
+        Some(Measurement { sample, events: events.filter(|_| summary.slots.marked_slots.slot_count == 0) })
+    }
+
+    fn measure_unmarked_slots(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
+        match self.source {
+            Source::Rows(classify_row) => measure_rows(classify_row, rows),
+            Source::Slots(get_slots) => measure_slot_set(get_slots(summary), rows),
+            Source::Figure(compute_value, _) => {
+                Some(Measurement { sample: Sample::Figure(compute_value(summary)?), events: None })
+            }
+        }
+    }
+
+    /// Returns the mean with its 95% interval.
+    pub fn estimate_mean(&self, samples: &[Sample]) -> Option<Estimate> {
+        self.estimate_mean_at(samples, UPPER_QUANTILE)
+    }
+
+    /// Each limit of the interval holds with the probability `quantile`.
+    pub fn estimate_mean_at(&self, samples: &[Sample], quantile: f64) -> Option<Estimate> {
+        let samples = samples.iter().copied();
+        if let Source::Figure(_, range) = &self.source {
+            let values: Vec<_> = samples.map(Sample::get_value).collect();
+            return Estimate::from_values_with_factor(&values, range.clone(), 1.0, quantile);
+        }
+        let rates = samples.filter_map(|sample| if let Sample::Rate(rate) = sample { Some(rate) } else { None });
+        Estimate::from_rates_at(&rates.collect::<Vec<_>>(), quantile)
+    }
+}
+
+/// `samples` are of one metric, and so all rates or all figures.
+pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> {
+    let (mut rates, mut figures) = (Vec::new(), Vec::new());
+    for &sample in samples {
+        match sample {
+            PairSample::Rate(pair) => rates.push(pair),
+            PairSample::Figure(value) => figures.push(value),
+        }
+    }
+    Difference::from_rates(&rates).or_else(|| Difference::from_values(&figures))
+}
+
+fn measure_rows(classify_row: fn(&SlotRow) -> Option<bool>, rows: &[SlotRow]) -> Option<Measurement> {
+    let events: Vec<_> = rows.iter().filter(|row| !row.is_marked()).filter_map(classify_row).collect();
+    Some(Measurement::from_rate(RateSample::from_events(&events)?, &events))
+}
+
+/// A set lists only its first ranges, so the slots up to the last of those give the dispersion. Its members after
+/// `slot_count`, among the extra slots, do not count.
+fn measure_slot_set(slots: &SlotSet, rows: &[SlotRow]) -> Option<Measurement> {
+    let slot_count = rows.len() as u64;
+    let is_cut = slots.range_count > slots.ranges.len() as u64;
+    let listed_slot_count = slots.ranges.last().filter(|_| is_cut).map_or(slot_count, |range| range.1.min(slot_count));
+    let mut events = vec![false; listed_slot_count as usize];
+    for slot in slots.ranges.iter().flat_map(|&(first, last)| first.max(1)..=last.min(listed_slot_count)) {
+        events[slot as usize - 1] = true;
+    }
+    let excess_count =
+        slots.last_range.map_or(0, |(first, last)| last.saturating_sub(slot_count.max(first.max(1) - 1)));
+    let marked_count = events.iter().zip(rows).filter(|&(&is_event, row)| is_event && row.is_marked()).count() as u64;
+    let events: Vec<_> = events.iter().zip(rows).filter(|(_, row)| !row.is_marked()).map(|(&event, _)| event).collect();
+    let slot_count = rows.iter().filter(|row| !row.is_marked()).count() as u64;
+    let event_count = (slots.slot_count - excess_count - marked_count).min(slot_count);
+    Some(Measurement::from_rate(RateSample { event_count, slot_count, ..RateSample::from_events(&events)? }, &events))
+}
+
+/// Defines a figure that is never negative.
+const fn define_metric(
+    name: &'static str,
+    title: &'static str,
+    unit: &'static str,
+    compute_value: fn(&Summary) -> Option<f64>,
+) -> Metric {
+    Metric { name, title, unit, source: Source::Figure(compute_value, 0.0..=f64::INFINITY) }
+}
+
+const fn define_row_rate(name: &'static str, title: &'static str, classify: fn(&SlotRow) -> Option<bool>) -> Metric {
+    Metric { name, title, unit: "% of slots", source: Source::Rows(classify) }
+}
+
+const fn define_set_rate(name: &'static str, title: &'static str, get_slots: fn(&Summary) -> &SlotSet) -> Metric {
+    Metric { name, title, unit: "% of slots", source: Source::Slots(get_slots) }
+}
+
+pub const METRICS: &[Metric] = &[
+    define_row_rate("noop_percent", "No-ops", |row| Some(row.outcome == RowOutcome::Noop)),
+    define_row_rate("lost_percent", "Lost slots", |row| {
+        Some(matches!(row.outcome, RowOutcome::Empty | RowOutcome::Unsaved))
+    }),
+    define_row_rate("proven_percent", "Proven blocks", |row| Some(row.outcome == RowOutcome::Proven)),
+    define_row_rate("late_proof_accepted_percent", "Late proofs accepted", |row| {
+        Some(row.reason == Reason::LateProofAccepted)
+    }),
+    define_row_rate("timely_proof_dropped_percent", "Timely proofs dropped", |row| {
+        Some(row.reason == Reason::TimelyProofDropped)
+    }),
+    define_row_rate("split_view_noop_percent", "No-ops after a split view", |row| {
+        Some(row.outcome == RowOutcome::Noop && matches!(row.reason, Reason::SplitView | Reason::DataUncertain))
+    }),
+    Metric {
+        name: "fault_free_proven_percent",
+        title: "Proven, without a fault",
+        unit: "% of such slots",
+        source: Source::Rows(|row| row.is_fault_free().then_some(row.outcome == RowOutcome::Proven)),
+    },
+    Metric {
+        name: "fault_free_noop_percent",
+        title: "No-ops, without a fault",
+        unit: "% of such slots",
+        source: Source::Rows(|row| row.fault.is_empty().then_some(row.outcome == RowOutcome::Noop)),
+    },
+    Metric {
+        name: "faulty_proven_percent",
+        title: "Proven, with a fault",
+        unit: "% of such slots",
+        source: Source::Rows(|row| (!row.fault.is_empty()).then_some(row.outcome == RowOutcome::Proven)),
+    },
+    define_metric("violation_count", "Promise violations", "count", |run| {
+        Some(run.promises.iter().map(|(_, promise)| promise.violation_count as f64).sum())
+    }),
+    define_metric("lost_payload_count", "Lost payloads", "count", |run| Some(run.lost_payload_count as f64)),
+    define_metric("missed_attack_count", "Attacks that missed their target", "count", |run| {
+        Some(run.attacks.values().map(|result| result.missed_slots.slot_count).sum::<u64>() as f64)
+    }),
+    define_set_rate("stalled_percent", "Finality stalled", |run| &run.finality_stalls),
+    define_metric("longest_noop_run", "Longest no-op run", "blocks", |run| {
+        Some(run.slots.noop_run_lengths.last().map_or(0, |entry| entry.length) as f64)
+    }),
+    define_set_rate("payload_over_bound_percent", "Payload delay above the bound", |run| {
+        &run.slots.delay_bound.payload.slots
+    }),
+    define_set_rate("proof_over_bound_percent", "Proof delay above the bound", |run| {
+        &run.slots.delay_bound.proof.slots
+    }),
+    define_set_rate("vote_over_bound_percent", "Vote delay above the bound", |run| &run.slots.delay_bound.vote.slots),
+    define_set_rate("evidence_over_bound_percent", "Evidence delay above the bound", |run| {
+        &run.slots.delay_bound.evidence.slots
+    }),
+    define_metric("block_p99_ms", "Block arrival, p99", "ms", |run| {
+        Some(get_percentiles(&run.histograms.block_arrival_ms)?.p99)
+    }),
+    define_metric("payload_p50_ms", "Payload arrival, p50", "ms", |run| {
+        Some(get_percentiles(&run.histograms.payload_arrival_ms)?.p50)
+    }),
+    define_metric("payload_p99_ms", "Payload arrival, p99", "ms", |run| {
+        Some(get_percentiles(&run.histograms.payload_arrival_ms)?.p99)
+    }),
+    define_metric("proof_p50_ms", "Proof arrival, p50", "ms", |run| {
+        Some(get_percentiles(&run.histograms.proof_arrival_ms)?.p50)
+    }),
+    define_metric("proof_p99_ms", "Proof arrival, p99", "ms", |run| {
+        Some(get_percentiles(&run.histograms.proof_arrival_ms)?.p99)
+    }),
+    define_metric("time_to_save_p50_ms", "Time to save, p50", "ms", |run| Some(run.time_to_save_ms?.p50)),
+    define_metric("time_to_save_p99_ms", "Time to save, p99", "ms", |run| Some(run.time_to_save_ms?.p99)),
+    define_metric("kilobytes_per_node_slot", "Traffic", "kB per node and slot", |run| {
+        compute_per_node_slot(run, run.slots.traffic.bytes as f64 / 1000.0)
+    }),
+    define_metric("messages_per_node_slot", "Messages", "per node and slot", |run| {
+        compute_per_node_slot(run, run.slots.traffic.messages as f64)
+    }),
+    Metric {
+        name: "duplicate_percent",
+        title: "Duplicate chunks",
+        unit: "% of bytes",
+        source: Source::Figure(
+            |run| compute_ratio(100.0 * run.slots.traffic.duplicate_bytes as f64, run.slots.traffic.bytes as f64),
+            0.0..=100.0,
+        ),
+    },
+    Metric {
+        name: "option_exercise_percent",
+        title: "Options exercised",
+        unit: "% of rational builders' blocks",
+        source: Source::Rows(|row| row.option_exercised),
+    },
+    Metric {
+        name: "builder_profit_per_slot",
+        title: "Builders' profit",
+        unit: "gwei per slot",
+        source: Source::Figure(
+            |run| {
+                compute_ratio(
+                    run.slots.builders.iter().map(|builder| builder.profit as f64).sum(),
+                    count_unmarked_slots(run),
+                )
+            },
+            f64::NEG_INFINITY..=f64::INFINITY,
+        ),
+    },
+    define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
+];
+
+fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
+    (denominator > 0.0).then(|| numerator / denominator)
+}
+
+fn count_unmarked_slots(run: &Summary) -> f64 {
+    (run.slot_count - run.slots.marked_slots.slot_count) as f64
+}
+
+fn compute_per_node_slot(run: &Summary, total: f64) -> Option<f64> {
+    compute_ratio(total, (f64::from(run.validator_count) + f64::from(run.builder_count)) * count_unmarked_slots(run))
+}
+
+fn get_percentiles(histogram: &[(f64, u64)]) -> Option<Percentiles> {
+    compute_percentiles(histogram.iter().copied())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rates_leave_out_marked_slots() {
+        let create_row = |slot| SlotRow {
+            slot,
+            outcome: if (4..=7).contains(&slot) { RowOutcome::Empty } else { RowOutcome::Proven },
+            unplanned_failure: if (2..=6).contains(&slot) { "resume".into() } else { String::new() },
+            ..SlotRow::default()
+        };
+        let rows: Vec<_> = (1..=10).map(create_row).collect();
+        let empty_rate = measure_rows(|row| Some(row.outcome == RowOutcome::Empty), &rows);
+        for rate in [empty_rate, measure_slot_set(&(4..=7).collect(), &rows)] {
+            assert_eq!(rate.unwrap().sample.get_value(), 20.0);
+        }
+    }
+}
