@@ -12,9 +12,9 @@ pub const PUBLIC_MODE: u32 = 0o666;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
-    /// A power loss leaves the old or the new contents. Only a [`sync_path`] of the directory rules out the old ones.
+    /// A power loss or a failed write leaves the old or the new contents, and the new ones once the call has succeeded.
     Synced,
-    /// A power loss can leave the file empty.
+    /// A power loss or a failed writeback can destroy the file, also if the caller syncs it afterwards.
     Unsynced,
 }
 
@@ -27,13 +27,22 @@ pub fn replace_file_with_mode(path: &Path, bytes: &[u8], durability: Durability,
     let temporary_path = path.with_added_extension("tmp");
     let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&temporary_path)?;
     file.write_all(bytes)?;
-    if durability == Durability::Synced {
-        file.sync_data()?;
+    match durability {
+        Durability::Synced => {
+            file.sync_data()?;
+            fs::rename(&temporary_path, path)?;
+            sync_parent_directory(path)
+        }
+        Durability::Unsynced => fs::rename(&temporary_path, path),
     }
-    fs::rename(&temporary_path, path)
 }
 
 /// Makes a file or a directory durable.
 pub fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Makes the creation, replacement or removal of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    sync_path(&path.with_file_name("."))
 }
