@@ -9,6 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::FaultCommand;
+use slotsim_store::ExternalPaths;
 use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 pub const READY_PREFIX: &str = "ready ";
@@ -49,6 +50,15 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
+    pub(crate) fn get_flush_position_path(&self) -> PathBuf {
+        self.event_log.with_extension("flushed")
+    }
+
+    pub(crate) fn get_external_store_paths(&self) -> ExternalPaths {
+        let flush_position = Some(self.get_flush_position_path());
+        ExternalPaths { audited_slot: self.audited_slot_file.clone(), flush_position }
+    }
+
     /// Returns the arguments that follow `slotsim node`.
     pub fn to_command_line(&self) -> Vec<OsString> {
         let options: [(&str, OsString); 5] = [

@@ -45,7 +45,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     }
     let open_store = || {
-        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.audited_slot_file.as_deref())
+        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.get_external_store_paths())
             .map_err(|error| NodeError::Disk(error.into()))
     };
     // The listener is first: it fails if this node is already running, before its files are touched.

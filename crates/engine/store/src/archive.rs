@@ -66,6 +66,12 @@ impl Archive {
         Ok(if is_missing { Finding::MissingShard(block.get_payload_id()) } else { Finding::Intact })
     }
 
+    /// Returns whether the committed block of its slot has another payload than `payload`. The archive has one shard a
+    /// slot, which a shard of another block or of a coded snapshot must not replace.
+    pub fn has_other_payload(&mut self, payload: PayloadId) -> Result<bool> {
+        Ok(self.chain.get_block(payload.slot)?.is_some_and(|committed| committed.block.get_payload_id() != payload))
+    }
+
     pub fn insert_shard(&mut self, shard: &Fragment) -> Result<()> {
         self.shards.insert(shard.payload.slot, shard, |existing| existing == *shard)
     }
@@ -76,6 +82,13 @@ impl Archive {
             self.chain.table.remove(slot + 1)?;
             self.shards.remove(slot)
         })
+    }
+
+    /// Closes the descriptors, which would still read and write a file that was deleted or replaced.
+    pub fn close_files(&mut self) {
+        self.chain.table.close_file();
+        self.shards.close_file();
+        self.snapshots.close_files();
     }
 
     pub fn take_unsynced_paths(&mut self) -> Vec<PathBuf> {

@@ -132,8 +132,7 @@ impl ChainTable {
         });
         let replaced = self.latest_read.take();
         if is_present {
-            self.table.schedule_sync(slot);
-            return Ok(());
+            return self.table.rewrite_value(slot);
         }
         let latest_inserted = self.latest_inserted.take();
         let parent = self.read_compact_block(committed.block.get_parent().slot, latest_inserted)?;

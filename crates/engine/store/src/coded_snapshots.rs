@@ -63,6 +63,11 @@ impl CodedSnapshots {
         Ok(custody)
     }
 
+    pub fn close_files(&mut self) {
+        self.shards.close_file();
+        self.certificates.close_file();
+    }
+
     pub fn take_unsynced_paths(&mut self) -> impl Iterator<Item = PathBuf> + use<> {
         self.shards.take_unsynced_paths().into_iter().chain(self.certificates.take_unsynced_paths())
     }

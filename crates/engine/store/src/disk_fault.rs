@@ -4,7 +4,7 @@ use crate::{
     coded_snapshots::delete_coded_snapshots,
     error::{IoContext, Result, allow_missing},
     layout::{Layout, open_writable},
-    recovery::Recovery,
+    recovery::{Recovery, write_damage_hint},
     table::{TableKind, drop_unsynced_values},
 };
 use slotsim_types::{Config, NodeId, SafetyState, WorkingSet, derive_index};
@@ -31,8 +31,10 @@ pub fn apply_disk_fault(directory: &Path, config: &Arc<Config>, node: NodeId, fa
     match fault {
         DiskFault::Empty => layout.list_files()?.iter().try_for_each(|path| delete_file(path)),
         DiskFault::Stale { slot_count } => roll_back(&layout, slot_count),
+        // A hole that the next start missed would later end the node, as an unplanned failure.
         DiskFault::Corrupt { seed } => (layout.list_files()?.iter().zip(0..))
-            .try_for_each(|(path, file_index)| corrupt_file(path, [seed, node.0.into(), file_index])),
+            .try_for_each(|(path, file_index)| corrupt_file(path, [seed, node.0.into(), file_index]))
+            .and_then(|()| write_damage_hint(&layout)),
         DiskFault::DropUnsynced => drop_unsynced(&layout),
     }
 }

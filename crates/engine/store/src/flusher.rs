@@ -4,6 +4,7 @@ use crate::{
     error::{IoContext, Result, StoreError},
     layout::{Layout, PAGE_BYTES, encode, get_log_capacity, open_writable},
     log::{LogPosition, encode_frame},
+    loss::FlushPositionFile,
     state::State,
 };
 use parking_lot::Mutex;
@@ -35,6 +36,7 @@ struct Shared {
     tail: Mutex<Tail>,
     /// Held for the whole of a flush.
     files: Mutex<[LogFile; 2]>,
+    position_file: Option<FlushPositionFile>,
 }
 
 /// Makes the writes of a [`crate::Store`] durable, on any thread.
@@ -47,7 +49,8 @@ impl Flusher {
     pub(crate) fn open(layout: &Arc<Layout>, generation: u64, file_index: usize) -> Result<Flusher> {
         let files = [LogFile::open(layout, 0)?, LogFile::open(layout, 1)?];
         let tail = Tail { file_index, end: LogPosition { generation, offset: 0 }, ..Tail::default() };
-        Ok(Flusher(Arc::new(Shared { layout: layout.clone(), tail: Mutex::new(tail), files: Mutex::new(files) })))
+        let (tail, files, position_file) = (Mutex::new(tail), Mutex::new(files), FlushPositionFile::open(layout)?);
+        Ok(Flusher(Arc::new(Shared { layout: layout.clone(), tail, files, position_file })))
     }
 
     /// Blocks until every write appended before this call is durable. After an error every later call fails too.
@@ -68,6 +71,7 @@ impl Flusher {
             .and_then(|()| log.file.write_all_at(&buffer, offset))
             .and_then(|()| log.file.sync_data())
             .or_else(|error| Err(error).add_context("write and sync", &layout.get_log_path(file_index)))
+            .and_then(|()| self.0.position_file.iter().try_for_each(|file| file.write_position(end)))
             .inspect_err(|error| self.record_failure(error))?;
         self.0.tail.lock().synced_length = end.offset;
         Ok(())

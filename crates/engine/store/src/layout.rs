@@ -68,6 +68,15 @@ struct Identity {
     node: NodeId,
 }
 
+/// The files outside its directory that the store of a supervised node uses.
+#[derive(Clone, Debug, Default)]
+pub struct ExternalPaths {
+    /// Names a slot in decimal. The store keeps the expired shards above it, so that a checker that lags can read them.
+    pub audited_slot: Option<PathBuf>,
+    /// Gets the log position of each flush, so that recovery can tell an older copy or a corrupt end of the log.
+    pub flush_position: Option<PathBuf>,
+}
+
 /// Where one node's store is.
 pub(crate) struct Layout {
     pub directory: PathBuf,
@@ -78,20 +87,19 @@ pub(crate) struct Layout {
     pub seed: u64,
     /// The slot of the highest certified snapshot in the store.
     snapshot_slot: AtomicU64,
-    /// See [`crate::Store::open_audited`].
-    audited_slot_path: Option<PathBuf>,
+    pub external_paths: ExternalPaths,
 }
 
 impl Layout {
     pub fn new(directory: &Path, config: Arc<Config>, node: NodeId) -> Arc<Layout> {
-        Layout::new_audited(directory, config, node, None)
+        Layout::new_audited(directory, config, node, ExternalPaths::default())
     }
 
     pub fn new_audited(
         directory: &Path,
         config: Arc<Config>,
         node: NodeId,
-        audited_slot_path: Option<PathBuf>,
+        external_paths: ExternalPaths,
     ) -> Arc<Layout> {
         let seed = Digest::compute("slotsim/store", &(MIN_FORMAT_VERSION, config.chain_id, node)).get_prefix();
         Arc::new(Layout {
@@ -101,13 +109,13 @@ impl Layout {
             node,
             seed,
             snapshot_slot: AtomicU64::new(0),
-            audited_slot_path,
+            external_paths,
         })
     }
 
     /// Returns the lowest slot whose shard the checker may still read. An absent or torn file means that it has read none.
     pub fn read_first_unaudited_slot(&self) -> Slot {
-        let Some(path) = &self.audited_slot_path else { return Slot(u64::MAX) };
+        let Some(path) = &self.external_paths.audited_slot else { return Slot(u64::MAX) };
         Slot(fs::read_to_string(path).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)) + 1
     }
 
@@ -117,6 +125,10 @@ impl Layout {
 
     pub fn get_damage_hint_path(&self) -> PathBuf {
         self.directory.join("damage")
+    }
+
+    pub fn get_loss_path(&self) -> PathBuf {
+        self.directory.join("loss")
     }
 
     pub fn get_snapshot_path(&self) -> PathBuf {
@@ -169,7 +181,7 @@ impl Layout {
                 });
             }
             Some(found) if found.version == FORMAT_VERSION => {}
-            // The file only improves error messages, so it needs no sync.
+            // Recovery syncs it.
             _ => file
                 .set_len(0)
                 .and_then(|()| file.write_all_at(&encode_checked(0, &expected), 0))

@@ -11,6 +11,7 @@
 #![forbid(unsafe_code)]
 
 mod archive;
+mod bad_sector;
 mod chain_table;
 mod coded_snapshots;
 mod compact_block;
@@ -20,10 +21,12 @@ mod estimate;
 mod flusher;
 mod layout;
 mod log;
+mod loss;
 mod maintenance;
 mod reader;
 mod recovery;
 mod repair;
+mod scrub;
 mod snapshot;
 mod state;
 mod store;
@@ -33,7 +36,7 @@ pub use disk_fault::{DiskFault, apply_disk_fault};
 pub use error::StoreError;
 pub use estimate::estimate_disk_bytes;
 pub use flusher::Flusher;
-pub use layout::is_custody_expired;
+pub use layout::{ExternalPaths, is_custody_expired};
 pub use reader::Reader;
 pub use repair::ShardSync;
 pub use store::{Damage, Recovered, Store};

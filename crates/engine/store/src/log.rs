@@ -4,13 +4,13 @@
 //! overwrite the frames of an older generation.
 
 use crate::{
-    error::{IoContext, Result, allow_missing},
+    bad_sector::read_file,
+    error::Result,
     layout::{CHECKSUM_BYTES, Layout, decode_checked, encode_checked},
     state::State,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Write, derive_random};
-use std::fs;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Starts every frame, so that the decoder finds the next one after corrupt bytes.
@@ -81,6 +81,8 @@ pub(crate) fn scan_frames(seed: u64, bytes: &[u8]) -> Vec<Frame<'_>> {
 pub(crate) struct Generation {
     /// 0 if the file has no valid frame.
     pub number: u64,
+    /// The offset that follows the last frame that was kept.
+    pub end_offset: u64,
     pub checkpoint: Option<State>,
     pub writes: Vec<Write>,
     /// Whether durable frames were lost before later ones that were kept.
@@ -109,14 +111,13 @@ impl Generation {
                 _ => generation.writes.extend(borsh::from_slice::<Write>(frame.body).ok()),
             }
         }
-        generation
+        Generation { end_offset: expected_start as u64, ..generation }
     }
 }
 
 /// Returns the contents of log file `file_index`; none if it is absent.
 pub(crate) fn read_log_file(layout: &Layout, file_index: usize) -> Result<Vec<u8>> {
-    let path = layout.get_log_path(file_index);
-    Ok(allow_missing(fs::read(&path)).add_context("read", &path)?.unwrap_or_default())
+    Ok(read_file(&layout.get_log_path(file_index))?.unwrap_or_default())
 }
 
 #[cfg(test)]

@@ -6,22 +6,24 @@ use crate::{
     flusher::Flusher,
     layout::Layout,
     reader::Monitor,
+    scrub::{FullScrub, PeriodicScrub},
     snapshot::write_snapshot,
 };
 use parking_lot::{Condvar, Mutex};
 use slotsim_types::{Slot, Snapshot};
 use std::{
+    ops::Range,
     path::PathBuf,
     sync::Arc,
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-/// After a restart the scrub verifies this many slots each `SCRUB_INTERVAL`, until it has covered the whole archive.
-const RESTART_SCRUB_SLOTS: u64 = 128;
+/// A full scrub verifies this many slots each `SCRUB_INTERVAL`.
+const FULL_SCRUB_SLOTS: u64 = 128;
 const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
-/// From then on it verifies this many slots at each checkpoint.
-const CHECKPOINT_SCRUB_SLOTS: u64 = 16;
+/// The periodic scrub wakes the thread once in this many slots.
+const PERIODIC_SCRUB_INTERVAL_SLOTS: u64 = 8;
 
 #[derive(Default)]
 struct Jobs {
@@ -30,7 +32,22 @@ struct Jobs {
     is_archive_sync_pending: bool,
     /// Only the latest snapshot waits.
     snapshot: Option<Snapshot>,
+    /// The slots that have passed since the previous step of the periodic scrub.
+    elapsed_slot_count: u64,
+    is_full_scrub_requested: bool,
+    /// The latest request has not added all of its suspects yet.
+    is_full_scrub_pending: bool,
     is_stopping: bool,
+}
+
+impl Jobs {
+    fn is_idle(&self) -> bool {
+        self.archive_sync.is_none()
+            && self.snapshot.is_none()
+            && self.elapsed_slot_count < PERIODIC_SCRUB_INTERVAL_SLOTS
+            && !self.is_full_scrub_requested
+            && !self.is_stopping
+    }
 }
 
 #[derive(Default)]
@@ -48,12 +65,15 @@ pub(crate) struct Maintenance {
 impl Maintenance {
     pub fn start(layout: &Arc<Layout>, monitor: &Arc<Monitor>, flusher: &Flusher) -> Result<Maintenance> {
         let queue = Arc::new(Queue::default());
+        // The nodes of a host scrub in different slots.
+        queue.jobs.lock().elapsed_slot_count = u64::from(layout.node.0) % PERIODIC_SCRUB_INTERVAL_SLOTS;
         let mut worker = Worker {
             layout: layout.clone(),
             monitor: monitor.clone(),
             queue: queue.clone(),
-            scrubbed_slot: Slot::GENESIS,
-            restart_scrub_end: monitor.get_tip_slot(),
+            periodic_scrub: PeriodicScrub::default(),
+            full_scrub: FullScrub::default(),
+            next_full_scrub_time: Instant::now(),
         };
         let flusher = flusher.clone();
         let run = move || worker.run_jobs().unwrap_or_else(|error| flusher.record_failure(&error));
@@ -75,9 +95,24 @@ impl Maintenance {
         self.update_jobs(|jobs| jobs.snapshot = Some(snapshot));
     }
 
+    pub fn advance_periodic_scrub(&self) {
+        self.update_jobs(|jobs| jobs.elapsed_slot_count += 1);
+    }
+
+    pub fn request_full_scrub(&self) {
+        self.update_jobs(|jobs| (jobs.is_full_scrub_requested, jobs.is_full_scrub_pending) = (true, true));
+    }
+
+    pub fn is_full_scrub_pending(&self) -> bool {
+        self.queue.jobs.lock().is_full_scrub_pending
+    }
+
     fn update_jobs(&self, update: impl FnOnce(&mut Jobs)) {
-        update(&mut self.queue.jobs.lock());
-        self.queue.condition.notify_one();
+        let mut jobs = self.queue.jobs.lock();
+        update(&mut jobs);
+        if !jobs.is_idle() {
+            self.queue.condition.notify_one();
+        }
     }
 }
 
@@ -94,21 +129,28 @@ struct Worker {
     layout: Arc<Layout>,
     monitor: Arc<Monitor>,
     queue: Arc<Queue>,
-    scrubbed_slot: Slot,
-    /// The tip at the start, until the first pass of the scrub has reached it; then 0.
-    restart_scrub_end: Slot,
+    periodic_scrub: PeriodicScrub,
+    full_scrub: FullScrub,
+    next_full_scrub_time: Instant,
 }
 
 impl Worker {
     fn run_jobs(&mut self) -> Result<()> {
         loop {
             let mut jobs = self.queue.jobs.lock();
-            let is_idle = |jobs: &mut Jobs| jobs.archive_sync.is_none() && jobs.snapshot.is_none() && !jobs.is_stopping;
-            let is_scrubbing = self.restart_scrub_end > Slot::GENESIS;
-            if is_scrubbing {
-                self.queue.condition.wait_while_for(&mut jobs, is_idle, SCRUB_INTERVAL);
+            if self.full_scrub.is_complete() {
+                jobs.is_full_scrub_pending = jobs.is_full_scrub_requested;
+                self.queue.condition.wait_while(&mut jobs, |jobs| jobs.is_idle());
             } else {
-                self.queue.condition.wait_while(&mut jobs, is_idle);
+                self.queue.condition.wait_while_until(&mut jobs, |jobs| jobs.is_idle(), self.next_full_scrub_time);
+            }
+            if std::mem::take(&mut jobs.is_full_scrub_requested) {
+                self.full_scrub.restart_pass(self.monitor.get_tip_slot());
+            }
+            // One step at a time, so that a slow disk does not keep the archive from being synced.
+            let is_periodic_scrub_due = jobs.elapsed_slot_count >= PERIODIC_SCRUB_INTERVAL_SLOTS;
+            if is_periodic_scrub_due {
+                jobs.elapsed_slot_count -= PERIODIC_SCRUB_INTERVAL_SLOTS;
             }
             let (archive_sync, snapshot, is_stopping) =
                 (jobs.archive_sync.take(), jobs.snapshot.take(), jobs.is_stopping);
@@ -124,27 +166,31 @@ impl Worker {
             if is_stopping {
                 return Ok(());
             }
-            self.scrub_slots(if is_scrubbing { RESTART_SCRUB_SLOTS } else { CHECKPOINT_SCRUB_SLOTS })?;
+            if is_periodic_scrub_due {
+                let (tip_slot, snapshot_slot) = (self.monitor.get_tip_slot(), self.layout.get_snapshot_slot());
+                let custody_start = self.layout.config.get_custody_start(tip_slot, snapshot_slot);
+                let ranges = self.periodic_scrub.take_slots(custody_start, tip_slot, PERIODIC_SCRUB_INTERVAL_SLOTS);
+                self.scrub_slots(ranges)?;
+            }
+            if !self.full_scrub.is_complete() && Instant::now() >= self.next_full_scrub_time {
+                let ranges = self.full_scrub.take_slots(FULL_SCRUB_SLOTS);
+                self.scrub_slots(ranges)?;
+                self.next_full_scrub_time = Instant::now() + SCRUB_INTERVAL;
+            }
         }
     }
 
-    /// Verifies the next `slot_count` slots, and starts again from slot 1 after the tip.
-    fn scrub_slots(&mut self, slot_count: u64) -> Result<()> {
+    /// Verifies the slots of `ranges` and the shard of the certified snapshot.
+    fn scrub_slots(&self, ranges: [Range<u64>; 2]) -> Result<()> {
         let (mut archive, tip_slot) = (Archive::new(&self.layout), self.monitor.get_tip_slot());
-        let end_slot = (self.scrubbed_slot + slot_count).min(tip_slot);
-        for slot in (self.scrubbed_slot.0 + 1..=end_slot.0).map(Slot) {
+        for slot in ranges.into_iter().flatten().map(Slot) {
             if !matches!(archive.verify_slot(slot, tip_slot)?, Finding::Intact) {
                 self.monitor.add_suspect(slot);
             }
         }
-        self.monitor.raise_scrubbed_slot(end_slot);
         if let Some(snapshot) = archive.find_lost_snapshot()? {
             self.monitor.add_suspect(snapshot.slot);
         }
-        if end_slot >= self.restart_scrub_end {
-            self.restart_scrub_end = Slot::GENESIS;
-        }
-        self.scrubbed_slot = if end_slot == tip_slot { Slot::GENESIS } else { end_slot };
         Ok(())
     }
 }

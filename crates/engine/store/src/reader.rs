@@ -25,8 +25,6 @@ use std::{
 #[derive(Default)]
 pub(crate) struct Monitor {
     tip_slot: AtomicU64,
-    /// The highest slot that the scrub has verified since the store was opened.
-    scrubbed_slot: AtomicU64,
     /// Slots up to the tip at which a read found nothing. The store verifies them before it reports damage.
     suspect_slots: Mutex<BTreeSet<Slot>>,
 }
@@ -38,14 +36,6 @@ impl Monitor {
 
     pub fn set_tip_slot(&self, slot: Slot) {
         self.tip_slot.store(slot.0, Ordering::Release);
-    }
-
-    pub fn get_scrubbed_slot(&self) -> Slot {
-        Slot(self.scrubbed_slot.load(Ordering::Acquire))
-    }
-
-    pub fn raise_scrubbed_slot(&self, slot: Slot) {
-        self.scrubbed_slot.fetch_max(slot.0, Ordering::Release);
     }
 
     pub fn add_suspect(&self, slot: Slot) {

@@ -4,8 +4,9 @@ use crate::{
     archive::{Archive, Finding, delete_expired_shards, sync_archive},
     error::{IoContext, Result, StoreError, allow_missing},
     flusher::Flusher,
-    layout::{Layout, decode_checked, encode_checked},
-    log::{Generation, read_log_file},
+    layout::Layout,
+    log::{Generation, LogPosition, read_log_file},
+    loss::read_flush_position,
     state::State,
 };
 use slotsim_types::{Slot, WorkingSet};
@@ -21,6 +22,8 @@ const MAX_RESTORED_SHARD_BYTES: usize = 8 << 20;
 pub(crate) struct Recovery {
     pub state: State,
     pub archive: Archive,
+    /// Why flushed data is lost, if any is.
+    loss_causes: Vec<String>,
     latest_generation: u64,
     /// The log file with the latest intact checkpoint, which the next generation must not overwrite.
     checkpoint_file_index: usize,
@@ -30,16 +33,23 @@ impl Recovery {
     /// Replays both generations of the log, since the archive may lack what the older one put there, then verifies
     /// the recent part of the archive.
     pub fn run(layout: &Arc<Layout>) -> Result<Recovery> {
+        // The replay skips each value that it can read, so it must not see one that only the page cache has.
+        for path in layout.list_files()? {
+            slotsim_files::sync_and_evict_file(&path).add_context("sync", &path)?;
+        }
         let decode =
             |file_index| Ok((file_index, Generation::decode(layout.seed, &read_log_file(layout, file_index)?)));
         let mut generations = [decode(0)?, decode(1)?];
         generations.sort_by_key(|(_, generation)| generation.number);
-        let (state, archive) = (State::default(), Archive::new(layout));
-        let mut recovery = Recovery { state, archive, latest_generation: 0, checkpoint_file_index: 1 };
+        let log_end = LogPosition { generation: generations[1].1.number, offset: generations[1].1.end_offset };
+        let flushed_end = read_flush_position(layout)?;
+        // Positions must increase also after a loss, or a later restore of a copy could go unnoticed.
+        let latest_generation = log_end.max(flushed_end).generation;
+        let (state, archive, loss_causes) = (State::default(), Archive::new(layout), Vec::new());
+        let mut recovery = Recovery { state, archive, loss_causes, latest_generation, checkpoint_file_index: 1 };
         recovery.archive.snapshots.recover_custody()?;
         let mut has_lost_data = false;
         for (file_index, generation) in generations {
-            recovery.latest_generation = generation.number;
             if let Some(checkpoint) = generation.checkpoint {
                 (recovery.state, recovery.checkpoint_file_index, has_lost_data) = (checkpoint, file_index, false);
             }
@@ -51,15 +61,27 @@ impl Recovery {
                 }
             }
         }
+        if has_lost_data {
+            recovery.loss_causes.push("the log has corrupt frames".into());
+        }
+        if log_end < flushed_end {
+            recovery.loss_causes.push("the log ends before its latest flush, so it is corrupt or an older copy".into());
+        }
         if let Some(hole_slot) = recovery.find_chain_hole()? {
             recovery.move_tip_below(hole_slot)?;
-            has_lost_data = true;
+            recovery.loss_causes.push(format!("the chain entry of slot {hole_slot} is corrupt or absent"));
         }
         recovery.find_missing_shards()?;
-        if has_lost_data {
+        if !recovery.loss_causes.is_empty() {
             remove_dangling_items(&mut recovery.state.working_set);
         }
         Ok(recovery)
+    }
+
+    /// Describes why flushed data is lost and what remains; `None` if nothing is lost.
+    pub fn describe_loss(&self) -> Option<String> {
+        let (causes, tip_slot) = (self.loss_causes.join("; "), self.state.get_tip_slot());
+        (!causes.is_empty()).then(|| format!("{causes}; the chain is intact up to slot {tip_slot}"))
     }
 
     /// Makes the state durable as the checkpoint of a new generation.
@@ -95,13 +117,16 @@ impl Recovery {
         Ok(())
     }
 
+    /// Returns the lowest hole. Only a store that shows no damage leaves its older entries to the scrub.
     fn find_chain_hole(&mut self) -> Result<Option<Slot>> {
-        let (layout, tip_slot) = (self.archive.layout.clone(), self.state.get_tip_slot());
-        let path = layout.get_damage_hint_path();
-        let hint_bytes = allow_missing(fs::read(&path)).add_context("read", &path)?;
-        let hint = hint_bytes.and_then(|bytes| decode_checked::<Slot>(layout.seed, &bytes));
-        let recent_slots = ((tip_slot - VERIFIED_CHAIN_SLOTS).0 + 1..=tip_slot.0).map(Slot);
-        for slot in hint.filter(|slot| *slot <= tip_slot - VERIFIED_CHAIN_SLOTS).into_iter().chain(recent_slots) {
+        let is_damaged = !self.loss_causes.is_empty()
+            || self.archive.layout.get_damage_hint_path().exists()
+            || self.find_hole_above(self.state.get_tip_slot() - VERIFIED_CHAIN_SLOTS)?.is_some();
+        if is_damaged { self.find_hole_above(Slot::GENESIS) } else { Ok(None) }
+    }
+
+    fn find_hole_above(&mut self, after_slot: Slot) -> Result<Option<Slot>> {
+        for slot in (after_slot.0 + 1..=self.state.get_tip_slot().0).map(Slot) {
             if self.archive.chain.get_entry(slot)?.is_none() {
                 return Ok(Some(slot));
             }
@@ -127,10 +152,10 @@ impl Recovery {
     }
 }
 
-/// Tells the next recovery to verify `slot`. If the hint is lost, the scrub finds the hole again.
-pub(crate) fn write_damage_hint(layout: &Layout, slot: Slot) -> Result<()> {
+/// Tells the next recovery to verify the whole chain. If the hint is lost, the scrub finds the hole again.
+pub(crate) fn write_damage_hint(layout: &Layout) -> Result<()> {
     let path = layout.get_damage_hint_path();
-    fs::write(&path, encode_checked(layout.seed, &slot)).add_context("write", &path)
+    fs::write(&path, []).add_context("write", &path)
 }
 
 /// Removes blocks that do not descend from the tip, certificates without a block, and views without a shard (R4).

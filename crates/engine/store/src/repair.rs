@@ -20,7 +20,9 @@ impl ShardSync {
     pub(crate) fn write_shards(layout: &Arc<Layout>, shards: &[Fragment], tip_slot: Slot) -> Result<ShardSync> {
         let mut archive = Archive::new(layout);
         for shard in shards.iter().filter(|shard| layout.has_custody(shard.payload.slot, tip_slot)) {
-            archive.insert_shard(shard)?;
+            if !archive.has_other_payload(shard.payload)? {
+                archive.insert_shard(shard)?;
+            }
         }
         Ok(ShardSync { layout: layout.clone(), paths: archive.take_unsynced_paths() })
     }

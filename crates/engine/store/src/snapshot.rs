@@ -1,12 +1,12 @@
 //! A builder's snapshot file.
 
 use crate::{
-    error::{IoContext, Result, allow_missing},
+    bad_sector::read_file,
+    error::{IoContext, Result},
     layout::{Layout, decode_checked, encode_checked},
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_types::{Blob, Slot};
-use std::fs;
 
 /// Replaces the snapshot atomically. A crash leaves the old one or the new one.
 pub(crate) fn write_snapshot(layout: &Layout, slot: Slot, state: Blob) -> Result<()> {
@@ -17,7 +17,6 @@ pub(crate) fn write_snapshot(layout: &Layout, slot: Slot, state: Blob) -> Result
 
 /// Returns the slot and the encoded state of the snapshot, unless it is absent, corrupt or above `tip_slot`.
 pub(crate) fn read_snapshot(layout: &Layout, tip_slot: Slot) -> Result<Option<(Slot, Blob)>> {
-    let path = layout.get_snapshot_path();
-    let bytes = allow_missing(fs::read(&path)).add_context("read", &path)?;
+    let bytes = read_file(&layout.get_snapshot_path())?;
     Ok(bytes.and_then(|bytes| decode_checked(layout.seed, &bytes)).filter(|(slot, _)| *slot <= tip_slot))
 }

@@ -29,12 +29,10 @@ impl State {
             }
             Write::Commit(segment) => archive.chain.insert_blocks(segment)?,
             Write::Snapshot(write) => archive.snapshots.apply(write)?,
-            // The archive has one shard a slot, which a shard of another block of that slot must not replace.
-            Write::Shard(shard) if shard.payload.slot < self.get_tip_slot() => {
-                let committed = archive.chain.get_block(shard.payload.slot)?;
-                if committed.is_some_and(|committed| committed.block.get_payload_id() != shard.payload) {
-                    return Ok(Vec::new());
-                }
+            Write::Shard(shard)
+                if shard.payload.slot < self.get_tip_slot() && archive.has_other_payload(shard.payload)? =>
+            {
+                return Ok(Vec::new());
             }
             _ => {}
         }

@@ -4,7 +4,8 @@ use crate::{
     archive::{Archive, Finding},
     error::Result,
     flusher::Flusher,
-    layout::{Layout, sync_path},
+    layout::{ExternalPaths, Layout, sync_path},
+    loss::{delete_loss, read_loss, write_loss},
     maintenance::Maintenance,
     reader::{Monitor, Reader},
     recovery::{Recovery, VERIFIED_SHARD_SLOTS, write_damage_hint},
@@ -13,8 +14,8 @@ use crate::{
     state::State,
 };
 use slotsim_types::{
-    Backend, Blob, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot, SnapshotCustody, StoredState,
-    WorkingSet, Write,
+    Backend, Blob, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot, SnapshotCustody,
+    SnapshotWrite, StoredState, WorkingSet, Write,
 };
 use std::{fs::File, path::Path, sync::Arc};
 
@@ -46,6 +47,8 @@ impl Recovered {
 pub enum Damage {
     /// The node must repair this shard (P4).
     Shard(PayloadId),
+    /// The node must get its shard of this coded snapshot again, unless a later one replaces it (C5).
+    SnapshotShard(PayloadId),
     /// The chain has a hole at this slot. The next [`Store::open`] moves the tip below it, so the node must restart.
     Chain(Slot),
 }
@@ -57,8 +60,10 @@ pub struct Store {
     flusher: Flusher,
     monitor: Arc<Monitor>,
     maintenance: Maintenance,
-    /// The highest slot whose shard opening did not verify, until the scrub has and its findings are reported.
-    unverified_slot: Option<Slot>,
+    is_custody_verified: bool,
+    /// The coded snapshot whose shard was lost at the latest verification.
+    lost_snapshot: Option<PayloadId>,
+    loss_description: Option<String>,
     found_shards: Vec<PayloadId>,
     /// Last, so that it is released after the maintenance thread has stopped.
     _lock: File,
@@ -67,20 +72,22 @@ pub struct Store {
 impl Store {
     /// Opens or creates the store of `node` in `directory`. Everything that it returns is durable.
     pub fn open(directory: &Path, config: Arc<Config>, node: NodeId) -> Result<(Store, Recovered)> {
-        Store::open_audited(directory, config, node, None)
+        Store::open_audited(directory, config, node, ExternalPaths::default())
     }
 
-    /// Like [`Store::open`], but keeps the expired shards above the slot that the file at `audited_slot_path` names in
-    /// decimal. A checker that lags can then still read them.
+    /// Like [`Store::open`], with the files that a checker of the node needs.
     pub fn open_audited(
         directory: &Path,
         config: Arc<Config>,
         node: NodeId,
-        audited_slot_path: Option<&Path>,
+        external_paths: ExternalPaths,
     ) -> Result<(Store, Recovered)> {
-        let layout = Layout::new_audited(directory, config, node, audited_slot_path.map(Path::to_owned));
+        let layout = Layout::new_audited(directory, config, node, external_paths);
         let lock = layout.acquire_lock()?;
         let mut recovery = Recovery::run(&layout)?;
+        if let Some(description) = recovery.describe_loss() {
+            write_loss(&layout, &description)?;
+        }
         let flusher = recovery.write_checkpoint()?;
         sync_path(&directory.join(".."))?;
         let Recovery { state, mut archive, .. } = recovery;
@@ -93,8 +100,10 @@ impl Store {
         let monitor = Arc::new(Monitor::default());
         monitor.set_tip_slot(state.get_tip_slot());
         let maintenance = Maintenance::start(&layout, &monitor, &flusher)?;
-        let unverified_slot = Some(state.get_tip_slot() - VERIFIED_SHARD_SLOTS)
-            .filter(|&slot| slot > Slot::GENESIS && layout.has_custody(slot, state.get_tip_slot()));
+        maintenance.request_full_scrub();
+        let unverified_slot = state.get_tip_slot() - VERIFIED_SHARD_SLOTS;
+        let is_custody_verified =
+            unverified_slot == Slot::GENESIS || !layout.has_custody(unverified_slot, state.get_tip_slot());
         Ok((
             Store {
                 state,
@@ -102,12 +111,24 @@ impl Store {
                 flusher,
                 monitor,
                 maintenance,
-                unverified_slot,
+                is_custody_verified,
+                lost_snapshot: None,
+                loss_description: read_loss(&layout)?,
                 found_shards: Vec::new(),
                 _lock: lock,
             },
             recovered,
         ))
+    }
+
+    /// Describes the flushed data that this or an earlier opening found lost, until [`Store::acknowledge_loss`].
+    pub fn get_loss_description(&self) -> Option<&str> {
+        self.loss_description.as_deref()
+    }
+
+    /// Forgets the loss, which the caller has recorded durably.
+    pub fn acknowledge_loss(&mut self) -> Result<()> {
+        self.loss_description.take().map_or(Ok(()), |_| delete_loss(&self.archive.layout))
     }
 
     /// Applies `write` without waiting for the disk. It is durable after the next [`Flusher::flush`].
@@ -116,6 +137,9 @@ impl Store {
             self.flusher.start_generation(&self.state);
             let (tip_slot, snapshot_slot) = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
             self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), tip_slot, snapshot_slot);
+        }
+        if matches!(write, Write::Snapshot(SnapshotWrite::Shard(_))) {
+            self.lost_snapshot = None;
         }
         self.flusher.append(&write)?;
         let found_shards =
@@ -143,10 +167,10 @@ impl Store {
         }
     }
 
-    /// Returns whether every shard has been verified since the store was opened, and [`Store::take_damage`] has
-    /// reported the lost ones in an earlier call than the latest.
+    /// Returns whether every shard has been verified since the store was opened and since the latest damage, and
+    /// [`Store::take_damage`] has reported the lost ones in an earlier call than the latest.
     pub fn is_custody_verified(&self) -> bool {
-        self.unverified_slot.is_none()
+        self.is_custody_verified
     }
 
     pub fn get_flusher(&self) -> Flusher {
@@ -177,15 +201,23 @@ impl Store {
     }
 
     /// Returns the damage found since the previous call. A lost shard is reported once.
+    ///
+    /// The node calls it once a slot, which paces the periodic scrub.
     pub fn take_damage(&mut self) -> Result<Vec<Damage>> {
-        let (mut damage, scrubbed_slot) = (Vec::new(), self.monitor.get_scrubbed_slot());
-        for slot in self.monitor.take_suspects() {
+        self.maintenance.advance_periodic_scrub();
+        let (mut damage, is_scrub_complete) = (Vec::new(), !self.maintenance.is_full_scrub_pending());
+        let suspect_slots = self.monitor.take_suspects();
+        if !suspect_slots.is_empty() {
+            self.archive.close_files();
+        }
+        for slot in suspect_slots {
             if slot == self.archive.layout.get_snapshot_slot() {
-                damage.extend(self.archive.find_lost_snapshot()?.map(Damage::Shard));
+                let previous = std::mem::replace(&mut self.lost_snapshot, self.archive.find_lost_snapshot()?);
+                damage.extend(self.lost_snapshot.filter(|&lost| Some(lost) != previous).map(Damage::SnapshotShard));
             }
             match self.archive.verify_slot(slot, self.state.get_tip_slot())? {
                 Finding::ChainHole => {
-                    write_damage_hint(&self.archive.layout, slot)?;
+                    write_damage_hint(&self.archive.layout)?;
                     damage.push(Damage::Chain(slot));
                     break;
                 }
@@ -195,7 +227,10 @@ impl Store {
                 _ => {}
             }
         }
-        self.unverified_slot.take_if(|slot| *slot <= scrubbed_slot && damage.is_empty());
+        self.is_custody_verified = damage.is_empty() && (self.is_custody_verified || is_scrub_complete);
+        if !damage.is_empty() {
+            self.maintenance.request_full_scrub();
+        }
         Ok(damage)
     }
 }

@@ -4,6 +4,7 @@
 //! in the order of their insertion. The checksum of a value covers its slot, so a corrupt index entry finds nothing.
 
 use crate::{
+    bad_sector::read_range,
     error::{IoContext, Result, allow_missing},
     layout::{Layout, decode_checked, encode_checked, open_writable},
 };
@@ -99,14 +100,28 @@ impl Table {
         is_sufficient: impl FnOnce(T) -> bool,
     ) -> Result<()> {
         if self.get(slot)?.is_some_and(is_sufficient) {
-            self.schedule_sync(slot);
-            return Ok(());
+            return self.rewrite_value(slot);
         }
         self.replace(slot, value)
     }
 
-    /// Includes the file of `slot` in the next sync. A previous process may have left an existing value unsynced.
-    pub fn schedule_sync(&mut self, slot: Slot) {
+    /// Writes the value of `slot` and its index entry again in place. A sync alone would skip the pages whose writeback
+    /// failed under a previous process, and the kernel does not evict one that another process is reading.
+    pub fn rewrite_value(&mut self, slot: Slot) -> Result<()> {
+        self.schedule_sync(slot);
+        let index_offset = self.get_index_offset(slot);
+        let OpenFile { file, path, .. } = self.open_file(slot, true)?.expect("a writable file is created");
+        let rewrite_bytes = |offset, length| {
+            let mut bytes = vec![0; length];
+            file.read_exact_at(&mut bytes, offset).and_then(|()| file.write_all_at(&bytes, offset)).map(|()| bytes)
+        };
+        rewrite_bytes(index_offset, INDEX_ENTRY_BYTES as usize)
+            .and_then(|index_entry| borsh::from_slice::<(u64, u32)>(&index_entry))
+            .and_then(|(offset, length)| rewrite_bytes(offset, length as usize).map(drop))
+            .add_context("rewrite", path)
+    }
+
+    fn schedule_sync(&mut self, slot: Slot) {
         self.unsynced_paths.insert(self.get_path(slot));
     }
 
@@ -133,8 +148,13 @@ impl Table {
 
     /// Returns the files with insertions since the previous call, and closes the open file, which may expire next.
     pub fn take_unsynced_paths(&mut self) -> BTreeSet<PathBuf> {
-        self.current = None;
+        self.close_file();
         std::mem::take(&mut self.unsynced_paths)
+    }
+
+    /// Makes the next access open the file by its path again.
+    pub fn close_file(&mut self) {
+        self.current = None;
     }
 
     fn get_first_slot(&self, slot: Slot) -> Slot {
@@ -174,7 +194,7 @@ fn read_value(file: &File, index_offset: u64) -> io::Result<Vec<u8>> {
     const MAX_VALUE_BYTES: u32 = 1 << 28;
     const MAX_SHORT_VALUE_BYTES: u32 = 1 << 16;
     let mut index_entry = [0; INDEX_ENTRY_BYTES as usize];
-    file.read_exact_at(&mut index_entry, index_offset)?;
+    read_range(file, &mut index_entry, index_offset)?;
     let (offset, length): (u64, u32) = borsh::from_slice(&index_entry)?;
     // Reading a short value beyond the end fails at less cost than asking for the file's length.
     let max_end = if length <= MAX_SHORT_VALUE_BYTES { i64::MAX as u64 } else { file.metadata()?.len() };
@@ -182,7 +202,7 @@ fn read_value(file: &File, index_offset: u64) -> io::Result<Vec<u8>> {
         return Ok(Vec::new());
     }
     let mut bytes = vec![0; length as usize];
-    file.read_exact_at(&mut bytes, offset)?;
+    read_range(file, &mut bytes, offset)?;
     Ok(bytes)
 }
 

@@ -1,9 +1,15 @@
 //! Compares the store with an in-memory model across crashes and disk faults.
 
 mod common;
+#[path = "recovery/damage.rs"]
+mod damage;
+#[path = "recovery/loss.rs"]
+mod loss;
 
 use common::*;
-use slotsim_store::{Damage, DiskFault, Reader, Recovered, Store, apply_disk_fault, estimate_disk_bytes};
+use slotsim_store::{
+    Damage, DiskFault, ExternalPaths, Reader, Recovered, Store, apply_disk_fault, estimate_disk_bytes,
+};
 use slotsim_types::*;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -101,18 +107,17 @@ fn create_snapshot_writes(config: &Config, slot: Slot) -> [SnapshotWrite; 2] {
 struct Disk {
     directory: tempfile::TempDir,
     config: Arc<Config>,
-    audited_slot_path: Option<PathBuf>,
+    external_paths: ExternalPaths,
 }
 
 impl Disk {
     fn new(custody_retention_slots: Option<u64>) -> Disk {
         let config = Arc::new(Config { custody_retention_slots, ..Config::new_uniform(1000, 2) });
-        Disk { directory: tempfile::tempdir().unwrap(), config, audited_slot_path: None }
+        Disk { directory: tempfile::tempdir().unwrap(), config, external_paths: ExternalPaths::default() }
     }
 
     fn open_store(&self) -> (Store, Recovered) {
-        Store::open_audited(self.directory.path(), self.config.clone(), NODE, self.audited_slot_path.as_deref())
-            .unwrap()
+        Store::open_audited(self.directory.path(), self.config.clone(), NODE, self.external_paths.clone()).unwrap()
     }
 
     fn apply_fault(&self, fault: DiskFault) {
@@ -175,6 +180,17 @@ fn wait_for_damage(store: &mut Store) -> Vec<Damage> {
         }
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Returns the damage that `store` reports until its custody is verified.
+fn collect_damage(store: &mut Store) -> Vec<Damage> {
+    let (mut damage, deadline) = (Vec::new(), Instant::now() + Duration::from_secs(120));
+    while !store.is_custody_verified() {
+        assert!(Instant::now() < deadline, "the scrub did not finish");
+        damage.extend(store.take_damage().unwrap());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    damage
 }
 
 #[test]
@@ -407,7 +423,8 @@ fn stale_and_empty_disks_lose_later_data() {
 fn expired_shards_are_kept_until_they_are_audited() {
     let host_directory = tempfile::tempdir().unwrap();
     let path = host_directory.path().join("audited-slot.json");
-    let disk = Disk { audited_slot_path: Some(path.clone()), ..Disk::new(Some(40)) };
+    let external_paths = ExternalPaths { audited_slot: Some(path.clone()), flush_position: None };
+    let disk = Disk { external_paths, ..Disk::new(Some(40)) };
     let chain = disk.write_proven_history(300, 1000);
     let list_holdings = || {
         let reader = disk.open_store().0.get_reader();
@@ -468,7 +485,8 @@ fn lost_snapshot_shard_is_reported_and_stale_disk_has_no_later_snapshot() {
     let snapshot = recovered.snapshot_custody.certificate.unwrap().snapshot;
     fs::write(disk.get_path("snapshot-shard-0000000064"), [1; 100]).unwrap();
     assert_eq!(store.get_reader().read_shard(snapshot).unwrap(), None);
-    assert_eq!(store.take_damage().unwrap(), [Damage::Shard(snapshot)]);
+    assert_eq!(store.take_damage().unwrap(), [Damage::SnapshotShard(snapshot)]);
+    assert_eq!(collect_damage(&mut store), [], "the loss is reported once");
     drop(store);
     disk.apply_fault(DiskFault::Stale { slot_count: 20 });
     assert_eq!(disk.open_store().1.snapshot_custody, SnapshotCustody::default());

@@ -96,6 +96,7 @@ impl RunDirectory {
             },
             state: RunState::Incomplete,
         };
+        slotsim_files::sync_parent_directory(&path).with_path(&path)?;
         let directory = RunDirectory { path };
         directory.write_json(MANIFEST_FILE, &manifest)?;
         Ok(directory)

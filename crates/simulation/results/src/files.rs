@@ -80,6 +80,10 @@ impl RunFiles {
         let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
         convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
         File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;
+        if self.trace.is_some() {
+            let trace_path = self.directory.get_path().join(TRACE_FILE);
+            slotsim_files::sync_path(&trace_path).with_path(&trace_path)?;
+        }
         self.nodes.write_file(&self.directory, summary, node_hosts)?;
         self.directory.write_json(SUMMARY_FILE, summary)?;
         self.recording.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some())?))?;

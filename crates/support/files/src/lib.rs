@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::num::NonZeroU64;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -45,4 +46,29 @@ pub fn sync_path(path: &Path) -> io::Result<()> {
 /// Makes the creation, replacement or removal of `path` durable.
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     sync_path(&path.with_file_name("."))
+}
+
+/// Makes `directory` and the files in it durable.
+pub fn sync_directory_files(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_file() {
+            sync_path(&path)?;
+        }
+    }
+    sync_path(directory)
+}
+
+/// Syncs a file that an earlier process wrote and evicts it from the page cache, so that whatever a read returns is durable.
+///
+/// After a failed writeback Linux keeps the unwritten pages readable, marks them clean, and lets later syncs succeed.
+pub fn sync_and_evict_file(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    file.sync_data()?;
+    evict_pages(&file, 0, None)
+}
+
+/// Evicts the clean pages of `length` bytes at `offset` from the page cache. `None` means up to the end of the file.
+pub fn evict_pages(file: &File, offset: u64, length: Option<NonZeroU64>) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::DontNeed)?)
 }

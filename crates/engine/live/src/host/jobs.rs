@@ -145,6 +145,10 @@ impl JobContext {
         for measurement in measurements.into_iter().flatten() {
             log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
         }
+        // A power loss must not keep the damage and erase its cause.
+        if is_data_lost {
+            log.request_sync();
+        }
         log.write_frames()?;
         for &fault in disk_faults {
             apply_disk_fault(&arguments.data_directory, &self.config, node, fault)?;

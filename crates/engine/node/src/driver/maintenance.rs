@@ -36,7 +36,9 @@ impl Driver<'_> {
         let mut exit = None;
         for damage in self.store.take_damage().map_err(|error| NodeError::Disk(error.into()))? {
             match damage {
-                Damage::Shard(payload) => self.queue_input(now, Input::ShardLost(payload)),
+                Damage::Shard(payload) | Damage::SnapshotShard(payload) => {
+                    self.queue_input(now, Input::ShardLost(payload))
+                }
                 Damage::Chain(_) => exit = Some(LoopExit::ChainDamaged),
             }
         }

@@ -1,0 +1,153 @@
+//! Reads that return zeros for a bad sector, so that the checksums report it as corruption (R4).
+//!
+//! An error of a whole file or disk stays an error. It may end, and nodes that share the disk would all have discarded
+//! intact data meanwhile.
+
+use crate::{
+    error::{IoContext, Result, allow_missing},
+    layout::PAGE_BYTES,
+};
+use std::{fs::File, io, num::NonZeroU64, os::unix::fs::FileExt, path::Path};
+
+/// A page is a bad sector if this many reads of it fail, each after a successful read of another page from the disk.
+const CONFIRMATION_COUNT: usize = 3;
+
+pub(crate) trait PagedFile {
+    fn get_length(&self) -> io::Result<u64>;
+    fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn evict_pages(&self, offset: u64) -> io::Result<()>;
+}
+
+impl PagedFile for File {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn evict_pages(&self, offset: u64) -> io::Result<()> {
+        /// The kernel evicts only the folios that lie wholly inside the range.
+        const MAX_FOLIO_BYTES: u64 = 2 << 20;
+        slotsim_files::evict_pages(self, offset - offset % MAX_FOLIO_BYTES, NonZeroU64::new(MAX_FOLIO_BYTES))
+    }
+}
+
+fn is_media_error(result: &io::Result<()>) -> bool {
+    result.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
+}
+
+/// Fills `buffer` from `offset`, with zeros in place of bad sectors.
+pub(crate) fn read_range(file: &impl PagedFile, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+    let result = file.read_bytes(buffer, offset);
+    if !is_media_error(&result) {
+        return result;
+    }
+    while !buffer.is_empty() {
+        let (part, remainder) = buffer.split_at_mut(buffer.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize));
+        read_within_page(file, part, offset)?;
+        (offset, buffer) = (offset + part.len() as u64, remainder);
+    }
+    Ok(())
+}
+
+fn read_within_page(file: &impl PagedFile, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let mut result = file.read_bytes(buffer, offset);
+    for _ in 0..CONFIRMATION_COUNT {
+        if !is_media_error(&result) || !is_error_local(file)? {
+            return result;
+        }
+        result = file.read_bytes(buffer, offset);
+    }
+    if is_media_error(&result) {
+        buffer.fill(0);
+        return Ok(());
+    }
+    result
+}
+
+/// Returns whether the disk returns the first or the last page of `file`. A file with one page has no other to compare
+/// with, and holds only a snapshot or a part of a coded one.
+fn is_error_local(file: &impl PagedFile) -> io::Result<bool> {
+    let length = file.get_length()?;
+    let is_readable = |offset| file.evict_pages(offset).and_then(|()| file.read_bytes(&mut [0], offset)).is_ok();
+    Ok(length <= PAGE_BYTES || is_readable(0) || is_readable(length - 1))
+}
+
+/// Returns the contents of the file at `path` as [`read_range`] does; `None` if it is absent.
+pub(crate) fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    let read_contents = |file: File| {
+        let mut bytes = vec![0; file.get_length()? as usize];
+        match read_range(&file, &mut bytes, 0) {
+            // The writer has shrunk a log file that another process is reading.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(bytes),
+            result => result.map(|()| bytes),
+        }
+    };
+    allow_missing(File::open(path).and_then(read_contents)).add_context("read", path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{cell::Cell, ops::Range};
+
+    const FILE_BYTES: u64 = 4 * PAGE_BYTES;
+
+    /// Four pages of ones. The next `failure_count` reads that touch `bad_pages` fail.
+    struct FailingFile {
+        bad_pages: Range<u64>,
+        error_number: i32,
+        failure_count: Cell<usize>,
+    }
+
+    impl PagedFile for FailingFile {
+        fn get_length(&self) -> io::Result<u64> {
+            Ok(FILE_BYTES)
+        }
+
+        fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+            let mut pages = offset / PAGE_BYTES..(offset + buffer.len() as u64).div_ceil(PAGE_BYTES);
+            if self.failure_count.get() > 0 && pages.any(|page| self.bad_pages.contains(&page)) {
+                self.failure_count.update(|count| count - 1);
+                return Err(io::Error::from_raw_os_error(self.error_number));
+            }
+            buffer.fill(1);
+            Ok(())
+        }
+
+        fn evict_pages(&self, _offset: u64) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    /// Reads from offset 100 to the end, and returns the offsets of the zeros.
+    fn list_zero_offsets(bad_pages: Range<u64>, error_number: i32, failure_count: usize) -> io::Result<Vec<u64>> {
+        let mut buffer = vec![2; FILE_BYTES as usize - 100];
+        read_range(&FailingFile { bad_pages, error_number, failure_count: failure_count.into() }, &mut buffer, 100)?;
+        assert!(!buffer.contains(&2));
+        Ok((100..).zip(buffer).filter(|(_, byte)| *byte == 0).map(|(offset, _)| offset).collect())
+    }
+
+    #[test]
+    fn only_bad_sectors_are_read_as_zeros() {
+        for pages in [0..1, 1..3, 3..4] {
+            let expected = Vec::from_iter((pages.start * PAGE_BYTES).max(100)..pages.end * PAGE_BYTES);
+            assert_eq!(list_zero_offsets(pages, libc::EIO, usize::MAX).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn transient_error_loses_nothing() {
+        for failure_count in 1..=CONFIRMATION_COUNT + 1 {
+            assert_eq!(list_zero_offsets(1..2, libc::EIO, failure_count).unwrap(), [0u64; 0]);
+        }
+    }
+
+    #[test]
+    fn unreadable_file_and_other_errors_stay_errors() {
+        assert!(list_zero_offsets(0..4, libc::EIO, usize::MAX).is_err());
+        assert!(list_zero_offsets(1..2, libc::ENOMEM, usize::MAX).is_err());
+    }
+}

@@ -1,0 +1,50 @@
+//! What tells that a store has lost flushed data: the position of its latest flush, and the file that records a loss.
+
+use crate::{
+    bad_sector::read_file,
+    error::{IoContext, Result, allow_missing},
+    layout::{Layout, decode_checked, encode_checked, open_writable, sync_path},
+    log::LogPosition,
+};
+use slotsim_files::{Durability, replace_file};
+use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+
+/// Writes [`crate::ExternalPaths::flush_position`]. It needs no sync, because an earlier position is still a true bound.
+pub(crate) struct FlushPositionFile {
+    path: PathBuf,
+    file: fs::File,
+    seed: u64,
+}
+
+impl FlushPositionFile {
+    pub fn open(layout: &Layout) -> Result<Option<FlushPositionFile>> {
+        let Some(path) = layout.external_paths.flush_position.clone() else { return Ok(None) };
+        Ok(Some(FlushPositionFile { file: open_writable(&path)?, path, seed: layout.seed }))
+    }
+
+    pub fn write_position(&self, position: LogPosition) -> Result<()> {
+        self.file.write_all_at(&encode_checked(self.seed, &position), 0).add_context("write", &self.path)
+    }
+}
+
+/// Returns a position up to which the log has been durable; the lowest one if the file is absent or corrupt.
+pub(crate) fn read_flush_position(layout: &Layout) -> Result<LogPosition> {
+    let bytes = layout.external_paths.flush_position.as_deref().map(read_file).transpose()?.flatten();
+    Ok(bytes.and_then(|bytes| decode_checked(layout.seed, &bytes)).unwrap_or_default())
+}
+
+/// Records a loss durably. The next checkpoint erases every other sign of it.
+pub(crate) fn write_loss(layout: &Layout, description: &str) -> Result<()> {
+    let path = layout.get_loss_path();
+    replace_file(&path, description.as_bytes(), Durability::Synced).add_context("replace", &path)
+}
+
+pub(crate) fn read_loss(layout: &Layout) -> Result<Option<String>> {
+    Ok(read_file(&layout.get_loss_path())?.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
+}
+
+pub(crate) fn delete_loss(layout: &Layout) -> Result<()> {
+    let path = layout.get_loss_path();
+    allow_missing(fs::remove_file(&path)).add_context("delete", &path)?;
+    sync_path(&layout.directory)
+}

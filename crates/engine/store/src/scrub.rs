@@ -1,0 +1,112 @@
+//! Decides which slots the background scrub verifies.
+
+use slotsim_types::Slot;
+use std::ops::Range;
+
+/// The periodic scrub verifies at least this many slots in each slot, so that it is faster than the chain.
+const MIN_PERIODIC_RATE: u64 = 8;
+/// Its rate grows with the chain, so that one pass takes at most this many slots.
+const MAX_PASS_SLOTS: u64 = 4096;
+
+/// Cycles through a range of slots whose ends advance.
+#[derive(Default)]
+struct Cycle {
+    remaining: Range<u64>,
+    rate: u64,
+}
+
+impl Cycle {
+    fn take_slots(&mut self, slots: Range<u64>, elapsed_slot_count: u64) -> Range<u64> {
+        self.remaining.start = self.remaining.start.max(slots.start);
+        if self.remaining.is_empty() {
+            self.rate = (slots.end - slots.start).div_ceil(MAX_PASS_SLOTS).max(MIN_PERIODIC_RATE);
+            self.remaining = slots;
+        }
+        take_prefix(&mut self.remaining, self.rate * elapsed_slot_count)
+    }
+}
+
+fn take_prefix(slots: &mut Range<u64>, max_count: u64) -> Range<u64> {
+    let prefix = slots.start..slots.end.min(slots.start + max_count);
+    slots.start = prefix.end;
+    prefix
+}
+
+/// The scrub of a running node. Slots in custody have a cycle of their own, because a pass over a long chain can outlast
+/// the retention period.
+#[derive(Default)]
+pub(crate) struct PeriodicScrub {
+    expired: Cycle,
+    custody: Cycle,
+}
+
+impl PeriodicScrub {
+    pub fn take_slots(&mut self, custody_start: Slot, tip_slot: Slot, elapsed_slot_count: u64) -> [Range<u64>; 2] {
+        let end = tip_slot.0 + 1;
+        let boundary = custody_start.0.clamp(1, end);
+        [
+            self.expired.take_slots(1..boundary, elapsed_slot_count),
+            self.custody.take_slots(boundary..end, elapsed_slot_count),
+        ]
+    }
+}
+
+/// The pass over every slot that follows a start or damage.
+#[derive(Default)]
+pub(crate) struct FullScrub {
+    remaining: [Range<u64>; 2],
+}
+
+impl FullScrub {
+    /// Requires every slot up to `tip_slot` again. It continues at its position and wraps around, so that the findings
+    /// of one pass cost only one more.
+    pub fn restart_pass(&mut self, tip_slot: Slot) {
+        let position = self.remaining.iter().find(|slots| !slots.is_empty()).map_or(1, |slots| slots.start);
+        self.remaining = [position..tip_slot.0 + 1, 1..position];
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.remaining.iter().all(Range::is_empty)
+    }
+
+    pub fn take_slots(&mut self, max_count: u64) -> [Range<u64>; 2] {
+        let first = take_prefix(&mut self.remaining[0], max_count);
+        let second = take_prefix(&mut self.remaining[1], max_count - (first.end - first.start));
+        [first, second]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn periodic_scrub_bounds_the_time_between_two_visits_of_a_growing_chain() {
+        const FINAL_SLOT: u64 = 100_000;
+        for (retention_slots, max_custody_interval) in [(FINAL_SLOT, MAX_PASS_SLOTS), (1000, 128)] {
+            let (mut scrub, mut visit_slots) = (PeriodicScrub::default(), Vec::from_iter(0..=FINAL_SLOT));
+            for tip_slot in (8..=FINAL_SLOT).step_by(8).map(Slot) {
+                let custody_start = tip_slot - retention_slots;
+                let slots = scrub.take_slots(custody_start, tip_slot, 8).into_iter().flatten();
+                for slot in slots.chain(if tip_slot.0 == FINAL_SLOT { 1..FINAL_SLOT } else { 0..0 }) {
+                    let interval = tip_slot.0 - std::mem::replace(&mut visit_slots[slot as usize], tip_slot.0);
+                    let pass_slots = if slot >= custody_start.0 { max_custody_interval } else { MAX_PASS_SLOTS };
+                    // A new slot waits for the end of one pass, and is the last of the next.
+                    assert!(interval <= 2 * pass_slots, "slot {slot} waited {interval} slots until slot {tip_slot}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn restarted_full_scrub_covers_every_slot_from_its_position() {
+        let mut scrub = FullScrub::default();
+        scrub.restart_pass(Slot(10));
+        assert_eq!(scrub.take_slots(4), [1..5, 1..1]);
+        scrub.restart_pass(Slot(12));
+        assert_eq!(scrub.take_slots(10), [5..13, 1..3]);
+        assert!(!scrub.is_complete());
+        assert_eq!(scrub.take_slots(10), [13..13, 3..5]);
+        assert!(scrub.is_complete());
+    }
+}

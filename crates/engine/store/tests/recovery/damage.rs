@@ -1,0 +1,72 @@
+//! Damage to the files of a store that is open.
+
+use super::*;
+
+#[test]
+fn scrub_finds_each_new_corruption_without_a_read_or_a_checkpoint() {
+    let disk = Disk::new(None);
+    let chain = disk.write_proven_history(300, 1_000_000);
+    let mut store = disk.open_store().0;
+    assert_eq!(collect_damage(&mut store), []);
+    for payload in [4, 290].map(|index| chain[index].get_payload_id()) {
+        disk.corrupt_first_occurrence("shards-0000000000", &payload.commitment.0);
+        assert_eq!(wait_for_damage(&mut store), [Damage::Shard(payload)]);
+    }
+}
+
+#[test]
+fn custody_is_unverified_from_the_first_damage_until_every_lost_shard_is_reported() {
+    let disk = Disk::new(None);
+    let chain = create_proven_chain(&disk.config, 4110, 0);
+    let mut store = disk.open_store().0;
+    // One flush starts no generation, so the writer still has its descriptor of the second file.
+    write_durably(&mut store, chain.iter().flat_map(|block| create_slot_writes(&disk.config, block)).flatten());
+    assert!(store.is_custody_verified());
+    fs::remove_file(disk.get_path("shards-0000004096")).unwrap();
+    disk.corrupt_first_occurrence("shards-0000000000", &chain[3000].commitment.0);
+    assert_eq!(store.get_reader().read_shard(chain[4100].get_payload_id()).unwrap(), None);
+    let mut damage = store.take_damage().unwrap();
+    assert!(!store.is_custody_verified());
+    damage.extend(collect_damage(&mut store));
+    let lost_blocks = [&chain[3000..3001], &chain[4095..4109]].concat();
+    assert_eq!(damage.len(), lost_blocks.len());
+    assert!(lost_blocks.iter().all(|block| damage.contains(&Damage::Shard(block.get_payload_id()))));
+}
+
+#[test]
+fn one_opening_finds_the_lowest_hole_of_a_damaged_chain() {
+    let disk = Disk::new(None);
+    let chain = disk.write_proven_history(4200, 0);
+    disk.corrupt_first_occurrence("chain-0000000000", &chain[19].commitment.0);
+    disk.corrupt_first_occurrence("chain-0000004096", &chain[4100].commitment.0);
+    assert_eq!(get_tip_slot(&disk.open_store().1), Slot(19));
+}
+
+#[test]
+fn disk_faults_at_a_file_boundary_heal_by_syncing() {
+    let disk = Disk::new(None);
+    let chain = disk.write_proven_history(4100, 0);
+    for slot_count in 3..=6 {
+        disk.apply_fault(DiskFault::Stale { slot_count });
+        let (mut store, recovered) = disk.open_store();
+        assert_eq!(get_tip_slot(&recovered), Slot(4100 - slot_count));
+        let (tip, blocks) = chain[4099 - slot_count as usize..].split_first().unwrap();
+        write_durably(&mut store, [Write::Shard(create_shard(&disk.config, tip.get_payload_id()))]);
+        write_durably(&mut store, blocks.iter().flat_map(|block| create_slot_writes(&disk.config, block)).flatten());
+        drop(store);
+        disk.apply_fault(DiskFault::DropUnsynced);
+        let (store, recovered) = disk.open_store();
+        assert_eq!((recovered.missing_shards, store.get_loss_description()), (Vec::new(), None));
+        assert!(store.get_reader().iter_blocks(Slot(0)).map(Result::unwrap).eq(chain.iter().cloned()));
+    }
+}
+
+#[test]
+fn repaired_shard_of_a_snapshot_does_not_replace_that_of_the_payload() {
+    let disk = Disk::new(None);
+    let payload = disk.write_proven_history(20, 1000)[9].get_payload_id();
+    let store = disk.open_store().0;
+    let snapshot = PayloadId { commitment: Digest([7; 32]), ..payload };
+    store.write_repaired_shards(&[create_shard(&disk.config, snapshot)]).unwrap().sync_files().unwrap();
+    assert_eq!(store.get_reader().read_shard(payload).unwrap(), Some(create_shard(&disk.config, payload)));
+}
