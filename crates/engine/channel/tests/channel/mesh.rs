@@ -59,8 +59,9 @@ fn wait_until(is_satisfied: impl Fn() -> bool) {
     }
 }
 
+/// A host dials the higher indexes and refuses unlisted dialers, so the highest index lists its peers first.
 fn connect_hosts(hosts: &[&Host]) {
-    for (index, host) in hosts.iter().enumerate() {
+    for (index, host) in hosts.iter().enumerate().rev() {
         let mut peers: Vec<_> = hosts.iter().map(|host| host.peer).collect();
         peers[index] = None;
         host.mesh.set_peers(&peers);
