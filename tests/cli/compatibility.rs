@@ -1,10 +1,12 @@
 //! The scenarios and the directories that earlier versions wrote still open. `tests/fixtures/create.sh` made them.
 
-use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::{fs, io};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use flate2::read::GzDecoder;
 use slotsim_history::{CheckOptions, check_history, read_history};
 use slotsim_node::PortReservation;
 use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, compute_percentiles, read_save_times};
@@ -12,7 +14,7 @@ use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, compute_perce
 use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
 use crate::hosts::write_launcher;
 
-const VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const VERSIONS: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
 fn get_fixture_path(version: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version).join(name)
@@ -120,30 +122,35 @@ fn interrupted_live_run_continues_from_its_node_data() {
 
 #[test]
 fn interrupted_run_with_retention_continues_from_its_snapshot() {
-    let (_lock, workspace) = (lock_machine(), extract_run("0.3.0", "live-retention"));
-    let earlier_rows = check_interrupted_run(&workspace, "out");
-    // The only builder must retrieve the state from the validators' snapshot shards.
-    fs::remove_dir_all(workspace.get_path("out/nodes/builder-0/data")).unwrap();
-    let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
-    assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.outcome == earlier_row.outcome));
-    assert!(rows[40..].iter().any(|row| row.outcome == RowOutcome::Proven));
-    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+    for version in &VERSIONS[2..] {
+        let (_lock, workspace) = (lock_machine(), extract_run(version, "live-retention"));
+        let earlier_rows = check_interrupted_run(&workspace, "out");
+        // The only builder must retrieve the state from the validators' snapshot shards.
+        fs::remove_dir_all(workspace.get_path("out/nodes/builder-0/data")).unwrap();
+        let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+        assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.outcome == earlier_row.outcome));
+        assert!(rows[40..].iter().any(|row| row.outcome == RowOutcome::Proven));
+        workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+    }
 }
 
 #[test]
 fn interrupted_run_on_two_hosts_continues_at_other_addresses() {
-    let workspace = extract_run("0.3.0", "hosts-interrupted");
-    let earlier_rows = check_interrupted_run(&workspace, "out");
-    let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), 5).unwrap();
-    let options = format!("--hosts 127.0.0.3,127.0.0.4 --first-port {}", ports.get_addresses()[0].peer.port());
-    write_launcher(&workspace, "[ $i -lt 2 ] || exit");
-    let rows = workspace
-        .assert_promises_hold_after_outage(&workspace.execute(&format!("resume out {options} --launcher ./launch")));
-    assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.block_id == earlier_row.block_id));
-    assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
-    let output = workspace.execute("check out");
-    workspace.assert_promises_hold_after_outage(&output);
-    assert!(get_text(&output).contains("payloads read again"));
+    for version in &VERSIONS[2..] {
+        let workspace = extract_run(version, "hosts-interrupted");
+        let earlier_rows = check_interrupted_run(&workspace, "out");
+        let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), 5).unwrap();
+        let options = format!("--hosts 127.0.0.3,127.0.0.4 --first-port {}", ports.get_addresses()[0].peer.port());
+        write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+        let rows = workspace.assert_promises_hold_after_outage(
+            &workspace.execute(&format!("resume out {options} --launcher ./launch")),
+        );
+        assert!(rows.iter().zip(&earlier_rows).all(|(row, earlier_row)| row.block_id == earlier_row.block_id));
+        assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
+        let output = workspace.execute("check out");
+        workspace.assert_promises_hold_after_outage(&output);
+        assert!(get_text(&output).contains("payloads read again"));
+    }
 }
 
 #[test]
@@ -189,4 +196,31 @@ fn client_history_keeps_its_verdict() {
         let history = read_history(&extract_run(version, "history").get_path("out/history.jsonl")).unwrap();
         assert_eq!(check_history(&history, &CheckOptions::default()).unwrap().get_exit_status(), 0);
     }
+}
+
+#[test]
+fn finished_run_on_two_hosts_keeps_its_verdict() {
+    let workspace = extract_run("0.4.0", "hosts-finished");
+    let output = workspace.execute("check out");
+    workspace.assert_promises_hold(&output);
+    assert!(get_text(&output).contains("payloads read again"));
+    assert_report_is_written(&workspace, "out");
+}
+
+#[test]
+fn report_keeps_a_stored_explanation() {
+    let workspace = extract_run("0.4.0", "virtual-explained");
+    assert_report_is_written(&workspace, "out");
+    let page = fs::read_to_string(workspace.get_path("out/report.html")).unwrap();
+    // In base64, gzip data starts with `H4sI`.
+    let data =
+        BASE64_STANDARD.decode(page.split(['>', '<', '"']).find(|text| text.starts_with("H4sI")).unwrap()).unwrap();
+    assert!(io::read_to_string(GzDecoder::new(&*data)).unwrap().contains("25688822 gwei, chosen"));
+}
+
+#[test]
+fn scenario_that_a_search_found_still_runs() {
+    let workspace = extract_run("0.4.0", "search");
+    fs::rename(workspace.get_path("out"), workspace.get_path("search")).unwrap();
+    workspace.assert_promises_hold(&workspace.execute("run search/scenario.toml --engine virtual --output out"));
 }
