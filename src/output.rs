@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use slotsim_results::{RunDirectory, lock_directory};
+use slotsim_results::{Error, RunDirectory, lock_directory};
 
 pub struct NewRun {
     pub directory: RunDirectory,
@@ -20,6 +20,7 @@ impl NewRun {
         let run = NewRun { directory: create_directory()?, is_preexisting, lock: None };
         match lock_directory(run.directory.get_path()) {
             Ok(lock) => Ok(NewRun { lock: Some(lock), ..run }),
+            Err(error @ Error::InUse(_)) => Err(error.into()),
             Err(error) => Err(run.discard(error.into())),
         }
     }

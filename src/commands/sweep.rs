@@ -78,7 +78,11 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     // Every share writes to one file system, so the unfinished runs of all must fit.
     let unfinished_runs = directory.list_unfinished_runs(&grid.get_manifest().list_runs())?;
     let point_bytes = estimate_point_bytes(&grid, engine, &path)?;
-    let disk_bytes = unfinished_runs.iter().map(|run| point_bytes[run.point_index]).fold(0, u64::saturating_add);
+    let mut disk_bytes = 0u64;
+    for &run in &unfinished_runs {
+        let catch_up_bytes = slotsim_sweep::estimate_catch_up_bytes(&grid, run)?;
+        disk_bytes = disk_bytes.saturating_add(point_bytes[run.point_index]).saturating_add(catch_up_bytes);
+    }
     slotsim_sweep::check_disk_space(&path, unfinished_runs.len(), disk_bytes)?;
     create_files(&directory, array_layout)?;
 

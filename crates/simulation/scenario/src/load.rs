@@ -2,15 +2,15 @@
 
 use crate::data_files::embed_data_files;
 use crate::error::{SettingError, SettingResult, describe_unknown_name};
-use crate::{BUILTIN_SCENARIOS, IndexRanges, Scenario, ScenarioError, Settings, find_builtin_scenario};
+use crate::{BUILTIN_SCENARIOS, FileCache, IndexRanges, Scenario, ScenarioError, Settings, find_builtin_scenario};
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
 /// The keys that name a distribution. A table holds one of them, so setting one removes the others.
-const DISTRIBUTION_KEYS: [&str; 4] = ["uniform", "lognormal", "pareto", "mixture"];
+pub(crate) const DISTRIBUTION_KEYS: [&str; 4] = ["uniform", "lognormal", "pareto", "mixture"];
 
 /// Follows a syntax error, of which a quantity without quotes is the most common cause.
 const QUOTING_HINT: &str = r#"names and values with units need straight quotes, as in size = "2 MB""#;
@@ -42,19 +42,29 @@ impl Scenario {
         overrides: &Overrides,
         voting_rules: &[&str],
     ) -> Result<Scenario, ScenarioError> {
+        Scenario::load_with_cache(name_or_path, overrides, voting_rules, &FileCache::default())
+    }
+
+    /// Like [`Scenario::load`], but reads the scenario file and its data files through `files`.
+    pub fn load_with_cache(
+        name_or_path: impl AsRef<Path>,
+        overrides: &Overrides,
+        voting_rules: &[&str],
+        files: &FileCache,
+    ) -> Result<Scenario, ScenarioError> {
         let path = name_or_path.as_ref();
         let name = path.to_string_lossy();
         if let Ok(builtin) = find_builtin_scenario(&name) {
-            return Scenario::parse(builtin.name, builtin.text, overrides, voting_rules);
+            return Scenario::parse_with_cache(builtin.name, builtin.text, overrides, voting_rules, files);
         }
-        match fs::read(path) {
+        match files.read_file(path, u64::MAX) {
             Ok(bytes) => {
                 let text = encoding_rs::UTF_8.decode(&bytes).0;
                 // Such a file is more often a failed script's output than a request for 50,000 slots.
                 if toml::from_str::<Table>(&text).is_ok_and(|table| table.iter().all(is_empty_table)) {
                     return Err(ScenarioError::Empty(path.into()));
                 }
-                Scenario::parse(&name, &text, overrides, voting_rules)
+                Scenario::parse_with_cache(&name, &text, overrides, voting_rules, files)
             }
             Err(cause) if cause.kind() == io::ErrorKind::NotFound && path.extension().is_none() => {
                 let names = BUILTIN_SCENARIOS.map(|builtin| builtin.name);
@@ -70,6 +80,16 @@ impl Scenario {
         text: &str,
         overrides: &Overrides,
         voting_rules: &[&str],
+    ) -> Result<Scenario, ScenarioError> {
+        Scenario::parse_with_cache(file_name, text, overrides, voting_rules, &FileCache::default())
+    }
+
+    fn parse_with_cache(
+        file_name: &str,
+        text: &str,
+        overrides: &Overrides,
+        voting_rules: &[&str],
+        files: &FileCache,
     ) -> Result<Scenario, ScenarioError> {
         let mut sources = Sources { file_name, text, options: Vec::new() };
         let table = text.parse::<Table>().map_err(|error| {
@@ -96,7 +116,7 @@ impl Scenario {
         }
 
         let directory = Path::new(file_name).parent().unwrap_or(Path::new(""));
-        embed_data_files(&mut settings, directory).map_err(|error| sources.locate_error(error))?;
+        embed_data_files(&mut settings, directory, files).map_err(|error| sources.locate_error(error))?;
         let is_replaced = |key: &str| key.starts_with("payload.size") || key.starts_with("prover.cost");
         if let Some(table) = &settings.workload.table
             && let Some((key, option)) = sources.options.iter().find(|(key, _)| is_replaced(key))
@@ -113,6 +133,16 @@ impl Scenario {
             drop_later_slots(&mut settings);
         }
         Scenario::resolve_settings(settings, voting_rules).map_err(|error| sources.locate_error(error))
+    }
+
+    /// Returns this scenario with at most `slot_count` slots, and without whatever is scheduled beyond them.
+    pub fn truncate_slots(self, slot_count: u64, voting_rules: &[&str]) -> Result<Scenario, ScenarioError> {
+        if slot_count >= self.get_slot_count() {
+            return Ok(self);
+        }
+        let mut settings = Settings { slots: slot_count, ..self.get_settings().clone() };
+        drop_later_slots(&mut settings);
+        Scenario::from_settings(settings, voting_rules)
     }
 }
 
@@ -163,10 +193,15 @@ fn drop_later_slots(settings: &mut Settings) {
     });
 }
 
+/// Turns `faults[0].slots` into `faults.0.slots`.
+pub(crate) fn normalize_key(key: &str) -> String {
+    key.trim().replace('[', ".").replace(']', "")
+}
+
 /// Applies `KEY=VALUE` to `tree`, and returns the key in dotted form.
 pub(crate) fn apply_assignment(tree: &mut Value, assignment: &str) -> SettingResult<String> {
     let (key, text) = assignment.split_once('=').ok_or_else(|| SettingError::new("", "expected KEY=VALUE"))?;
-    let key = key.trim().replace('[', ".").replace(']', "");
+    let key = normalize_key(key);
     let mut node = tree;
     for segment in key.split('.') {
         let index = segment.parse::<usize>();

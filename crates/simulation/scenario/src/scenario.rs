@@ -8,8 +8,8 @@ use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
 use crate::units::Duration;
 use crate::workload::{SlotDistributions, get_size_distribution, get_win_shares, resolve_workload};
 use crate::{
-    FaultSchedule, IndexRanges, NodeGroup, NodeSet, ScenarioError, ScenarioWorkload, SharedFaultSchedule, network,
-    protocol,
+    FaultSchedule, FileCache, IndexRanges, NodeGroup, NodeSet, ScenarioError, ScenarioWorkload, SharedFaultSchedule,
+    network, protocol,
 };
 use slotsim_link::Topology;
 use slotsim_types::{Config, Digest, Nanos, NodeId, Slot, derive_index, derive_random};
@@ -40,7 +40,7 @@ pub struct TraceFilter {
 impl Scenario {
     /// Validates settings that were built in code. `voting_rules` lists the valid values of `protocol.voting_rule`.
     pub fn from_settings(mut settings: Settings, voting_rules: &[&str]) -> Result<Scenario, ScenarioError> {
-        embed_data_files(&mut settings, Path::new(""))
+        embed_data_files(&mut settings, Path::new(""), &FileCache::default())
             .and_then(|()| Scenario::resolve_settings(settings, voting_rules))
             .map_err(|error| error.locate_at("scenario", None))
     }

@@ -64,17 +64,11 @@ impl<'a> EngineEvaluator<'a> {
         Ok(EngineEvaluator { space, metric, options, pool, table, run_count: 0, slot_count: 0, violations: Vec::new() })
     }
 
-    /// Returns the sample, and the names of the violated promises joined by `+`.
+    /// Returns the sample, and the names of the violated promises joined by `+`. An interrupted run has no sample, and
+    /// is an error unless it has violated a promise.
     fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<(Option<Sample>, String)> {
         let ExecutionOptions { interrupt, on_progress, .. } = self.options;
-        let check_interrupt = || {
-            ensure!(
-                !interrupt.load(Ordering::Relaxed),
-                "the search was interrupted; {TRIALS_FILE} has its finished batches"
-            );
-            Ok(())
-        };
-        check_interrupt()?;
+        self.check_interrupt()?;
         let options = RunOptions {
             thread_count: Some(1),
             on_progress: Some(&mut |_| on_progress(Progress::SlotFinished)),
@@ -83,10 +77,22 @@ impl<'a> EngineEvaluator<'a> {
         };
         let outcome =
             slotsim_virtual::run_in_memory(&self.space.create_scenario(point, slot_count, seed_offset)?, options)?;
-        check_interrupt()?;
         let violated = outcome.summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
         let names: Vec<&str> = violated.map(|(name, _)| name).collect();
-        Ok((self.metric.sample_run(&outcome.summary, &outcome.rows), names.join("+")))
+        let sample = match self.check_interrupt() {
+            Ok(()) => self.metric.sample_run(&outcome.summary, &outcome.rows),
+            Err(error) if names.is_empty() => return Err(error),
+            Err(_) => None,
+        };
+        Ok((sample, names.join("+")))
+    }
+
+    fn check_interrupt(&self) -> Result<()> {
+        ensure!(
+            !self.options.interrupt.load(Ordering::Relaxed),
+            "the search was interrupted; {TRIALS_FILE} has its finished runs"
+        );
+        Ok(())
     }
 
     fn describe_batch(&self, Trials { phase, points, slot_count, seed_offsets }: &Trials) -> String {
@@ -107,13 +113,16 @@ impl Evaluator for EngineEvaluator<'_> {
         let batch_slot_count = runs.len() as u64 * slot_count;
         (self.options.on_progress)(Progress::BatchStarted { description, slot_count: batch_slot_count });
         let run_trial = |&(index, offset): &(usize, u64)| self.run_trial(&points[index], slot_count, offset);
-        let results =
-            self.pool.install(|| runs.par_iter().with_max_len(1).map(run_trial).collect::<Result<Vec<_>>>())?;
-        self.run_count += runs.len();
-        self.slot_count += batch_slot_count;
+        let results: Vec<_> = self.pool.install(|| runs.par_iter().with_max_len(1).map(run_trial).collect());
 
-        let mut samples = vec![Vec::new(); points.len()];
-        for ((index, offset), (sample, promises)) in runs.into_iter().zip(results) {
+        let (mut samples, mut first_error) = (vec![Vec::new(); points.len()], None);
+        for ((index, offset), result) in runs.into_iter().zip(results) {
+            let Ok((sample, promises)) = result else {
+                first_error = first_error.or(result.err());
+                continue;
+            };
+            self.run_count += 1;
+            self.slot_count += slot_count;
             let (point, seed) = (&points[index], self.space.first_seed + offset);
             let value = sample.map_or(String::new(), |sample| sample.get_value().to_string());
             self.space
@@ -133,6 +142,7 @@ impl Evaluator for EngineEvaluator<'_> {
             }
         }
         self.table.flush().context(TRIALS_FILE)?;
-        Ok(samples)
+        self.check_interrupt()?;
+        first_error.map_or(Ok(samples), Err)
     }
 }

@@ -46,11 +46,23 @@ impl ValueRange {
         let (prefix, numbers, suffix) = self.parse_numbers(slot_ms)?;
         let (low, high) = (numbers[0], numbers[1]);
         ensure!(low < high, "LOW `{}` is not below HIGH `{}`", self.texts[0], self.texts[1]);
-        // Adding 0 turns -0 into 0.
-        let format_label = |value: f64| format!("{prefix}{}{suffix}", (value * 1e9).round() / 1e9 + 0.0);
+        // After a selector such as `random:`, an integer is a count of nodes and a decimal number is a share.
+        let is_selector = prefix.contains(':') && suffix.is_empty();
+        let is_share = is_selector && self.texts.iter().any(|text| text.contains('.'));
+        ensure!(
+            !is_share || self.texts.iter().zip([low, high]).all(|(text, end)| end == 0.0 || text.contains('.')),
+            "`{}` mix counts of nodes and shares; write only integers, or only percentages",
+            self.texts.join("`, `")
+        );
+        let format_label = |value: f64| {
+            // Adding 0 turns -0 into 0.
+            let value = (value * 1e9).round() / 1e9 + 0.0;
+            if is_share { format!("{prefix}{value:?}") } else { format!("{prefix}{value}{suffix}") }
+        };
+        let accepts_fraction = |value| if is_selector { is_share } else { is_valid(&format_label(value)) };
         let step = match (numbers.get(2), round_down((high - low) / MIN_DEFAULT_STEP_COUNT)) {
             (Some(&step), _) => step,
-            (None, step) if step < 1.0 && !is_valid(&format_label(low + step)) => 1.0,
+            (None, step) if step < 1.0 && !accepts_fraction(low + step) => 1.0,
             (None, step) => step,
         };
         ensure!(
@@ -123,6 +135,10 @@ mod tests {
             ("faults.0.amount=-1s..0", "-1s -0.98s .. 0s (51)"),
             ("payload.size=500kB..2 MB:0.5MB", "500000B 1000000B .. 2000000B (4)"),
             ("faults.0.recipients=random:10%..random:50%", "random:10% random:11% .. random:50% (41)"),
+            ("faults.0.validators=random:0..random:15", "random:0 random:1 .. random:15 (16)"),
+            ("faults.0.validators=slowest:0.5..slowest:1.0", "slowest:0.5 slowest:0.51 .. slowest:1.0 (51)"),
+            ("faults.0.validators=random:0.5..random:1", "mix counts of nodes and shares"),
+            ("faults.0.validators=random:0..random:4:0.5", "mix counts of nodes and shares"),
             ("validators.count=4..10", "4 5 .. 10 (7)"),
             ("faults.0.factor=1..2", "1 1.02 .. 2 (51)"),
             ("network.packet_loss=1..20%", "give each its unit"),

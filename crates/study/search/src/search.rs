@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use slotsim_results::{SCENARIO_FILE, get_build_id, replace_file};
 use slotsim_scenario::Overrides;
-use slotsim_sweep::Metric;
+use slotsim_sweep::{Metric, list_fixed_assignments};
 use std::path::Path;
 
 const RESULT_FILE: &str = "search.json";
@@ -69,18 +69,33 @@ impl Search {
     /// Writes the files into `output_directory`, which is empty, and returns the result as text and the exit status.
     pub fn execute(&self, output_directory: &Path, options: ExecutionOptions) -> Result<(String, u8)> {
         let (Goal::Limit(Constraint { metric, .. }) | Goal::Extreme { metric, .. }) = self.goal;
+        let mut evaluator = EngineEvaluator::create(&self.space, metric, output_directory, options)?;
+        match self.write_answer(&mut evaluator, metric, output_directory) {
+            Err(error) if !evaluator.violations.is_empty() => {
+                let violations = text::format_violations(&self.space, &evaluator.violations);
+                Ok((format!("There is no answer: {error:#}.\n{violations}"), 1))
+            }
+            result => result,
+        }
+    }
+
+    fn write_answer(
+        &self,
+        evaluator: &mut EngineEvaluator,
+        metric: &'static Metric,
+        output_directory: &Path,
+    ) -> Result<(String, u8)> {
         let space = &self.space;
-        let mut evaluator = EngineEvaluator::create(space, metric, output_directory, options)?;
         let Answer { point, mut text, document } = match self.goal {
-            Goal::Limit(constraint) => self.search_limit(&mut evaluator, constraint)?,
-            Goal::Extreme { candidate_count, .. } => self.search_extreme(&mut evaluator, metric, candidate_count)?,
+            Goal::Limit(constraint) => self.search_limit(evaluator, constraint)?,
+            Goal::Extreme { candidate_count, .. } => self.search_extreme(evaluator, metric, candidate_count)?,
         };
         let document = json!({
             "format_version": FORMAT_VERSION,
             "program_version": env!("CARGO_PKG_VERSION"),
             "build_id": get_build_id()?,
             "scenario": space.scenario_name,
-            "fixed_settings": space.assignments,
+            "fixed_settings": list_fixed_assignments(&space.assignments, &space.dimensions),
             "keys": space.dimensions.iter().map(|dimension| &dimension.key).collect::<Vec<_>>(),
             "direction": self.direction,
             "metric": metric.name,

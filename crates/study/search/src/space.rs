@@ -1,12 +1,11 @@
 //! The scenarios among which a search chooses.
 
 use crate::Variable;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use slotsim_core::voting::list_rule_names;
-use slotsim_scenario::{Overrides, Scenario, Settings, settings::RowOrder};
+use slotsim_scenario::{FileCache, Overrides, Scenario, Settings, settings::RowOrder};
 use slotsim_sweep::Dimension;
 use slotsim_types::MILLISECOND;
-use std::collections::BTreeSet;
 
 /// By default, a longer scenario is cut to the first whole period of its faults from this length on.
 const MIN_CUT_SLOT_COUNT: u64 = 1000;
@@ -19,11 +18,15 @@ pub struct Space {
     pub first_seed: u64,
     /// The length of the runs for which a result holds.
     pub slot_count: u64,
+    /// `--slots`
+    requested_slot_count: Option<u64>,
+    files: FileCache,
 }
 
 impl Space {
     pub fn new(scenario_name: String, overrides: Overrides, variables: Vec<Variable>) -> Result<Space> {
-        let scenario = Scenario::load(&scenario_name, &overrides, &list_rule_names())?;
+        let files = FileCache::default();
+        let scenario = Scenario::load_with_cache(&scenario_name, &overrides, &list_rule_names(), &files)?;
         let settings = scenario.get_settings();
         let mut space = Space {
             scenario_name,
@@ -31,18 +34,24 @@ impl Space {
             dimensions: Vec::new(),
             first_seed: settings.seed,
             slot_count: overrides.slots.unwrap_or_else(|| choose_slot_count(settings)),
+            requested_slot_count: overrides.slots,
+            files,
         };
-        let mut assigned_keys = BTreeSet::new();
         for variable in variables {
             let is_range = matches!(variable, Variable::Range(_));
             let dimension = space.create_dimension(variable, settings)?;
             for key in dimension.list_assigned_keys() {
                 ensure!(key != "seed" && key != "slots", "`{key}` cannot be varied, because the search chooses it");
-                ensure!(assigned_keys.insert(key.to_owned()), "`{key}` is varied twice");
+            }
+            if let Some(key) = space.dimensions.iter().find_map(|earlier| earlier.find_overriding_key(&dimension)) {
+                bail!("`{key}` is varied twice");
             }
             // Of a range, only the ends are validated.
             for value in dimension.values.iter().step_by(if is_range { dimension.values.len() - 1 } else { 1 }) {
-                space.load_scenario(&value.assignments, space.slot_count, 0)?;
+                let varied = space.load_scenario(&value.assignments, 0)?;
+                if get_cut_inputs(varied.get_settings()) != get_cut_inputs(settings) {
+                    space.slot_count = settings.slots;
+                }
             }
             space.dimensions.push(dimension);
         }
@@ -54,8 +63,7 @@ impl Space {
             Variable::List(dimension) => Ok(dimension),
             Variable::Range(range) => {
                 let (key, slot_ms) = (&range.key, settings.timing.slot.0 as f64 / MILLISECOND as f64);
-                let is_valid =
-                    |label: &str| self.load_scenario(&[format!("{key}={label}")], self.slot_count, 0).is_ok();
+                let is_valid = |label: &str| self.load_scenario(&[format!("{key}={label}")], 0).is_ok();
                 let labels = range.list_labels(slot_ms, is_valid).with_context(|| format!("in the range of {key}"))?;
                 format!("{key}={}", labels.join(",")).parse()
             }
@@ -65,16 +73,17 @@ impl Space {
     pub fn create_scenario(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<Scenario> {
         let values = self.dimensions.iter().zip(point).map(|(dimension, &index)| &dimension.values[index]);
         let assignments: Vec<_> = values.flat_map(|value| value.assignments.clone()).collect();
-        self.load_scenario(&assignments, slot_count, seed_offset)
+        Ok(self.load_scenario(&assignments, seed_offset)?.truncate_slots(slot_count, &list_rule_names())?)
     }
 
-    fn load_scenario(&self, assignments: &[String], slot_count: u64, seed_offset: u64) -> Result<Scenario> {
+    /// Returns the scenario as `run` would load it, before any cut.
+    fn load_scenario(&self, assignments: &[String], seed_offset: u64) -> Result<Scenario> {
         let overrides = Overrides {
             assignments: [&self.assignments, assignments].concat(),
-            slots: Some(slot_count),
+            slots: self.requested_slot_count,
             seed: Some(self.first_seed + seed_offset),
         };
-        Ok(Scenario::load(&self.scenario_name, &overrides, &list_rule_names())?)
+        Ok(Scenario::load_with_cache(&self.scenario_name, &overrides, &list_rule_names(), &self.files)?)
     }
 
     pub fn list_labels(&self, point: &[usize]) -> Vec<String> {
@@ -86,6 +95,14 @@ impl Space {
         let pairs = self.dimensions.iter().zip(self.list_labels(point));
         pairs.map(|(dimension, label)| format!("{}={label}", dimension.key)).collect::<Vec<_>>().join(", ")
     }
+}
+
+/// Returns the settings on which [`choose_slot_count`] depends.
+fn get_cut_inputs(settings: &Settings) -> impl PartialEq {
+    let scheduled_faults = settings.faults.iter().filter(|fault| fault.slots.is_some());
+    let schedules: Vec<_> = scheduled_faults.map(|fault| (&fault.slots, fault.every, fault.until)).collect();
+    let override_counts = (settings.payload.overrides.len(), settings.prover.overrides.len());
+    (schedules, override_counts, settings.workload.table.is_some(), settings.workload.order)
 }
 
 /// Returns a run length in which every fault and every workload row has the same share of the slots as in the whole scenario.
@@ -107,6 +124,57 @@ fn choose_slot_count(settings: &Settings) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::fs;
+
+    fn create_space(name: &str, assignments: &[&str], slots: Option<u64>, variables: &[&str]) -> Result<Space> {
+        let assignments = assignments.iter().map(|&text| text.into()).collect();
+        let variables = variables.iter().map(|text| text.parse().unwrap()).collect();
+        Space::new(name.into(), Overrides { assignments, slots, seed: None }, variables)
+    }
+
+    #[test]
+    fn varied_schedule_prevents_the_cut() {
+        for (variable, expected) in [
+            ("faults.0.every=500..5000", 50_000),
+            ("faults.0.slots=3,4", 50_000),
+            ("attack=none(),late(faults.1.kind=vanish,faults.1.slots=2000)", 50_000),
+            ("faults.0.probability=10%..90%", 1000),
+        ] {
+            let space = create_space("standard", &["faults=[{kind='vanish',slots='3',every=500}]"], None, &[variable]);
+            assert_eq!(space.unwrap().slot_count, expected, "{variable}");
+        }
+    }
+
+    #[test]
+    fn short_run_drops_a_fault_beyond_the_slots_of_the_file() {
+        let faults = "faults=[{kind='vanish',slots='300-320'}]";
+        let space = create_space("quickstart", &[faults], Some(400), &["prover.cost=1ms,2ms"]).unwrap();
+        for (slot_count, fault_count) in [(100, 0), (400, 1)] {
+            let scenario = space.create_scenario(&[0], slot_count, 0).unwrap();
+            assert_eq!((scenario.get_slot_count(), scenario.get_settings().faults.len()), (slot_count, fault_count));
+        }
+    }
+
+    #[test]
+    fn later_changes_of_the_files_have_no_effect() {
+        let directory = tempfile::tempdir().unwrap();
+        let [scenario_path, data_path] = ["study.toml", "rows.csv"].map(|name| directory.path().join(name));
+        fs::write(&scenario_path, "slots = 20\nvalidators.count = 7\nworkload.file = 'rows.csv'").unwrap();
+        fs::write(&data_path, "proving_ms,payload_bytes\n100,5000\n").unwrap();
+        let space = create_space(scenario_path.to_str().unwrap(), &[], None, &["builders.count=2,3"]).unwrap();
+        let expected = space.create_scenario(&[1], 20, 0).unwrap().to_toml();
+        fs::write(&data_path, "proving_ms,payload_bytes\n900,5000\n").unwrap();
+        assert_eq!(space.create_scenario(&[1], 20, 0).unwrap().to_toml(), expected);
+        fs::remove_file(&scenario_path).unwrap();
+        assert_eq!(space.create_scenario(&[1], 20, 0).unwrap().to_toml(), expected);
+    }
+
+    #[test]
+    fn refuses_a_key_that_a_later_one_replaces() {
+        let variables = ["prover.cost.lognormal.sigma=0.1,0.2", "prover.cost=1ms,2ms"];
+        let error = create_space("standard", &[], None, &variables).err().unwrap();
+        assert_eq!(error.to_string(), "`prover.cost` is varied twice");
+    }
 
     #[test]
     fn default_run_length_covers_a_workload_in_sequence() {

@@ -1,6 +1,7 @@
 //! The syntax of one `--vary` option.
 
 use anyhow::{Context, Result, bail, ensure};
+use slotsim_scenario::{Overlap, compute_overlap};
 use std::{collections::BTreeSet, str::FromStr};
 
 /// A varied key with its values, parsed from `KEY=A,B,C`.
@@ -25,9 +26,28 @@ impl Dimension {
     pub fn list_assigned_keys(&self) -> BTreeSet<&str> {
         self.values.iter().flat_map(|value| &value.assignments).map(|assignment| parse_key(assignment)).collect()
     }
+
+    /// Returns a key of `later` that would make a label of this dimension untrue. The name of a variant stays true
+    /// while each of its assignments has an effect.
+    pub fn find_overriding_key<'a>(&self, later: &'a Dimension) -> Option<&'a str> {
+        later.list_assigned_keys().into_iter().find(|key| {
+            self.values.iter().any(|value| {
+                let is_literal = value.assignments == [format!("{}={}", self.key, value.label)];
+                let min_overlap = if is_literal { Overlap::Partial } else { Overlap::Full };
+                value.assignments.iter().any(|assignment| compute_overlap(assignment, key) >= min_overlap)
+            })
+        })
+    }
 }
 
-pub(crate) fn parse_key(assignment: &str) -> &str {
+/// Returns those of the `--set` options in `assignments` that no value of `dimensions` replaces.
+pub fn list_fixed_assignments(assignments: &[String], dimensions: &[Dimension]) -> Vec<String> {
+    let keys: Vec<_> = dimensions.iter().flat_map(Dimension::list_assigned_keys).collect();
+    let is_fixed = |assignment: &&String| keys.iter().all(|key| compute_overlap(assignment, key) != Overlap::Full);
+    assignments.iter().filter(is_fixed).cloned().collect()
+}
+
+fn parse_key(assignment: &str) -> &str {
     assignment.split('=').next().unwrap_or_default().trim()
 }
 

@@ -1,10 +1,11 @@
 //! The directory of a sweep, which several processes may share.
 
-use crate::{ArrayLayout, Manifest, Run, grid::FORMAT_VERSION};
+use crate::{ArrayLayout, Manifest, Run, grid::FORMAT_VERSION, results::EXIT_VIOLATED};
 use anyhow::{Context, Result, bail, ensure};
-use slotsim_results::{RunDirectory, RunState, replace_file};
+use slotsim_results::{Error, RunDirectory, RunState, Summary, replace_file};
 use std::{
     fs::{self, File, TryLockError},
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
@@ -23,11 +24,13 @@ impl SweepDirectory {
     pub fn prepare(path: &Path, manifest: &Manifest) -> Result<SweepDirectory> {
         // The locks are created first, so a directory with other entries and without them is not a sweep in the making.
         let has_entries = fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
+        // The manifest is created before any run, so it is looked for after them.
+        let has_runs = path.join(RUNS_DIRECTORY).exists();
         if path.join(MANIFEST_FILE).exists() {
             if let Some(difference) = describe_difference(&SweepDirectory::open(path)?.manifest, manifest) {
                 bail!("{} holds a different sweep: {difference}; choose another --output", path.display());
             }
-        } else if has_entries && !path.join(LOCKS_DIRECTORY).is_dir() {
+        } else if has_runs || (has_entries && !path.join(LOCKS_DIRECTORY).is_dir()) {
             bail!("output directory {} is not empty and holds no sweep; choose another --output", path.display());
         }
         Ok(SweepDirectory { path: path.into(), manifest: manifest.clone() })
@@ -88,13 +91,38 @@ impl SweepDirectory {
     /// Returns `None` unless `run` has finished, and no other build than the sweep's has resumed it.
     pub(crate) fn open_finished_run(&self, run: Run) -> Result<Option<RunDirectory>> {
         let path = self.get_run_path(run);
-        if !path.join(slotsim_results::MANIFEST_FILE).exists() {
-            return Ok(None);
-        }
-        let directory = RunDirectory::open(&path)?;
-        let manifest = directory.read_manifest()?;
+        let Some(directory) = ignore_removal(RunDirectory::open(&path))? else { return Ok(None) };
+        let Some(manifest) = ignore_removal(directory.read_manifest())? else { return Ok(None) };
         let is_same_build = self.manifest.build_id.is_none_or(|build_id| manifest.is_from_build(build_id));
-        Ok((manifest.state == RunState::Complete && is_same_build).then_some(directory))
+        let is_finished = manifest.state == RunState::Complete && is_same_build;
+        // The scenario of an unfinished run is not read, because another process may be writing it.
+        ensure!(
+            manifest.engine == self.manifest.engine
+                && self.manifest.build_id.is_none_or(|build_id| manifest.build_id == Some(build_id))
+                && (!is_finished || self.has_scenario_of(&directory, run)?),
+            "{} holds a run with another scenario, seed, engine or build than this sweep's; move it elsewhere",
+            path.display()
+        );
+        Ok(is_finished.then_some(directory))
+    }
+
+    fn has_scenario_of(&self, directory: &RunDirectory, run: Run) -> Result<bool, Error> {
+        let Some(expected) = self.manifest.point_digests.get(run.point_index) else { return Ok(true) };
+        Ok(run.compute_point_digest(&directory.read_scenario_text()?) == *expected)
+    }
+
+    /// Returns the summary of `run` if it has finished, or was interrupted after a violation.
+    pub(crate) fn read_conclusive_summary(&self, run: Run) -> Result<Option<Summary>> {
+        if let Some(directory) = self.open_finished_run(run)? {
+            return Ok(Some(directory.read_summary()?));
+        }
+        let read_violating_summary = || {
+            let directory = RunDirectory::open(&self.get_run_path(run))?;
+            let summary = directory.read_summary()?;
+            Ok((summary.get_exit_status() == EXIT_VIOLATED && self.has_scenario_of(&directory, run)?)
+                .then_some(summary))
+        };
+        Ok(ignore_removal(read_violating_summary())?.flatten())
     }
 
     /// Returns those of `runs` that have not finished.
@@ -103,10 +131,9 @@ impl SweepDirectory {
         runs.iter().filter_map(|run| select_run(run).transpose()).collect()
     }
 
-    /// Returns the exit status of each of `runs`, or `None` for one that has not finished.
+    /// Returns the exit status of each of `runs`, or `None` for an unfinished one without a violation.
     pub fn read_exit_statuses(&self, runs: &[Run]) -> Result<Vec<Option<u8>>> {
-        let read_status = |directory: RunDirectory| Ok(directory.read_summary()?.get_exit_status());
-        runs.iter().map(|&run| self.open_finished_run(run)?.map(read_status).transpose()).collect()
+        runs.iter().map(|&run| Ok(self.read_conclusive_summary(run)?.as_ref().map(Summary::get_exit_status))).collect()
     }
 
     /// Waits for the lock on the manifest, the tables and the reports. Dropping the file releases it.
@@ -131,6 +158,17 @@ impl SweepDirectory {
         let locks_path = self.path.join(LOCKS_DIRECTORY);
         let file = fs::create_dir_all(&locks_path).and_then(|()| File::create(locks_path.join(name)));
         file.with_context(|| format!("cannot create a file in {}", locks_path.display()))
+    }
+}
+
+/// Turns the error for an absent file of a run into `None`: another process may remove an unfinished run at any time.
+fn ignore_removal<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    let is_removal =
+        |error: &io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle);
+    match result {
+        Err(Error::NotARun(_)) => Ok(None),
+        Err(Error::File { cause, .. }) if cause.downcast_ref().is_some_and(is_removal) => Ok(None),
+        result => result.map(Some),
     }
 }
 

@@ -3,8 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 
+use crate::{Grid, Run};
 use slotsim_results::MAX_TRACE_BYTES;
-use slotsim_scenario::Scenario;
+use slotsim_scenario::{DiskMode, NodeAction, NodeActionCursor, Scenario};
+use slotsim_types::Nanos;
 use std::path::Path;
 
 // Upper estimates of the files of a run, measured as described in journal/report.md.
@@ -12,13 +14,14 @@ const BYTES_PER_RUN: u64 = 100_000;
 const BYTES_PER_SLOT: u64 = 3_000;
 const BYTES_PER_NODE: u64 = 300;
 const BYTES_PER_NODE_AND_SLOT: u64 = 2;
+const BYTES_PER_REPEATED_RECORD: u64 = 160;
 const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 15_000;
 /// A builder sends a message to every validator.
 const TRACE_BYTES_PER_PEER_AND_SLOT: u64 = 300;
 /// The run's directory, its files and its lock.
 const FILES_PER_RUN: u64 = 12;
 
-/// Returns the bytes of a run directory, without the node data of a live run.
+/// Returns the bytes of a run directory, without the node data of a live run and [`estimate_catch_up_bytes`].
 pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
     let (settings, slot_count) = (scenario.get_settings(), scenario.get_final_slot().0);
     let node_count = u64::from(settings.validators.count) + u64::from(settings.builders.count);
@@ -33,6 +36,22 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
     let scenario_bytes = (3 * scenario.to_toml().len() + data_bytes) as u64;
     let slot_bytes = slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT);
     BYTES_PER_RUN + scenario_bytes + node_count * BYTES_PER_NODE + slot_bytes + trace_bytes
+}
+
+/// Returns what lost disks add to the recording of `run`. A node that has lost its chain reports every record again.
+pub fn estimate_catch_up_bytes(grid: &Grid, run: Run) -> Result<u64> {
+    let can_lose_chain = |mode| matches!(mode, DiskMode::Corrupt | DiskMode::Empty);
+    if !grid.get_point_settings(run.point_index).faults.iter().filter_map(|fault| fault.disk).any(can_lose_chain) {
+        return Ok(0);
+    }
+    let scenario = grid.create_scenario(run)?;
+    let config = scenario.create_config(Default::default());
+    let record_count: u64 = NodeActionCursor::new(scenario.get_fault_schedule().clone())
+        .take_actions(Nanos::MAX)
+        .filter(|timed| matches!(timed.action, NodeAction::Restart(mode) if can_lose_chain(mode)))
+        .map(|timed| config.get_slot_at(timed.time).0)
+        .sum();
+    Ok(record_count.saturating_mul(BYTES_PER_REPEATED_RECORD))
 }
 
 /// Fails unless the file system of `path`, which need not exist, has room for `run_count` runs of `byte_count` bytes

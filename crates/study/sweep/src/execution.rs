@@ -2,7 +2,7 @@
 
 use crate::{Grid, Run, SweepDirectory};
 use anyhow::{Context, Result};
-use slotsim_results::{RunDirectory, Summary};
+use slotsim_results::{Error, MANIFEST_FILE, RunDirectory, Summary, lock_directory};
 use slotsim_scenario::Scenario;
 use std::{
     fs,
@@ -51,6 +51,20 @@ fn execute_run(grid: &Grid, directory: &SweepDirectory, run: Run, runner: &impl 
     // crash of every node to one point of the grid.
     let path = directory.get_run_path(run);
     if path.exists() {
+        let run_lock = match lock_directory(&path) {
+            Err(Error::InUse(_)) => return Ok(None),
+            result => result?,
+        };
+        // `resume` may have finished the run just before it released the lock.
+        if directory.open_finished_run(run)?.is_some() {
+            return Ok(None);
+        }
+        // NFS cannot remove a directory that holds an open lock file. From here on, the absent manifest stops `resume`.
+        let manifest_path = path.join(MANIFEST_FILE);
+        if manifest_path.exists() {
+            fs::remove_file(&manifest_path).with_context(|| format!("cannot remove {}", manifest_path.display()))?;
+        }
+        drop(run_lock);
         fs::remove_dir_all(&path).with_context(|| format!("cannot remove the unfinished run {}", path.display()))?;
     }
     let (manifest, scenario) = (grid.get_manifest(), grid.create_scenario(run)?);

@@ -1,14 +1,14 @@
 //! The points and runs of a sweep.
 
-use crate::{Dimension, dimension::parse_key, tables::is_reserved_column};
+use crate::{Dimension, list_fixed_assignments, tables::is_reserved_column};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use slotsim_scenario::{Overrides, Scenario, Settings};
+use slotsim_scenario::{FileCache, Overrides, Scenario, Settings};
 use slotsim_types::Digest;
 use std::path::{Path, PathBuf};
 
 /// The version of `sweep.json` and of the tables.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 const MAX_RUN_COUNT: u64 = 100_000;
 
 pub struct GridOptions<'a> {
@@ -40,6 +40,9 @@ pub struct Manifest {
     pub seed_count: u64,
     /// A hash of the resolved scenario of every point.
     pub scenario_digest: Digest,
+    /// For each point, a hash of its runs' `scenario.toml` without the seed; empty before format version 4.
+    #[serde(default)]
+    pub point_digests: Vec<Digest>,
 }
 
 /// A varied key and the labels of its values.
@@ -60,6 +63,13 @@ impl Run {
     /// Returns the name of the run's directory.
     pub fn get_name(&self) -> String {
         format!("point-{:03}-seed-{}", self.point_index, self.seed)
+    }
+
+    /// Returns the entry of [`Manifest::point_digests`] if `scenario_text` has this run's point and seed.
+    pub(crate) fn compute_point_digest(&self, scenario_text: &str) -> Digest {
+        let seed_line = format!("seed = {}", self.seed);
+        let lines: Vec<_> = scenario_text.lines().filter(|line| *line != seed_line).collect();
+        Digest::compute("slotsim/sweep-point", &lines)
     }
 }
 
@@ -147,15 +157,16 @@ impl Grid {
             first_seed: 0,
             seed_count,
             scenario_digest: Digest::default(),
+            point_digests: Vec::new(),
         };
         manifest.check_size()?;
-        let mut point_settings = Vec::new();
+        let (mut point_settings, files) = (Vec::new(), FileCache::default());
         for point_index in 0..manifest.get_point_count() {
             let mut overrides = overrides.clone();
             for (dimension, index) in dimensions.iter().zip(manifest.get_value_indices(point_index)) {
                 overrides.assignments.extend_from_slice(&dimension.values[index].assignments);
             }
-            let scenario = Scenario::load(scenario, &overrides, voting_rules)
+            let scenario = Scenario::load_with_cache(scenario, &overrides, voting_rules, &files)
                 .with_context(|| format!("in the runs with {}", manifest.describe_point(point_index)))?;
             manifest.first_seed = scenario.get_settings().seed;
             manifest.scenario_digest =
@@ -165,7 +176,17 @@ impl Grid {
             point_settings.push(settings);
         }
         manifest.check_size()?;
-        Ok(Grid { manifest, point_settings, voting_rules: voting_rules.into() })
+        let mut grid = Grid { manifest, point_settings, voting_rules: voting_rules.into() };
+        for point_index in 0..grid.point_settings.len() {
+            let run = Run { point_index, seed: grid.manifest.first_seed };
+            let digest = run.compute_point_digest(&grid.create_scenario(run)?.to_toml());
+            grid.manifest.point_digests.push(digest);
+        }
+        Ok(grid)
+    }
+
+    pub(crate) fn get_point_settings(&self, point_index: usize) -> &Settings {
+        &self.point_settings[point_index]
     }
 
     pub fn get_manifest(&self) -> &Manifest {
@@ -193,11 +214,9 @@ impl Grid {
     }
 }
 
-/// Leaves out the assignments that a varied key overrides in every run.
 fn list_fixed_settings(overrides: &Overrides, dimensions: &[Dimension]) -> Vec<String> {
-    let is_fixed = |assignment: &&String| dimensions.iter().all(|dimension| dimension.key != parse_key(assignment));
     let slot_assignment = overrides.slots.map(|slot_count| format!("slots={slot_count}"));
-    overrides.assignments.iter().filter(is_fixed).cloned().chain(slot_assignment).collect()
+    list_fixed_assignments(&overrides.assignments, dimensions).into_iter().chain(slot_assignment).collect()
 }
 
 /// Rejects keys that would unpair the seeds, repeat a column name, or be overridden by another option.
@@ -210,9 +229,9 @@ fn check_keys(options: &GridOptions) -> Result<()> {
                 assigned_key != "slots" || options.overrides.slots.is_none(),
                 "--vary {key} sets `slots`, which --slots would override"
             );
-            if let Some(other) =
-                earlier_dimensions.iter().find(|other| other.list_assigned_keys().contains(assigned_key))
-            {
+        }
+        for other in earlier_dimensions {
+            if let Some(assigned_key) = other.find_overriding_key(dimension) {
                 anyhow::bail!("--vary {} and --vary {key} both set `{assigned_key}`", other.key);
             }
         }

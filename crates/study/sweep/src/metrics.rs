@@ -25,6 +25,8 @@ enum Source {
     Slots(fn(&Summary) -> &SlotSet),
     /// A figure within a range; `None` if the run has no such value.
     Figure(fn(&Summary) -> Option<f64>, RangeInclusive<f64>),
+    /// A total, divided by the number of unmarked rows. An interrupted run has fewer rows than its `slot_count`.
+    Total(fn(&Summary) -> f64, RangeInclusive<f64>),
 }
 
 /// One run's contribution to a metric.
@@ -85,7 +87,7 @@ impl Metric {
 
     /// Returns whether this is a percentage of slots.
     pub fn is_rate(&self) -> bool {
-        !matches!(self.source, Source::Figure(..))
+        !matches!(self.source, Source::Figure(..) | Source::Total(..))
     }
 
     pub fn sample_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
@@ -115,6 +117,11 @@ impl Metric {
             Source::Figure(compute_value, _) => {
                 Some(Measurement { sample: Sample::Figure(compute_value(summary)?), events: None })
             }
+            Source::Total(compute_total, _) => {
+                let row_count = rows.iter().filter(|row| !row.is_marked()).count();
+                let value = compute_ratio(compute_total(summary), row_count as f64)?;
+                Some(Measurement { sample: Sample::Figure(value), events: None })
+            }
         }
     }
 
@@ -126,7 +133,7 @@ impl Metric {
     /// Each limit of the interval holds with the probability `quantile`.
     pub fn estimate_mean_at(&self, samples: &[Sample], quantile: f64) -> Option<Estimate> {
         let samples = samples.iter().copied();
-        if let Source::Figure(_, range) = &self.source {
+        if let Source::Figure(_, range) | Source::Total(_, range) = &self.source {
             let values: Vec<_> = samples.map(Sample::get_value).collect();
             return Estimate::from_values_with_factor(&values, range.clone(), 1.0, quantile);
         }
@@ -214,7 +221,7 @@ pub const METRICS: &[Metric] = &[
         name: "fault_free_noop_percent",
         title: "No-ops, without a fault",
         unit: "% of such slots",
-        source: Source::Rows(|row| row.fault.is_empty().then_some(row.outcome == RowOutcome::Noop)),
+        source: Source::Rows(|row| row.is_fault_free().then_some(row.outcome == RowOutcome::Noop)),
     },
     Metric {
         name: "faulty_proven_percent",
@@ -260,12 +267,18 @@ pub const METRICS: &[Metric] = &[
     }),
     define_metric("time_to_save_p50_ms", "Time to save, p50", "ms", |run| Some(run.time_to_save_ms?.p50)),
     define_metric("time_to_save_p99_ms", "Time to save, p99", "ms", |run| Some(run.time_to_save_ms?.p99)),
-    define_metric("kilobytes_per_node_slot", "Traffic", "kB per node and slot", |run| {
-        compute_per_node_slot(run, run.slots.traffic.bytes as f64 / 1000.0)
-    }),
-    define_metric("messages_per_node_slot", "Messages", "per node and slot", |run| {
-        compute_per_node_slot(run, run.slots.traffic.messages as f64)
-    }),
+    Metric {
+        name: "kilobytes_per_node_slot",
+        title: "Traffic",
+        unit: "kB per node and slot",
+        source: Source::Total(|run| run.slots.traffic.bytes as f64 / 1000.0 / count_nodes(run), 0.0..=f64::INFINITY),
+    },
+    Metric {
+        name: "messages_per_node_slot",
+        title: "Messages",
+        unit: "per node and slot",
+        source: Source::Total(|run| run.slots.traffic.messages as f64 / count_nodes(run), 0.0..=f64::INFINITY),
+    },
     Metric {
         name: "duplicate_percent",
         title: "Duplicate chunks",
@@ -285,13 +298,8 @@ pub const METRICS: &[Metric] = &[
         name: "builder_profit_per_slot",
         title: "Builders' profit",
         unit: "gwei per slot",
-        source: Source::Figure(
-            |run| {
-                compute_ratio(
-                    run.slots.builders.iter().map(|builder| builder.profit as f64).sum(),
-                    count_unmarked_slots(run),
-                )
-            },
+        source: Source::Total(
+            |run| run.slots.builders.iter().map(|builder| builder.profit as f64).sum(),
             f64::NEG_INFINITY..=f64::INFINITY,
         ),
     },
@@ -302,12 +310,8 @@ fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
     (denominator > 0.0).then(|| numerator / denominator)
 }
 
-fn count_unmarked_slots(run: &Summary) -> f64 {
-    (run.slot_count - run.slots.marked_slots.slot_count) as f64
-}
-
-fn compute_per_node_slot(run: &Summary, total: f64) -> Option<f64> {
-    compute_ratio(total, (f64::from(run.validator_count) + f64::from(run.builder_count)) * count_unmarked_slots(run))
+fn count_nodes(run: &Summary) -> f64 {
+    f64::from(run.validator_count) + f64::from(run.builder_count)
 }
 
 fn get_percentiles(histogram: &[(f64, u64)]) -> Option<Percentiles> {

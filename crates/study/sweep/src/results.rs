@@ -7,7 +7,7 @@ use serde::{Serialize, Serializer};
 use slotsim_results::{Finding, PromiseStatus, RunDirectory, Summary};
 use slotsim_types::Digest;
 
-const EXIT_VIOLATED: u8 = 1;
+pub(crate) const EXIT_VIOLATED: u8 = 1;
 pub(crate) const EXIT_INCOMPLETE: u8 = 3;
 
 #[derive(Debug, Serialize)]

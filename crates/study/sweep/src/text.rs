@@ -78,13 +78,13 @@ pub fn describe_exit_status(status: u8) -> &'static str {
     }
 }
 
-/// Returns the first violation of each promise in the finished ones of `runs`, with the run's point, seed and path.
+/// Returns the first violation of each promise in `runs`, with the run's point, seed and path.
 /// The text is empty if there is none.
 pub fn format_violations(directory: &SweepDirectory, runs: &[Run]) -> Result<String> {
     let mut entries = Vec::new();
     for &run in runs {
-        let Some(run_directory) = directory.open_finished_run(run)? else { continue };
-        for violation in list_violations(&run_directory.read_summary()?) {
+        let Some(summary) = directory.read_conclusive_summary(run)? else { continue };
+        for violation in list_violations(&summary) {
             entries.push(format!(
                 "Violation of {} with {}, seed {}\n  slot {}: {}\n  run  {}\n",
                 violation.promise,
@@ -92,7 +92,7 @@ pub fn format_violations(directory: &SweepDirectory, runs: &[Run]) -> Result<Str
                 run.seed,
                 violation.finding.slot,
                 violation.finding.message,
-                run_directory.get_path().display()
+                directory.get_run_path(run).display()
             ));
         }
     }

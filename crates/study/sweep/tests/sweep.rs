@@ -4,26 +4,33 @@ use anyhow::{Result, ensure};
 use parquet::file::reader::SerializedFileReader;
 use slotsim_results::{RunDirectory, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_sweep::{Grid, GridOptions, Run, Runner, SweepDirectory, SweepResults, execute_runs, write_tables};
+use slotsim_sweep::{Grid, GridOptions, Metric, Run, Runner, SweepDirectory, SweepResults, execute_runs, write_tables};
 use std::{
     collections::BTreeMap,
     fs,
     path::Path,
-    sync::{Mutex, atomic::AtomicBool},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 const COSTS: &str = "prover.cost=100ms,2s";
 
 fn create_grid(dimensions: &[&str], assignments: &[&str], seed_count: u64) -> Result<Grid> {
+    Grid::new(create_grid_options(dimensions, assignments, seed_count))
+}
+
+fn create_grid_options(dimensions: &[&str], assignments: &[&str], seed_count: u64) -> GridOptions<'static> {
     let assignments = ["validators.count=7", "faults=[]"].iter().chain(assignments).map(|text| text.to_string());
-    Grid::new(GridOptions {
+    GridOptions {
         scenario: "quickstart",
         engine: slotsim_virtual::ENGINE_NAME,
         overrides: Overrides { assignments: assignments.collect(), slots: Some(10), seed: Some(5) },
         dimensions: dimensions.iter().map(|text| text.parse().unwrap()).collect(),
         seed_count,
-        voting_rules: &["view-merge"],
-    })
+        voting_rules: &["view-merge", "view-merge-unsigned"],
+    }
 }
 
 #[derive(Default)]
@@ -152,8 +159,8 @@ fn refuses_a_different_grid_and_a_foreign_directory() {
         let message = open_directory(grid).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
     }
-    fs::write(output.path().join("sweep.json"), r#"{"format_version": 4}"#).unwrap();
-    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 4"));
+    fs::write(output.path().join("sweep.json"), r#"{"format_version": 5}"#).unwrap();
+    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 5"));
 }
 
 #[test]
@@ -194,6 +201,10 @@ fn validates_every_point() {
         (&["seed=1,2"], 1, "use --seeds"),
         (&["slots=5,6"], 1, "--slots would override"),
         (&[COSTS, "mode=fast(prover.cost=1ms)"], 1, "both set `prover.cost`"),
+        (&["prover.cost.lognormal.sigma=0.1,0.8", "mode=a(),b(prover.cost=1ms)"], 1, "both set `prover.cost`"),
+        (&["faults[0].slots=1,2", "faults.0.slots=3,4"], 1, "both set `faults.0.slots`"),
+        (&["prover.cost.lognormal.sigma=0.1", "prover.cost.uniform=['1ms','2ms']"], 1, "both set"),
+        (&["prover.cost={lognormal={median='9ms',sigma=0.1}}", "prover.cost.lognormal.sigma=0.2"], 1, "both set"),
         (&["mode=a()", "mode=b()"], 1, "given twice"),
         (&["metric=a(),b()"], 1, "name of a result column"),
         (&["prover.cost_unit=a()", COSTS], 1, "name of a result column"),
@@ -263,4 +274,136 @@ fn differences_pair_each_point_with_the_first_value_of_each_key() {
     let read_value = |name: &str| runs.iter().find(|row| row["run"] == name).unwrap()[metric].parse::<f64>().unwrap();
     let row = differences.iter().find(|row| row["metric"] == metric && row["builders.count"] == "4").unwrap();
     assert_eq!(row["mean"].parse(), Ok(read_value("point-002-seed-6") - read_value("point-000-seed-6")));
+}
+
+#[test]
+fn later_key_refines_a_variant_which_replaces_a_fixed_setting() {
+    let dimensions = ["prover=a(prover.cost={lognormal={median='9ms',sigma=0.1}})", "prover.cost.lognormal.sigma=0.2"];
+    let grid = create_grid(&dimensions, &["prover.cost=5ms"], 1).unwrap();
+    assert_eq!(grid.get_manifest().fixed_settings, ["validators.count=7", "faults=[]", "slots=10"]);
+}
+
+#[test]
+fn refuses_runs_without_a_manifest() {
+    let (output, grid) = (tempfile::tempdir().unwrap(), create_grid(&[COSTS], &[], 1).unwrap());
+    execute_sweep(&grid, output.path(), VirtualRunner::default());
+    fs::remove_file(output.path().join("sweep.json")).unwrap();
+    assert!(open_or_create(output.path(), &grid).err().unwrap().to_string().contains("holds no sweep"));
+}
+
+#[test]
+fn refuses_the_run_of_another_point_or_seed() {
+    for source in ["point-001-seed-5", "point-000-seed-6"] {
+        let output = tempfile::tempdir().unwrap();
+        execute_sweep(&create_grid(&[COSTS], &[], 2).unwrap(), output.path(), VirtualRunner::default());
+        let path = output.path().join("runs/point-000-seed-5");
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(path.with_file_name(source), &path).unwrap();
+        let error = SweepResults::read(&SweepDirectory::open(output.path()).unwrap()).unwrap_err();
+        assert!(error.to_string().contains("point-000-seed-5 holds a run with another scenario"), "{error}");
+    }
+}
+
+#[test]
+fn keeps_an_unfinished_run_while_another_command_has_locked_it() {
+    let (output, grid) = (tempfile::tempdir().unwrap(), create_grid(&[COSTS], &[], 1).unwrap());
+    execute_sweep(&grid, output.path(), VirtualRunner { interrupted_seed: Some(5), ..Default::default() });
+    let path = output.path().join("runs/point-000-seed-5");
+    let lock = slotsim_results::lock_directory(&path).unwrap();
+    assert_eq!(execute_sweep(&grid, output.path(), VirtualRunner::default()), ["point-001-seed-5"]);
+    assert!(!RunDirectory::open(&path).unwrap().read_summary().unwrap().complete);
+    drop(lock);
+    assert_eq!(execute_sweep(&grid, output.path(), VirtualRunner::default()), ["point-000-seed-5"]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn run_that_is_removed_during_a_scan_is_unfinished() {
+    use std::io::Write;
+
+    let (output, grid) = (tempfile::tempdir().unwrap(), create_grid(&["prover.cost=1ms"], &[], 1).unwrap());
+    execute_sweep(&grid, output.path(), VirtualRunner { interrupted_seed: Some(5), ..Default::default() });
+    let path = output.path().join("runs/point-000-seed-5/manifest.json");
+    let manifest = fs::read(&path).unwrap();
+    // The scan's first read of the FIFO ends only after the file has been removed.
+    fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    std::thread::spawn(move || {
+        let mut fifo = fs::File::options().write(true).open(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        fifo.write_all(&manifest).unwrap();
+    });
+    let runs = grid.get_manifest().list_runs();
+    assert_eq!(SweepDirectory::open(output.path()).unwrap().list_unfinished_runs(&runs).unwrap(), runs);
+}
+
+/// Executes the first run of `grid` in `path` until it is interrupted in slot 20.
+fn execute_interrupted_run(path: &Path, assignments: &[&str]) -> (SweepDirectory, RunDirectory) {
+    let assignments = assignments.iter().map(|&text| text.into()).collect();
+    let grid = Grid::new(GridOptions {
+        overrides: Overrides { assignments, slots: Some(5000), seed: None },
+        ..create_grid_options(&["prover.cost=100ms"], &[], 1)
+    })
+    .unwrap();
+    let (sweep, run) = (open_or_create(path, &grid).unwrap(), grid.get_manifest().list_runs()[0]);
+    let scenario = grid.create_scenario(run).unwrap();
+    let directory =
+        RunDirectory::create(Some(&sweep.get_run_path(run)), "quickstart", "virtual", &scenario.to_toml()).unwrap();
+    let interrupt = AtomicBool::new(false);
+    let options = slotsim_virtual::RunOptions {
+        on_progress: Some(&mut |progress| interrupt.store(progress.slot.0 >= 20, Ordering::Relaxed)),
+        interrupt: Some(&interrupt),
+        ..Default::default()
+    };
+    assert!(!slotsim_virtual::run(&scenario, &directory, options).unwrap().complete);
+    (sweep, directory)
+}
+
+#[test]
+fn reports_the_violation_of_an_interrupted_run() {
+    for (voting_rule, expected_status) in [("view-merge-unsigned", Some(1)), ("view-merge", None)] {
+        let (output, rule) = (tempfile::tempdir().unwrap(), format!("protocol.voting_rule={voting_rule}"));
+        let faults = "faults=[{kind='withhold-proof',slots='2',release_at='80%'}]";
+        let (sweep, _) = execute_interrupted_run(output.path(), &[&rule, faults]);
+        let runs = sweep.get_manifest().list_runs();
+        assert_eq!(sweep.read_exit_statuses(&runs).unwrap(), [expected_status]);
+        let text = slotsim_sweep::format_violations(&sweep, &runs).unwrap();
+        assert_eq!(text.contains("Violation of validity"), expected_status.is_some());
+    }
+}
+
+#[test]
+fn traffic_of_an_interrupted_run_is_per_simulated_slot() {
+    let output = tempfile::tempdir().unwrap();
+    let (_, run) = execute_interrupted_run(output.path(), &["faults=[]"]);
+    let (summary, rows) = (run.read_summary().unwrap(), run.read_rows().unwrap());
+    let node_count = summary.validator_count + summary.builder_count;
+    let expected = summary.slots.traffic.messages as f64 / f64::from(node_count) / rows.len() as f64;
+    let sample = Metric::find_by_name("messages_per_node_slot").unwrap().sample_run(&summary, &rows);
+    assert_eq!(sample.unwrap().get_value(), expected);
+}
+
+#[test]
+fn both_fault_free_rates_leave_out_exercised_options() {
+    let output = tempfile::tempdir().unwrap();
+    let (_, run) = execute_interrupted_run(output.path(), &["faults=[]"]);
+    let (summary, mut rows) = (run.read_summary().unwrap(), run.read_rows().unwrap());
+    (rows[0].outcome, rows[0].option_exercised) = (slotsim_results::RowOutcome::Noop, Some(true));
+    let get_rate = |name| Metric::find_by_name(name).unwrap().sample_run(&summary, &rows[..10]).unwrap().get_value();
+    assert_eq!(["fault_free_proven_percent", "fault_free_noop_percent"].map(get_rate), [100.0, 0.0]);
+}
+
+#[test]
+fn disk_estimate_covers_repeated_disk_losses() {
+    let faults = "faults=[{kind='crash',validators='3',slots='2',every=8,disk='empty'}]";
+    let mut options = create_grid_options(&["payload.size=1kB"], &[faults], 1);
+    options.overrides.slots = Some(800);
+    let (output, grid) = (tempfile::tempdir().unwrap(), Grid::new(options).unwrap());
+    execute_sweep(&grid, output.path(), VirtualRunner::default());
+    let entries = fs::read_dir(output.path().join("runs/point-000-seed-5")).unwrap();
+    let used_bytes: u64 = entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
+    let run = grid.get_manifest().list_runs()[0];
+    let result_bytes = slotsim_sweep::estimate_result_bytes(&grid.create_scenario(run).unwrap());
+    let total_bytes = result_bytes + slotsim_sweep::estimate_catch_up_bytes(&grid, run).unwrap();
+    assert!((result_bytes..total_bytes).contains(&used_bytes), "{result_bytes} {used_bytes} {total_bytes}");
 }

@@ -6,11 +6,11 @@ mod numbers;
 mod table;
 mod workload;
 
-use crate::Settings;
 use crate::error::{SettingError, SettingResult};
 use crate::settings::WorkloadTable;
 use crate::units::Size;
-use std::{fmt::Display, fs::File, io::Read, path::Path, sync::Arc};
+use crate::{FileCache, Settings};
+use std::{fmt::Display, path::Path, sync::Arc};
 
 pub(crate) use workload::{WorkloadRow, parse_workload_rows};
 
@@ -50,10 +50,10 @@ impl Settings {
 }
 
 /// Replaces `workload.file` and `network.latency_file`, which are relative to `directory`, by their data.
-pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path) -> SettingResult {
+pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path, files: &FileCache) -> SettingResult {
     if let Some(source) = settings.workload.file.take() {
         let parse_text = |text: &str| parse_workload_rows(text, settings.payload.max_size);
-        let (bytes, rows) = read_data_file("workload.file", &directory.join(&source), parse_text)?;
+        let (bytes, rows) = read_data_file(files, "workload.file", &directory.join(&source), parse_text)?;
         settings.workload.table = Some(WorkloadTable { source, csv: workload::format_rows(&rows).into() });
         settings.data_files.push(DataFile { name: "workload.csv", bytes });
     }
@@ -63,7 +63,7 @@ pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path) -> Set
             return Err(SettingError::new(KEY, "set either `latency_file` or `round_trip_times`, not both"));
         }
         let parse_text = |text: &str| latency::apply_latencies(text, &mut settings.network);
-        let (bytes, ()) = read_data_file(KEY, &directory.join(source), parse_text)?;
+        let (bytes, ()) = read_data_file(files, KEY, &directory.join(source), parse_text)?;
         settings.data_files.push(DataFile { name: "latency.csv", bytes });
     }
     Ok(())
@@ -71,15 +71,13 @@ pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path) -> Set
 
 /// Returns the bytes of the file at `path` and the result of `parse_text` for them. Errors cite the setting `key`.
 fn read_data_file<T>(
+    files: &FileCache,
     key: &str,
     path: &Path,
     parse_text: impl FnOnce(&str) -> DataResult<T>,
 ) -> SettingResult<(Arc<[u8]>, T)> {
     let create_error = |cause: &dyn Display| SettingError::new(key, format!("{}: {cause}", path.display()));
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_FILE_SIZE.0 + 1).read_to_end(&mut bytes))
-        .map_err(|error| create_error(&error))?;
+    let bytes = files.read_file(path, MAX_FILE_SIZE.0 + 1).map_err(|error| create_error(&error))?;
     if bytes.len() as u64 > MAX_FILE_SIZE.0 {
         return Err(create_error(&format!("the file exceeds the limit of {MAX_FILE_SIZE}; remove unused columns")));
     }
@@ -88,5 +86,5 @@ fn read_data_file<T>(
         return Err(create_error(&"the file is not CSV text; save it as \"CSV UTF-8\""));
     }
     let data = parse_text(&text).map_err(|error| create_error(&error))?;
-    Ok((bytes.into(), data))
+    Ok((bytes, data))
 }
