@@ -100,6 +100,55 @@ fn resumed_run_equals_an_uninterrupted_one() {
 }
 
 #[test]
+fn run_that_is_interrupted_while_a_node_lags_resumes_unless_a_row_was_changed() {
+    let scenario = create_scenario(5, 7, &format_fault("pause", "10-25", "validators = \"6\""));
+    let expected = run_in_memory(&scenario, Default::default()).unwrap();
+    // Slot 2 is final at the interrupt, and slot 12 waits for the paused validator.
+    for (change, mismatch_slot) in
+        [(None, None), (Some((2, "timely_count")), Some(2)), (Some((12, "builder")), Some(12))]
+    {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = create_directory(parent.path(), &scenario);
+        run_and_interrupt(&scenario, &directory, 1);
+        assert!(!expected.rows.starts_with(&directory.read_rows().unwrap()));
+        if let Some((slot, column)) = change {
+            let path = parent.path().join("slots.csv");
+            let text = fs::read_to_string(&path).unwrap();
+            let mut lines: Vec<Vec<_>> = text.lines().map(|line| line.split(',').collect()).collect();
+            let column_index = lines[0].iter().position(|name| *name == column).unwrap();
+            lines[slot][column_index] = "99";
+            fs::write(path, lines.iter().map(|cells| cells.join(",") + "\n").collect::<String>()).unwrap();
+        }
+        match resume(&directory, Default::default()) {
+            Err(Error::ReplayMismatch { slot, .. }) => assert_eq!(Some(slot), mismatch_slot),
+            result => {
+                assert_eq!((result.unwrap().summary.digest, None), (expected.summary.digest, mismatch_slot));
+                assert_eq!(directory.read_rows().unwrap(), expected.rows);
+            }
+        }
+    }
+}
+
+#[test]
+fn resume_that_is_killed_while_it_replaces_the_results_leaves_no_violation_and_is_finished() {
+    let names = ["evidence.bin", "slots.csv", "slots.parquet", "nodes.csv", "summary.json"];
+    for moved_count in 0..=names.len() {
+        let (parent, scenario) = (tempfile::tempdir().unwrap(), create_scenario(5, 7, ""));
+        let directory = create_directory(parent.path(), &scenario);
+        run_and_interrupt(&scenario, &directory, 1);
+        let replay = create_directory(&parent.path().join("replacement.tmp"), &scenario);
+        let expected_digest = run(&scenario, &replay, Default::default()).unwrap().digest;
+        for name in &names[..moved_count] {
+            fs::rename(replay.get_path().join(name), parent.path().join(name)).unwrap();
+        }
+        assert_eq!(check(&directory).unwrap().get_exit_status(), 3, "{moved_count} files");
+        assert_eq!(resume(&directory, Default::default()).unwrap().summary.digest, expected_digest);
+        assert_eq!(check(&directory).unwrap().get_exit_status(), 0);
+        assert!(!replay.get_path().exists());
+    }
+}
+
+#[test]
 fn resume_reports_a_prefix_that_replays_differently() {
     let (parent, scenario) = (tempfile::tempdir().unwrap(), create_scenario(5, 7, ""));
     let directory = create_directory(parent.path(), &scenario);

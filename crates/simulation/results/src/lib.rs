@@ -51,7 +51,7 @@ pub use error::{Error, Result};
 pub use failure::{FailureKind, UnplannedFailure};
 pub use input::*;
 pub use node_table::NODES_CSV_FILE;
-pub use recheck::{check_run, replay_recording};
+pub use recheck::{REPLACEMENT_DIRECTORY, check_run, count_final_rows, replay_recording};
 pub use recorder::{Recorder, RecorderOptions};
 pub use row::*;
 pub use save_times::{FrameReader, SaveTimes, read_save_times};

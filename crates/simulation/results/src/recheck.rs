@@ -15,13 +15,16 @@ use crate::{
     SLOTS_CSV_FILE, SUMMARY_FILE, Summary, error::WithPath,
 };
 use replay::Replay;
-pub use replay::replay_recording;
+pub use replay::{count_final_rows, replay_recording};
 use seal::{Seal, SealedFile};
 use slotsim_types::{Backend, Slot};
 use std::sync::Arc;
 
 /// The first version of the recording in which every run that ends is sealed.
 const FIRST_SEALED_VERSION: u32 = 3;
+
+/// The subdirectory from which a virtual `resume` moves its result files into the run directory, the manifest last.
+pub const REPLACEMENT_DIRECTORY: &str = "replacement.tmp";
 
 /// Checks the five promises from `evidence.bin`, and that no result file was changed or deleted.
 ///
@@ -39,6 +42,10 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
     let mut summary = checker.finish(report.unwrap_or_default());
 
     let mut files = FileCheck { directory, findings: &mut checker.promises.agreement };
+    if directory.get_path().join(REPLACEMENT_DIRECTORY).join(MANIFEST_FILE).exists() {
+        files.add_missing_file("`resume` has replaced only some of the result files");
+        return Ok(Summary { promises: checker.promises, ..summary });
+    }
     if seal.contains_key(SUMMARY_FILE) {
         if !seal::is_intact(directory, &seal, SLOTS_CSV_FILE) {
             // This names the row that was changed.

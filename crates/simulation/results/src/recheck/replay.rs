@@ -46,3 +46,10 @@ pub fn replay_recording(directory: &RunDirectory, backend: Arc<dyn Backend>) -> 
     let Replay { mut checker, report, .. } = Replay::read(directory, backend)?;
     Ok((checker.finish(report.unwrap_or_default()), checker.rows))
 }
+
+/// Returns how many rows were final when the run was interrupted; `None` if it was killed or is complete. The later rows
+/// were written early, and lack late arrivals and saves.
+pub fn count_final_rows(directory: &RunDirectory, backend: Arc<dyn Backend>) -> Result<Option<usize>> {
+    let Replay { checker, report, .. } = Replay::read(directory, backend)?;
+    Ok(report.filter(|report| !report.is_complete).map(|_| checker.rows.len()))
+}
