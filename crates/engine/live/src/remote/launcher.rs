@@ -7,10 +7,12 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::unistd::Uid;
 use serde::{Deserialize, Serialize};
+use slotsim_files::replace_file_with_mode;
 
 use crate::DeploymentChanges;
-use crate::layout::{Durability, Layout, read_json, write_json};
+use crate::layout::{Durability, Layout, read_json};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launcher {
@@ -29,11 +31,31 @@ struct RecordedLauncher {
     run_directory_inode: u64,
 }
 
+impl RecordedLauncher {
+    /// Fails unless `user` recorded the command in this very directory.
+    fn check_origin(&self, layout: &Layout, user: Uid) -> Result<()> {
+        let cause = if self.run_directory_inode != fs::metadata(layout.get_root())?.ino() {
+            "is a copy"
+        } else if fs::symlink_metadata(layout.get_launcher_path())?.uid() != user.as_raw() {
+            "has the launcher.json of another user"
+        } else {
+            return Ok(());
+        };
+        bail!(
+            "the run directory {cause}, so its launcher {:?} is not run; pass --launcher or --no-launcher",
+            self.launcher.command
+        )
+    }
+}
+
 impl Launcher {
     pub fn record(launcher: Option<&Launcher>, layout: &Layout) -> Result<()> {
         let run_directory_inode = fs::metadata(layout.get_root())?.ino();
         let recorded = launcher.cloned().map(|launcher| RecordedLauncher { launcher, run_directory_inode });
-        write_json(&layout.get_launcher_path(), &recorded, Durability::Synced)
+        let path = layout.get_launcher_path();
+        // Whatever the umask is, no other user may change the command.
+        replace_file_with_mode(&path, &serde_json::to_vec_pretty(&recorded)?, Durability::Synced, 0o644)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Returns the recorded launcher with `changes`; `None` if the user starts the hosts.
@@ -42,14 +64,9 @@ impl Launcher {
         let command = match (&changes.launcher, &recorded) {
             (Some(command), _) => command.clone(),
             (None, None) => None,
-            (None, Some(RecordedLauncher { launcher, run_directory_inode })) => {
-                if *run_directory_inode != fs::metadata(layout.get_root())?.ino() {
-                    bail!(
-                        "the run directory is a copy, so its launcher {:?} is not run; pass --launcher or --no-launcher",
-                        launcher.command
-                    );
-                }
-                Some(launcher.command.clone())
+            (None, Some(recorded)) => {
+                recorded.check_origin(layout, Uid::effective())?;
+                Some(recorded.launcher.command.clone())
             }
         };
         ensure!(command.is_some() || changes.host_directory.is_none(), "--host-directory needs --launcher");
@@ -69,5 +86,21 @@ impl Launcher {
         // In a process group of its own it does not receive Ctrl-C, which would end the hosts before the check.
         command.stdin(File::open(layout.get_bundle_path())?).process_group(0);
         command.spawn().with_context(|| format!("cannot start `{}`", self.command))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn command_that_another_user_recorded_is_not_run() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        Launcher::record(Some(&Launcher { command: "srun".into(), host_directory: None }), &layout).unwrap();
+        let recorded: RecordedLauncher = read_json(&layout.get_launcher_path()).unwrap().unwrap();
+        recorded.check_origin(&layout, Uid::effective()).unwrap();
+        let error = recorded.check_origin(&layout, Uid::from_raw(Uid::effective().as_raw() + 1)).unwrap_err();
+        assert!(error.to_string().contains("another user"), "{error}");
     }
 }
