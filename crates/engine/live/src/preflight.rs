@@ -27,6 +27,8 @@ pub use self::memory::limit_allocator_arenas;
 use self::usage::HostWorkload;
 use crate::cgroup::{CgroupQuotas, RemainingQuota};
 use crate::duration::SlotWork;
+use crate::layout::Layout;
+use crate::resources::measure_disk_bytes;
 
 pub const FILE_NAME: &str = "preflight.json";
 
@@ -122,7 +124,10 @@ impl Preflight {
         directory: &Path,
     ) -> Result<Preflight> {
         raise_soft_limits()?;
-        let workload = HostWorkload::new(scenario, nodes, clock, first_slot)?;
+        let mut workload = HostWorkload::new(scenario, nodes, clock, first_slot)?;
+        if let Ok(layout) = Layout::new(directory) {
+            workload.stored_bytes = measure_disk_bytes(layout.get_nodes_directory()) as f64;
+        }
         let limits = [
             (Limit::Cores, get_allowed_core_count()?),
             (Limit::MemoryBytes, get_available_memory_bytes()),
@@ -222,6 +227,29 @@ fn get_available_thread_count() -> Result<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::setup::parse_scenario;
+
+    #[test]
+    fn disk_estimate_of_a_later_start_counts_what_the_directory_lacks() {
+        let text = "slots = 1000\nvalidators.count = 4\nbuilders.count = 1\npayload.size = \"20kB\"\n\
+                    protocol.custody_retention_slots = 100";
+        let (scenario, directory) = (parse_scenario(text).unwrap(), tempfile::tempdir().unwrap());
+        let estimate_bytes = |first_slot| {
+            let preflight =
+                Preflight::estimate(&scenario, &[NodeId(0)], ClockMode::Wall, Slot(first_slot), directory.path());
+            preflight.unwrap().get_disk_bytes()
+        };
+        let total_bytes = estimate_bytes(0);
+        assert_eq!(estimate_bytes(900), total_bytes, "an empty store fetches the earlier slots");
+
+        let path = directory.path().join("nodes/data");
+        std::fs::create_dir(path.parent().unwrap()).unwrap();
+        let mut random_bytes = std::io::Read::take(std::fs::File::open("/dev/urandom").unwrap(), total_bytes);
+        std::io::copy(&mut random_bytes, &mut std::fs::File::create(&path).unwrap()).unwrap();
+        slotsim_files::sync_path(&path).unwrap();
+        // Only the chain and the event log grow, by under 1 kB a slot.
+        assert!((50_000..120_000).contains(&estimate_bytes(900)), "{} bytes", estimate_bytes(900));
+    }
 
     #[test]
     fn message_has_enough_decimals_to_show_the_shortfall() {

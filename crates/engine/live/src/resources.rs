@@ -127,7 +127,7 @@ impl ResourceSample {
 }
 
 /// Returns the allocated size of the files below `directory`.
-fn measure_disk_bytes(directory: PathBuf) -> u64 {
+pub fn measure_disk_bytes(directory: PathBuf) -> u64 {
     let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
     entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.blocks() * 512).sum()
 }

@@ -38,6 +38,8 @@ pub struct HostWorkload {
     builder_count: f64,
     clock: ClockMode,
     first_slot: Slot,
+    /// The disk space that the host's nodes already use.
+    pub stored_bytes: f64,
     pool_thread_count: f64,
 }
 
@@ -72,13 +74,12 @@ impl HostWorkload {
         let builder_count = nodes.iter().filter(|&&node| config.is_builder(node)).count() as f64;
         let validator_share = (nodes.len() as f64 - builder_count) / f64::from(config.validator_count);
         let pool_thread_count = std::thread::available_parallelism()?.get() as f64;
-        Ok(HostWorkload { validator_share, builder_count, clock, first_slot, pool_thread_count })
+        Ok(HostWorkload { validator_share, builder_count, clock, first_slot, stored_bytes: 0.0, pool_thread_count })
     }
 
     pub fn estimate_usage(&self, scenario: &Scenario) -> UsageEstimate {
-        let &HostWorkload { validator_share, builder_count, clock, first_slot, pool_thread_count } = self;
+        let &HostWorkload { validator_share, builder_count, clock, first_slot, stored_bytes, pool_thread_count } = self;
         let config = create_unkeyed_config(scenario);
-        let slot_count = (scenario.get_final_slot() - first_slot.0).0;
         let (payload_bytes, proving_seconds) = sample_workload(scenario, &config);
         let validator_count = (validator_share * f64::from(config.validator_count)).round();
         let node_count = validator_count + builder_count;
@@ -91,8 +92,15 @@ impl HostWorkload {
             + builder_count.min(1.0) * proving_seconds;
         let cores = cpu_seconds_per_slot * SECOND as f64 / config.timing.slot_duration as f64;
 
-        let estimate_store =
-            |node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32) as f64;
+        let estimate_disk_bytes = |Slot(slot_count)| {
+            let estimate_store =
+                |node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32) as f64;
+            validator_count * estimate_store(NodeId(0))
+                + builder_count * estimate_store(config.get_builder_id(0))
+                + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT
+        };
+        // Nodes fetch what they lack of the earlier slots, and what they store beyond its estimate frees nothing later.
+        let existing_bytes = estimate_disk_bytes(first_slot.min(scenario.get_final_slot())).min(stored_bytes);
         let (threads_per_node, descriptors_per_node) = match clock {
             ClockMode::Wall => (WALL_CLOCK_THREADS_PER_NODE, WALL_CLOCK_DESCRIPTORS_PER_NODE),
             _ => (THREADS_PER_NODE, DESCRIPTORS_PER_NODE),
@@ -109,9 +117,7 @@ impl HostWorkload {
             memory_bytes: memory.get_total_bytes(validator_count, builder_count),
             address_space_bytes: memory
                 .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
-            disk_bytes: validator_count * estimate_store(NodeId(0))
-                + builder_count * estimate_store(config.get_builder_id(0))
-                + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT,
+            disk_bytes: estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes,
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
             descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
             thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,
