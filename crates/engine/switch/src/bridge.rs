@@ -123,19 +123,23 @@ impl HostBridge {
         let peers: Vec<_> = members.iter().copied().filter(|&index| index != host_index).collect();
         peers.iter().for_each(|&index| self.queue_item(index, Item::EpochStart));
         let previous = self.current.take().map(|previous| previous.epoch);
-        self.cache.begin_epoch(peers, |index| {
-            previous.as_ref().is_some_and(|it| it.members.get(&index) != epoch.members.get(&index))
-        });
         let leader_count =
             if members.len() <= MAX_UNGROUPED_HOST_COUNT { members.len() } else { members.len().isqrt() };
         self.current = Some(CurrentEpoch {
-            epoch,
+            epoch: epoch.clone(),
             rounds: Rounds::new(members, host_index, leader_count),
             started_member_count: 1,
             minima: Minima { next_time: Nanos::MIN, send_time: Nanos::MIN, active_send_time: Nanos::MIN },
             round_started_at: Instant::now(),
         });
-        mem::take(&mut self.early_frames).into_iter().for_each(|(index, frame)| self.handle_frame(index, frame));
+        // The sender of a frame of an epoch that this host has skipped may have failed since.
+        let (skipped_frames, other_frames): (Vec<_>, Vec<_>) =
+            mem::take(&mut self.early_frames).into_iter().partition(|(_, frame)| frame.0.0 < epoch.number);
+        skipped_frames.into_iter().for_each(|(index, frame)| self.handle_frame(index, frame));
+        self.cache.begin_epoch(peers, |index| {
+            previous.as_ref().is_none_or(|it| it.members.get(&index) != epoch.members.get(&index))
+        });
+        other_frames.into_iter().for_each(|(index, frame)| self.handle_frame(index, frame));
     }
 
     fn handle_frame(&mut self, host_index: usize, frame: Frame) {

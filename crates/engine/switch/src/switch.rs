@@ -61,6 +61,16 @@ pub(crate) struct State {
     pub figures: SwitchFigures,
 }
 
+impl State {
+    /// Queues a packet from a node of this host, whose index is `host_index`.
+    pub fn route_packet(&mut self, packet: Packet, host_index: usize) {
+        match self.node_hosts[packet.route.to.as_usize()] == host_index {
+            true => packet.queue_in(&mut self.scheduler),
+            false => self.outbox.push(packet),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Port {
     pub connection: Mutex<Option<Connection>>,
@@ -181,6 +191,10 @@ impl Switch {
         let start_time = state.scheduler.get_input_time();
         state.pace = state.pace.or(is_paced.then(|| Pace::start(start_time, *slot_duration)));
         (state.node_hosts, state.epoch) = (epoch.node_hosts.clone(), Some(Arc::new(epoch)));
+        // A recipient may have moved here, and a host has no connection to itself.
+        for packet in std::mem::take(&mut state.outbox) {
+            state.route_packet(packet, self.settings.host_index);
+        }
         drop(state);
         self.notify_change();
     }

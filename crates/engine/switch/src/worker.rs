@@ -53,10 +53,7 @@ impl Switch {
         let was_outbox_empty = state.outbox.is_empty();
         for mut packet in packets {
             packet.route.from = node;
-            match state.node_hosts[packet.route.to.as_usize()] == self.settings.host_index {
-                true => packet.queue_in(&mut state.scheduler),
-                false => state.outbox.push(packet),
-            }
+            state.route_packet(packet, self.settings.host_index);
         }
         match header {
             FromNode::Report(report) => {
