@@ -40,6 +40,17 @@ impl<M> Inbox<M> {
         self.lanes.iter().filter_map(VecDeque::front).map(|queued| queued.hold_time).min().unwrap_or(Nanos::MAX)
     }
 
+    /// Keeps only the first `max_count` of the messages that arrive before `time`.
+    pub fn truncate_before(&mut self, time: Nanos, max_count: usize) {
+        let mut counts = self.lanes.each_ref().map(|lane| lane.partition_point(|queued| queued.key.0 < time));
+        while counts.iter().sum::<usize>() > max_count {
+            let lanes = self.lanes.iter_mut().zip(&mut counts).filter(|(_, count)| **count > 0);
+            let (lane, count) = lanes.max_by_key(|(lane, count)| lane[**count - 1].key).expect("a count is positive");
+            *count -= 1;
+            lane.remove(*count);
+        }
+    }
+
     /// Returns the messages by arrival, then in the order of their insertion.
     pub fn take_messages_before(&mut self, time: Nanos) -> Vec<M> {
         let take_message = || {

@@ -4,7 +4,7 @@ use crate::inbox::Inbox;
 use crate::minimum_tree::{Keys, MinimumTree};
 use crate::window::{Impact, Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{MAX_HELD_INPUT_COUNT, Nanos, NodeId};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -90,6 +90,7 @@ pub struct Scheduler<M> {
     woken_nodes: VecDeque<NodeId>,
     running_count: usize,
     blocked_count: usize,
+    blocked_answer_count: u64,
     max_running_count: usize,
 }
 
@@ -114,6 +115,7 @@ impl<M> Scheduler<M> {
             woken_nodes: VecDeque::new(),
             running_count: 0,
             blocked_count: 0,
+            blocked_answer_count: 0,
             max_running_count,
         }
     }
@@ -176,6 +178,7 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| {
             if std::mem::replace(&mut entry.attachment, Attachment::Attached) == Attachment::Paused {
                 (entry.resume_time, entry.times) = (time, entry.times.with_input(time));
+                entry.inbox.truncate_before(time, MAX_HELD_INPUT_COUNT);
             }
         });
     }
@@ -186,7 +189,7 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| entry.attachment = Attachment::Down);
     }
 
-    /// Stops waiting for `node`, and keeps its messages.
+    /// Stops waiting for `node`, and keeps the first [`MAX_HELD_INPUT_COUNT`] messages that arrive until it continues.
     pub fn pause_node(&mut self, node: NodeId) {
         self.update_entry(node, |entry| entry.attachment = Attachment::Paused);
     }
@@ -196,6 +199,8 @@ impl<M> Scheduler<M> {
         self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
                 entry.inbox.take_messages_before(watermark);
+            } else if entry.attachment == Attachment::Paused {
+                entry.inbox.truncate_before(watermark, MAX_HELD_INPUT_COUNT);
             }
             if entry.attachment != Attachment::Starting || arrival >= entry.resume_time {
                 entry.inbox.insert_message(arrival, impact, tolerance, message);
@@ -227,6 +232,11 @@ impl<M> Scheduler<M> {
         self.entries[node.as_usize()].answer_count
     }
 
+    /// Returns how often nodes have said that they wait for their disks or provers.
+    pub fn get_blocked_answer_count(&self) -> u64 {
+        self.blocked_answer_count
+    }
+
     fn find_due_node(&self) -> Option<NodeId> {
         (self.running_count < self.max_running_count).then(|| self.tree.find_due_node(&self.position))?
     }
@@ -254,6 +264,7 @@ impl<M> Scheduler<M> {
     /// Records that `node` is alive, and needs no core until its disk or its prover has finished.
     pub fn block_node(&mut self, node: NodeId) {
         if self.is_busy(node) {
+            self.blocked_answer_count += 1;
             self.set_activity(node, Activity::Blocked);
         }
     }

@@ -1,7 +1,7 @@
 //! The scheduler of one host, with messages that are their own arrival times.
 
 use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler, Window};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{MAX_HELD_INPUT_COUNT, Nanos, NodeId};
 use std::sync::Arc;
 
 const TOLERANCE: Nanos = 20;
@@ -90,4 +90,21 @@ fn input_of_low_impact_holds_the_horizon_less_and_the_gate_as_much() {
         scheduler.queue_message(NODES[0], 100, impact, 100);
         assert_eq!(take_grants(&mut scheduler, LIMIT).len(), expected_count);
     }
+}
+
+#[test]
+fn paused_node_holds_a_bounded_number_of_messages_and_loses_none_that_arrives_after_the_pause() {
+    let mut scheduler = Scheduler::new(Arc::new(Window::new(TOLERANCE, vec![LOOKAHEAD; 2])), 2);
+    let (node, data) = (NODES[0], Arc::new(()));
+    scheduler.pause_node(node);
+    for time in 0..LIMIT {
+        scheduler.advance_clock(scheduler.get_minima(), time);
+        let impact = [Impact::Low, Impact::High][time as usize % 2];
+        scheduler.queue_message(node, time + 2, impact, (time + 2, data.clone()));
+        assert!(Arc::strong_count(&data) <= MAX_HELD_INPUT_COUNT + 3, "at time {time}");
+    }
+    scheduler.attach_node(node);
+    scheduler.advance_clock(scheduler.get_minima(), 2 * LIMIT);
+    let arrivals = scheduler.take_grant().unwrap().2.into_iter().map(|(arrival, _)| arrival);
+    assert!(arrivals.eq((2..).take(MAX_HELD_INPUT_COUNT).chain([LIMIT, LIMIT + 1])));
 }

@@ -3,11 +3,8 @@
 use crate::{disk::Disk, event::EventClass, queue::EventKey, setup::Setup};
 use slotsim_link::{Downlink, FairQueue, SocketQueues, Uplink};
 use slotsim_scenario::TimedNodeAction;
-use slotsim_types::{BlockRef, Input, Message, Nanos, Node, NodeId, derive_random, mix_bits};
+use slotsim_types::{BlockRef, Input, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, derive_random, mix_bits};
 use std::collections::VecDeque;
-
-/// A paused node keeps this many inputs and drops later messages, as full socket buffers would.
-const MAX_HELD_INPUT_COUNT: usize = 4096;
 
 /// What every event of a node uses, in three cache lines, so that all machines together occupy few memory pages.
 #[repr(C, align(64))]

@@ -5,6 +5,9 @@ use crate::{
     Payload, PayloadId, PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
 };
 
+/// A paused node keeps this many inputs and drops later messages, as full socket buffers would.
+pub const MAX_HELD_INPUT_COUNT: usize = 4096;
+
 /// A validator or builder: a state machine that reads no clock, socket, disk or global random source.
 ///
 /// An engine creates a new node for every start, delivers [`Input::Start`] first, and carries out the outputs of each
