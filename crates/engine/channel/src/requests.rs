@@ -9,10 +9,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::{ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 
+use crate::handshakes::HandshakePermit;
 use crate::tls::build_client_config;
 use crate::{REQUEST_GREETING, ServiceKey};
 
-const MAX_REQUEST_BYTES: usize = 1 << 20;
+pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on each read and write of a client, and on those of a service until the handshake is complete.
@@ -61,12 +62,15 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
 
 /// Answers the requests on `socket`, whose greeting has been read, until the connection fails.
 pub(crate) fn answer_requests<T: BorshDeserialize>(
-    mut socket: TcpStream,
+    mut socket: &TcpStream,
+    permit: HandshakePermit,
     config: Arc<ServerConfig>,
     handle_request: &impl Fn(T) -> Result<Vec<u8>>,
 ) -> Result<()> {
     let mut connection = ServerConnection::new(config)?;
     connection.complete_io(&mut socket)?;
+    ensure!(!connection.is_handshaking(), "the TLS handshake has timed out");
+    drop(permit);
     socket.set_read_timeout(Some(IDLE_TIMEOUT))?;
     let mut stream = StreamOwned::new(connection, socket);
     loop {

@@ -11,6 +11,7 @@ mod transfer;
 use std::collections::HashMap;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -23,8 +24,9 @@ use self::endpoint::{Endpoint, Identity};
 pub use self::session::Peer;
 use self::session::{SequenceNumbers, Session};
 pub use self::transfer::{MAX_FRAME_BYTES, Traffic};
-use self::transfer::{Stream, Transport};
+use self::transfer::{Stream, TICK_INTERVAL, Transport};
 use crate::ServiceKey;
+use crate::handshakes::HandshakePermit;
 
 const THREAD_COUNT: usize = 2;
 
@@ -121,15 +123,26 @@ impl Mesh {
         peer_indexes
     }
 
+    /// Returns each peer's index with an upper bound of the time since anything arrived from it, or since it was listed.
+    /// Time for which this process was stopped does not count.
+    pub fn list_max_silences(&self) -> Vec<(usize, Duration)> {
+        let tasks = self.tasks.read();
+        tasks
+            .iter()
+            .map(|(&index, task)| (index, self.transport.measure_silence(&task.session) + TICK_INTERVAL))
+            .collect()
+    }
+
     pub fn get_traffic(&self) -> Traffic {
         self.transport.get_traffic()
     }
 
     /// Takes over `socket`, whose greeting has been read.
-    pub(crate) fn accept_connection(&self, socket: TcpStream) -> Result<()> {
+    pub(crate) fn accept_connection(&self, socket: TcpStream, permit: HandshakePermit) -> Result<()> {
         socket.set_nonblocking(true)?;
         let (endpoint, tasks) = (self.endpoint.clone(), self.tasks.clone());
         self.get_runtime().spawn(async move {
+            let _permit = permit;
             if let Ok((dialer, stream)) = endpoint.accept_stream(socket).await
                 && let Some(task) = tasks.read().get(&dialer.host_index)
                 && task.session.peer.process_id == dialer.process_id

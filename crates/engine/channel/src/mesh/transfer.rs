@@ -23,8 +23,8 @@ pub const MAX_FRAME_BYTES: usize = 1 << 30;
 pub(super) const BUFFER_BYTES: usize = 128 << 10;
 /// A connection that is silent for this long is replaced, because TCP's retransmission backoff outlasts a partition.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-const TICK_INTERVAL: Duration = Duration::from_millis(200);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A receiver acknowledges this amount without waiting for a frame or a heartbeat to carry the acknowledgement.
 const ACKNOWLEDGEMENT_INTERVAL_BYTES: usize = 1 << 20;
 const HEADER_BYTES: usize = 20;
@@ -80,9 +80,13 @@ impl Transport {
         session.last_arrival_tick.store(self.tick_count.load(Relaxed), Relaxed);
     }
 
-    pub fn is_silent(&self, session: &Session) -> bool {
+    pub fn measure_silence(&self, session: &Session) -> Duration {
         let silent_tick_count = self.tick_count.load(Relaxed).saturating_sub(session.last_arrival_tick.load(Relaxed));
-        u128::from(silent_tick_count) * TICK_INTERVAL.as_millis() >= SILENCE_TIMEOUT.as_millis()
+        TICK_INTERVAL * silent_tick_count as u32
+    }
+
+    pub fn is_silent(&self, session: &Session) -> bool {
+        self.measure_silence(session) >= SILENCE_TIMEOUT
     }
 
     /// Runs until `stream` fails or is silent.
