@@ -12,6 +12,7 @@ mod economics;
 mod engine_agreement;
 mod faults;
 mod host_clock;
+mod host_failures;
 mod host_interruption;
 mod host_network;
 mod hosts;

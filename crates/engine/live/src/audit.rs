@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
@@ -129,6 +129,8 @@ pub struct StoreAudit {
     pub stores: Arc<dyn Stores>,
     /// The reading of the run's clock when the check of the open slot began; `None` if the clock is not running.
     pub clock_time: Option<Nanos>,
+    /// Increases with each read and each checked slot, which tells a slow check from one that hangs.
+    pub step_count: Arc<AtomicU64>,
     /// The payload of the latest call of `get_shard_holders`, its holders, and the shards that were read ahead.
     payload: Option<PayloadId>,
     holders: Bitmap,
@@ -141,21 +143,28 @@ impl StoreAudit {
             config: config.clone(),
             stores,
             clock_time: None,
+            step_count: Arc::default(),
             payload: None,
             holders: Bitmap::default(),
             shards: HashMap::new(),
         }
     }
+
+    pub fn count_step(&self) {
+        self.step_count.fetch_add(1, Ordering::Relaxed);
+    }
 }
 
 impl Audit for StoreAudit {
     fn read_chain(&mut self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
+        self.count_step();
         self.stores.read_chain(node, after_slot, limit)
     }
 
     /// A validator that has not saved the slot has its shard only in its log. Logs are slow to search, so they are left
     /// out once the archives alone show W holders beyond any third (P3).
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap {
+        self.count_step();
         let validators = self.config.iter_validators().collect();
         let mut holders = self.stores.filter_holders(&validators, payload, ShardSearch::Archive);
         if holders.len() < self.config.get_witness_threshold() + self.config.validator_count as usize / 3 {
@@ -168,10 +177,12 @@ impl Audit for StoreAudit {
     }
 
     fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        self.count_step();
         self.stores.filter_holders(validators, payload, ShardSearch::Archive)
     }
 
     fn filter_working_set_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        self.count_step();
         self.stores.filter_holders(validators, payload, ShardSearch::ArchiveAndLog)
     }
 

@@ -1,6 +1,7 @@
 //! Runs the checker over the nodes' event logs and stores, one slot at a time.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
 use slotsim_backend::RealBackend;
@@ -31,6 +32,8 @@ pub struct StreamingCheck {
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
     faults: SharedFaultSchedule,
+    directory: RunDirectory,
+    options: RecorderOptions,
     recorder: Recorder,
     collector: EventCollector,
     tail: Box<dyn EventSource + Send>,
@@ -59,8 +62,11 @@ impl StreamingCheck {
             faults: faults.clone(),
             trace: scenario.get_trace_filter().cloned(),
         };
-        let recorder =
-            if is_resumed { Recorder::resume(directory, options) } else { Recorder::create(directory, options) }?;
+        let recorder = if is_resumed {
+            Recorder::resume(directory, options.clone())
+        } else {
+            Recorder::create(directory, options.clone())
+        }?;
         let watermark = recorder.get_watermark();
         let (tail, stores): (Box<dyn EventSource + Send>, Arc<dyn Stores>) = match cluster_client {
             Some(cluster_client) => {
@@ -79,6 +85,8 @@ impl StreamingCheck {
             config,
             backend,
             faults,
+            directory: directory.clone(),
+            options,
             recorder,
         })
     }
@@ -96,10 +104,17 @@ impl StreamingCheck {
         self.recorder.get_findings()
     }
 
+    /// See [`StoreAudit::step_count`].
+    pub fn get_step_count(&self) -> Arc<AtomicU64> {
+        self.audit.step_count.clone()
+    }
+
     /// Prepares for running beside the nodes: audits on one thread, and samples payloads over HTTP.
     pub fn start_following(&mut self, genesis: Arc<Genesis>, plan: Arc<SharedPlan>) {
         self.audit.stores.set_parallel(false);
-        self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), self.audit.clone()));
+        let mut audit = self.audit.clone();
+        audit.step_count = Arc::default();
+        self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), audit));
     }
 
     /// Discards the retrievals in progress, which the shutdown of the nodes would make fail.
@@ -117,6 +132,7 @@ impl StreamingCheck {
         let slot = self.get_open_slot();
         let slot_end = self.config.get_slot_start(slot + 1);
         self.tail.feed_until(slot_end, &mut self.collector)?;
+        self.audit.count_step();
         self.sample_retrievals(slot);
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
         self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?;
@@ -153,6 +169,66 @@ impl StreamingCheck {
     }
 
     pub fn finish(mut self, report: EngineReport) -> Result<Summary> {
-        Ok(self.recorder.finish([&mut self.collector], &mut self.audit, report)?)
+        match self.recorder.finish([&mut self.collector], &mut self.audit, report.clone()) {
+            Err(_) if self.audit.stores.check_access().is_err() => {
+                finish_recording(&self.directory, self.options, &mut self.audit, report)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Writes incomplete results after a check that was abandoned in the middle of a slot.
+    pub fn finish_abandoned(mut self, report: EngineReport) -> Result<Summary> {
+        self.recorder.sync_recording()?;
+        drop(self.recorder);
+        finish_recording(&self.directory, self.options, &mut self.audit, report)
+    }
+}
+
+/// Writes incomplete results from the recording alone, which holds nothing that an abandoned read has returned.
+fn finish_recording(
+    directory: &RunDirectory,
+    options: RecorderOptions,
+    audit: &mut StoreAudit,
+    report: EngineReport,
+) -> Result<Summary> {
+    Ok(Recorder::resume(directory, options)?.finish([], audit, EngineReport { is_complete: false, ..report })?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use slotsim_channel::ServiceKey;
+    use slotsim_results::RunState;
+    use slotsim_types::NodeId;
+
+    use super::*;
+    use crate::plan::Plan;
+    use crate::remote::ClusterSettings;
+    use crate::setup::{create_genesis, parse_scenario};
+
+    #[test]
+    fn check_that_has_abandoned_a_read_of_a_host_still_writes_incomplete_results() {
+        for finish_check in [StreamingCheck::finish, StreamingCheck::finish_abandoned] {
+            let (root, text) = (tempfile::tempdir().unwrap(), "slots = 3\nvalidators.count = 4\nbuilders.count = 1");
+            let directory = RunDirectory::create(Some(root.path()), "test", crate::ENGINE_NAME, text).unwrap();
+            let (scenario, listener) = (parse_scenario(text).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+            let ((genesis, _), address) =
+                (create_genesis(&scenario, Vec::new()).unwrap(), listener.local_addr().unwrap());
+            let key = ServiceKey::generate().unwrap();
+            let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address] };
+            let client = ClusterClient::new(cluster, &Plan::default(), &genesis.config, Arc::default()).unwrap();
+            client.close_connections();
+            let faults = scenario.create_shared_fault_schedule();
+            let mut check =
+                StreamingCheck::open(&directory, &scenario, &genesis, faults, Some(&client), false).unwrap();
+            check.record_measurement(0, Measurement::NodeDown(NodeId(0)));
+            assert!(client.read_chain(NodeId(0), Slot::GENESIS, 1).is_none());
+
+            finish_check(check, EngineReport { is_complete: true, ..EngineReport::default() }).unwrap();
+            assert!(!directory.read_summary().unwrap().complete);
+            assert_eq!(directory.read_manifest().unwrap().state, RunState::Incomplete);
+        }
     }
 }

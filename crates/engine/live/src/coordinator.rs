@@ -20,15 +20,19 @@ use crate::hosts::{Hosts, LocalHost};
 use crate::injection::{SharedPlan, serve_fault_changes};
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
+use crate::preflight::raise_soft_limits;
 use crate::process::lower_thread_priority;
 use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
 use crate::stopwatch::Stopwatch;
-use crate::supervision::{ProtocolSupervisor, Reaction, Supervisor, WallSupervisor};
+use crate::supervision::{ExitTimer, ProtocolSupervisor, Reaction, Supervisor, WallSupervisor};
 use crate::{Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long hosts get to stop their nodes, after a failure has ended the run.
 const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long the checker gets for each further step, after a failure has ended the run.
+const CHECKER_STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const INCOMPLETE_EXIT_STATUS: i32 = 3;
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
 const START_LEAD: Nanos = 200 * MILLISECOND;
 const START_LEAD_PER_NODE: Nanos = MILLISECOND;
@@ -73,9 +77,20 @@ impl ObservedHosts {
     }
 }
 
+/// Returns a timer that ends this process, and with it the nodes of a run on one machine. Several hosts wait for `resume`.
+fn start_exit_timer(layout: &Layout, host_timeout: Duration) -> ExitTimer {
+    let path = layout.get_root().display().to_string();
+    ExitTimer::start(Duration::MAX, move || {
+        eprintln!("error: the coordinator hangs in a read or write of {path}, and --host-timeout is {host_timeout:?}");
+        eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
+        std::process::exit(INCOMPLETE_EXIT_STATUS)
+    })
+}
+
 impl Coordinator<'_> {
     /// Runs `plan` to its end. Without a `launcher`, the user starts the hosts that the plan names.
     pub fn run_plan(mut self, mut plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
+        raise_soft_limits()?;
         if plan.clock != ClockMode::Wall {
             let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
             plan.clock_table_path = self.cluster_client.is_none().then(|| table.get_path());
@@ -83,7 +98,7 @@ impl Coordinator<'_> {
         }
         let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone(), self.cluster_client.clone())?;
         let config = self.genesis.config.clone();
-        serve_fault_changes(shared_plan.clone(), self.scenario.clone(), config, self.faults.clone())?;
+        let _fault_server = serve_fault_changes(shared_plan.clone(), config, self.faults.clone())?;
         // A power loss can leave a report empty.
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default().into_totals();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
@@ -91,7 +106,20 @@ impl Coordinator<'_> {
             ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states, stop_cause: None };
 
         let cluster_client = self.cluster_client.clone();
-        let result = self.run_hosts(&shared_plan, &mut hosts).and_then(|has_ended| {
+        let result = self.run_hosts(&shared_plan, &mut hosts);
+        if hosts.stop_cause.is_none()
+            && let Some(cause) = cluster_client.as_ref().and_then(|it| it.describe_timeout())
+        {
+            (self.options.on_notification)(Notification::Warning(format!("the run stops, because {cause}")));
+            hosts.stop_cause = Some(cause);
+        }
+        let is_abandoned = result.as_ref().is_err_and(|error| !error.is::<StartError>())
+            && (hosts.stop_cause.is_some() || self.is_interrupted())
+            && cluster_client.is_some();
+        if let Some(error) = result.as_ref().err().filter(|_| is_abandoned) {
+            (self.options.on_notification)(Notification::Warning(error.root_cause().to_string()));
+        }
+        let result = (if is_abandoned { Ok(false) } else { result }).and_then(|has_ended| {
             // Several hosts may have run for longer than any coordinator.
             let get_duration = |state: &HostState| {
                 if plan.clock == ClockMode::Wall { state.time } else { state.measured_wall_duration }
@@ -104,7 +132,8 @@ impl Coordinator<'_> {
             let get_address = |index: usize| plan.hosts.get(index).map_or("localhost".into(), ToString::to_string);
             report.node_hosts = host_indices.into_iter().map(get_address).collect();
             let wall_seconds = if cluster_client.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
-            self.check.finish(EngineReport { is_complete: has_ended, wall_seconds, ..report })
+            let report = EngineReport { is_complete: has_ended, wall_seconds, ..report };
+            if is_abandoned { self.check.finish_abandoned(report) } else { self.check.finish(report) }
         });
         let is_stopped = hosts.stop_cause.is_some() || self.options.interrupt.load(Ordering::Relaxed);
         let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
@@ -201,9 +230,16 @@ impl Coordinator<'_> {
     /// was interrupted.
     fn follow_slots(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
         let (config, plan, interrupt) = (&self.genesis.config, shared_plan.get_copy(), &**self.options.interrupt);
+        let (step_count, exit_timeout) = (self.check.get_step_count(), plan.host_timeout + FAILED_STOP_TIMEOUT);
+        let exit_timer = start_exit_timer(&self.layout, plan.host_timeout);
         let mut supervisor: Box<dyn Supervisor> = match plan.clock {
             ClockMode::Wall => Box::new(WallSupervisor::new(config.clone(), plan.get_host_count())),
-            _ => Box::new(ProtocolSupervisor::new(config.clone(), self.faults.clone(), plan.get_host_count())),
+            _ => Box::new(ProtocolSupervisor::new(
+                config.clone(),
+                self.scenario.clone(),
+                plan.get_host_count(),
+                step_count.clone(),
+            )),
         };
         if plan.get_time() < Some(plan.get_end_time(config, &self.scenario)) {
             self.check.start_following(self.genesis.clone(), shared_plan.clone());
@@ -211,7 +247,18 @@ impl Coordinator<'_> {
         let ((measurement_sender, measurements), (notifications, progress)) = (mpsc::channel(), mpsc::channel());
         let (stop_time, cluster_client, attempt) =
             (&AtomicI64::new(Nanos::MAX), self.cluster_client.clone(), plan.attempt);
-        let (check, scenario, notify) = (&mut self.check, &self.scenario, &mut *self.options.on_notification);
+        let (check, scenario) = (&mut self.check, &self.scenario);
+        let notify = &mut |notification| {
+            // A terminal or a pipe may block for any time.
+            exit_timer.reset_timeout(Duration::MAX);
+            (self.options.on_notification)(notification);
+            exit_timer.reset_timeout(exit_timeout);
+        };
+        let mut known_step_count = None;
+        let mut has_checker_advanced = || {
+            let count = step_count.load(Ordering::Relaxed);
+            known_step_count.replace(count) != Some(count)
+        };
         let check_loop = CheckLoop {
             check,
             config,
@@ -235,6 +282,9 @@ impl Coordinator<'_> {
             let mut supervise_hosts = || -> Result<()> {
                 while !thread.is_finished() && hosts.stop_cause.is_none() {
                     let have_stopped = hosts.hosts.have_stopped()?;
+                    if !have_stopped || has_checker_advanced() {
+                        exit_timer.reset_timeout(exit_timeout);
+                    }
                     hosts.read_states(notify)?;
                     if have_stopped {
                         stop_time
@@ -265,6 +315,12 @@ impl Coordinator<'_> {
                 .stop_cause
                 .iter()
                 .for_each(|cause| notify(Notification::Warning(format!("the run stops, because {cause}"))));
+            while !thread.is_finished() {
+                if has_checker_advanced() {
+                    exit_timer.reset_timeout(CHECKER_STOP_TIMEOUT);
+                }
+                sleep(POLL_INTERVAL);
+            }
             let has_ended = thread.join().expect("the checker does not panic");
             progress.try_iter().for_each(notify);
             result.and(has_ended)

@@ -1,85 +1,165 @@
 //! The Unix socket through which `slotsim fault` reaches the coordinator of a run.
 //!
-//! The socket is in a directory that only its owner can enter. One connection carries one JSON request and one JSON
-//! response.
+//! The socket is in a directory that only its owner can enter. One connection carries four lines of JSON:
+//!
+//! 1. The client's request.
+//! 2. The server's offer, with which the client can later find out whether the request was applied.
+//! 3. The client's confirmation. A request without one has no effect, so until then the client may give up.
+//! 4. The server's response, for which the client waits without a timeout.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{ErrorKind, Read};
-use std::net::Shutdown;
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, ensure};
+use nix::sys::socket::{Shutdown, shutdown};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const MAX_MESSAGE_BYTES: u64 = 1 << 20;
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns a path to the socket that fits the 108 bytes of `sockaddr_un`, however long the directory's path is.
 fn get_short_path(directory: &File) -> PathBuf {
     format!("/proc/self/fd/{}/fault.sock", directory.as_raw_fd()).into()
 }
 
-fn write_message(stream: &UnixStream, message: &impl Serialize) -> Result<()> {
+fn write_message(mut stream: &UnixStream, message: &impl Serialize) -> Result<()> {
+    let line = serde_json::to_string(message)? + "\n";
+    ensure!(
+        line.len() <= MAX_MESSAGE_BYTES,
+        "a message of {} bytes exceeds the limit of {MAX_MESSAGE_BYTES}",
+        line.len()
+    );
     stream.set_write_timeout(Some(TIMEOUT))?;
-    serde_json::to_writer(stream, message)?;
-    Ok(stream.shutdown(Shutdown::Write)?)
+    Ok(stream.write_all(line.as_bytes())?)
 }
 
-fn read_message<T: DeserializeOwned>(stream: &UnixStream) -> Result<T> {
-    stream.set_read_timeout(Some(TIMEOUT))?;
-    let mut bytes = Vec::new();
-    stream.take(MAX_MESSAGE_BYTES).read_to_end(&mut bytes)?;
-    Ok(serde_json::from_slice(&bytes)?)
+/// The two ends take turns, so no byte follows the line.
+fn read_message<T: DeserializeOwned>(stream: &UnixStream, timeout: Option<Duration>) -> Result<T> {
+    stream.set_read_timeout(timeout)?;
+    let mut line = String::new();
+    let result = BufReader::new(stream.take(MAX_MESSAGE_BYTES as u64)).read_line(&mut line);
+    ensure!(!result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "no answer within {TIMEOUT:?}");
+    ensure!(result? > 0 && line.ends_with('\n'), "the connection was closed");
+    Ok(serde_json::from_str(&line)?)
 }
 
-/// Listens in `directory`, and passes each request to `handle_request` on a new thread that ends with the process.
+/// Dropping it closes the socket and ends its thread.
+pub struct RequestServer(Arc<UnixListener>);
+
+impl Drop for RequestServer {
+    fn drop(&mut self) {
+        // From now on `accept` fails with `EINVAL`.
+        shutdown(self.0.as_raw_fd(), Shutdown::Both).expect("the listener is an open socket");
+    }
+}
+
+/// Listens in `directory`, and passes each confirmed request to `handle_request` on a new thread, one at a time.
 pub fn serve_requests<T: DeserializeOwned>(
     directory: &Path,
+    create_offer: impl Fn() -> usize + Send + 'static,
     handle_request: impl Fn(T) -> Result<String> + Send + 'static,
-) -> Result<()> {
+) -> Result<RequestServer> {
     match fs::remove_dir_all(directory) {
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
         _ => DirBuilder::new().mode(0o700).create(directory)?,
     }
     let listener = UnixListener::bind(get_short_path(&File::open(directory)?))
         .with_context(|| format!("cannot create a socket in {}", directory.display()))?;
-    std::thread::spawn(move || {
-        for stream in listener.incoming().flatten() {
-            let response = read_message(&stream).and_then(&handle_request).map_err(|error| format!("{error:#}"));
-            // A client that has disconnected needs no response.
-            let _ = write_message(&stream, &response);
+    let answer_request = move |stream: UnixStream| {
+        let request: serde_json::Value = read_message(&stream, Some(TIMEOUT))?;
+        write_message(&stream, &create_offer())?;
+        read_message::<()>(&stream, Some(TIMEOUT))?;
+        let response = serde_json::from_value(request).map_err(Into::into).and_then(&handle_request);
+        write_message(&stream, &response.map_err(|error| format!("{error:#}")))
+    };
+    let server = RequestServer(Arc::new(listener));
+    let listener = server.0.clone();
+    thread::spawn(move || {
+        for connection in listener.incoming() {
+            match connection {
+                // A failure ends this connection alone, and its client reports it.
+                Ok(stream) => _ = answer_request(stream),
+                Err(error) if error.kind() == ErrorKind::InvalidInput => return,
+                Err(_) => thread::sleep(ACCEPT_RETRY_INTERVAL),
+            }
         }
     });
-    Ok(())
+    Ok(server)
 }
 
-/// Sends `request` to the process that listens in `directory`, and returns its response.
-pub fn send_request(directory: &Path, request: &impl Serialize) -> Result<String> {
+#[derive(Debug, PartialEq)]
+pub enum Response {
+    Applied(String),
+    /// The connection ended after the confirmation, so the request may have been applied.
+    Lost {
+        offer: usize,
+    },
+}
+
+/// Sends `request` to the process that listens in `directory`. After an error the request has no effect.
+pub fn send_request(directory: &Path, request: &impl Serialize) -> Result<Response> {
     let stream = File::open(directory)
         .and_then(|directory| UnixStream::connect(get_short_path(&directory)))
         .with_context(|| format!("no live cluster is listening in {}", directory.display()))?;
-    write_message(&stream, request)?;
-    read_message::<Result<String, String>>(&stream)?.map_err(|message| anyhow!(message))
+    let offer = write_message(&stream, request)
+        .and_then(|()| read_message(&stream, Some(TIMEOUT)))
+        .context("the coordinator has not taken the command, which has no effect")?;
+    match write_message(&stream, &()).and_then(|()| read_message::<Result<String, String>>(&stream, None)) {
+        Ok(response) => response.map(Response::Applied).map_err(anyhow::Error::msg),
+        Err(_) => Ok(Response::Lost { offer }),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
+    use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 
     use super::*;
+
+    /// Starts a server that increments numbers, and returns it with the requests that it handles.
+    fn start_server(directory: &Path) -> (RequestServer, Receiver<u32>) {
+        let (sender, requests) = mpsc::channel();
+        let handle_request = move |value| Ok(sender.send(value).map(|()| format!("{}", value + 1))?);
+        (serve_requests(directory, || 0, handle_request).unwrap(), requests)
+    }
 
     #[test]
     fn serves_owner_only_socket_in_directory_with_long_path() {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("x".repeat(200));
-        serve_requests(&directory, |value: u32| Ok(format!("{}", value + 1))).unwrap();
+        let _server = start_server(&directory);
         assert_eq!(fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
         assert!(send_request(&directory, &"text").unwrap_err().to_string().contains("expected u32"));
-        assert_eq!(send_request(&directory, &41).unwrap(), "42");
+        assert_eq!(send_request(&directory, &41).unwrap(), Response::Applied("42".into()));
+    }
+
+    #[test]
+    fn request_of_a_client_that_has_given_up_has_no_effect() {
+        let directory = tempfile::tempdir().unwrap();
+        let (_server, requests) = start_server(directory.path());
+        let stream = UnixStream::connect(get_short_path(&File::open(&directory).unwrap())).unwrap();
+        write_message(&stream, &1).unwrap();
+        drop(stream);
+        send_request(directory.path(), &2).unwrap();
+        assert_eq!(Vec::from_iter(requests.try_iter()), [2]);
+    }
+
+    #[test]
+    fn dropped_server_releases_its_socket_and_its_handler() {
+        let directory = tempfile::tempdir().unwrap();
+        let (server, requests) = start_server(directory.path());
+        drop(server);
+        assert!(send_request(directory.path(), &1).unwrap_err().to_string().contains("no live cluster is listening"));
+        assert_eq!(requests.recv_timeout(Duration::from_secs(120)), Err(RecvTimeoutError::Disconnected));
     }
 }

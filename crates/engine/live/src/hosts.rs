@@ -12,6 +12,7 @@ use crate::layout::Layout;
 use crate::membership::Membership;
 use crate::plan::{HostState, Plan};
 use crate::process::create_child_command;
+use crate::remote::ClusterSettings;
 
 /// The run stops when its agent has been killed this often without the clock moving in between.
 const MAX_RESTART_COUNT: usize = 5;
@@ -28,6 +29,11 @@ pub trait Hosts {
 
     /// Returns how many requests a host has answered; `None` if it has no service.
     fn get_answer_count(&self, _host_index: usize) -> Option<u64> {
+        None
+    }
+
+    /// Returns the addresses of the hosts' services; `None` on one machine.
+    fn get_cluster(&self) -> Option<&ClusterSettings> {
         None
     }
 

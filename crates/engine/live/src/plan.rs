@@ -250,11 +250,14 @@ pub enum HostPhase {
 }
 
 /// The end of a node process that no fault explains.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UnexpectedExit {
     pub description: String,
     /// Whether it makes the run incomplete, as a panic does.
     pub is_failure: bool,
+    /// The [`HostState::process_id`] of the agent that saw it.
+    #[serde(default)]
+    pub process_id: u64,
 }
 
 /// `hosts/<index>/state.json`: what a host reports, about once a second. Totals cover every attempt.
@@ -282,6 +285,8 @@ pub struct HostState {
     pub acceptance: Option<Acceptance>,
     /// What on this host holds the protocol clock.
     pub wait_cause: Option<String>,
+    /// Increases while a node waits for its prover, and with each flush.
+    pub blocked_answer_count: u64,
     /// Why the run must stop.
     pub stop_cause: Option<String>,
     /// The hosts from which this one hears nothing.

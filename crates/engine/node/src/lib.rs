@@ -31,4 +31,4 @@ pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_f
 pub use genesis_cache::DecodedGenesis;
 pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX};
 pub use ports::{NodeAddress, PortReservation};
-pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
+pub use startup::{BUFFERED_PAYLOAD_COUNT, is_store_replaced, run_node};

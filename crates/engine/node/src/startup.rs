@@ -16,6 +16,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Gossip holds the payloads of this many slots. Their memory is touched before slot 1, so that the first slots do
@@ -85,11 +86,23 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
 /// Keeps the inode and the change time of the store's `identity` file beside the event log. No copy of the file has both.
 /// Returns whether they differ from those of the previous start.
 fn update_store_fingerprint(arguments: &NodeArguments) -> io::Result<bool> {
+    let is_replaced = is_store_replaced(arguments)?;
+    fs::write(get_fingerprint_path(arguments), read_store_fingerprint(arguments)?).map(|()| is_replaced)
+}
+
+fn get_fingerprint_path(arguments: &NodeArguments) -> PathBuf {
+    arguments.event_log.with_extension("store")
+}
+
+fn read_store_fingerprint(arguments: &NodeArguments) -> io::Result<String> {
     let metadata = fs::metadata(arguments.data_directory.join("identity"))?;
-    let fingerprint = format!("{} {}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
-    let path = arguments.event_log.with_extension("store");
-    let is_replaced = path.exists() && fs::read(&path)? != fingerprint.as_bytes();
-    fs::write(path, fingerprint).map(|()| is_replaced)
+    Ok(format!("{} {}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+}
+
+/// Returns whether the node's store is another than that of its previous start. It changes no file.
+pub fn is_store_replaced(arguments: &NodeArguments) -> io::Result<bool> {
+    let path = get_fingerprint_path(arguments);
+    Ok(path.exists() && fs::read(&path)? != read_store_fingerprint(arguments)?.as_bytes())
 }
 
 /// Returns whether this is a restart, or `None` if standard input ends first.

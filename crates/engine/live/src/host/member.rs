@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -16,7 +16,10 @@ use super::interruption::{Interruption, record_log_ends};
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
 use crate::preflight::{self, Preflight};
-use crate::remote::{Bundle, DataService, HostReport, PlanClient, report_failure};
+use crate::remote::{
+    Bundle, ClusterSettings, DataService, EXCLUSION_POLL_INTERVAL, HostReport, PlanClient, poll_exclusion,
+    report_failure,
+};
 use crate::setup::parse_scenario;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
 
@@ -69,6 +72,18 @@ fn stop_when_abandoned(service: Arc<DataService>, linger_time: Duration, events:
             sleep(POLL_INTERVAL);
         }
         let _ = events.send(AgentEvent::StopRequested);
+    });
+}
+
+/// Starts a thread that asks the other hosts in turn whether this one is excluded, while no coordinator asks it for events.
+fn watch_for_exclusion(service: Arc<DataService>, cluster: ClusterSettings, host_index: usize, plan: Arc<Mutex<Plan>>) {
+    thread::spawn(move || {
+        for peer_index in (0..cluster.host_addresses.len()).filter(|&index| index != host_index).cycle() {
+            sleep(EXCLUSION_POLL_INTERVAL);
+            if service.get_last_request_time().elapsed() >= EXCLUSION_POLL_INTERVAL {
+                poll_exclusion(&cluster, host_index, peer_index, &plan);
+            }
+        }
     });
 }
 
@@ -128,6 +143,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
     if plan.clock_table.is_some() {
         stop_when_abandoned(service.clone(), linger_time, host.event_sender.clone());
+        watch_for_exclusion(service.clone(), cluster.clone(), host_index, shared_plan.clone());
     }
     let event_sender = host.event_sender.clone();
     plan_client
@@ -148,8 +164,10 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
 
     // Nodes that stopped before the end of the run were stopped by a signal.
     let is_needed = |plan: &Plan| !plan.is_released && plan.has_ended(config, &scenario);
-    let stopped_at = Instant::now();
-    while is_needed(&shared_plan.lock()) && service.get_last_request_time().max(stopped_at).elapsed() < linger_time {
+    let (mut stopwatch, mut timer) = (Stopwatch::start(), ChangeTimer::default());
+    while is_needed(&shared_plan.lock())
+        && timer.measure_age(service.get_last_request_time(), stopwatch.read_time()) < linger_time
+    {
         if let Ok(AgentEvent::StopRequested) = events.recv_timeout(POLL_INTERVAL) {
             break;
         }

@@ -10,10 +10,12 @@ use anyhow::{Context, Result, bail};
 use slotsim_node::Genesis;
 use slotsim_types::{Nanos, NodeId};
 
+use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::launcher::Launcher;
 use super::messages::HostReport;
 use super::restart::{find_interruption_time, find_running_plan};
+use super::totals::merge_totals;
 use crate::host::write_endpoints;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
@@ -103,8 +105,8 @@ impl ClusterHosts {
         launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
     }
 
-    /// Copies the latest report of a host.
-    fn update_host(&mut self, index: usize) {
+    /// Copies the latest report of a host, and merges it into `state`.
+    fn update_host(&mut self, index: usize, state: &mut HostState) -> Result<()> {
         let (is_lost, contact) = (self.cluster_client.is_lost(index), self.cluster_client.get_contact(index).clone());
         let has_started = contact.report.state.phase != HostPhase::Starting;
         let delay = if has_started { SILENCE_WARNING_DELAY } else { STARTUP_WARNING_DELAY };
@@ -118,7 +120,21 @@ impl ClusterHosts {
         if self.cluster_client.is_excluded(index) {
             host.announced = Reachability::Lost;
         }
-        host.report = contact.report;
+        let (previous, exit_count) =
+            (std::mem::replace(&mut host.report, contact.report), state.unexpected_exits.len());
+        // A host that has not answered this coordinator keeps the totals of its stored report.
+        if host.report.state.process_id != 0 {
+            *state = merge_totals(state, &previous.state, &host.report.state);
+        }
+        if state.unexpected_exits.len() > exit_count { self.store_state(index, state) } else { Ok(()) }
+    }
+
+    fn store_state(&mut self, index: usize, state: &HostState) -> Result<()> {
+        self.stored_times[index] = self.stored_times[index].max(state.time);
+        // Exits decide the exit status, and this copy may be their only one.
+        let durability = if state.unexpected_exits.is_empty() { Durability::Unsynced } else { Durability::Synced };
+        let state = HostState { time: self.stored_times[index], ..state.clone() };
+        write_json(&self.layout.get_host_state_path(index), &state, durability)
     }
 
     /// Returns one warning for all hosts that have come to `reachability` since their last warning.
@@ -144,16 +160,17 @@ impl ClusterHosts {
         Some(format!("host {first_index} ({ip}) {text}{others}"))
     }
 
-    fn update_files(&mut self) -> Result<()> {
+    fn update_files(&mut self, states: &[HostState]) -> Result<()> {
+        for (index, state) in states.iter().enumerate() {
+            if state.time > self.stored_times[index] {
+                self.store_state(index, state)?;
+            }
+        }
         self.files_updated_at = Instant::now();
         let mut pids: Vec<_> = iter_nodes(&self.genesis.config).map(|node| (node, None)).collect();
         for (index, host) in self.hosts.iter_mut().enumerate() {
             for &(node, pid) in host.report.pids.iter().filter(|_| host.reachability == Reachability::Answering) {
                 pids.get_mut(node.as_usize()).into_iter().for_each(|entry| entry.1 = pid);
-            }
-            if host.report.state.time > self.stored_times[index] {
-                self.stored_times[index] = host.report.state.time;
-                write_json(&self.layout.get_host_state_path(index), &host.report.state, Durability::Unsynced)?;
             }
             if let Some(sample) = host.report.sample.as_ref().filter(|sample| Some(sample.slot) != host.sampled_slot) {
                 host.sampled_slot = Some(sample.slot);
@@ -179,14 +196,11 @@ impl ClusterHosts {
 
 impl Hosts for ClusterHosts {
     fn read_states(&mut self, states: &mut [HostState]) -> Result<Vec<String>> {
-        (0..self.hosts.len()).for_each(|index| self.update_host(index));
-        // A host that has not answered this coordinator keeps the totals of its stored report.
-        let answered = states.iter_mut().zip(&self.hosts).filter(|(_, host)| host.report.state.process_id != 0);
-        answered.for_each(|(state, host)| state.clone_from(&host.report.state));
+        states.iter_mut().enumerate().try_for_each(|(index, state)| self.update_host(index, state))?;
         if self.files_updated_at.elapsed() < FILE_UPDATE_INTERVAL {
             return Ok(Vec::new());
         }
-        self.update_files()?;
+        self.update_files(states)?;
         let reachabilities = [Reachability::Silent, Reachability::Lost, Reachability::Answering];
         Ok(reachabilities.into_iter().filter_map(|reachability| self.take_warning(reachability)).collect())
     }
@@ -217,6 +231,10 @@ impl Hosts for ClusterHosts {
 
     fn get_answer_count(&self, host_index: usize) -> Option<u64> {
         Some(self.cluster_client.get_contact(host_index).answer_count)
+    }
+
+    fn get_cluster(&self) -> Option<&ClusterSettings> {
+        Some(&self.cluster_client.cluster)
     }
 
     fn find_newer_membership(&self, epoch: u64) -> Option<Membership> {

@@ -19,6 +19,7 @@ use super::bundle::ClusterSettings;
 use super::messages::{CheckerLimit, HostReport, Request};
 use crate::audit::{ShardSearch, Stores};
 use crate::plan::{Plan, PlanVersion};
+use crate::stopwatch::ProcessStopwatch;
 
 const MAX_PARALLEL_REQUEST_COUNT: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,19 +28,19 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct HostContact {
     pub report: HostReport,
-    /// When the host last answered, or else when the coordinator started.
-    pub answered_at: Instant,
+    /// When the host last answered, or else when the coordinator started. Times leave out stops of the coordinator.
+    pub answered_at: Duration,
     pub answer_count: u64,
     pub plan_version: PlanVersion,
     /// When the latest request failed, and why.
-    pub failure: Option<(Instant, String)>,
+    pub failure: Option<(Duration, String)>,
     /// The error with which the host said that it exits.
     pub exit_cause: Option<String>,
 }
 
 impl HostContact {
-    pub fn record_answer(&mut self) {
-        (self.answered_at, self.answer_count) = (Instant::now(), self.answer_count + 1);
+    pub fn record_answer(&mut self, now: Duration) {
+        (self.answered_at, self.answer_count) = (now, self.answer_count + 1);
     }
 
     fn has_failed_last(&self) -> bool {
@@ -49,6 +50,8 @@ impl HostContact {
 
 pub struct ClusterClient {
     pub cluster: ClusterSettings,
+    /// Gives the times of [`HostContact`].
+    pub stopwatch: ProcessStopwatch,
     config: Arc<Config>,
     /// The coordinator's plan, with the host of each node.
     plan: Mutex<(Arc<Plan>, Vec<usize>)>,
@@ -72,7 +75,7 @@ impl ClusterClient {
         config: &Arc<Config>,
         is_interrupted: Arc<AtomicBool>,
     ) -> Result<Arc<ClusterClient>> {
-        let (addresses, answered_at) = (&cluster.host_addresses, Instant::now());
+        let (addresses, answered_at) = (&cluster.host_addresses, Duration::ZERO);
         let create_contact = |_| {
             Mutex::new(HostContact {
                 report: HostReport::default(),
@@ -91,6 +94,7 @@ impl ClusterClient {
             plan: Mutex::new((Arc::new(plan.clone()), plan.list_node_hosts(config))),
             checker_limit: Mutex::new(CheckerLimit { time: 0, fault_command_count: plan.fault_commands.len() }),
             limit_change: Condvar::new(),
+            stopwatch: ProcessStopwatch::start(),
             has_failed: AtomicBool::new(false),
             is_interrupted,
             has_abandoned_read: AtomicBool::new(false),
@@ -161,6 +165,14 @@ impl ClusterClient {
         is_decisive && plan.iter_remaining_hosts().any(|index| self.has_timed_out(index))
     }
 
+    /// Returns the cause for which the run must stop, if [`ClusterClient::is_unreachable`].
+    pub fn describe_timeout(&self) -> Option<String> {
+        let plan = self.get_plan();
+        let index =
+            plan.iter_remaining_hosts().find(|&index| self.has_timed_out(index)).filter(|_| self.is_unreachable())?;
+        Some(format!("{} has not answered within --host-timeout ({:?})", plan.get_host_name(index), plan.host_timeout))
+    }
+
     /// Ends the waits for hosts that do not answer, as an interruption does.
     pub fn abandon_waits(&self) {
         self.has_failed.store(true, Ordering::Relaxed);
@@ -189,10 +201,14 @@ impl ClusterClient {
     /// restarting as absent would report a violation that did not happen.
     fn request_from_store<T: BorshDeserialize>(&self, host_index: usize, request: &Request) -> Option<T> {
         while !self.is_lost(host_index) && !self.is_closed() {
-            match self.store_clients[host_index].lock().send_request(request) {
+            let mut client = self.store_clients[host_index].lock();
+            if self.is_abandoned() {
+                break;
+            }
+            match client.send_request(request) {
                 Ok(response) => return Some(response),
                 Err(_) if self.is_interrupted() => break,
-                Err(_) => {}
+                Err(_) => drop(client),
             }
             sleep(RETRY_INTERVAL);
         }

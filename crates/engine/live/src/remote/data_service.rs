@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
+use super::link_cuts::LinkMonitor;
 use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
 use crate::injection::SharedPlan;
@@ -67,6 +69,8 @@ pub struct DataService {
     report: Arc<Mutex<HostReport>>,
     reader: Mutex<Option<EventReader>>,
     events_requested_at: Mutex<Instant>,
+    /// `None` on the protocol clock.
+    link_monitor: Option<Arc<Mutex<LinkMonitor>>>,
 }
 
 /// The position of the one reader of events, and its latest batch in case that response was lost.
@@ -86,7 +90,10 @@ impl DataService {
         report: Arc<Mutex<HostReport>>,
         mesh: Option<Arc<Mesh>>,
     ) -> Result<Arc<DataService>> {
+        let (link_monitor, heartbeat_mesh) =
+            mesh.is_none().then(|| LinkMonitor::start(cluster, host_index, plan.clone())).transpose()?.unzip();
         let service = Arc::new(DataService {
+            link_monitor,
             stores: LocalStores::open(config, |_| layout),
             layout: layout.clone(),
             config: config.clone(),
@@ -100,7 +107,7 @@ impl DataService {
         // The audit never takes more than one core from the nodes.
         service.stores.set_parallel(false);
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
-        serve_requests(listener, cluster.key, mesh, move |request| handler.handle_request(request));
+        serve_requests(listener, cluster.key, mesh.or(heartbeat_mesh), move |request| handler.handle_request(request));
         Ok(service)
     }
 
@@ -123,6 +130,15 @@ impl DataService {
             }
             Request::Holders { validators, payload, search } => {
                 borsh::to_vec(&self.stores.filter_holders(&validators, payload, search))?
+            }
+            Request::HolderCounts { validators, payloads, search } => {
+                // The clock stands still before a failover, so this takes no core from the nodes.
+                let count_holders = |payload| self.stores.filter_holders(&validators, payload, search).len();
+                borsh::to_vec(&payloads.into_par_iter().map(count_holders).collect::<Vec<_>>())?
+            }
+            Request::AdoptPlan(plan) => {
+                self.plan.lock().adopt_plan(plan.0);
+                Vec::new()
             }
             Request::Snapshots { validators } => borsh::to_vec(&self.stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&self.stores.read_shards(&validators, payload))?,
@@ -182,7 +198,9 @@ impl DataService {
         let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
         let has_later_entries = tail.consume_until(end_time, |node, entry| entries.push((node, entry)))?;
-        let batch = EventBatch { plan_version: plan.get_version(), report, entries, end_time, has_later_entries, time };
+        let links = self.link_monitor.as_ref().map(|monitor| monitor.lock().create_report(cursor.time));
+        let batch =
+            EventBatch { plan_version: plan.get_version(), report, entries, end_time, has_later_entries, time, links };
         *reader = Some(EventReader { tail, cursor, batch: batch.clone() });
         Ok(batch)
     }

@@ -9,10 +9,12 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_node::{LogEntry, LogItem};
-use slotsim_results::{EventCollector, Measurement};
+use slotsim_results::{EventCollector, FailureKind, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::cluster_client::ClusterClient;
+use super::exclusion::announce_exclusion;
+use super::link_cuts::LinkCuts;
 use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
 use crate::plan::{HostPhase, Plan};
 use crate::tail::{EventSource, record_entry};
@@ -28,6 +30,9 @@ struct HostBuffer {
     queues: BTreeMap<NodeId, VecDeque<LogEntry>>,
     /// Every entry before this time has been gathered, unless the host lost it or wrote it late.
     end_time: Nanos,
+    /// On the wall clock: the cuts of its links before this time have been gathered.
+    links_end_time: Nanos,
+    link_cuts: LinkCuts,
     needed_time: Nanos,
     has_later_entries: bool,
     is_loss_recorded: bool,
@@ -46,6 +51,8 @@ pub struct RemoteEvents {
     cluster_client: Arc<ClusterClient>,
     buffers: Vec<Arc<Mutex<HostBuffer>>>,
     latest_time: Nanos,
+    slot_duration: Nanos,
+    link_cuts: LinkCuts,
 }
 
 impl RemoteEvents {
@@ -66,6 +73,8 @@ impl RemoteEvents {
             let buffer = Arc::new(Mutex::new(HostBuffer {
                 queues: queues.collect(),
                 end_time: watermark,
+                links_end_time: Nanos::MAX,
+                link_cuts: LinkCuts::default(),
                 needed_time: watermark,
                 has_later_entries: true,
                 is_loss_recorded: false,
@@ -75,7 +84,29 @@ impl RemoteEvents {
             buffer
         };
         let buffers = (0..cluster_client.get_host_count()).map(start_host).collect();
-        Ok(RemoteEvents { cluster_client, buffers, latest_time: Nanos::MIN })
+        Ok(RemoteEvents {
+            cluster_client,
+            buffers,
+            latest_time: Nanos::MIN,
+            slot_duration: config.timing.slot_duration,
+            link_cuts: LinkCuts::default(),
+        })
+    }
+
+    /// Records a failure of the hosts that were cut off from others in the slot that ends at `slot_end`.
+    fn record_link_cuts(&mut self, slot_end: Nanos, collector: &mut EventCollector) {
+        let slot_start = slot_end - self.slot_duration;
+        self.buffers.iter().for_each(|buffer| self.link_cuts.add_cuts(std::mem::take(&mut buffer.lock().link_cuts)));
+        self.link_cuts.remove_before(slot_start);
+        for index in self.link_cuts.list_cut_hosts(slot_start..slot_end) {
+            let (kind, host) = (FailureKind::HostUnreachable, Some(index as u32));
+            for node in self.buffers[index].lock().queues.keys().copied().map(Some) {
+                collector.record_measurement(
+                    slot_start,
+                    Measurement::UnplannedFailure { kind, node, host, wall_time_lost: 0 },
+                );
+            }
+        }
     }
 }
 
@@ -103,9 +134,11 @@ fn gather_events(
         let request_batch =
             |()| client.send_request::<EventBatch>(&Request::Events { from: cursor, checker_limit, plan: new_plan });
         let (mut is_behind, requested_at) = (false, Instant::now());
-        match response.and_then(|is_needed| is_needed.map(request_batch).transpose()) {
-            Err(error) => cluster_client.get_contact(host_index).failure = Some((Instant::now(), format!("{error:#}"))),
-            Ok(None) => cluster_client.get_contact(host_index).record_answer(),
+        let response = response.and_then(|is_needed| is_needed.map(request_batch).transpose());
+        let now = cluster_client.stopwatch.read_time();
+        match response {
+            Err(error) => cluster_client.get_contact(host_index).failure = Some((now, format!("{error:#}"))),
+            Ok(None) => cluster_client.get_contact(host_index).record_answer(now),
             Ok(Some(_)) if cluster_client.is_excluded(host_index) => {}
             Ok(Some(batch)) => {
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
@@ -119,6 +152,10 @@ fn gather_events(
                 }
                 (buffer.end_time, buffer.has_later_entries) = (batch.end_time, batch.has_later_entries);
                 buffer.is_loss_recorded = false;
+                if let Some(links) = batch.links {
+                    buffer.links_end_time = links.end_time;
+                    buffer.link_cuts.add_cuts(links.cuts);
+                }
                 // On the protocol clock the host answers when a slot has ended.
                 is_behind =
                     batch.end_time > cursor.time.max(0) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
@@ -126,7 +163,7 @@ fn gather_events(
                 cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = cluster_client.get_contact(host_index);
                 (contact.report, contact.plan_version) = (batch.report.0, batch.plan_version);
-                contact.record_answer();
+                contact.record_answer(now);
             }
         }
         let is_held = plan.clock_table.is_some() && cursor.time >= checker_limit.time;
@@ -134,6 +171,7 @@ fn gather_events(
             cluster_client.wait_for_other_limit(checker_limit, requested_at + POLL_INTERVAL);
         }
     }
+    announce_exclusion(cluster_client, &mut client);
 }
 
 impl EventSource for RemoteEvents {
@@ -142,7 +180,7 @@ impl EventSource for RemoteEvents {
         for (index, buffer) in self.buffers.iter().enumerate() {
             let mut buffer = buffer.lock();
             buffer.needed_time = time;
-            is_complete &= buffer.end_time >= time || self.cluster_client.is_lost(index);
+            is_complete &= buffer.end_time.min(buffer.links_end_time) >= time || self.cluster_client.is_lost(index);
         }
         is_complete
     }
@@ -158,6 +196,7 @@ impl EventSource for RemoteEvents {
             self.has_entries_until(watermark) && !self.cluster_client.is_unreachable(),
             "the check was waiting for a host that does not answer"
         );
+        self.record_link_cuts(watermark, collector);
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
         let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();

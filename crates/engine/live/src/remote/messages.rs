@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_node::LogEntry;
 use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
 
+use super::link_cuts::LinkReport;
 use crate::audit::ShardSearch;
 use crate::layout::Layout;
 use crate::plan::{HostState, Plan, PlanVersion};
@@ -36,6 +37,10 @@ pub enum Request {
     ReleaseShards { audited_slot: Slot },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
+    /// Returns a `Vec<usize>` with the number of `validators` that hold their shard of each of `payloads`.
+    HolderCounts { validators: Bitmap, payloads: Vec<PayloadId>, search: ShardSearch },
+    /// Gives the plan to a host whose nodes have moved. Returns `()`.
+    AdoptPlan(Box<Json<Plan>>),
 }
 
 /// How far the protocol clock may run before it waits for the checker.
@@ -73,6 +78,8 @@ pub struct EventBatch {
     pub has_later_entries: bool,
     /// The reading of the host's clock.
     pub time: Option<Nanos>,
+    /// `None` on the protocol clock.
+    pub links: Option<LinkReport>,
 }
 
 /// What a host last reported.

@@ -4,35 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use slotsim_scenario::{DiskMode, FaultSchedule, NodeAction, NodeActionCursor};
+use slotsim_scenario::{DiskMode, FaultKind, FaultSchedule, NodeAction, NodeActionCursor};
 use slotsim_types::{Bitmap, Config, Nanos};
 
 use crate::layout::iter_nodes;
 use crate::membership::NodeMove;
 
-/// Repair is taken to last this many slots, and one more for each [`REPAIRED_PAYLOADS_PER_SLOT`] in custody.
-const MIN_REPAIR_SLOTS: u64 = 20;
-/// Half of the lowest rate in `docs/concepts/repair.md`.
-const REPAIRED_PAYLOADS_PER_SLOT: u64 = 50;
-
-/// Fails unless the fault model still holds when `validators`, which are moved or unrepaired at `time`, lack their data.
-pub fn check_fault_model(
-    config: &Config,
-    schedule: &Arc<FaultSchedule>,
-    mut validators: Bitmap,
-    time: Nanos,
-) -> Result<()> {
-    let slot = config.get_slot_at(time);
-    let custody_slot_count = config.custody_retention_slots.map_or(slot.0, |count| count.min(slot.0));
-    let repair_end = config.get_slot_start(slot + MIN_REPAIR_SLOTS + custody_slot_count / REPAIRED_PAYLOADS_PER_SLOT);
-    for timed in NodeActionCursor::new(schedule.clone()).take_actions(repair_end) {
-        let is_wipe =
-            matches!(timed.action, NodeAction::Restart(DiskMode::Stale | DiskMode::Corrupt | DiskMode::Empty));
-        if is_wipe && timed.time >= time && config.is_validator(timed.node) {
-            validators.insert(timed.node);
+/// Returns the validators that are Byzantine, or whose disks a fault damages at `time` or at any later time. Nothing bounds
+/// the duration of a repair, because any fault or failure can keep the holders of the shards away.
+pub fn list_scheduled_faulty_validators(config: &Config, schedule: &Arc<FaultSchedule>, time: Nanos) -> Bitmap {
+    let mut validators: Bitmap =
+        config.iter_validators().filter(|&node| schedule.is_byzantine_validator(node)).collect();
+    if schedule.has_fault(FaultKind::Crash) {
+        for timed in NodeActionCursor::new(schedule.clone()).take_actions(Nanos::MAX) {
+            let is_wipe =
+                matches!(timed.action, NodeAction::Restart(DiskMode::Stale | DiskMode::Corrupt | DiskMode::Empty));
+            if is_wipe && timed.time >= time && config.is_validator(timed.node) {
+                validators.insert(timed.node);
+            }
         }
     }
-    validators.union_with(&config.iter_validators().filter(|&node| schedule.is_byzantine_validator(node)).collect());
+    validators
+}
+
+/// Fails unless the fault model holds if `validators` are faulty.
+pub fn check_faulty_count(config: &Config, validators: &Bitmap) -> Result<()> {
     let (count, threshold) = (validators.len(), config.get_witness_threshold());
     ensure!(
         count < threshold,
@@ -54,11 +50,13 @@ pub fn list_moves(config: &Config, node_hosts: &[usize], members: &[usize]) -> V
     iter_nodes(config).zip(node_hosts).filter(|(_, host)| !members.contains(host)).map(move_node).collect()
 }
 
-/// Returns few hosts without which none of the `broken_links` between two hosts remains.
+/// Returns few hosts without which none of the `broken_links` between two hosts remains. A link is a host and the
+/// peer from which it hears nothing. Of two hosts with equally many, it prefers the one that is silent more often.
 pub fn select_cut_hosts(mut broken_links: Vec<[usize; 2]>) -> Vec<usize> {
     let select_host = || {
-        let mut link_counts = BTreeMap::<_, usize>::new();
-        broken_links.iter().flatten().for_each(|&host| *link_counts.entry(host).or_default() += 1);
+        let mut link_counts = BTreeMap::<_, (usize, usize)>::new();
+        broken_links.iter().flatten().for_each(|&host| link_counts.entry(host).or_default().0 += 1);
+        broken_links.iter().for_each(|&[_, peer]| link_counts.entry(peer).or_default().1 += 1);
         let (host, _) = link_counts.into_iter().max_by_key(|&(_, count)| count)?;
         broken_links.retain(|link| !link.contains(&host));
         Some(host)
@@ -74,19 +72,26 @@ mod tests {
     use crate::setup::{create_unkeyed_config, parse_scenario};
 
     #[test]
-    fn counts_byzantine_validators_and_wipes_before_the_end_of_the_repair() {
+    fn counts_byzantine_validators_and_every_later_wipe() {
         let scenario = parse_scenario(
-            r#"validators.count = 12
+            r#"slots = 200
+            validators.count = 15
             faults = [
                 { kind = "equivocate", validators = "11", slots = "1" },
                 { kind = "crash", validators = "10", slots = "100", disk = "empty" },
+                { kind = "crash", validators = "9", slots = "5-200", disk = "stale" },
+                { kind = "crash", validators = "8", slots = "100", disk = "drop-unsynced" },
             ]"#,
         )
         .unwrap();
         let config = create_unkeyed_config(&scenario);
-        for (moved_count, slot, is_allowed) in [(2, 50, true), (3, 50, false), (2, 90, false), (2, 110, true)] {
-            let (moved, time) = ((0..moved_count).map(NodeId).collect(), config.get_slot_start(Slot(slot)));
-            let result = check_fault_model(&config, scenario.get_fault_schedule(), moved, time);
+        for (moved_count, slot, is_allowed) in
+            [(1, 10, true), (2, 10, false), (2, 90, false), (2, 110, true), (3, 110, false)]
+        {
+            let time = config.get_slot_start(Slot(slot));
+            let mut validators = list_scheduled_faulty_validators(&config, scenario.get_fault_schedule(), time);
+            validators.union_with(&(0..moved_count).map(NodeId).collect());
+            let result = check_faulty_count(&config, &validators);
             assert_eq!(result.is_ok(), is_allowed, "{moved_count} validators in slot {slot}");
         }
     }

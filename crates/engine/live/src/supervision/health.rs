@@ -9,7 +9,7 @@ use crate::stopwatch::ChangeTimer;
 /// A host that has not answered for this long is named as the cause of a wait, and is not asked to accept a proposal.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 /// An agent reports once a second.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(2500);
+pub const REPORT_TIMEOUT: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Default)]
 pub struct HostHealth {
@@ -18,6 +18,8 @@ pub struct HostHealth {
     /// The time since the host's service last answered.
     pub silence: Duration,
     is_report_overdue: bool,
+    /// When its latest report was first seen.
+    reported_at: Duration,
     /// The hosts from which this one hears nothing, each with the time at which that was first seen.
     silent_peers: BTreeMap<usize, Duration>,
 }
@@ -26,8 +28,8 @@ impl HostHealth {
     /// `answer_count` is `None` for a host without a service. `now` is the reading of a stopwatch.
     pub fn update_timers(&mut self, state: &HostState, answer_count: Option<u64>, now: Duration) {
         self.silence = answer_count.map_or(Duration::ZERO, |count| self.answer_timer.measure_age(count, now));
-        self.is_report_overdue =
-            self.report_timer.measure_age((state.process_id, state.report_count), now) > REPORT_TIMEOUT;
+        let report_age = self.report_timer.measure_age((state.process_id, state.report_count), now);
+        (self.is_report_overdue, self.reported_at) = (report_age > REPORT_TIMEOUT, now - report_age);
         let get_start = |&peer| (peer, self.silent_peers.get(&peer).copied().unwrap_or(now));
         self.silent_peers = state.silent_peers.iter().filter(|_| self.is_answering()).map(get_start).collect();
     }
@@ -41,8 +43,10 @@ impl HostHealth {
         self.silent_peers.retain(|&peer, _| !is_explained(peer));
     }
 
-    pub fn iter_silent_peers(&self, now: Duration, min_duration: Duration) -> impl Iterator<Item = usize> {
-        self.silent_peers.iter().filter(move |&(_, &start)| now - start >= min_duration).map(|(&peer, _)| peer)
+    /// Iterates over the peers that had been silent for `min_duration` at the host's latest report.
+    pub fn iter_silent_peers(&self, min_duration: Duration) -> impl Iterator<Item = usize> {
+        let has_lasted = move |start| self.reported_at.saturating_sub(start) >= min_duration;
+        self.silent_peers.iter().filter(move |&(_, &start)| has_lasted(start)).map(|(&peer, _)| peer)
     }
 
     /// Returns what on the host `name` can hold the clock.

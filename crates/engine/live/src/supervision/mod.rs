@@ -1,15 +1,21 @@
 //! The coordinator's reaction to unplanned failures. `docs/concepts/clock.md` has the table.
 
+mod exit_timer;
 mod failover;
+mod failover_check;
 mod health;
 mod protocol_clock;
+mod shard_survey;
 mod wall_clock;
 
 use anyhow::Result;
 use slotsim_results::Measurement;
 use slotsim_types::Nanos;
 
+pub use self::exit_timer::ExitTimer;
+pub use self::failover::{check_faulty_count, list_scheduled_faulty_validators, select_cut_hosts};
 pub use self::protocol_clock::ProtocolSupervisor;
+pub use self::shard_survey::SurveyedStores;
 pub use self::wall_clock::WallSupervisor;
 use crate::Notification;
 use crate::hosts::Hosts;

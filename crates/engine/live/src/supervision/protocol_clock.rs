@@ -2,16 +2,18 @@
 //! hosts, says for what the clock waits, and stops a run that nothing helps.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use slotsim_channel::generate_random_bytes;
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_scenario::SharedFaultSchedule;
+use slotsim_scenario::Scenario;
 use slotsim_types::{Config, Nanos};
 
-use super::failover::{check_fault_model, list_moves, select_cut_hosts};
-use super::health::HostHealth;
+use super::failover::{list_moves, select_cut_hosts};
+use super::failover_check::{FailoverCase, FailoverCheck};
+use super::health::{HostHealth, REPORT_TIMEOUT};
 use super::{Reaction, Supervisor};
 use crate::Notification;
 use crate::hosts::Hosts;
@@ -30,24 +32,26 @@ struct Stall {
     duration: Duration,
     /// What the user was last told, and at which duration.
     shown_cause: (String, Duration),
-    /// `None` if it waits for the checker.
+    /// `None` if it waits for no particular host.
     host: Option<usize>,
 }
 
 pub struct ProtocolSupervisor {
     config: Arc<Config>,
-    faults: SharedFaultSchedule,
     stopwatch: Stopwatch,
     healths: Vec<HostHealth>,
     clock_timer: ChangeTimer<Nanos>,
+    /// Increases while the checker works.
+    checker_step_count: Arc<AtomicU64>,
+    /// Follows the clock, the checker and the provers. A wait for something that is merely slow has no timeout.
+    progress_timer: ChangeTimer<(Nanos, u64, u64)>,
     stall: Option<Stall>,
     /// The epoch and the number of node exits when the clock last moved.
     restart_counts: (u64, usize),
     /// A coordinator starts with an epoch of its own, whatever its predecessor left unfinished.
     has_proposed: bool,
-    /// Why the nodes of the hosts that do not answer cannot move.
-    failover_refusal: Option<String>,
-    timed_out_host_count: usize,
+    failover_check: FailoverCheck,
+    timed_out_hosts: Vec<usize>,
     /// When a host that had timed out last returned.
     returned_at: Option<Duration>,
 }
@@ -73,7 +77,7 @@ impl Supervisor for ProtocolSupervisor {
         self.update_healths(hosts, states, &plan, now);
         let time = plan.get_time().unwrap_or(0);
         let wait_duration = self.clock_timer.measure_age(time, now);
-        let mut reactions = self.follow_stall(states, &plan, time, wait_duration);
+        let mut reactions = self.follow_stall(states, &plan, time, wait_duration, now);
 
         let lost_hosts = self.list_lost_hosts(&plan, now);
         let members: Vec<_> = plan.iter_remaining_hosts().filter(|index| !lost_hosts.contains(index)).collect();
@@ -82,11 +86,16 @@ impl Supervisor for ProtocolSupervisor {
             self.healths[index].is_answering()
                 && matches!(states[index].get_phase(&plan), HostPhase::Listening | HostPhase::Running)
         };
-        self.failover_refusal = self.check_failover(states, &plan, &lost_hosts).err().map(|error| error.to_string());
+        let are_members_available = members.iter().all(is_available);
+        let case =
+            (are_members_available && !lost_hosts.is_empty()).then(|| FailoverCase::new(&plan, states, &members));
+        let is_failover_safe = self.failover_check.poll_approval(case.zip(hosts.get_cluster()), &plan, now);
         if self.has_proposed && lost_hosts.is_empty() && members.iter().all(is_current) {
             self.start_epoch(states, &plan, shared_plan, wait_duration)?;
-        } else if self.failover_refusal.is_none() && members.iter().all(is_available) {
-            self.propose_epoch(states, shared_plan, &members, &lost_hosts)?;
+        } else if are_members_available
+            && (lost_hosts.is_empty() || is_failover_safe)
+            && self.propose_epoch(states, shared_plan, plan.revision, &members, &lost_hosts)?
+        {
             let describe_move =
                 |&index| format!("{} is lost; its nodes start on the other hosts", plan.get_host_name(index));
             reactions.extend(lost_hosts.iter().map(describe_move).map(Notification::Warning).map(Reaction::Notify));
@@ -96,18 +105,24 @@ impl Supervisor for ProtocolSupervisor {
 }
 
 impl ProtocolSupervisor {
-    pub fn new(config: Arc<Config>, faults: SharedFaultSchedule, host_count: usize) -> ProtocolSupervisor {
+    pub fn new(
+        config: Arc<Config>,
+        scenario: Scenario,
+        host_count: usize,
+        checker_step_count: Arc<AtomicU64>,
+    ) -> ProtocolSupervisor {
         ProtocolSupervisor {
+            failover_check: FailoverCheck::new(config.clone(), scenario),
             config,
-            faults,
             stopwatch: Stopwatch::start(),
             healths: vec![HostHealth::default(); host_count],
             clock_timer: ChangeTimer::default(),
+            checker_step_count,
+            progress_timer: ChangeTimer::default(),
             stall: None,
             restart_counts: (0, 0),
             has_proposed: false,
-            failover_refusal: None,
-            timed_out_host_count: 0,
+            timed_out_hosts: Vec::new(),
             returned_at: None,
         }
     }
@@ -126,41 +141,42 @@ impl ProtocolSupervisor {
     ///
     /// Hosts that fail together return one by one, so each return gives the others that timeout again.
     fn list_lost_hosts(&mut self, plan: &Plan, now: Duration) -> Vec<usize> {
-        let iter_links = |index: usize| {
-            self.healths[index].iter_silent_peers(now, plan.failover_timeout).map(move |peer| [index, peer])
+        let list_links = |min_duration| {
+            let iter_links =
+                |index: usize| self.healths[index].iter_silent_peers(min_duration).map(move |peer| [index, peer]);
+            plan.iter_remaining_hosts().flat_map(iter_links).collect::<Vec<_>>()
         };
-        let mut hosts = select_cut_hosts(plan.iter_remaining_hosts().flat_map(iter_links).collect());
+        // The reports of one cut arrive one by one, so the links that have not timed out yet count too.
+        let mut hosts = select_cut_hosts(list_links(Duration::ZERO));
+        let timed_out_links = list_links(plan.failover_timeout.max(REPORT_TIMEOUT));
+        if !hosts.iter().all(|host| timed_out_links.as_flattened().contains(host)) {
+            hosts.clear();
+        }
         hosts.extend(plan.iter_remaining_hosts().filter(|&index| self.healths[index].silence >= plan.failover_timeout));
-        if hosts.len() < std::mem::replace(&mut self.timed_out_host_count, hosts.len()) {
+        hosts.sort_unstable();
+        hosts.dedup();
+        let has_returned = |index| !hosts.contains(index) && !plan.membership.lost_hosts.contains_key(index);
+        if self.timed_out_hosts.iter().any(has_returned) {
             self.returned_at = Some(now);
         }
+        self.timed_out_hosts.clone_from(&hosts);
         if self.returned_at.is_some_and(|time| now - time < plan.failover_timeout) { Vec::new() } else { hosts }
     }
 
-    fn check_failover(&self, states: &[HostState], plan: &Plan, lost_hosts: &[usize]) -> Result<()> {
-        if lost_hosts.is_empty() {
-            return Ok(());
-        }
-        let moved = lost_hosts.iter().flat_map(|&index| plan.list_host_nodes(&self.config, index));
-        let unrepaired = plan.iter_remaining_hosts().flat_map(|index| states[index].unrepaired_nodes.iter().copied());
-        let time = plan.get_time().unwrap_or(0);
-        let validators = moved
-            .chain(unrepaired)
-            .chain(plan.membership.iter_moving_nodes(time))
-            .filter(|&node| self.config.is_validator(node))
-            .collect();
-        check_fault_model(&self.config, &self.faults.load(), validators, time)
-    }
-
+    /// Returns false, and moves no node, if a fault command has changed the plan since `checked_revision`.
     fn propose_epoch(
         &mut self,
         states: &[HostState],
         plan: &SharedPlan,
+        checked_revision: u64,
         members: &[usize],
         lost_hosts: &[usize],
-    ) -> Result<()> {
-        self.has_proposed = true;
+    ) -> Result<bool> {
         plan.update(|plan| {
+            if !lost_hosts.is_empty() && plan.revision != checked_revision {
+                return Ok(false);
+            }
+            self.has_proposed = true;
             let moves = list_moves(&self.config, &plan.list_node_hosts(&self.config), members);
             let membership = &mut plan.membership;
             membership.moves.extend(moves);
@@ -168,7 +184,7 @@ impl ProtocolSupervisor {
             membership.process_ids = members.iter().map(|&index| (index, states[index].process_id)).collect();
             (membership.epoch, membership.start) = (membership.epoch + 1, None);
             membership.proposal_id = u64::from_le_bytes(generate_random_bytes()?);
-            Ok(())
+            Ok(true)
         })
     }
 
@@ -194,7 +210,14 @@ impl ProtocolSupervisor {
     }
 
     /// Shows a wait of the clock while it lasts, records it when it ends, and stops the run if it is too long.
-    fn follow_stall(&mut self, states: &[HostState], plan: &Plan, time: Nanos, duration: Duration) -> Vec<Reaction> {
+    fn follow_stall(
+        &mut self,
+        states: &[HostState],
+        plan: &Plan,
+        time: Nanos,
+        duration: Duration,
+        now: Duration,
+    ) -> Vec<Reaction> {
         let mut reactions = Vec::new();
         let restart_counts = (plan.membership.epoch, states.iter().map(|state| state.unexpected_exits.len()).sum());
         // A wait that ended with a restart is recorded as that failure.
@@ -209,14 +232,20 @@ impl ProtocolSupervisor {
         if duration.is_zero() {
             self.restart_counts = restart_counts;
         }
-        let Some((host, cause)) =
-            (duration >= MIN_STALL_DURATION).then(|| self.find_wait_cause(states, plan, time)).flatten()
+        let checker_step_count = self.checker_step_count.load(Ordering::Relaxed);
+        let wait = (duration >= MIN_STALL_DURATION).then(|| self.find_wait_cause(states, plan, time));
+        let progress = (time, checker_step_count, states.iter().map(|state| state.blocked_answer_count).sum());
+        let idle_duration = self.progress_timer.measure_age(progress, now);
+        let Some((host, cause)) = wait else { return reactions };
+        let has_timed_out = idle_duration >= plan.host_timeout && !self.failover_check.is_running();
+        let Some(cause) = cause.or(has_timed_out.then(|| "its hosts, which all answer and report no cause".into()))
         else {
             return reactions;
         };
         let stall = self.stall.get_or_insert(Stall { time, duration, shown_cause: Default::default(), host });
-        if host.is_some() && duration >= plan.host_timeout {
-            let refusal = self.failover_refusal.iter().map(|cause| format!("; no nodes were moved, because {cause}"));
+        if has_timed_out {
+            let refusal = self.failover_check.get_refusal().filter(|_| !self.timed_out_hosts.is_empty());
+            let refusal = refusal.iter().map(|cause| format!("; no nodes were moved, because {cause}"));
             let text = format!("the clock has waited longer than --host-timeout ({:?}) for {cause}", plan.host_timeout);
             reactions.push(Reaction::Stop(text + &refusal.collect::<String>()));
         } else if stall.shown_cause.0 != cause && duration >= stall.shown_cause.1 + MIN_STALL_DURATION {
@@ -227,17 +256,99 @@ impl ProtocolSupervisor {
         reactions
     }
 
-    fn find_wait_cause(&self, states: &[HostState], plan: &Plan, time: Nanos) -> Option<(Option<usize>, String)> {
+    /// Returns the first host for which the clock waits, and the cause if one is known.
+    fn find_wait_cause(&self, states: &[HostState], plan: &Plan, time: Nanos) -> (Option<usize>, Option<String>) {
         let describe_wait = |index: usize| {
             Some((index, self.healths[index].describe_wait(&plan.get_host_name(index), &states[index])?))
         };
         let (hosts, causes): (Vec<_>, Vec<_>) = plan.iter_remaining_hosts().filter_map(describe_wait).unzip();
         if let Some((named, others @ [_, ..])) = causes.split_at_checked(MAX_NAMED_CAUSE_COUNT) {
-            Some((Some(hosts[0]), format!("{}, and for {} more hosts", named.join(", for "), others.len())))
+            (Some(hosts[0]), Some(format!("{}, and for {} more hosts", named.join(", for "), others.len())))
         } else if let Some(&host) = hosts.first() {
-            Some((Some(host), causes.join(", and for ")))
+            (Some(host), Some(causes.join(", and for ")))
         } else {
-            (time >= plan.clock_table.as_ref()?.get_checker_limit()).then(|| (None, "the checker".into()))
+            let is_at_limit = plan.clock_table.as_ref().is_some_and(|table| time >= table.get_checker_limit());
+            (None, is_at_limit.then(|| "the checker".into()))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_clock::ClockTable;
+
+    use super::*;
+    use crate::setup::{create_unkeyed_config, parse_scenario};
+
+    const HOST_COUNT: usize = 5;
+
+    fn create_supervisor() -> (ProtocolSupervisor, Plan) {
+        let scenario = parse_scenario("slots = 1").unwrap();
+        let plan = Plan {
+            hosts: vec![String::new(); HOST_COUNT],
+            failover_timeout: Duration::from_secs(30),
+            host_timeout: Duration::from_secs(120),
+            clock_table: Some(Arc::new(ClockTable::create().unwrap())),
+            ..Plan::default()
+        };
+        (
+            ProtocolSupervisor::new(Arc::new(create_unkeyed_config(&scenario)), scenario, HOST_COUNT, Arc::default()),
+            plan,
+        )
+    }
+
+    /// Returns the first hosts that count as lost. `get_report` maps a host and a second to its number of reports and its
+    /// silent peers.
+    fn find_lost_hosts(get_report: impl Fn(usize, u64) -> (u64, Vec<usize>)) -> Option<Vec<usize>> {
+        let (mut supervisor, plan) = create_supervisor();
+        (0..100).find_map(|second| {
+            let now = Duration::from_secs(second);
+            for (index, health) in supervisor.healths.iter_mut().enumerate() {
+                let (report_count, silent_peers) = get_report(index, second);
+                health.update_timers(&HostState { report_count, silent_peers, ..HostState::default() }, None, now);
+            }
+            Some(supervisor.list_lost_hosts(&plan, now)).filter(|hosts| !hosts.is_empty())
+        })
+    }
+
+    #[test]
+    fn cut_off_host_is_lost_although_a_peer_reports_the_cut_first() {
+        let lost_hosts = find_lost_hosts(|index, second| match (index, second) {
+            (0, 1..) => (second, vec![1, 2, 3, 4]),
+            (4, _) | (_, 1..) => (second, vec![0]),
+            _ => (second, Vec::new()),
+        });
+        assert_eq!(lost_hosts, Some(vec![0]));
+    }
+
+    #[test]
+    fn stale_report_of_a_broken_link_loses_no_host() {
+        assert_eq!(find_lost_hosts(|index, second| if index == 0 { (0, vec![3]) } else { (second, Vec::new()) }), None);
+    }
+
+    /// Returns the second at which a run stops whose clock reads 0 although every host answers, and the cause.
+    fn find_stop(checker_limit: Nanos, checker_seconds: u64, prover_seconds: u64) -> Option<(u64, String)> {
+        let (mut supervisor, plan) = create_supervisor();
+        plan.clock_table.as_ref().unwrap().set_checker_limit(checker_limit);
+        (0..1000).find_map(|second| {
+            supervisor.checker_step_count.store(second.min(checker_seconds), Ordering::Relaxed);
+            let state = HostState { blocked_answer_count: second.min(prover_seconds), ..HostState::default() };
+            let now = Duration::from_secs(second);
+            match supervisor.follow_stall(&vec![state; HOST_COUNT], &plan, 0, now, now).pop()? {
+                Reaction::Stop(cause) => Some((second, cause)),
+                _ => None,
+            }
+        })
+    }
+
+    #[test]
+    fn every_wait_times_out_once_nothing_makes_progress() {
+        let create_stop = |second, cause| {
+            Some((second, format!("the clock has waited longer than --host-timeout (120s) for {cause}")))
+        };
+        assert_eq!(find_stop(0, 0, 0), create_stop(120, "the checker"));
+        assert_eq!(find_stop(0, 300, 0), create_stop(420, "the checker"));
+        assert_eq!(find_stop(1, 0, 0), create_stop(120, "its hosts, which all answer and report no cause"));
+        assert_eq!(find_stop(1, 0, 300), create_stop(420, "its hosts, which all answer and report no cause"));
     }
 }

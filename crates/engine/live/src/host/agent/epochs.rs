@@ -117,6 +117,7 @@ impl Agent {
     pub(super) fn update_clock_state(&mut self, clock: &ProtocolClock) {
         let reports = clock.switch.list_reports();
         self.state.unrepaired_nodes.retain(|node| reports[node.as_usize()].is_none_or(|report| !report.is_ready));
+        self.state.blocked_answer_count = clock.switch.read_scheduler(|scheduler| scheduler.get_blocked_answer_count());
         self.state.silent_peers = clock.mesh.as_ref().map(|(mesh, _)| mesh.list_silent_peers()).unwrap_or_default();
     }
 }

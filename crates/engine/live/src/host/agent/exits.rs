@@ -74,7 +74,7 @@ impl Agent {
         }
         // A real disk failure is no failure of the run if the node goes on afterwards.
         let is_failure = cause == ExitCause::Defect || (cause == ExitCause::Error && context.clock.is_none());
-        self.state.unexpected_exits.push(UnexpectedExit { description, is_failure });
+        self.state.unexpected_exits.push(UnexpectedExit { description, is_failure, process_id: self.state.process_id });
         Ok(())
     }
 }

@@ -16,6 +16,7 @@ use std::{fs, mem};
 use anyhow::{Context, Result, ensure};
 use nix::unistd::Pid;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use slotsim_node::is_store_replaced;
 use slotsim_results::FailureKind;
 use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction, derive_disk_seed};
 use slotsim_store::DiskFault;
@@ -85,6 +86,12 @@ pub struct Agent {
     stop_requested_at: Option<Instant>,
 }
 
+/// Returns whether the store of `node` is missing, unreadable, or another than that of its previous start.
+fn is_store_lost(context: &JobContext, node: NodeId) -> bool {
+    context.is_store_missing(node)
+        || is_store_replaced(&context.layout.get_node_arguments(&context.config, node)).unwrap_or(true)
+}
+
 impl Agent {
     pub fn new(
         context: JobContext,
@@ -124,12 +131,20 @@ impl Agent {
         // On the protocol clock a late host learns the time with its first epoch, and adds its nodes then.
         if !agent.is_late || agent.context.clock.is_none() {
             agent.add_initial_nodes();
-        } else {
-            // The coordinator counts them when it decides whether that epoch may also move nodes.
-            let nodes = agent.plan.list_host_nodes(&agent.context.config, agent.context.host_index);
-            agent.state.unrepaired_nodes.extend(nodes.into_iter().filter(|&id| agent.context.is_store_missing(id)));
         }
+        agent.find_lost_stores();
         Ok(agent)
+    }
+
+    /// Counts the nodes as unrepaired whose stores were erased or replaced while they were down. The coordinator needs that
+    /// for a failover, which may precede their next start.
+    fn find_lost_stores(&mut self) {
+        let is_down =
+            |id: &NodeId| self.nodes.get(id).is_none_or(|node| node.has_run && matches!(node.state, NodeState::Down));
+        let nodes = self.plan.list_host_nodes(&self.context.config, self.context.host_index);
+        self.state
+            .unrepaired_nodes
+            .extend(nodes.into_iter().filter(is_down).filter(|&id| is_store_lost(&self.context, id)));
     }
 
     fn add_initial_nodes(&mut self) {
@@ -282,6 +297,9 @@ impl Agent {
                     let (context, events) = (context.clone(), events.clone());
                     (node.state, node.is_kill_due) = (NodeState::Spawning { is_listening: false }, false);
                     node.start_count += 1;
+                    if node.has_run && is_store_lost(&context, id) {
+                        self.state.unrepaired_nodes.insert(id);
+                    }
                     let api_address = self.api_addresses.get(id.as_usize()).copied();
                     self.pool.spawn_fifo(move || {
                         let _ = events.send(AgentEvent::Spawned(id, context.spawn_node(id, api_address)));

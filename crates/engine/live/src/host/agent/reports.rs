@@ -61,6 +61,7 @@ impl Agent {
         if self.reported_at.elapsed() >= REPORT_INTERVAL {
             self.reported_at = Instant::now();
             self.measure_cpu_time()?;
+            self.find_lost_stores();
         } else if !self.is_report_due {
             return Ok(());
         }

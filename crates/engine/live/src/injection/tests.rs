@@ -1,0 +1,112 @@
+use std::net::TcpListener;
+
+use slotsim_channel::{Client, ServiceKey};
+use slotsim_clock::ClockTable;
+use slotsim_types::{NodeId, SECOND};
+use tempfile::TempDir;
+
+use super::*;
+use crate::membership::{EpochStart, NodeMove};
+use crate::remote::ClusterSettings;
+use crate::setup::{create_unkeyed_config, parse_scenario};
+
+/// The fault socket of a coordinator of 12 validators on four hosts.
+struct FaultServer {
+    directory: TempDir,
+    plan: Arc<SharedPlan>,
+    cluster_client: Arc<ClusterClient>,
+    _server: RequestServer,
+}
+
+impl FaultServer {
+    fn start(plan: Plan) -> FaultServer {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        slotsim_channel::serve_requests(listener, key, None, |_: Vec<u8>| Ok(Vec::new()));
+        let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 4] };
+        let scenario = parse_scenario("slots = 1000000\nvalidators.count = 12").unwrap();
+        let (config, faults) = (Arc::new(create_unkeyed_config(&scenario)), scenario.create_shared_fault_schedule());
+        let plan =
+            Plan { hosts: vec![String::new(); 4], clock_table: Some(ClockTable::create().unwrap().into()), ..plan };
+        let cluster_client = ClusterClient::new(cluster, &plan, &config, Arc::default()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let plan =
+            SharedPlan::create(Layout::new(directory.path()).unwrap(), plan, Some(cluster_client.clone())).unwrap();
+        let _server = serve_fault_changes(plan.clone(), config, faults).unwrap();
+        let server = FaultServer { directory, plan, cluster_client, _server };
+        server.change_plan(|plan| plan.genesis_unix_nanos = Some(0));
+        server
+    }
+
+    fn change_plan(&self, change: impl FnOnce(&mut Plan)) {
+        let result = self.plan.update(|plan| {
+            change(plan);
+            Ok(())
+        });
+        result.unwrap();
+    }
+
+    /// Returns the confirmation or the error.
+    fn add_fault(&self, kind: &str, options: &str) -> String {
+        let change = FaultChange::parse_add(kind, &Vec::from_iter(options.split(' ').map(String::from))).unwrap();
+        send_fault_change(self.directory.path(), &change).unwrap_or_else(|error| error.to_string())
+    }
+}
+
+#[test]
+fn fault_after_a_resume_beside_running_hosts_waits_for_their_time() {
+    let create_start = |time| Some(EpochStart { time, wall_time_lost: 0 });
+    let membership = Membership { epoch: 1, start: create_start(0), ..Membership::default() };
+    let server = FaultServer::start(Plan { genesis_unix_nanos: Some(0), membership, ..Plan::default() });
+    assert_eq!(server.add_fault("pause", "validators=0"), "the cluster is starting or stopping");
+    server.change_plan(|plan| (plan.membership.epoch, plan.membership.start) = (2, create_start(12 * SECOND)));
+    assert_eq!(server.add_fault("pause", "validators=0"), "accepted; the schedule changes during slot 10");
+}
+
+#[test]
+fn fault_after_a_restart_of_all_nodes_follows_the_interruption() {
+    let server = FaultServer::start(Plan { interrupted_at: Some(12 * SECOND), ..Plan::default() });
+    assert_eq!(server.add_fault("pause", "validators=0"), "accepted; the schedule changes during slot 11");
+}
+
+#[test]
+fn every_accepted_plan_fits_a_request_to_a_host() {
+    let server = FaultServer::start(Plan::default());
+    let slots: Vec<_> = (100_000..).step_by(2).take(120_000).map(|slot: u64| slot.to_string()).collect();
+    let mut responses = (0..20).map(|_| server.add_fault("withhold-proof", &format!("slots={}", slots.join(","))));
+    let refusal = responses.find(|response| !response.starts_with("accepted")).unwrap();
+    assert!(refusal.contains("the limit on several hosts is 8388608"), "{refusal}");
+    let (cluster, bytes) = (&server.cluster_client.cluster, serde_json::to_vec(&server.plan.get_copy()).unwrap());
+    assert!(bytes.len() > 7 << 20);
+    Client::new(cluster.host_addresses[0], cluster.key).send_request::<()>(&bytes).unwrap();
+}
+
+#[test]
+fn wipe_is_refused_while_the_validators_of_a_failover_are_unrepaired() {
+    let moves = [3, 7, 11].map(|node| NodeMove { node: NodeId(node), from_host: 3, to_host: 0 });
+    let membership =
+        Membership { moves: moves.into(), lost_hosts: [(3, Some(SECOND))].into(), ..Membership::default() };
+    let server = FaultServer::start(Plan { membership, ..Plan::default() });
+    (0..3).for_each(|index| server.cluster_client.get_contact(index).report.state.time = 2 * SECOND);
+    server.cluster_client.get_contact(0).report.state.unrepaired_nodes = moves.map(|it| it.node).into();
+    assert!(server.add_fault("crash", "validators=0 disk=empty").starts_with("wait until the 3 validators"));
+    assert!(server.add_fault("crash", "validators=0").starts_with("accepted"));
+    server.cluster_client.get_contact(0).report.state.unrepaired_nodes.clear();
+    assert!(server.add_fault("crash", "validators=0-5 disk=empty").starts_with("accepted"));
+}
+
+#[test]
+fn command_whose_coordinator_ends_before_it_answers_reports_what_the_plan_holds() {
+    for is_recorded in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        let control_directory = layout.get_control_directory();
+        let record_and_panic = move |change| {
+            let fault_commands = Vec::from_iter(is_recorded.then_some(FaultCommand { time: 0, change }));
+            Plan { fault_commands, ..Plan::default() }.write(&layout)?;
+            panic!("the coordinator is killed")
+        };
+        let _server = serve_requests(&control_directory, || 0, record_and_panic).unwrap();
+        assert_eq!(send_fault_change(directory.path(), &FaultChange::parse_end("crash").unwrap()).is_ok(), is_recorded);
+    }
+}

@@ -1,0 +1,86 @@
+//! Lets a host learn that its nodes have moved, from the coordinator or from any host that it can reach.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use slotsim_channel::Client;
+
+use super::bundle::ClusterSettings;
+use super::cluster_client::ClusterClient;
+use super::messages::{Json, PlanResponse, Request};
+use crate::plan::Plan;
+
+pub const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Sends the plan to an excluded host until it answers. A coordinator on another machine has no plan service.
+pub fn announce_exclusion(cluster_client: &ClusterClient, client: &mut Client) {
+    let create_request = || Request::AdoptPlan(Box::new(Json(Plan::clone(&cluster_client.get_plan()))));
+    while !cluster_client.is_closed() && client.send_request::<()>(&create_request()).is_err() {
+        sleep(EXCLUSION_POLL_INTERVAL);
+    }
+}
+
+/// Adopts the plan of host `peer_index` if that excludes host `host_index`.
+pub fn poll_exclusion(cluster: &ClusterSettings, host_index: usize, peer_index: usize, plan: &Mutex<Plan>) {
+    let mut client = Client::new(cluster.host_addresses[peer_index], cluster.key);
+    if let Ok(PlanResponse { plan: Json(peer_plan), .. }) = client.send_request(&Request::Plan)
+        && peer_plan.membership.lost_hosts.contains_key(&host_index)
+    {
+        plan.lock().adopt_plan(peer_plan);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::{Arc, mpsc};
+
+    use slotsim_channel::{ServiceKey, serve_requests};
+
+    use super::*;
+    use crate::membership::Membership;
+    use crate::remote::RemoteEvents;
+    use crate::setup::{create_unkeyed_config, parse_scenario};
+
+    fn create_plan_without_host_0() -> Plan {
+        let membership = Membership { epoch: 2, lost_hosts: [(0, Some(5))].into(), ..Membership::default() };
+        Plan { hosts: vec![String::new(); 2], membership, ..Plan::default() }
+    }
+
+    /// Returns a cluster of two hosts, for both of which `handle_request` answers.
+    fn start_hosts(handle_request: impl Fn(Request) -> Vec<u8> + Send + Sync + 'static) -> ClusterSettings {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        serve_requests(listener, key, None, move |request| Ok(handle_request(request)));
+        ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] }
+    }
+
+    #[test]
+    fn coordinator_sends_the_plan_to_an_excluded_host() {
+        let (sender, plans) = mpsc::channel();
+        let cluster = start_hosts(move |request| {
+            if let Request::AdoptPlan(plan) = request {
+                let _ = sender.send(plan.0);
+            }
+            Vec::new()
+        });
+        let (plan, config) =
+            (create_plan_without_host_0(), Arc::new(create_unkeyed_config(&parse_scenario("slots = 1").unwrap())));
+        let cluster_client = ClusterClient::new(cluster, &plan, &config, Arc::default()).unwrap();
+        let _events = RemoteEvents::start(cluster_client.clone(), &config, 0).unwrap();
+        assert_eq!(plans.recv_timeout(Duration::from_secs(120)).unwrap(), plan);
+        cluster_client.close_connections();
+    }
+
+    #[test]
+    fn host_0_learns_its_exclusion_from_a_host_with_a_higher_index() {
+        let cluster = start_hosts(|_| {
+            let plan = Json(create_plan_without_host_0());
+            borsh::to_vec(&PlanResponse { plan, genesis_unix_nanos: None, unix_nanos: 0 }).unwrap()
+        });
+        let plan = Mutex::default();
+        poll_exclusion(&cluster, 0, 1, &plan);
+        assert_eq!(plan.into_inner(), create_plan_without_host_0());
+    }
+}

@@ -1,0 +1,147 @@
+//! Finds the cuts between hosts on the wall clock, where no clock waits for them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use slotsim_channel::{Mesh, Peer};
+use slotsim_types::{Nanos, SECOND};
+
+use super::bundle::ClusterSettings;
+use crate::plan::Plan;
+use crate::supervision::select_cut_hosts;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A link is cut if it has carried no heartbeat for longer than this.
+const MAX_SILENCE: Nanos = SECOND;
+/// The links of one failure break and recover within this time of each other.
+const FAILURE_SPREAD: Nanos = 4 * SECOND;
+
+/// When links between hosts were cut.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct LinkCuts {
+    /// The end of each cut so far, by the observing and the silent host, and the start.
+    ends: BTreeMap<([usize; 2], Nanos), Nanos>,
+}
+
+/// What one host has observed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct LinkReport {
+    pub cuts: LinkCuts,
+    /// `cuts` is complete before this time.
+    pub end_time: Nanos,
+}
+
+impl LinkCuts {
+    pub fn add_cuts(&mut self, other: LinkCuts) {
+        self.ends.extend(other.ends);
+    }
+
+    /// Removes the cuts that do not matter from `time` on.
+    pub fn remove_before(&mut self, time: Nanos) {
+        self.ends.retain(|_, end| *end >= time.saturating_sub(FAILURE_SPREAD));
+    }
+
+    fn list_links(&self, times: Range<Nanos>) -> Vec<[usize; 2]> {
+        let cuts = self.ends.iter().filter(|&(&(_, start), &end)| start < times.end && end >= times.start);
+        cuts.map(|(&(link, _), _)| link).collect()
+    }
+
+    /// Returns the hosts whose failures explain the cuts during `times`.
+    pub fn list_cut_hosts(&self, times: Range<Nanos>) -> Vec<usize> {
+        let mut hosts = select_cut_hosts(self.list_links(times.start - FAILURE_SPREAD..times.end + FAILURE_SPREAD));
+        let links = self.list_links(times);
+        hosts.retain(|host| links.as_flattened().contains(host));
+        hosts
+    }
+}
+
+/// Follows the links of one host.
+pub struct LinkMonitor {
+    host_index: usize,
+    report: LinkReport,
+    /// The start of each cut that is in progress, by peer.
+    cut_starts: BTreeMap<usize, Nanos>,
+}
+
+impl LinkMonitor {
+    fn new(host_index: usize) -> LinkMonitor {
+        let report = LinkReport { cuts: LinkCuts::default(), end_time: Nanos::MIN };
+        LinkMonitor { host_index, report, cut_starts: BTreeMap::new() }
+    }
+
+    /// Exchanges heartbeats with every other host until the process ends. The host's service must serve the mesh.
+    pub fn start(
+        cluster: &ClusterSettings,
+        host_index: usize,
+        plan: Arc<Mutex<Plan>>,
+    ) -> Result<(Arc<Mutex<LinkMonitor>>, Arc<Mesh>)> {
+        // This mesh carries no frame, so any process of a host can continue its session.
+        let mesh = Mesh::start(cluster.key, host_index, 0, |_, _| {})?;
+        let create_peer = |(index, &address)| (index != host_index).then_some(Peer { address, process_id: 0 });
+        mesh.set_peers(&cluster.host_addresses.iter().enumerate().map(create_peer).collect::<Vec<_>>());
+        let monitor = Arc::new(Mutex::new(LinkMonitor::new(host_index)));
+        let result = (monitor.clone(), mesh.clone());
+        thread::spawn(move || {
+            loop {
+                let time = plan.lock().get_time();
+                time.into_iter().for_each(|time| monitor.lock().record_silences(time, &mesh.list_max_silences()));
+                sleep(POLL_INTERVAL);
+            }
+        });
+        Ok(result)
+    }
+
+    fn record_silences(&mut self, time: Nanos, silences: &[(usize, Duration)]) {
+        self.report.end_time = time;
+        for &(peer, silence) in silences {
+            let heard_at = time - silence.as_nanos() as Nanos;
+            if time - heard_at > MAX_SILENCE {
+                let start = *self.cut_starts.entry(peer).or_insert(heard_at);
+                self.report.cuts.ends.insert(([self.host_index, peer], start), time);
+            } else {
+                self.cut_starts.remove(&peer);
+                self.report.end_time = self.report.end_time.min(heard_at);
+            }
+        }
+    }
+
+    /// Returns what a reader needs that has the events before `time`.
+    pub fn create_report(&self, time: Nanos) -> LinkReport {
+        let mut report = self.report.clone();
+        report.cuts.remove_before(time);
+        report
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cut_counts_from_the_last_heartbeat_and_the_report_waits_until_it_is_certain() {
+        let mut monitor = LinkMonitor::new(1);
+        monitor.record_silences(11 * SECOND, &[(0, Duration::from_secs(1)), (2, Duration::ZERO)]);
+        let report = monitor.create_report(0);
+        assert_eq!((report.end_time, report.cuts.list_cut_hosts(0..20 * SECOND)), (10 * SECOND, vec![]));
+
+        monitor.record_silences(13 * SECOND, &[(0, Duration::from_secs(3)), (2, Duration::ZERO)]);
+        monitor.record_silences(15 * SECOND, &[(0, Duration::ZERO), (2, Duration::ZERO)]);
+        let report = monitor.create_report(12 * SECOND);
+        assert_eq!(report.end_time, 15 * SECOND);
+        for (second, expected) in [(9, vec![]), (10, vec![0]), (13, vec![0]), (14, vec![])] {
+            assert_eq!(report.cuts.list_cut_hosts(second * SECOND..(second + 1) * SECOND), expected, "second {second}");
+        }
+    }
+
+    #[test]
+    fn last_link_of_a_cut_off_host_to_recover_does_not_blame_its_peer() {
+        let ends = [(([0, 1], 0), 5 * SECOND), (([0, 2], 0), 5 * SECOND), (([0, 3], 0), 7 * SECOND)].into();
+        assert_eq!(LinkCuts { ends }.list_cut_hosts(6 * SECOND..7 * SECOND), [0]);
+    }
+}

@@ -1,0 +1,97 @@
+//! Decides on a thread of its own whether a failover is safe, because that reads the whole schedule and many shards.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use slotsim_scenario::Scenario;
+use slotsim_types::{Bitmap, Config, Nanos};
+
+use super::failover::{check_faulty_count, list_scheduled_faulty_validators};
+use super::shard_survey::{check_holders, list_proven_payloads};
+use crate::layout::iter_nodes;
+use crate::plan::{HostState, Plan};
+use crate::remote::{ClusterSettings, SurveyClient};
+
+/// A refused failover is checked again after this time, because a read may have failed only once.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The facts for which the result of a check holds.
+#[derive(Clone, PartialEq)]
+pub struct FailoverCase {
+    plan_revision: u64,
+    /// The hosts that would remain, each with its process.
+    process_ids: Vec<(usize, u64)>,
+    unrepaired_nodes: Bitmap,
+    /// `unrepaired_nodes` reflects the disk faults before this time.
+    report_time: Nanos,
+}
+
+impl FailoverCase {
+    pub fn new(plan: &Plan, states: &[HostState], members: &[usize]) -> FailoverCase {
+        let report_time = members.iter().map(|&index| states[index].time).min().unwrap_or(0);
+        let unrepaired_nodes = members.iter().flat_map(|&index| states[index].unrepaired_nodes.iter().copied());
+        FailoverCase {
+            plan_revision: plan.revision,
+            process_ids: members.iter().map(|&index| (index, states[index].process_id)).collect(),
+            unrepaired_nodes: unrepaired_nodes.chain(plan.membership.iter_moving_nodes(report_time)).collect(),
+            report_time,
+        }
+    }
+
+    fn check_safety(&self, config: &Config, scenario: &Scenario, plan: &Plan, cluster: &ClusterSettings) -> Result<()> {
+        let node_hosts = plan.list_node_hosts(config);
+        let is_member = |host_index| self.process_ids.iter().any(|&(index, _)| index == host_index);
+        let remaining_nodes: Bitmap =
+            iter_nodes(config).filter(|node| is_member(node_hosts[node.as_usize()])).collect();
+        let validators: Bitmap = config.iter_validators().collect();
+        let mut faulty =
+            list_scheduled_faulty_validators(config, &plan.create_fault_schedule(scenario)?, self.report_time);
+        faulty.union_with(&validators.subtract(&remaining_nodes.subtract(&self.unrepaired_nodes)));
+        check_faulty_count(config, &faulty)?;
+        let mut stores = SurveyClient::new(cluster, node_hosts);
+        let payloads = list_proven_payloads(config, &mut stores, &remaining_nodes)?;
+        check_holders(config, &mut stores, &validators.subtract(&faulty), &payloads)
+    }
+}
+
+pub struct FailoverCheck {
+    config: Arc<Config>,
+    scenario: Scenario,
+    running: Option<(FailoverCase, JoinHandle<Result<()>>)>,
+    /// The latest refusal, and its time.
+    refusal: Option<(String, Duration)>,
+}
+
+impl FailoverCheck {
+    pub fn new(config: Arc<Config>, scenario: Scenario) -> FailoverCheck {
+        FailoverCheck { config, scenario, running: None, refusal: None }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn get_refusal(&self) -> Option<&str> {
+        self.refusal.as_ref().map(|(cause, _)| cause.as_str())
+    }
+
+    /// Returns true if the failover that is `due` has just been found safe. `now` is the reading of a stopwatch.
+    pub fn poll_approval(&mut self, due: Option<(FailoverCase, &ClusterSettings)>, plan: &Plan, now: Duration) -> bool {
+        let finished = self.running.take_if(|(_, thread)| thread.is_finished());
+        let Some((case, cluster)) = due else { return false };
+        if let Some((_, thread)) = finished.filter(|(checked_case, _)| *checked_case == case) {
+            let result = thread.join().expect("the check of a failover does not panic");
+            self.refusal = result.err().map(|error| (format!("{error:#}"), now));
+            return self.refusal.is_none();
+        }
+        if self.running.is_none() && self.refusal.as_ref().is_none_or(|&(_, time)| now - time >= RETRY_INTERVAL) {
+            let (config, scenario, plan, cluster) =
+                (self.config.clone(), self.scenario.clone(), plan.clone(), cluster.clone());
+            self.running =
+                Some((case.clone(), thread::spawn(move || case.check_safety(&config, &scenario, &plan, &cluster))));
+        }
+        false
+    }
+}

@@ -1,0 +1,88 @@
+//! Failures of hosts that must lose no data, no results and no marks.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use slotsim_results::FailureKind;
+
+use crate::cluster::{Workspace, get_text, lock_machine, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+
+fn wait_for_slot(workspace: &Workspace, slot: u64) {
+    wait_until(&format!("slot {slot} has begun"), || {
+        workspace.fetch_json(6, "/v1/status").is_some_and(|status| status["slot"].as_u64() >= Some(slot))
+    });
+}
+
+/// Damages the stores of the first `validator_count` validators during a fault of `kind` on them, and then kills host 4,
+/// which has validator 4 alone.
+fn assert_failover_is_refused(kind: &str, validator_count: usize, damage_store: fn(&Path), expected_cause: &str) {
+    let faults =
+        format!("faults = [{{ kind = '{kind}', validators = '0-{}', slots = '6-2000' }}]", validator_count - 1);
+    let (workspace, (options, _ports)) = (Workspace::new(2000, &faults), create_host_options());
+    let (run, [_hosts @ .., last_host]) =
+        spawn_cluster(&workspace, &format!("{options} --failover-timeout 5s --host-timeout 15s"));
+    wait_for_slot(&workspace, 9);
+    for endpoint in &workspace.read_endpoints()[..validator_count] {
+        damage_store(&workspace.get_path("").join(&endpoint.data_directory));
+    }
+    kill_process(last_host);
+    let text = get_text(&run.wait_for_output());
+    assert!(text.contains(&format!("no nodes were moved, because {expected_cause}")), "{text}");
+    assert!(!workspace.open_run().read_summary().unwrap().complete);
+}
+
+#[test]
+fn failover_counts_stores_that_were_replaced_while_their_nodes_are_down() {
+    let replace_with_copy = |directory: &Path| {
+        let original = directory.with_extension("original");
+        fs::rename(directory, &original).unwrap();
+        assert!(Command::new("cp").arg("-r").args([&original, directory]).status().unwrap().success());
+    };
+    assert_failover_is_refused("crash", 2, replace_with_copy, "3 validators would be moved, unrepaired");
+}
+
+#[test]
+fn failover_reads_the_shards_that_would_remain() {
+    let erase_store = |directory: &Path| fs::remove_dir_all(directory).unwrap();
+    assert_failover_is_refused("pause", 4, erase_store, "2 shards of the payload of slot 1 would remain");
+}
+
+#[test]
+fn host_that_is_unreachable_on_the_wall_clock_marks_slots_also_if_no_coordinator_sees_it() {
+    let _lock = lock_machine();
+    let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
+    let (run, [_hosts @ .., last_host]) = spawn_cluster(&workspace, &format!("{options} --clock wall"));
+    workspace.wait_for_saved_slot(0, 1);
+    [run, last_host].into_iter().for_each(kill_process);
+    let mut status = None;
+    wait_until("validator 6 answers", || {
+        status = workspace.fetch_json(6, "/v1/status");
+        status.is_some()
+    });
+    let slot = status.unwrap()["slot"].as_u64().unwrap();
+    wait_for_slot(&workspace, slot + 10);
+    let _last_host = spawn_host(&workspace, 4);
+    let text = get_text(&workspace.execute("resume out"));
+    let failures = workspace.open_run().read_summary().unwrap().unplanned_failures;
+    let mut failures = failures.iter().filter(|it| (it.kind, it.host) == (FailureKind::HostUnreachable, Some(4)));
+    assert!(failures.any(|failure| failure.slot <= slot + 1), "host 4 was killed by slot {slot}: {text}");
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn time_in_which_the_coordinator_is_stopped_does_not_end_a_run_on_the_wall_clock() {
+    let _lock = lock_machine();
+    let (workspace, (options, _ports)) = (Workspace::new(170, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --host-timeout 30s"));
+    workspace.wait_for_saved_slot(0, 2);
+    run.send_signal(Signal::SIGSTOP);
+    // The hosts close an idle connection after 60 s.
+    sleep(Duration::from_secs(70));
+    run.send_signal(Signal::SIGCONT);
+    workspace.assert_promises_hold(&run.wait_for_output());
+}
