@@ -160,7 +160,7 @@ impl ProtocolLoop {
         let times = NodeTimes {
             next_time: queue.get_next_time().min(job_time),
             hold_time: queue.get_hold_time(tolerance).min(job_time),
-            active_time: queue.get_active_time().min(jobs.get_active_time()).min(restart_time),
+            active_time: driver.get_active_time().min(restart_time),
             is_gated: queue.peek().is_some_and(|(due, item)| due < job_time && item.is_gated()),
         };
         let report = NodeReport { times, is_caught_up: status.is_caught_up, is_ready: status.is_ready };

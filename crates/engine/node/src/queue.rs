@@ -45,8 +45,11 @@ impl<T> TimeQueue<T> {
         self.find_min_time(|_, due| due)
     }
 
-    pub fn get_active_time(&self) -> Nanos {
-        self.find_min_time(|urgency, due| if urgency == Urgency::Passive { Nanos::MAX } else { due })
+    /// Returns the earliest due time. A passive item counts only if `is_active` selects it.
+    pub fn get_active_time(&self, is_active: impl Fn(&T) -> bool) -> Nanos {
+        let selected_entry = self.lanes[Urgency::Passive as usize].iter().find(|(_, item)| is_active(item));
+        let selected_time = selected_entry.map_or(Nanos::MAX, |(key, _)| key.0);
+        self.find_min_time(|urgency, due| if urgency == Urgency::Passive { selected_time } else { due })
     }
 
     pub fn get_hold_time(&self, tolerance: Nanos) -> Nanos {

@@ -8,7 +8,7 @@ pub enum Urgency {
     Prompt,
     /// Bulk data. On the wall clock it may wait for the queue's slack, so that one wake-up handles several inputs.
     Deferrable,
-    /// Prompt, but no other node's view depends on it, so no deadline waits for it.
+    /// Prompt, but no other node's view depends on it, so no deadline waits for it. `Driver::get_active_time` has an exception.
     Passive,
     /// Prompt, but it leads to no message unless a timeout has passed.
     Terminal,

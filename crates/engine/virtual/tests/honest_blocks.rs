@@ -29,9 +29,9 @@ fn both_bids_that_an_equivocating_proposer_signs_are_proven() {
 }
 
 /// A2. Validators 0 to 32 lie, and validator 50 completes their `late` evidence because its link is slow.
-fn run_with_late_evidence(settings: &str, extra_fault: &str) -> Vec<SlotRow> {
+fn run_with_late_evidence(slot_count: u64, settings: &str, extra_fault: &str) -> Vec<SlotRow> {
     run_scenario(&format!(
-        "seed = 5252\nslots = 20\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '1200kB'\n{settings}
+        "seed = 5252\nslots = {slot_count}\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '1200kB'\n{settings}
          network.classes = [
              {{ name = 'home', share = '80%', uplink = '50Mbit/s', downlink = '100Mbit/s', access_latency = '10ms' }},
              {{ name = 'hosted', share = '20%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' }},
@@ -42,18 +42,14 @@ fn run_with_late_evidence(settings: &str, extra_fault: &str) -> Vec<SlotRow> {
     ))
 }
 
-/// As the next proposer, the slow validator may itself lack the data.
-fn is_vetoed_by_slow_proposer(rows: &[SlotRow], row: &SlotRow) -> bool {
-    row.reason == Reason::DataUncertain && rows.get(row.slot as usize).is_some_and(|next| next.proposer == 50)
-}
-
 #[test]
 fn lying_third_and_a_slow_validator_veto_no_early_proof() {
     for availability in ["full", "sampling"] {
         for proof_size in ["256B", "8193B", "300kB", "1MB"] {
             let settings = format!("protocol.availability = '{availability}'\nprover.proof_wire_size = '{proof_size}'");
-            let rows = run_with_late_evidence(&settings, "");
-            assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven && !is_vetoed_by_slow_proposer(&rows, row));
+            let rows = run_with_late_evidence(27, &settings, "");
+            assert_eq!(rows[26].proposer, 50);
+            assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven);
         }
     }
 }
@@ -65,14 +61,14 @@ fn lying_third_vetoes_no_early_proof_without_a_second_proven_bid() {
         let settings = format!(
             "builders.win_shares = [1.0]\nprotocol.availability = 'sampling'\nprover.proof_wire_size = '{proof_size}'"
         );
-        let rows = run_with_late_evidence(&settings, "{ kind = 'omit-proof', builders = '1-3' }");
-        assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven && !is_vetoed_by_slow_proposer(&rows, row));
+        let rows = run_with_late_evidence(20, &settings, "{ kind = 'omit-proof', builders = '1-3' }");
+        assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven);
     }
 }
 
 #[test]
 fn higher_bid_with_late_evidence_drops_no_early_proof() {
-    let rows = run_with_late_evidence("builders.win_shares = [1.0]", "{ kind = 'omit-proof', builders = '0-0' }");
+    let rows = run_with_late_evidence(27, "builders.win_shares = [1.0]", "{ kind = 'omit-proof', builders = '0-0' }");
     assert_no_row(&rows, |row| row.outcome != RowOutcome::Proven);
 }
 

@@ -207,7 +207,6 @@ impl Follower {
                 self.proof_receiver.handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)
             }
             Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
-            Input::Timer(Timer::Uploads) => self.chain.uploads.handle_timer(context),
             Input::PayloadRequested(payload) => self.payloads.retrieve(context, payload, Requester::Client, &[]),
             Input::ReadCompleted { purpose: ReadPurpose::Serve(peer), result } => match result {
                 ReadResult::Chain(Some(segment)) => context.send(peer, Message::SyncResponse(Arc::new(segment))),

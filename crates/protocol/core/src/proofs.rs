@@ -6,7 +6,6 @@
 
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
-use crate::uploads::UploadQueue;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Announcement, BlockRef, Config, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
@@ -53,7 +52,7 @@ pub fn relay_published_proof(
     send_to_group(context, groups, &proof);
     chain.import_proof(context, proof.clone(), received_at);
     if let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) {
-        answer_queries(context, &mut chain.uploads, entry);
+        answer_queries(context, entry);
         entry.forwarding.is_forwarded = true;
         offer_to_other_groups(context, groups, chain, &proof);
     }
@@ -74,7 +73,7 @@ pub fn receive_proof(
     let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) else {
         return;
     };
-    answer_queries(context, &mut chain.uploads, entry);
+    answer_queries(context, entry);
     if context.config.has_gossiped_proofs() {
         // F6: the next proposer counts on a relay's copies (A2).
         let deadline = context.config.get_observation_deadline(block.slot);
@@ -243,15 +242,15 @@ pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, bloc
         && !entry.forwarding.waiting_peers.contains(&peer)
     {
         entry.forwarding.waiting_peers.push(peer);
-        answer_queries(context, &mut chain.uploads, entry);
+        answer_queries(context, entry);
     }
 }
 
-fn answer_queries(context: &mut Context, uploads: &mut UploadQueue, entry: &mut Entry) {
+fn answer_queries(context: &mut Context, entry: &mut Entry) {
     let Some((proof, _)) = &entry.proof else { return };
     for peer in entry.forwarding.waiting_peers.drain(..) {
         if is_urgent_requester(context.config, peer, entry.reference.slot) {
-            uploads.send_answer(context, peer, Message::Announcement(Announcement::Proof(proof.clone())));
+            context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
         } else {
             offer_proof(context, peer, proof);
         }

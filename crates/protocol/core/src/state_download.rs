@@ -4,7 +4,8 @@
 //! no queue. Each page is verified by itself, so a timeout or a faulty builder costs no page that has arrived.
 
 use slotsim_types::{
-    Bitmap, Blob, Context, Digest, MIN_SNAPSHOT_PAGE_COUNT, Message, Nanos, NodeId, SnapshotPage, Work,
+    Bitmap, Blob, Context, Digest, MIN_SNAPSHOT_PAGE_COUNT, Message, Nanos, NodeId, SNAPSHOT_PAGE_BYTES, SnapshotPage,
+    Work,
 };
 
 /// The number of pages that are requested at a time.
@@ -30,6 +31,8 @@ pub struct StateDownload {
     timeout_count: u32,
     /// The number of timeouts that a duplicate page has shown to be too short.
     backoff_count: u32,
+    /// Pages above this index were requested only once, so their latency is known.
+    max_expired_index: Option<usize>,
     latest_page_at: Option<Nanos>,
 }
 
@@ -43,13 +46,18 @@ impl StateDownload {
             responders: Bitmap::default(),
             timeout_count: 0,
             backoff_count: 0,
+            max_expired_index: None,
             latest_page_at: None,
         }
     }
 
-    /// Returns the timeout of a request. It is checked once a slot, so it starts at less than a slot.
     fn get_timeout(&self, context: &Context) -> Nanos {
-        (context.config.timing.slot_duration * 3 / 4) << self.backoff_count
+        get_initial_timeout(context) << self.backoff_count
+    }
+
+    /// Like [`Self::is_progressing`], but without the backoff, which can outlast the delay that caused it.
+    pub fn has_recent_page(&self, context: &Context) -> bool {
+        self.latest_page_at.is_some_and(|time| (context.now - time).abs() < 3 * get_initial_timeout(context))
     }
 
     /// Returns whether a page has arrived within the last three timeouts.
@@ -64,8 +72,10 @@ impl StateDownload {
     /// Forgets the requests that have timed out, and returns whether there were any.
     pub fn expire_requests(&mut self, context: &Context) -> bool {
         let timeout = self.get_timeout(context);
-        let has_expired =
-            self.requests.extract_if(.., |request| (context.now - request.sent_at).abs() >= timeout).count() > 0;
+        let expired = self.requests.extract_if(.., |request| (context.now - request.sent_at).abs() >= timeout);
+        let expired_index = expired.map(|request| request.index).max();
+        self.max_expired_index = self.max_expired_index.max(expired_index);
+        let has_expired = expired_index.is_some();
         self.timeout_count += u32::from(has_expired);
         has_expired
     }
@@ -109,6 +119,14 @@ impl StateDownload {
             self.backoff_count = (self.backoff_count + 1).min(self.timeout_count).min(MAX_BACKOFF_COUNT);
             return None;
         }
+        // A faulty builder can send duplicates too, so a fast page shortens the timeout again.
+        let is_fast = |request: &PageRequest| {
+            request.index == index && !context.has_timed_out(request.sent_at, self.get_timeout(context) / 8)
+        };
+        if Some(index) > self.max_expired_index && self.requests.iter().any(is_fast) {
+            self.backoff_count = self.backoff_count.saturating_sub(1);
+            self.timeout_count = self.backoff_count;
+        }
         self.latest_page_at = Some(context.now);
         self.responders.insert(from);
         self.requests.retain(|request| request.index != index);
@@ -116,4 +134,11 @@ impl StateDownload {
         let contents: Vec<_> = self.pages.iter().map(|page| Some(&page.as_ref()?.0[..])).collect::<Option<_>>()?;
         Some(Blob(contents.concat().into()))
     }
+}
+
+/// Returns the timeout of a request before any backoff. It is checked once a slot, so on a fast link it is less than a
+/// slot. This node's uplink stands for its downlink.
+fn get_initial_timeout(context: &Context) -> Nanos {
+    let window_bytes = WINDOW_PAGE_COUNT * SNAPSHOT_PAGE_BYTES as usize;
+    context.config.timing.slot_duration * 3 / 4 + context.config.get_upload_time(context.node, window_bytes)
 }

@@ -1,59 +1,111 @@
-//! A6: paces a validator's shards and large proofs to builders.
+//! A6: paces the bulk data that would fill a validator's uplink when observations and the next block need it.
 //!
-//! Every builder may ask a few validators at once. Written together, the answers would keep a home uplink busy for longer
-//! than the delay bound, and the samples, observations and blocks that share their queue would wait behind them.
+//! Every builder may ask a few validators at once, and under `whole` gossip a late payload goes to a whole mesh. Written
+//! together, those messages would keep a home uplink busy for longer than the delay bound, and the samples, observations
+//! and blocks that share their queue would wait behind them.
 
-use slotsim_types::{Context, Message, Nanos, NodeId, Priority, Timer};
+use slotsim_types::{Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, Priority, Timer};
 use std::collections::VecDeque;
 
-/// An answer is written while the earlier ones need at most the delay bound divided by this: a tenth of one hop's share.
+/// A message is written while the earlier ones need at most the delay bound divided by this: a tenth of one hop's share.
 const BACKLOG_DIVISOR: Nanos = 30;
 
 #[derive(Default)]
 pub struct UploadQueue {
+    /// Shards and proofs precede gossip chunks, because a bid waits for them.
     waiting: VecDeque<(NodeId, Message)>,
-    /// The answers that were written since `burst_start` occupy the uplink for `burst_duration`.
+    /// The time for which `waiting` will occupy the uplink.
+    waiting_duration: Nanos,
+    /// The messages that were written since `burst_start` occupy the uplink for `burst_duration`.
     burst_start: Nanos,
     burst_duration: Nanos,
     is_timer_set: bool,
 }
 
 impl UploadQueue {
-    /// Sends `message` to `peer`, at once unless it is bulk data for a builder. Such an answer is dropped if it is
-    /// already waiting, or would wait for more than a slot.
-    pub fn send_answer(&mut self, context: &mut Context, peer: NodeId, message: Message) {
-        let config = context.config;
-        if !config.is_builder(peer) || message.get_priority(config) != Priority::Bulk {
-            return context.send(peer, message);
+    /// Moves the paced messages that the uplink cannot take yet from the outputs after `first_index` to the queue.
+    #[inline]
+    pub fn pace_outputs(&mut self, context: &mut Context, first_index: usize) {
+        let (config, node) = (context.config, context.node);
+        if context.outputs[first_index..].iter().any(|output| find_pacing_start(config, node, output).is_some()) {
+            for output in context.outputs.split_off(first_index) {
+                match (find_pacing_start(config, node, &output), output) {
+                    (Some(pacing_start), Output::Send { to, message }) => {
+                        self.send_or_enqueue(context, to, message, pacing_start)
+                    }
+                    (_, output) => context.outputs.push(output),
+                }
+            }
         }
-        let queue_delay: Nanos = self.waiting.iter().map(|(_, message)| get_upload_time(context, message)).sum();
-        let answer = (peer, message);
-        if queue_delay <= config.timing.slot_duration && !self.waiting.contains(&answer) {
-            self.waiting.push_back(answer);
-            self.send_due_answers(context);
+    }
+
+    /// Drops `message` if it is already waiting, or would wait for more than a slot.
+    fn send_or_enqueue(&mut self, context: &mut Context, peer: NodeId, message: Message, pacing_start: Nanos) {
+        if self.update_burst_end(context) <= pacing_start {
+            return self.send_message(context, peer, message);
+        }
+        let upload = (peer, message);
+        if self.waiting_duration <= context.config.timing.slot_duration && !self.waiting.contains(&upload) {
+            self.waiting_duration += get_upload_time(context, &upload.1);
+            let is_chunk = upload.1.is_gossip_chunk();
+            let index = self.waiting.partition_point(|(_, earlier)| is_chunk || !earlier.is_gossip_chunk());
+            self.waiting.insert(index, upload);
+            self.send_due_messages(context);
         }
     }
 
     pub fn handle_timer(&mut self, context: &mut Context) {
         self.is_timer_set = false;
-        self.send_due_answers(context);
+        self.send_due_messages(context);
     }
 
-    fn send_due_answers(&mut self, context: &mut Context) {
-        if context.has_timed_out(self.burst_start, self.burst_duration) {
-            (self.burst_start, self.burst_duration) = (context.now, 0);
-        }
+    fn send_due_messages(&mut self, context: &mut Context) {
         let latest_start = context.now + context.config.get_delay_bound() / BACKLOG_DIVISOR;
-        while self.burst_start + self.burst_duration <= latest_start
+        while self.update_burst_end(context) <= latest_start
             && let Some((peer, message)) = self.waiting.pop_front()
         {
-            self.burst_duration += get_upload_time(context, &message);
-            context.send(peer, message);
+            self.waiting_duration -= get_upload_time(context, &message);
+            self.send_message(context, peer, message);
         }
         if !self.waiting.is_empty() && !std::mem::replace(&mut self.is_timer_set, true) {
             context.set_timer(self.burst_start + self.burst_duration, Timer::Uploads);
         }
     }
+
+    fn send_message(&mut self, context: &mut Context, peer: NodeId, message: Message) {
+        self.burst_duration += get_upload_time(context, &message);
+        context.send(peer, message);
+    }
+
+    /// Starts a new burst if the latest has ended, and returns when the written messages will have left the uplink.
+    fn update_burst_end(&mut self, context: &Context) -> Nanos {
+        if context.has_timed_out(self.burst_start, self.burst_duration) {
+            (self.burst_start, self.burst_duration) = (context.now, 0);
+        }
+        self.burst_start + self.burst_duration
+    }
+}
+
+/// Returns the time up to which `output` may wait on the uplink of `node` without pacing, or `None` if it is never paced.
+#[inline]
+fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<Nanos> {
+    let Output::Send { to, message } = output else { return None };
+    if config.is_builder(*to)
+        && message.get_priority(config) == Priority::Bulk
+        && (config.has_builder_majority() || !message.is_gossip_chunk())
+    {
+        return Some(Nanos::MIN);
+    }
+    let Message::Gossip(GossipMessage::Chunk(chunk)) = message else {
+        // Samples are never held back, but the builders' data must leave room for them.
+        return (config.has_builder_majority() && matches!(message, Message::Shard(_)) && *to != node)
+            .then_some(Nanos::MAX);
+    };
+    // A larger payload overloads the uplink whenever it is released, and that overload is what `whole` gossip models.
+    let mesh_bytes = config.gossip.mesh_degree_high as usize * chunk.payload.length as usize;
+    (config.gossip.mode == GossipMode::Whole
+        && config.get_upload_time(node, mesh_bytes) <= config.timing.observation_deadline)
+        .then(|| config.get_observation_deadline(chunk.payload.slot) - config.get_delay_bound())
 }
 
 fn get_upload_time(context: &Context, message: &Message) -> Nanos {

@@ -95,31 +95,43 @@ impl Announced {
     }
 
     /// No builder relays for a validator, so validators with full meshes can leave a builder without any mesh peer.
-    fn announce_completion(&self, context: &mut Context, payload: PayloadId) {
+    /// Builders that outnumber the validators have a mesh of their own, so a few of them are enough.
+    fn announce_completion(&mut self, context: &mut Context, payload: PayloadId) {
         self.mesh.send_idontwant(context, payload);
         let config = context.config;
         if config.is_validator(context.node) {
-            for builder in self.mesh.iter_other_peers().filter(|&peer| config.is_builder(peer)) {
+            let peers = if config.has_builder_majority() {
+                self.mesh.sample_other_peers(context, config.gossip.lazy_degree as usize)
+            } else {
+                self.mesh.iter_other_peers().collect()
+            };
+            for builder in peers.into_iter().filter(|&peer| config.is_builder(peer)) {
                 context.send(builder, Message::Gossip(GossipMessage::IHave(payload)));
             }
         }
     }
 
     fn forward_chunk(&self, context: &mut Context, entry: &mut Entry<State>, index: u32, from: NodeId) {
-        let (payload, builder) = (entry.assembly.id, entry.builder);
+        let builder = entry.builder;
         let announcers = entry.state.chunks.get(index as usize).map_or(&[][..], |chunk| &chunk.announcers);
         let mut peers: SmallVec<[NodeId; 16]> = (self.mesh.iter_mesh_peers())
             .filter(|&peer| peer != from && Some(peer) != builder && !announcers.contains(&peer))
             .collect();
-        let counters = [payload.slot.0, context.node.0.into(), index.into()];
-        let offset = derive_index(context.config.seed, "gossip/push", &counters, peers.len());
-        peers.rotate_left(offset);
-        for (rank, peer) in peers.into_iter().enumerate() {
-            if rank < PUSH_COUNT {
-                entry.assembly.send_chunk(context, peer, index);
-            } else {
-                context.send(peer, Message::Gossip(GossipMessage::ChunkAnnouncement { payload, index }));
-            }
+        push_and_announce_chunk(context, entry, index, &mut peers);
+    }
+}
+
+/// Pushes chunk `index` to `PUSH_COUNT` of `peers`, and announces it to the others.
+fn push_and_announce_chunk(context: &mut Context, entry: &Entry<State>, index: u32, peers: &mut [NodeId]) {
+    let payload = entry.assembly.id;
+    let counters = [payload.slot.0, context.node.0.into(), index.into()];
+    let offset = derive_index(context.config.seed, "gossip/push", &counters, peers.len());
+    peers.rotate_left(offset);
+    for (rank, &peer) in peers.iter().enumerate() {
+        if rank < PUSH_COUNT {
+            entry.assembly.send_chunk(context, peer, index);
+        } else {
+            context.send(peer, Message::Gossip(GossipMessage::ChunkAnnouncement { payload, index }));
         }
     }
 }
@@ -150,6 +162,11 @@ impl Strategy for Announced {
     }
 
     fn handle_published(&mut self, context: &mut Context, entry: &mut Entry<State>) {
+        let mut validators = self.mesh.sample_ungraftable_peers(context);
+        if !validators.is_empty() {
+            (0..entry.assembly.chunk_count)
+                .for_each(|index| push_and_announce_chunk(context, entry, index, &mut validators));
+        }
         self.handle_expected(context, entry);
         entry.state.is_unanswered = true;
         let timer = Timer::Gossip(get_repair_timer(&entry.assembly.id));

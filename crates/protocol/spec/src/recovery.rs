@@ -1,7 +1,7 @@
-//! R1 to R4: what a node waits for after a start, because its disk may be stale or empty.
+//! R1 to R4 and C6: what a node waits for after a start, because its disk may be stale or empty.
 
 use crate::signing::SigningState;
-use slotsim_types::{BlockRef, Config, SafetyState, Slot, Statement, View};
+use slotsim_types::{BlockRef, Config, NodeId, SECOND, SafetyState, Slot, Statement, View};
 
 /// R1: returns r, the last slot in which the node may have signed. The extra slot allows for a clock that lags.
 pub fn compute_restart_slot(clock_slot: Slot, stored_lease_slot: Slot) -> Slot {
@@ -68,5 +68,27 @@ impl SigningState {
         let previous_slot = self.first_slot;
         self.first_slot = previous_slot.min(clock_slot + 2);
         self.first_slot != previous_slot
+    }
+}
+
+/// Returns twice the number of slots that `byte_count` bytes take on the validators' median uplink.
+pub fn estimate_transfer_slots(config: &Config, byte_count: u64) -> f64 {
+    let placements = &config.placements[..config.validator_count as usize];
+    let mut uplinks: Vec<_> = placements.iter().map(|placement| placement.uplink_bits_per_second).collect();
+    let bits_per_second = *uplinks.select_nth_unstable((placements.len() - 1) / 2).1;
+    let slot_seconds = config.timing.slot_duration as f64 / SECOND as f64;
+    2.0 * 8.0 * byte_count as f64 / bits_per_second as f64 / slot_seconds
+}
+
+/// C6: returns the slots that `node` waits before it downloads `byte_count` bytes from one validator. The number of
+/// builders that download starts at one, and doubles after every [`estimate_transfer_slots`]. Validators do not wait.
+///
+/// One builder with the chain and the state is enough for blocks to continue, and the others can download both from it.
+/// If all of them recovered at once, they would share the validators' uplinks and finish together.
+pub fn get_recovery_delay_slots(config: &Config, node: NodeId, byte_count: u64) -> u32 {
+    let builder_index = node.0.saturating_sub(config.validator_count);
+    match (builder_index + 1).ilog2() {
+        0 => 0,
+        rank => (f64::from(rank) * estimate_transfer_slots(config, byte_count)) as u32,
     }
 }

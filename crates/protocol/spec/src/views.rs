@@ -1,4 +1,4 @@
-//! O1, O2, O4 and O5: frozen views, and the statements that report them. Evidence (O3) is in [`crate::voting`].
+//! O1, O2, O4, O5 and O7: frozen views, and the statements that report them. Evidence (O3) is in [`crate::voting`].
 
 use crate::{signing::SigningState, voting::VotingRule};
 use slotsim_types::{BlockRef, Config, Nanos, NodeId, ObservationMode, Slot, Statement, StatementKind, View};
@@ -81,4 +81,11 @@ pub fn is_omissible(observation: &Statement) -> bool {
 /// O1, O5: returns whether a view is flushed even if its observation is omitted.
 pub fn needs_omitted_view_flush(config: &Config) -> bool {
     config.observation_mode != ObservationMode::OnDemandVolatile
+}
+
+/// O7: returns whether a validator sends the certificate of its head on, from the deadline of `slot`.
+pub fn needs_head_certificate(slot: Slot, head_slot: Slot, tip_slot: Slot) -> bool {
+    /// A longer stall sends no more certificates. So many Byzantine proposers in a row are rare.
+    const MAX_HEAD_AGE_SLOTS: u64 = 8;
+    head_slot > tip_slot && slot < head_slot + MAX_HEAD_AGE_SLOTS
 }

@@ -101,3 +101,10 @@ pub enum GossipTimer {
 }
 
 const _: () = assert!(size_of::<GossipMessage>() <= size_of::<Fragment>() + 8 && size_of::<GossipTimer>() <= 16);
+
+impl Config {
+    /// Returns whether builders outnumber validators, whose uplinks then cannot bring every builder a payload in time.
+    pub fn has_builder_majority(&self) -> bool {
+        self.builder_count > self.validator_count
+    }
+}

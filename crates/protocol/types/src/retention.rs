@@ -167,8 +167,9 @@ impl Config {
         get_rank(slot) > get_rank(later_slot)
     }
 
-    /// Returns the number of parts in which `holder` sends its shard of `snapshot` to `recipient`. One part for each
-    /// builder takes at most a quarter of a slot on the slower of their links, so the parts fill no queue.
+    /// Returns the number of parts in which `holder` sends its shard of `snapshot` to `recipient`. Builders start in the
+    /// order of their indices (C6). One part for `recipient` and each builder before it takes at most a quarter of a slot
+    /// on the slower of the two links, so the parts fill no queue.
     pub fn get_shard_part_count(&self, snapshot: &PayloadId, holder: NodeId, recipient: NodeId) -> u32 {
         /// The configuration has no downlinks, so this bounds a part on a downlink that is slower than its uplink.
         const MAX_PART_BYTES: u32 = 256 << 10;
@@ -176,7 +177,8 @@ impl Config {
         let shard_length = self.get_shard_length(snapshot.length);
         let [upload_time, download_time] =
             [holder, recipient].map(|node| self.get_upload_time(node, shard_length as usize));
-        let part_time = self.timing.slot_duration / i64::from(4 * self.builder_count.max(4));
+        let builder_count = recipient.0.checked_sub(self.validator_count).map_or(self.builder_count, |index| index + 1);
+        let part_time = self.timing.slot_duration / i64::from(4 * builder_count.max(4));
         let part_count = (upload_time.max(download_time) / part_time.max(1) + 1) as u32;
         part_count.clamp(shard_length.div_ceil(MAX_PART_BYTES), shard_length.div_ceil(MIN_PART_BYTES))
     }

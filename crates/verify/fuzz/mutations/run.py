@@ -19,6 +19,7 @@ MODEL_COMMAND = [
     *["test", "--config", "profile.dev.package.slotsim-spec.opt-level=1"],
     *["-p", "slotsim-spec", "--test", "model", "--", "--exact"],
 ]
+REPLAY_COMMAND = ["run", "--profile", "quick", "--no-default-features", "--", "fuzz", "--replay"]
 # Every mutant needs a build and its tests are short, so only the model check is optimized.
 TEST_PROFILE = {"CARGO_PROFILE_DEV_OPT_LEVEL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
 
@@ -33,6 +34,7 @@ class Mutation:
     replacement: str
     tests: list[str] = field(default_factory=list)
     model_tests: list[str] = field(default_factory=list)
+    cases: list[str] = field(default_factory=list)
 
 
 def run_cargo(workspace: Path, arguments: list[str]) -> str:
@@ -69,6 +71,13 @@ def run_fuzzer(workspace: Path, seed_count: int) -> str:
     return run_cargo(workspace, arguments).splitlines()[-1]
 
 
+def list_passed_cases(workspace: Path, cases: list[str]) -> list[str]:
+    """Returns the regression `cases` that pass the fuzzer's checks."""
+    paths = [f"crates/verify/fuzz/regressions/{case}.toml" for case in cases]
+    output = run_cargo(workspace, REPLAY_COMMAND + paths) if cases else ""
+    return [case for case in cases if f"/{case}.toml: passed" in output]
+
+
 def check_mutation(workspace: Path, mutation: Mutation, seed_count: int) -> bool:
     """Applies `mutation`, runs its tests, restores the file, and returns whether every test failed."""
     path = workspace / "crates/protocol/core/src" / mutation.file
@@ -80,6 +89,7 @@ def check_mutation(workspace: Path, mutation: Mutation, seed_count: int) -> bool
     path.write_text(source.replace(mutation.original, mutation.replacement))
     output = run_tests(workspace, mutation.tests, mutation.model_tests)
     survived = list_unexpected_tests(output, mutation.tests + mutation.model_tests, "FAILED")
+    survived += list_passed_cases(workspace, mutation.cases)
     messages = "; ".join(re.findall(r"panicked at .*\n(.*)", output))
     verdict = f"SURVIVED {', '.join(survived)}" if survived else f"caught ({messages})"
     if seed_count > 0:
@@ -108,7 +118,9 @@ def main() -> int:
         model_tests = sorted({test for mutation in selected for test in mutation.model_tests})
         output = run_tests(workspace, tests, model_tests)
         tests += model_tests
-        if failed := list_unexpected_tests(output, tests, "ok"):
+        cases = {case for mutation in selected for case in mutation.cases}
+        failed_cases = sorted(cases.difference(list_passed_cases(workspace, sorted(cases))))
+        if failed := list_unexpected_tests(output, tests, "ok") + failed_cases:
             sys.exit(f"control: not passed without a mutation: {', '.join(failed)}")
         print(f"control: {len(tests)} tests passed", flush=True)
         results = [check_mutation(workspace, item, arguments.seeds) for item in selected]

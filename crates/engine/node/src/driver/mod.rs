@@ -159,6 +159,16 @@ impl<'process> Driver<'process> {
         self.queue.pop_if(|due, item| due <= horizon && (due <= gate || !item.is_gated()))
     }
 
+    /// Returns the earliest input for which the deadlines of other nodes wait. The deadline of a slot without a vote
+    /// certificate is one, because it sends the head's certificate (O7), and a frozen view names the head.
+    pub fn get_active_time(&self) -> Nanos {
+        let sends_certificate = |item: &Item| {
+            let Item::Input(TimedInput { input: Input::Timer(Timer::Deadline(slot)), .. }) = item else { return false };
+            self.published_status.saved_slot + 1 < *slot
+        };
+        self.queue.get_active_time(sends_certificate).min(self.jobs.get_active_time())
+    }
+
     fn queue_input(&mut self, due: Nanos, input: Input) {
         self.queue_timed_input(due, TimedInput { input, host_delay: 0 });
     }

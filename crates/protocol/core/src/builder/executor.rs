@@ -4,13 +4,14 @@
 //! a block. If none arrives within a slot, or no request is outstanding, it also executes the saved payloads from its
 //! own latest state on, or from a later coded snapshot that the validators hold (C6).
 
-use super::snapshots::{SnapshotSearch, SnapshotServer, get_rebuild_delay_slots};
+use super::snapshots::{SnapshotSearch, SnapshotServer};
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
+use slotsim_spec::recovery::{estimate_transfer_slots, get_recovery_delay_slots};
 use slotsim_types::{
     Block, ChainSegment, Context, Digest, ExecutionState, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
-    Slot, Snapshot, SnapshotPage, Work, derive_index,
+    SNAPSHOT_BYTES, Slot, Snapshot, SnapshotPage, Work, derive_index,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -161,18 +162,36 @@ impl Executor {
             follower.payloads.reserve_cache_entries(0);
             return;
         };
-        if !follower.chain.is_syncing() {
+        if !follower.chain.is_syncing() && !self.snapshot_search.has_candidate_above_head(follower) {
             self.request_snapshot(context, follower);
             self.snapshot_search.request_certificates(context);
             if self.lagging_slot_count > 0 || context.config.builder_count == 1 {
-                let is_pending = self.restore_coded_snapshot(context, follower, state_slot);
-                if !is_pending
-                    || self.lagging_slot_count > get_rebuild_delay_slots(context) + CODED_SNAPSHOT_TIMEOUT_SLOTS
-                {
-                    self.replay_saved_blocks(context, follower);
-                }
+                self.recover_from_validators(context, follower, state_slot);
             }
         }
+    }
+
+    /// C6: rebuilds a coded snapshot above `state_slot`, if there is one, and replays the saved payloads.
+    fn recover_from_validators(&mut self, context: &mut Context, follower: &mut Follower, state_slot: Slot) {
+        let shard_bytes = context.config.get_shard_length(SNAPSHOT_BYTES).into();
+        let delay_slots = get_recovery_delay_slots(context.config, context.node, shard_bytes);
+        let Some(elapsed_slots) = self.lagging_slot_count.checked_sub(delay_slots) else { return };
+        let timeout_slots = CODED_SNAPSHOT_TIMEOUT_SLOTS + estimate_transfer_slots(context.config, shard_bytes) as u32;
+        if (!self.restore_coded_snapshot(context, follower, state_slot) || elapsed_slots > timeout_slots)
+            && elapsed_slots >= self.get_replay_delay_slots(context, follower)
+        {
+            self.replay_saved_blocks(context, follower);
+        }
+    }
+
+    /// Returns the further delay for the payloads that remain to be replayed, whose mean length is that of `replay_blocks`.
+    fn get_replay_delay_slots(&self, context: &Context, follower: &Follower) -> u32 {
+        let Some(first) = self.replay_blocks.front() else { return 0 };
+        let read_bytes: u64 = self.replay_blocks.iter().map(|block| u64::from(block.payload_length)).sum();
+        let slot_count = follower.chain.get_tip_slot().0 - first.slot.0;
+        // Validators send each payload twice: as shards to a rebuilder, and whole to this builder.
+        let total_bytes = 2 * slot_count * read_bytes / self.replay_blocks.len() as u64;
+        get_recovery_delay_slots(context.config, context.node, total_bytes / u64::from(context.config.validator_count))
     }
 
     /// Keeps the pre-state of the latest snapshot block for the validators, if the builder has it now.
@@ -189,9 +208,6 @@ impl Executor {
     fn restore_coded_snapshot(&mut self, context: &mut Context, follower: &mut Follower, state_slot: Slot) -> bool {
         let mut is_pending = false;
         let candidates = self.snapshot_search.list_candidates(follower, state_slot);
-        if !candidates.is_empty() && self.lagging_slot_count < get_rebuild_delay_slots(context) {
-            return true;
-        }
         follower.payloads.set_snapshots(context, &candidates);
         for snapshot in candidates {
             let payload = follower.payloads.get_payload(&snapshot);

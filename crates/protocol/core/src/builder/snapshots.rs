@@ -4,7 +4,7 @@ use crate::follower::Follower;
 use slotsim_spec::blocks::validate_snapshot_certificate;
 use slotsim_types::{
     Config, Context, Digest, ExecutionState, MAX_SNAPSHOT_PAGE_COUNT, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId,
-    PayloadId, SNAPSHOT_BYTES, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
+    PayloadId, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -122,6 +122,11 @@ impl SnapshotSearch {
         }
     }
 
+    /// Returns whether a snapshot is certified above the head, so that the chain is not yet downloaded.
+    pub fn has_candidate_above_head(&self, follower: &Follower) -> bool {
+        self.candidates.first().is_some_and(|candidate| candidate.slot > follower.chain.tree.get_head().reference.slot)
+    }
+
     /// Returns the snapshots above `state_slot` and up to the head, highest first.
     pub fn list_candidates(&self, follower: &Follower, state_slot: Slot) -> Vec<PayloadId> {
         let slots = state_slot + 1..=follower.chain.tree.get_head().reference.slot;
@@ -131,17 +136,4 @@ impl SnapshotSearch {
     pub fn handle_deadline(&mut self) {
         self.sources.clear();
     }
-}
-
-/// C6: returns the slots that this builder waits before it rebuilds a snapshot; 0 unless a shard takes the mean uplink half
-/// a slot. One rebuild is enough for the chain to continue, and many at once would share those uplinks. The number of
-/// builders that rebuild therefore starts at one, and doubles whenever twice that time has passed.
-pub fn get_rebuild_delay_slots(context: &Context) -> u32 {
-    let config = context.config;
-    let placements = &config.placements[..config.validator_count as usize];
-    let total_bits_per_second: f64 = placements.iter().map(|placement| placement.uplink_bits_per_second as f64).sum();
-    let total_shard_bits = 8.0 * f64::from(config.get_shard_length(SNAPSHOT_BYTES)) * placements.len() as f64;
-    let slot_seconds = config.timing.slot_duration as f64 / slotsim_types::SECOND as f64;
-    let shard_slots = total_shard_bits / total_bits_per_second / slot_seconds;
-    ((2.0 * shard_slots) as u32).saturating_mul((context.node.0 - config.validator_count + 1).ilog2())
 }

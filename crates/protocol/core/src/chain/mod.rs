@@ -1,13 +1,13 @@
 //! The block tree and the committed chain: import, fork choice, saving (V5) and catch-up.
 
 mod import;
+mod read_ahead;
 mod serve;
 mod sync;
 mod tree;
 
 pub use tree::{BlockTree, Entry};
 
-use crate::uploads::UploadQueue;
 use slotsim_spec::{recovery, signing};
 use slotsim_types::{
     Aggregate, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof,
@@ -50,7 +50,6 @@ struct Orphan {
 pub struct Chain {
     pub tree: BlockTree,
     pub changes: VecDeque<ChainChange>,
-    pub uploads: UploadQueue,
     /// The tip's vote certificate; `None` at genesis.
     vote_certificate: Option<Arc<Aggregate>>,
     /// The highest committed block whose flush has completed.
@@ -75,7 +74,6 @@ impl Chain {
         Chain {
             tree: BlockTree::new(genesis.clone(), certificate),
             changes: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
-            uploads: UploadQueue::default(),
             vote_certificate: None,
             durable_tip: genesis.clone(),
             visible_tip: genesis.clone(),

@@ -1,26 +1,32 @@
 //! Answers to peers' requests for blocks and proofs.
 
 use super::Chain;
-use slotsim_types::{Announcement, BlockRef, ChainSegment, Context, Message, NodeId, Output, Read, ReadPurpose, Slot};
+use slotsim_types::{
+    Announcement, BlockRef, ChainSegment, Config, Context, Message, NodeId, Output, Read, ReadPurpose, Slot,
+};
 use std::sync::Arc;
 
 /// Validating one response occupies the requester for about 0.1 ms a block.
 pub const MAX_SEGMENT_BLOCKS: usize = 128;
+/// A shorter response has the priority of a control message.
+pub const MIN_SEGMENT_BLOCKS: u64 = 9;
 
-/// Returns the number of stored blocks that this node sends in half of `relay_timeout`. On a slow uplink a longer response
-/// would be requested again before it arrives.
-fn get_read_limit(context: &Context) -> u32 {
-    const BLOCK_BYTES: usize = 1000;
-    /// A shorter response has the priority of a control message.
-    const MIN_BLOCK_COUNT: i64 = 9;
-    let block_time = context.config.get_upload_time(context.node, BLOCK_BYTES).max(1);
-    (context.config.timing.relay_timeout / 2 / block_time).clamp(MIN_BLOCK_COUNT, MAX_SEGMENT_BLOCKS as i64) as u32
+/// Returns an upper estimate of a block's wire size.
+pub fn estimate_block_bytes(config: &Config) -> u64 {
+    1000 + if config.has_small_proofs() { u64::from(config.proof_wire_bytes) } else { 0 }
+}
+
+/// Returns the number of stored blocks that `server` sends in twice `relay_timeout`, so that a slow uplink serves its
+/// requesters in turn.
+pub fn get_read_limit(config: &Config, server: NodeId) -> u32 {
+    let block_time = config.get_upload_time(server, estimate_block_bytes(config) as usize).max(1);
+    (config.timing.relay_timeout * 2 / block_time).clamp(MIN_SEGMENT_BLOCKS as i64, MAX_SEGMENT_BLOCKS as i64) as u32
 }
 
 impl Chain {
     pub fn serve_sync_request(&self, context: &mut Context, peer: NodeId, after_slot: Slot, target: &BlockRef) {
         if after_slot < self.tree.get_tip().block.get_parent().slot {
-            let read = Read::Chain { after_slot, limit: get_read_limit(context) };
+            let read = Read::Chain { after_slot, limit: get_read_limit(context.config, context.node) };
             return context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read });
         }
         let last = match self.tree.find_entry(target) {
@@ -42,9 +48,9 @@ impl Chain {
         }
     }
 
-    pub fn serve_proof_request(&mut self, context: &mut Context, peer: NodeId, block: &BlockRef) {
+    pub fn serve_proof_request(&self, context: &mut Context, peer: NodeId, block: &BlockRef) {
         if let Some(proof) = self.tree.find_entry(block).and_then(|entry| entry.get_proof()) {
-            self.uploads.send_answer(context, peer, Message::Announcement(Announcement::Proof(proof.clone())));
+            context.send(peer, Message::Announcement(Announcement::Proof(proof.clone())));
         }
     }
 }

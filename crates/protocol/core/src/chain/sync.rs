@@ -1,11 +1,12 @@
 //! Fetching of blocks that a certificate or an observation names, with their ancestors (O2, R3).
 
-use super::Chain;
+use super::{Chain, read_ahead::ReadAhead, serve};
+use slotsim_spec::recovery::get_recovery_delay_slots;
 use slotsim_types::{
     Aggregate, BlockRef, ChainSegment, Context, Message, Nanos, NodeId, Slot, Statement, StatementKind, Timer,
     derive_index,
 };
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 const MAX_TARGETS: usize = 8;
 /// Requests without progress after which a target is dropped. The next certificate starts a new one.
@@ -35,18 +36,43 @@ impl Target {
         let index = derive_index(context.config.seed, "sync peer", counters, signers.len());
         signers.iter().nth(index).unwrap_or(self.peer)
     }
+
+    /// Returns the timeout of a request for `block_count` blocks. This node's uplink stands for its downlink.
+    fn get_timeout(&self, context: &Context, block_count: u64) -> Nanos {
+        let config = context.config;
+        let block_count = block_count.min(serve::get_read_limit(config, self.peer).into());
+        let byte_count = (block_count * serve::estimate_block_bytes(config)) as usize;
+        let transfer_time =
+            config.get_upload_time(self.peer, byte_count) + config.get_upload_time(context.node, byte_count);
+        (config.timing.relay_timeout + transfer_time) * (1 + i64::from(self.failure_count.min(3)))
+    }
 }
 
-/// At most one request is outstanding, possibly to several peers, and it is for the first target.
+/// Apart from `read_ahead`, at most one request is outstanding, possibly to several peers, and it is for the first target.
 #[derive(Default)]
 pub struct Synchronizer {
     targets: Vec<Target>,
     /// The slot of the last block of the previous response, while responses keep extending the chain.
     cursor: Slot,
     request_id: u64,
+    /// C6: the slots in which a builder asks only other builders. They are chosen at the start of a long catch-up.
+    delayed_slots: Option<Range<Slot>>,
+    read_ahead: ReadAhead,
 }
 
 impl Synchronizer {
+    /// C6: returns whether this node is a builder that must still ask builders with lower indices for `block_count` blocks.
+    fn update_delay(&mut self, context: &Context, block_count: u64) -> bool {
+        if block_count < serve::MIN_SEGMENT_BLOCKS {
+            self.delayed_slots = None;
+            return false;
+        }
+        let (slot, byte_count) = (context.get_slot(), block_count * serve::estimate_block_bytes(context.config));
+        let choose_slots =
+            || slot..slot + u64::from(get_recovery_delay_slots(context.config, context.node, byte_count));
+        self.delayed_slots.get_or_insert_with(choose_slots).contains(&slot)
+    }
+
     pub fn has_statement(&self, statement: &Statement) -> bool {
         self.targets.iter().any(|target| target.aggregate.statement == *statement)
     }
@@ -67,6 +93,14 @@ impl Chain {
             .targets
             .iter()
             .any(|target| target.is_certificate() && self.is_missing(&target.aggregate.statement))
+    }
+
+    /// Returns whether this node is downloading a long part of the chain. Repair waits for that, because on a slow link
+    /// it would keep the node from voting for many slots.
+    pub fn is_far_behind(&self) -> bool {
+        let far_slot = self.tree.get_head().reference.slot + serve::MIN_SEGMENT_BLOCKS;
+        let mut certificates = self.synchronizer.targets.iter().filter(|target| target.is_certificate());
+        certificates.any(|target| target.aggregate.statement.block.slot > far_slot)
     }
 
     /// O2: fetches the block that `observations` name, if it could become the head.
@@ -102,15 +136,29 @@ impl Chain {
     ) {
         let Some(target) = self.synchronizer.targets.first() else { return };
         let (is_expected, after_slot) = (target.peer == from, self.get_sync_cursor());
-        let is_linked = segment.blocks.len() <= super::serve::MAX_SEGMENT_BLOCKS
-            && self.import_segment(context, segment, received_at);
+        if self.synchronizer.read_ahead.store_response(from, segment) {
+            return;
+        }
+        let has_new_block = self.is_missing(&segment.prevote_certificate.statement);
+        let is_linked =
+            segment.blocks.len() <= serve::MAX_SEGMENT_BLOCKS && self.import_segment(context, segment, received_at);
         self.apply_pending(context);
         let last_slot = segment.prevote_certificate.statement.slot;
         if is_linked && last_slot > after_slot {
             self.synchronizer.cursor = last_slot;
+            while let Some(next) = self.synchronizer.read_ahead.pop_segment(self.synchronizer.cursor)
+                && self.import_segment(context, &next, received_at)
+            {
+                self.apply_pending(context);
+                self.synchronizer.cursor = self.synchronizer.cursor.max(next.prevote_certificate.statement.slot);
+            }
             let target = &mut self.synchronizer.targets[0];
             // A long catch-up continues with the one peer that answered.
             (target.peer, target.is_answered) = (from, true);
+            // Otherwise a peer that repeats known blocks could keep a target that does not exist ahead of all others.
+            if has_new_block {
+                target.failure_count = target.failure_count.min(1);
+            }
             self.send_sync_request(context);
         } else if is_expected && !is_linked {
             self.retry_sync(context);
@@ -141,6 +189,26 @@ impl Chain {
         self.send_sync_request(context);
     }
 
+    /// Returns the recipients of the next request for `target`. Until one answers, a retry has more than one.
+    fn list_sync_peers(&self, context: &Context, target: &Target, is_delayed: bool) -> Vec<NodeId> {
+        if target.is_answered {
+            return vec![target.peer];
+        }
+        // A prevote waits for the parent of an announced block, which that block's builder and proposer both have.
+        let child = self.orphans.iter().find(|orphan| orphan.block.get_parent() == target.aggregate.statement.block);
+        let draw_signer = |index: u32| {
+            target.draw_signer(context, &[context.node.0.into(), self.synchronizer.request_id, index.into()])
+        };
+        let mut peers = match (target.failure_count, child) {
+            (1, Some(child)) => vec![child.block.builder],
+            (2, Some(child)) => vec![child.signer],
+            (PARALLEL_REQUEST_COUNT.., _) if !is_delayed => (0..PARALLEL_REQUEST_COUNT).map(draw_signer).collect(),
+            _ => Vec::new(),
+        };
+        peers.push(target.peer);
+        peers
+    }
+
     fn send_sync_request(&mut self, context: &mut Context) {
         let mut targets = std::mem::take(&mut self.synchronizer.targets);
         if targets.first().is_none_or(|target| !self.is_missing(&target.aggregate.statement)) {
@@ -148,26 +216,30 @@ impl Chain {
         }
         targets.retain(|target| self.is_missing(&target.aggregate.statement));
         self.synchronizer.request_id += 1;
-        if let Some(target) = targets.first() {
+        if let Some(target) = targets.first_mut() {
+            // Unverified observations can name any slot.
+            let target_slot = target.aggregate.statement.block.slot.min(context.get_slot());
+            let block_count = target_slot.0.saturating_sub(self.get_sync_cursor().0);
+            let is_delayed = self.synchronizer.update_delay(context, block_count);
+            if is_delayed && !target.is_answered {
+                let builder_index = (context.node.0 - context.config.validator_count) as usize;
+                let counters = [context.node.0.into(), self.synchronizer.request_id];
+                let peer_index = derive_index(context.config.seed, "sync builder", &counters, builder_index);
+                target.peer = context.config.get_builder_id(peer_index as u32);
+            }
             let request =
                 Message::SyncRequest { after_slot: self.get_sync_cursor(), target: target.aggregate.statement.block };
-            if target.failure_count >= PARALLEL_REQUEST_COUNT && !target.is_answered {
-                for index in 0..PARALLEL_REQUEST_COUNT {
-                    let counters = [context.node.0.into(), self.synchronizer.request_id, index.into()];
-                    context.send(target.draw_signer(context, &counters), request.clone());
-                }
+            for peer in self.list_sync_peers(context, target, is_delayed) {
+                context.send(peer, request.clone());
             }
-            // A prevote waits for the parent of an announced block, which that block's builder and proposer both have.
-            let child =
-                self.orphans.iter().find(|orphan| orphan.block.get_parent() == target.aggregate.statement.block);
-            match child.filter(|_| !target.is_answered).map(|child| (child, target.failure_count)) {
-                Some((child, 1)) => context.send(child.block.builder, request.clone()),
-                Some((child, 2)) => context.send(child.signer, request.clone()),
-                _ => {}
-            }
-            context.send(target.peer, request);
-            let timeout = context.config.timing.relay_timeout * (1 + i64::from(target.failure_count.min(3)));
+            let timeout = target.get_timeout(context, block_count);
             context.set_timer(context.now + timeout, Timer::Sync(self.synchronizer.request_id));
+            if target.is_answered && !is_delayed {
+                let cursor = self.get_sync_cursor();
+                self.synchronizer.read_ahead.request_segments(context, &target.aggregate, target.peer, cursor);
+            }
+        } else {
+            self.synchronizer.read_ahead = ReadAhead::default();
         }
         self.synchronizer.targets = targets;
     }

@@ -59,7 +59,8 @@ impl SnapshotParts {
                 config.get_shard_length(snapshot.length) / config.get_shard_part_count(&snapshot, source, node);
             let link_times = [source, node].map(|sender| config.get_upload_time(sender, part_bytes as usize));
             // Every builder may have a part in the holder's queue.
-            let queue_time = Nanos::from(config.builder_count) * link_times[0] + link_times[1];
+            let queue_time =
+                (Nanos::from(config.builder_count) * link_times[0]).min(config.timing.slot_duration) + link_times[1];
             transfer_time = transfer_time.max(queue_time + config.get_slow_start_time(part_bytes.into()));
         }
         let pass = self.visit_count / validator_count;

@@ -4,7 +4,6 @@ use super::repair::Repair;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
-use crate::uploads::UploadQueue;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
@@ -123,10 +122,10 @@ impl Custody {
     }
 
     /// Answers the requests that preceded their shard.
-    pub fn serve_waiting_peers(&mut self, context: &mut Context, uploads: &mut UploadQueue) {
+    pub fn serve_waiting_peers(&mut self, context: &mut Context) {
         for HeldShard { shard, .. } in &self.shards {
             for (_, peer) in self.waiting_peers.extract_if(.., |(payload, _)| *payload == shard.payload) {
-                uploads.send_answer(context, peer, Message::Shard(shard.clone()));
+                context.send(peer, Message::Shard(shard.clone()));
             }
         }
     }
@@ -207,7 +206,7 @@ impl Custody {
     pub fn serve_shard(&mut self, context: &mut Context, follower: &mut Follower, peer: NodeId, payload: PayloadId) {
         let held_shard = self.find_shard(&payload).map(|held| &held.shard);
         if let Some(shard) = held_shard.or_else(|| self.repair.find_unstored_shard(&payload)) {
-            follower.chain.uploads.send_answer(context, peer, Message::Shard(shard.clone()));
+            context.send(peer, Message::Shard(shard.clone()));
         } else if payload.slot < follower.chain.get_tip_slot() {
             context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read: Read::Shard(payload) });
         } else if self.waiting_peers.len() < MAX_WAITING_SAMPLERS && !self.waiting_peers.contains(&(payload, peer)) {
@@ -232,7 +231,7 @@ impl Custody {
     }
 
     pub fn handle_deadline(&mut self, context: &mut Context, follower: &mut Follower) {
-        self.serve_waiting_peers(context, &mut follower.chain.uploads);
+        self.serve_waiting_peers(context);
         self.waiting_peers.clear();
         self.early_shards.retain(|(_, held)| held.shard.payload.slot.0.abs_diff(context.get_slot().0) <= 1);
         self.repair.handle_deadline(context, follower);

@@ -1,6 +1,7 @@
 //! The validator: routes each input to its parts, then lets them act on the new state.
 
 mod custody;
+mod head_certificate;
 mod outcome;
 mod proposer;
 mod recovery;
@@ -15,6 +16,7 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
 use crate::proof_receiver::ProofInput;
+use crate::uploads::UploadQueue;
 use crate::{Protocol, proofs, shard_relay};
 use slotsim_types::{
     Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
@@ -30,6 +32,7 @@ pub struct Validator {
     sampler: sampling::Sampler,
     proposer: proposer::Proposer,
     snapshots: snapshots::SnapshotCustodian,
+    uploads: UploadQueue,
 }
 
 impl Validator {
@@ -42,6 +45,7 @@ impl Validator {
             sampler: sampling::Sampler::default(),
             proposer: proposer::Proposer::default(),
             snapshots: snapshots::SnapshotCustodian::default(),
+            uploads: UploadQueue::default(),
         }
     }
 
@@ -129,6 +133,9 @@ impl Validator {
         if let Some(round) = Round::from_announcement(&announcement) {
             self.relay.handle_solicitation(context, &self.follower, from, round);
         }
+        if let Announcement::PrevoteCertificate(certificate, _) = &announcement {
+            head_certificate::request_missing_block(context, &self.follower.chain, from, certificate.statement.block);
+        }
         if let Announcement::Observations(aggregates) = &announcement {
             self.voter.handle_observations(context, aggregates);
             self.custody.handle_observations(context, aggregates);
@@ -161,6 +168,7 @@ impl Validator {
         // The timer is early only if the clock has stepped back, in which case it is set again.
         if context.now >= context.config.get_observation_deadline(slot) {
             self.voter.observe_slot(context, &mut self.follower, &mut self.custody, slot);
+            head_certificate::send_to_candidates(context, &self.follower.chain, slot);
             proofs::schedule_query(context, &self.follower.chain);
             proofs::query_large_proof(context, &self.follower.protocol.groups, &self.follower.chain, slot);
             self.custody.request_missing_shards(context, &self.follower, slot);
@@ -214,15 +222,21 @@ impl Validator {
         if self.proposer.is_active() {
             self.proposer.advance(context, follower, self.voter.get_first_slot());
         }
-        self.custody.serve_waiting_peers(context, &mut follower.chain.uploads);
+        self.custody.serve_waiting_peers(context);
         self.custody.repair.advance(context, follower);
+        // A request for a shard that the validator can derive has its result at once.
+        if !follower.payloads.results.is_empty() {
+            self.advance(context);
+        }
     }
 }
 
 impl Node for Validator {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
+        let first_output_index = context.outputs.len();
         match input {
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
+            Input::Timer(Timer::Uploads) => return self.uploads.handle_timer(context),
             Input::Timer(timer) => self.handle_timer(context, timer),
             Input::ClockStepped => self.handle_clock_step(context),
             Input::Flushed => {
@@ -251,6 +265,7 @@ impl Node for Validator {
             }
             input => self.follower.handle_input(context, input),
         }
+        self.uploads.pace_outputs(context, first_output_index);
     }
 
     fn prefetch_state(&self, input: &Input, stage: PrefetchStage) {

@@ -127,7 +127,11 @@ impl SnapshotCustodian {
         // A download that is under way yields the shard of a certified snapshot without loading other validators.
         if let Some(snapshot) = self.get_certified_snapshot()
             && !self.has_shard(&snapshot)
-            && self.download.as_ref().is_none_or(|(slot, _)| *slot != snapshot.slot)
+            && !follower.chain.is_far_behind()
+            && self
+                .download
+                .as_ref()
+                .is_none_or(|(slot, download)| *slot != snapshot.slot || !download.has_recent_page(context))
         {
             follower.payloads.retrieve(context, snapshot, Requester::Local(PayloadPart::Shard), &[]);
         }

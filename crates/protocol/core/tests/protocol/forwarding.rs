@@ -161,3 +161,39 @@ fn next_proposer_supplies_the_groups_that_lack_a_large_proof() {
 fn proposer_that_cannot_supply_a_large_proof_in_time_prefers_noop() {
     assert_eq!(run_with_one_timely_group(1_000_000), (0, "PPNPP".into()));
 }
+
+/// A2: the proposer of slot 4 gets neither the payload nor the proof before its slot ends, and `late_count` other
+/// validators get the proof after the deadline. The bids of builder 14 for which `is_dropped` holds do not arrive.
+fn run_with_slow_proposer(late_count: usize, is_dropped: fn(View) -> bool) -> String {
+    let mut cluster = create_cluster_with_proof_size(12, LARGE_PROOF_BYTES);
+    let config = cluster.protocol.config.clone();
+    let (proposer, late) = (config.get_scheduled_proposer(Slot(4)), list_non_proposers(&cluster, 4..=4));
+    let late: Vec<_> = late.into_iter().step_by(2).take(late_count).collect();
+    cluster.filter = Box::new(move |now, from, to, message| {
+        let is_lost = match message {
+            Message::Bid(bid) => {
+                from == NodeId(14) && bid.header.slot == Slot(4) && is_dropped(bid.header.get_claimed_view())
+            }
+            _ if to == proposer => {
+                config.get_slot_at(now) <= Slot(4) && (is_proof_of(message, 3) || is_payload_data_of(message, 3))
+            }
+            _ => late.contains(&to) && is_proof_of(message, 3) && now < config.get_observation_deadline(Slot(3)),
+        };
+        (!is_lost).then_some(0)
+    });
+    cluster.run_until_slot(7);
+    assert_eq!(count_timely_views(&cluster), 11 - late_count);
+    assert_agreement(&cluster, &[NodeId(12)], 5)
+}
+
+#[test]
+fn proposer_without_the_data_overrules_late_evidence_that_needs_its_own_view() {
+    assert_eq!(run_with_slow_proposer(4, |view| view == View::Timely), "PPPPP");
+    assert_eq!(run_with_slow_proposer(5, |view| view == View::Timely), "PPNPP");
+}
+
+#[test]
+fn proposer_without_the_data_relies_on_half_of_the_validators_and_every_bidder() {
+    assert_eq!(run_with_slow_proposer(5, |_| true), "PPPPP");
+    assert_eq!(run_with_slow_proposer(6, |_| true), "PPNPP");
+}

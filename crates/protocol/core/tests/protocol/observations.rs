@@ -2,9 +2,12 @@
 
 use crate::support::*;
 use slotsim_core::testing::Cluster;
+use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Announcement, Config, Input, MILLISECOND, Message, Nanos, NodeId, ObservationMode, Slot, VotingRuleConfig,
+    Aggregate, Announcement, BlockRef, BlsSignature, Config, Event, Input, MILLISECOND, Message, Nanos, NodeId,
+    ObservationMode, Slot, Statement, StatementKind, View, VotingRuleConfig,
 };
+use std::{cell::Cell, rc::Rc};
 
 const SLOT_3_START: Nanos = 3600 * MILLISECOND;
 const SLOT_4_START: Nanos = 4800 * MILLISECOND;
@@ -89,4 +92,56 @@ fn only_the_deadline_wakes_a_validator_that_does_not_propose() {
     for node in list_non_proposers(&cluster, 2..=8) {
         assert_eq!(cluster.hosts[node.as_usize()].timer_count, 5, "validator {node}");
     }
+}
+
+/// O7. The proposer of slot 3 shows its certificate to one validator and stops, so slot 4 needs that validator's prevote.
+#[test]
+fn successor_extends_a_block_whose_certificate_one_validator_holds() {
+    let mut cluster = create_cluster(12, 3);
+    let (others, proposer) =
+        (list_non_proposers(&cluster, 1..=6), cluster.protocol.config.get_scheduled_proposer(Slot(3)));
+    let holder = others[0];
+    drop_messages(&mut cluster, move |slot, from, to, message| match message {
+        Message::SyncRequest { .. } => slot <= 4,
+        _ => {
+            from == proposer
+                && to != proposer
+                && matches!(message.get_announcement(), Some(Announcement::PrevoteCertificate(..)))
+                && slot == 3
+        }
+    });
+    cluster.run_until(SLOT_3_START + 400 * MILLISECOND);
+    let certificate = cluster.hosts[proposer.as_usize()].events.iter().rev().find_map(|event| match event {
+        Event::CertificateFormed(certificate) => Some(certificate.clone()),
+        _ => None,
+    });
+    let message = Message::Announcement(Announcement::PrevoteCertificate(certificate.unwrap(), None));
+    cluster.deliver_input(holder, Input::Message { from: proposer, received_at: cluster.now, message });
+    others[1..4].iter().chain([&proposer]).for_each(|&node| cluster.crash_node(node));
+    cluster.run_until_slot(7);
+    assert_eq!(assert_agreement(&cluster, &[holder], 4), "PPPP");
+}
+
+/// O2. While no block is saved, every response has the blocks above the tip, which the requester already holds.
+#[test]
+fn requests_for_an_observed_block_end_although_responses_repeat_known_blocks() {
+    let mut cluster = create_cluster(4, 1);
+    let (node, peer, request_count) = (NodeId(0), NodeId(1), Rc::new(Cell::new(0)));
+    let counter = request_count.clone();
+    drop_messages(&mut cluster, move |slot, from, _, message| {
+        counter.set(counter.get() + u32::from(from == node && matches!(message, Message::SyncRequest { .. })));
+        matches!(message.get_announcement(), Some(Announcement::VoteCertificate(..)))
+            || (slot >= 2 && matches!(message, Message::Bid(_)))
+    });
+    cluster.run_until(SLOT_4_START);
+    let block = BlockRef { slot: Slot(3), ..BlockRef::default() };
+    let statement = Statement { kind: StatementKind::Observation(View::Timely), slot: Slot(3), block };
+    let observation = Aggregate { statement, signers: [peer].into_iter().collect(), signature: BlsSignature([0; 48]) };
+    let message = Message::Announcement(Announcement::Observations(vec![observation.into()].into()));
+    cluster.deliver_input(node, Input::Message { from: peer, received_at: cluster.now, message });
+    cluster.run_until_slot(6);
+    let earlier_count = request_count.get();
+    cluster.run_until_slot(8);
+    assert!(earlier_count > 0);
+    assert_eq!(request_count.get(), earlier_count);
 }

@@ -7,7 +7,7 @@ use slotsim_core::testing::{Cluster, LATENCY};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Announcement, Availability, Backend, Bid, Block, Config, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos,
-    NodeId, SigningDomain, Slot, StatementKind, View,
+    NodeId, SigningDomain, Slot, Statement, StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -269,6 +269,33 @@ fn proposer_with_early_data_waits_for_timely_observations() {
         }
         _ if to == proposer => Some(0),
         _ => Some(split_views(6, now, to, message)),
+    });
+    assert_eq!(run_slots(cluster), "PPPPP");
+}
+
+/// A5: Q validators are `timely`, but one of them does not prevote, and no unserved validator's own request is answered.
+#[test]
+fn builders_push_shards_despite_conclusive_evidence() {
+    let (proposer, others) = {
+        let cluster = create_cluster(VALIDATOR_COUNT, 3);
+        (cluster.protocol.config.get_scheduled_proposer(Slot(4)), list_non_proposers(&cluster, 1..=6))
+    };
+    let cluster = create_delayed_cluster(SAMPLING, move |now, from, to, message| {
+        let (abstainer, unserved) = (others[0], &others[1..5]);
+        let is_withheld = |statement: Statement| {
+            (from, statement.kind, statement.slot) == (abstainer, StatementKind::Prevote, Slot(4))
+        };
+        let is_dropped = match message {
+            Message::Attestation(attestation) => is_withheld(attestation.statement),
+            // A retry makes the abstainer a relay, whose aggregate contains its own prevote.
+            Message::Aggregate(aggregate) => is_withheld(aggregate.statement),
+            Message::Bid(bid) => {
+                from == SLOT_4_BUILDER && bid.header.slot == Slot(4) && bid.header.parent_proof.is_some()
+            }
+            Message::ShardPushRequest { .. } | Message::PayloadRequest { .. } => from != proposer,
+            _ => now < SLOT_3_DEADLINE && unserved.contains(&to) && is_payload_data_of(message, 3),
+        };
+        (!is_dropped).then_some(0)
     });
     assert_eq!(run_slots(cluster), "PPPPP");
 }

@@ -2,9 +2,14 @@
 
 use crate::members::Members;
 use slotsim_types::{Config, GossipConfig, GossipsubLibrary, NodeId, derive_index};
+use std::ops::Range;
 
 /// Draws for one dial. In a small network every relay may be connected already.
 const MAX_DIAL_ATTEMPT_COUNT: u64 = 16;
+
+/// The builders that may be in a validator's mesh if builders outnumber validators. A mesh full of builders would
+/// exchange a copy with each, and leave the validator's links no capacity for the others.
+const MAX_GRAFTABLE_BUILDER_COUNT: usize = 3;
 
 pub(crate) struct Graph {
     /// Indexed by node. Both the connections and the mesh are symmetric.
@@ -15,11 +20,14 @@ pub(crate) struct Graph {
 pub(crate) struct Connection {
     pub peer: NodeId,
     pub is_in_mesh: bool,
+    pub is_graftable: bool,
 }
 
 impl Graph {
     /// Replays the start of a gossipsub network. Each relay dials `peer_count / 2` random relays, and each other member
     /// `peer_count`, because nobody dials it. A node accepts a GRAFT while its mesh is below `mesh_degree_high`.
+    ///
+    /// Builders that outnumber the validators also dial each other.
     pub fn new(config: &Config) -> Graph {
         let (members, gossip) = (Members::new(config), &config.gossip);
         let mut graph = Graph { connections: vec![Vec::new(); config.get_node_count()] };
@@ -28,17 +36,13 @@ impl Graph {
             for node in
                 members.all.clone().filter(|node| is_relay_dialing || !members.relays.contains(node)).map(NodeId)
             {
-                let draw_relay = |attempt: u64| {
-                    let counters = [node.0.into(), dial_index.into(), attempt];
-                    let index = derive_index(config.seed, "gossip/dial", &counters, members.relays.len());
-                    NodeId(members.relays.start + index as u32)
-                };
-                let is_new = |&peer: &NodeId| {
-                    peer != node && graph.connections[node.as_usize()].iter().all(|connection| connection.peer != peer)
-                };
-                if let Some(peer) = (0..MAX_DIAL_ATTEMPT_COUNT).map(draw_relay).find(is_new) {
-                    graph.connect_nodes(gossip, node, peer);
-                }
+                graph.dial_peer(config, node, dial_index, &members.relays);
+            }
+        }
+        if config.has_builder_majority() {
+            let non_relays = members.relays.end..members.all.end;
+            for dial_index in gossip.peer_count..gossip.peer_count + gossip.peer_count.div_ceil(2) {
+                non_relays.clone().for_each(|node| graph.dial_peer(config, NodeId(node), dial_index, &non_relays));
             }
         }
         if gossip.library == GossipsubLibrary::Go {
@@ -47,14 +51,34 @@ impl Graph {
         graph
     }
 
+    /// Connects `node` to a random one of `candidates` that it is not connected to, if it finds one.
+    fn dial_peer(&mut self, config: &Config, node: NodeId, dial_index: u32, candidates: &Range<u32>) {
+        let draw_peer = |attempt: u64| {
+            let counters = [node.0.into(), dial_index.into(), attempt];
+            NodeId(candidates.start + derive_index(config.seed, "gossip/dial", &counters, candidates.len()) as u32)
+        };
+        let is_new = |&peer: &NodeId| {
+            peer != node && self.connections[node.as_usize()].iter().all(|connection| connection.peer != peer)
+        };
+        if let Some(peer) = (0..MAX_DIAL_ATTEMPT_COUNT).map(draw_peer).find(is_new) {
+            let builders =
+                self.connections[peer.as_usize()].iter().filter(|connection| config.is_builder(connection.peer));
+            let is_graftable = !config.has_builder_majority()
+                || config.is_builder(node) == config.is_builder(peer)
+                || builders.count() < MAX_GRAFTABLE_BUILDER_COUNT;
+            self.connect_nodes(&config.gossip, node, peer, is_graftable);
+        }
+    }
+
     /// With rust-libp2p, either end grafts a new connection while its mesh is below `mesh_degree_low`.
-    fn connect_nodes(&mut self, gossip: &GossipConfig, node: NodeId, peer: NodeId) {
+    fn connect_nodes(&mut self, gossip: &GossipConfig, node: NodeId, peer: NodeId, is_graftable: bool) {
         let sizes = [node, peer].map(|end| self.count_mesh_peers(end));
-        let is_in_mesh = gossip.library == GossipsubLibrary::Rust
+        let is_in_mesh = is_graftable
+            && gossip.library == GossipsubLibrary::Rust
             && sizes.iter().any(|&size| size < gossip.mesh_degree_low)
             && sizes.iter().all(|&size| size < gossip.mesh_degree_high);
         for (end, peer) in [(node, peer), (peer, node)] {
-            self.connections[end.as_usize()].push(Connection { peer, is_in_mesh });
+            self.connections[end.as_usize()].push(Connection { peer, is_in_mesh, is_graftable });
         }
     }
 
@@ -66,7 +90,9 @@ impl Graph {
         }
         let peers: Vec<NodeId> = (self.connections[node.as_usize()].iter())
             .filter(|connection| {
-                !connection.is_in_mesh && self.count_mesh_peers(connection.peer) < gossip.mesh_degree_high
+                connection.is_graftable
+                    && !connection.is_in_mesh
+                    && self.count_mesh_peers(connection.peer) < gossip.mesh_degree_high
             })
             .map(|connection| connection.peer)
             .take(gossip.mesh_degree.saturating_sub(mesh_size) as usize)

@@ -23,6 +23,7 @@ pub(crate) struct Mesh {
 struct Peer {
     node: NodeId,
     is_in_mesh: bool,
+    is_graftable: bool,
     /// When the peer last sent a control message or was grafted.
     active_in: Slot,
     pruned_in: Option<Slot>,
@@ -30,9 +31,10 @@ struct Peer {
 
 impl Mesh {
     pub fn new(graph: &Graph, node: NodeId) -> Mesh {
-        let create_peer = |&Connection { peer, is_in_mesh }: &Connection| Peer {
+        let create_peer = |&Connection { peer, is_in_mesh, is_graftable }: &Connection| Peer {
             node: peer,
             is_in_mesh,
+            is_graftable,
             active_in: Slot::GENESIS,
             pruned_in: None,
         };
@@ -45,6 +47,18 @@ impl Mesh {
 
     pub fn iter_other_peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|peer| !peer.is_in_mesh).map(|peer| peer.node)
+    }
+
+    /// Returns the validators outside its mesh to which a builder publishes as well, so that they depend on no other builder.
+    pub fn sample_ungraftable_peers(&mut self, context: &Context) -> Vec<NodeId> {
+        if !context.config.has_builder_majority() {
+            return Vec::new();
+        }
+        let count = context.config.gossip.mesh_degree as usize;
+        let indices = self.sample_non_mesh(context, "gossip/publish", count, |peer| {
+            !peer.is_graftable && context.config.is_validator(peer.node)
+        });
+        indices.into_iter().map(|index| self.peers[index].node).collect()
     }
 
     /// Grafts the initial mesh again after a restart, because its peers may have pruned this node.
@@ -70,7 +84,7 @@ impl Mesh {
         let slot = context.get_slot();
         peer.active_in = message.get_payload_id().map_or(slot, |payload| payload.slot.clamp(slot, slot + 1));
         match message {
-            GossipMessage::Graft if is_refused => peer.prune(context),
+            GossipMessage::Graft if is_refused || !peer.is_graftable => peer.prune(context),
             GossipMessage::Graft => peer.is_in_mesh = true,
             GossipMessage::Prune => (peer.is_in_mesh, peer.pruned_in) = (false, Some(slot)),
             _ => {}
@@ -95,7 +109,7 @@ impl Mesh {
     /// Call when gossip missed a payload. A partition may have lost the peers' PRUNEs, or have left two complete meshes
     /// with no link between them, so this grafts the mesh again and moves a few of its links to other peers.
     fn reconnect(&mut self, context: &mut Context) {
-        let added = self.sample_non_mesh(context, "gossip/reconnect", RECONNECT_PEER_COUNT, |_| true);
+        let added = self.sample_non_mesh(context, "gossip/reconnect", RECONNECT_PEER_COUNT, |peer| peer.is_graftable);
         let mut kept: Vec<&mut Peer> = self.peers.iter_mut().filter(|peer| peer.is_in_mesh).collect();
         kept.sort_by_key(|peer| peer.active_in);
         let surplus_count = (kept.len() + added.len()).saturating_sub(context.config.gossip.mesh_degree as usize);
@@ -115,10 +129,15 @@ impl Mesh {
         let is_eligible =
             |peer: &Peer| peer.pruned_in.is_none_or(|pruned_in| slot.0.abs_diff(pruned_in.0) > BACKOFF_SLOT_COUNT);
         let graft_count = gossip.mesh_degree.saturating_sub(mesh_size) as usize;
-        let mut indices = self.sample_non_mesh(context, "gossip/graft", graft_count, is_eligible);
+        let mut indices =
+            self.sample_non_mesh(context, "gossip/graft", graft_count, |peer| peer.is_graftable && is_eligible(peer));
         // After a partition every peer may be in backoff, which would isolate this node until that ends.
         let missing_count = ((gossip.mesh_degree_low - mesh_size) as usize).saturating_sub(indices.len());
-        indices.extend(self.sample_non_mesh(context, "gossip/graft", missing_count, |peer| !is_eligible(peer)));
+        indices.extend(
+            self.sample_non_mesh(context, "gossip/graft", missing_count, |peer| {
+                peer.is_graftable && !is_eligible(peer)
+            }),
+        );
         for index in indices {
             self.peers[index].graft(context);
         }

@@ -10,13 +10,13 @@ use super::{
 };
 use crate::{
     assembly::Assembly,
-    members::{get_transmission_time, get_uplink},
+    members::{Members, get_transmission_time, get_uplink},
     router::get_repair_timer,
 };
 use slotsim_types::{
     Config, Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask, Timer, derive_index,
 };
-use std::cmp::Reverse;
+use std::{cmp::Reverse, ops::Range};
 
 const QUERIES_PER_ROUND: u32 = 4;
 
@@ -36,6 +36,7 @@ const HEDGED_REQUEST_COUNT: u32 = 3;
 pub(super) struct Repair {
     stripes: Stripes,
     builder: NodeId,
+    relays: Range<u32>,
     round_count: u32,
     is_timer_set: bool,
     was_deferred: bool,
@@ -99,6 +100,7 @@ impl Repair {
         let mut repair = Box::new(Repair {
             stripes,
             builder,
+            relays: Members::new(config).relays,
             round_count: 0,
             is_timer_set: false,
             was_deferred: false,
@@ -111,8 +113,9 @@ impl Repair {
         repair
     }
 
+    /// Returns the relay or the publisher that served `stripe`. Another builder would push nothing to a subscriber.
     pub fn get_server(&self, stripe: u32) -> Option<NodeId> {
-        self.downloads[stripe as usize].server
+        self.downloads[stripe as usize].server.filter(|&node| node == self.builder || self.relays.contains(&node.0))
     }
 
     /// Returns whether a peer is sending, or has sent, a stripe on request.
@@ -295,6 +298,13 @@ impl Repair {
             (0..QUERIES_PER_ROUND).map(|index| NodeId(relays.start + draw_index(index, relays.len()) as u32)).collect();
         if draw_index(QUERIES_PER_ROUND, forest.members.all.len()) < PUBLISHER_QUERY_COUNT << self.round_count {
             targets.push(self.builder);
+        }
+        let config = context.config;
+        // The few relays then need to serve only the first builders.
+        if config.has_builder_majority() && !relays.contains(&context.node.0) {
+            let indices =
+                (1..=QUERIES_PER_ROUND).map(|rank| draw_index(QUERIES_PER_ROUND + rank, config.builder_count as usize));
+            targets.extend(indices.map(|index| config.get_builder_id(index as u32)));
         }
         targets.sort_unstable();
         targets.dedup();

@@ -99,6 +99,9 @@ impl Whole {
         if entry.builder == Some(context.node) {
             let added_count = get_publishing_degree(context, id.length).saturating_sub(recipients.len());
             recipients.extend(self.mesh.sample_other_peers(context, added_count));
+            let validators = self.mesh.sample_ungraftable_peers(context);
+            recipients.retain(|peer| !validators.contains(peer));
+            recipients.splice(..0, validators);
         }
         self.uploads.send_payload(context, &entry.assembly, recipients);
         entry.state.remaining_announcement_count = ANNOUNCEMENT_COUNT;

@@ -22,7 +22,8 @@ impl Checker {
             if slot > self.chain.get_last_slot() || entry.get().saved_in_slot.is_none_or(|slot| slot > saved_in_slot) {
                 return;
             }
-            let activity = entry.remove();
+            self.revise_frame_cause(slot);
+            let activity = self.activities.remove(&slot).unwrap_or_default();
             self.final_slot = slot;
             self.add_row(slot, activity);
         }
@@ -31,6 +32,7 @@ impl Checker {
     /// Adds rows for the slots of the run that were never saved.
     pub(super) fn add_unsaved_rows(&mut self) {
         for slot in (self.final_slot.0 + 1..=self.slot_count).map(Slot) {
+            self.revise_frame_cause(slot);
             let activity = self.activities.remove(&slot).unwrap_or_default();
             self.add_row(slot, activity);
         }

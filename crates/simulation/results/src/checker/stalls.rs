@@ -98,9 +98,22 @@ impl Checker {
         }
     }
 
-    /// Returns `cause`, unless the absence of the proposer of `slot` outranks it; `None` if the row is final.
+    /// Call before the row of `slot` becomes final, after which [`Self::confirm_stall_causes`] cannot see its proposer.
+    pub(super) fn revise_frame_cause(&mut self, slot: Slot) {
+        if let Some(&FrameCause { if_proposer_is_up, .. }) = self.stalls.frame_causes.get(&slot)
+            && let Some(provisional) = self.include_proposer(slot, if_proposer_is_up)
+        {
+            self.stalls.frame_causes.insert(slot, FrameCause { provisional, if_proposer_is_up });
+        }
+    }
+
+    /// Returns `cause`, unless the proposer of `slot` was absent or has refuted it; `None` if the row is final.
     fn include_proposer(&self, slot: Slot, cause: StallCause) -> Option<StallCause> {
-        let absence = self.find_proposer_absence(slot, self.activities.get(&slot)?);
+        let activity = self.activities.get(&slot)?;
+        // A late proposer's block can follow the end of its slot.
+        let has_late_block = cause == StallCause::NoBlock && activity.find_main_block(None).is_some();
+        let cause = if has_late_block { StallCause::NoQuorum } else { cause };
+        let absence = self.find_proposer_absence(slot, activity);
         Some(if absence.is_some() { cause.min(StallCause::ProposersDown) } else { cause })
     }
 

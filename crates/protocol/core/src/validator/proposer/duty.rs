@@ -9,6 +9,7 @@ use super::{
 };
 use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
+use crate::validator::head_certificate;
 use slotsim_spec::auction::{list_timeouts, may_propose};
 use slotsim_types::{
     Aggregate, Announcement, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId,
@@ -24,6 +25,8 @@ pub struct Duty {
     pub auction: Auction,
     pub proof_supply: ProofSupply,
     pub observations: ObservationCollection,
+    /// O7: the slot of the latest head whose certificate went to the builders.
+    announced_head_slot: Slot,
     are_demands_answered: bool,
     /// O6: the proposed block, while it has neither evidence for a parent that was presumed `timely` nor a certificate.
     block_without_evidence: Option<Arc<Block>>,
@@ -42,6 +45,7 @@ impl Duty {
             auction: Auction::default(),
             proof_supply: ProofSupply::default(),
             observations: ObservationCollection::new(slot - 1),
+            announced_head_slot: Slot::GENESIS,
             are_demands_answered: false,
             block_without_evidence: None,
             collection: None,
@@ -197,6 +201,18 @@ impl Duty {
             && self.auction.iter_bidders(head.reference, View::Timely).all(|builder| builder == head.block.builder)
         {
             follower.payloads.rebuild_from_every_validator(context, head.block.get_payload_id());
+        }
+    }
+
+    /// O7: sends the builders the certificate of a head that has no vote certificate.
+    pub fn announce_head(&mut self, context: &mut Context, follower: &Follower) {
+        let (head_slot, observed_slot) = (follower.chain.tree.get_head().reference.slot, self.slot - 1);
+        if (self.announced_head_slot + 1..self.slot).contains(&head_slot)
+            && context.now >= context.config.get_observation_deadline(observed_slot)
+            && let Some(announcement) = head_certificate::find_announcement(&follower.chain, observed_slot)
+        {
+            self.announced_head_slot = head_slot;
+            send_to_builders(context, &announcement);
         }
     }
 

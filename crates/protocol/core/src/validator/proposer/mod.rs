@@ -136,6 +136,7 @@ impl Proposer {
         for duty in &mut self.duties {
             // A candidate that has yielded would repeat the proposer's publications.
             if !self.takeover.has_yielded(context, follower, duty.slot) {
+                duty.announce_head(context, follower);
                 duty.answer_demands(context, follower);
                 duty.publish_observations(context, follower);
                 duty.rebuild_parent_payload(context, follower);

@@ -4,17 +4,19 @@
 use super::support::BidAssessment;
 use crate::chain::Entry;
 use slotsim_spec::auction::list_timeouts;
-use slotsim_types::{Announcement, Bitmap, Config, Context, Message, Nanos, Slot, View};
+use slotsim_types::{Announcement, Availability, Bitmap, Config, Context, Message, Nanos, Slot, View};
 use std::sync::Arc;
 
 /// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
 /// all but one may withhold, and that one may still be rebuilding the payload.
 pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
     let validators = Arc::new(assessment.get_viewers(View::Late));
-    if validators.is_empty()
-        || assessment.is_conclusive(context.config)
-        || assessment.has_payload_spread(context.config)
-    {
+    let is_conclusive = assessment.is_conclusive(context.config);
+    // False observations can make evidence conclusive. Under `sampling`, the `late` validators' own requests then
+    // suffice only if the builders that they asked hold the payload.
+    let has_other_source = context.config.availability == Availability::Full
+        || (!assessment.get_other_bidders(View::Timely).is_empty() && assessment.has_every_bidder_payload());
+    if validators.is_empty() || (has_other_source && is_conclusive) || assessment.has_payload_spread(context.config) {
         return;
     }
     let payload = assessment.parent.block.get_payload_id();
@@ -23,6 +25,7 @@ pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
     }
     // The shards are up to twice the payload, so the proposer's own uplink is the last resort.
     if assessment.get_other_bidders(View::Timely).is_empty()
+        && !is_conclusive
         && let Some(payload) = assessment.follower.payloads.get_payload(&payload)
         && let Some(encoded) = context.encode_payload(&payload)
     {

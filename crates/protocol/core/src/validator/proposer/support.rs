@@ -79,6 +79,15 @@ impl<'a> BidAssessment<'a> {
     fn can_quorum_have_shards(&self, context: &Context) -> bool {
         let config = context.config;
         match self.get_other_bidders(View::Timely).len() {
+            // Gossip has the delay bound and the prevote round to reach the others from the `timely` validators.
+            // Those may be Byzantine except a few holders, so it must also have reached half of the bidders.
+            holder_count
+                if config.availability == Availability::Full
+                    && self.is_conclusive_with_own_view(context)
+                    && holder_count >= self.count_bidders_without_payload() =>
+            {
+                true
+            }
             0 if config.availability == Availability::Full => is_payload_early(config, self.parent),
             0 => {
                 self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
@@ -87,7 +96,8 @@ impl<'a> BidAssessment<'a> {
             holder_count => {
                 holder_count + 1 == config.builder_count as usize
                     || is_payload_early(config, self.parent)
-                    || (self.parent.payload_received_at.is_some() && self.has_every_bidder_payload())
+                    || ((self.parent.payload_received_at.is_some() || self.is_half_timely(config))
+                        && self.has_every_bidder_payload())
             }
         }
     }
@@ -100,8 +110,27 @@ impl<'a> BidAssessment<'a> {
             && self.has_every_bidder_payload()
     }
 
-    fn has_every_bidder_payload(&self) -> bool {
-        self.get_other_bidders(View::Late).subtract(&self.get_other_bidders(View::Timely)).is_empty()
+    pub fn has_every_bidder_payload(&self) -> bool {
+        self.count_bidders_without_payload() == 0
+    }
+
+    fn count_bidders_without_payload(&self) -> usize {
+        self.get_other_bidders(View::Late).subtract(&self.get_other_bidders(View::Timely)).len()
+    }
+
+    /// Returns whether half of the validators had the parent's data at the previous deadline. Those observations replace
+    /// the arrivals of a proposer on a slow link. They count for one slot only, so false ones cost at most that slot.
+    fn is_half_timely(&self, config: &Config) -> bool {
+        self.parent.reference.slot + 1 == self.slot
+            && 2 * self.get_viewers(View::Timely).len() >= config.validator_count as usize
+    }
+
+    /// Returns whether the `timely` observations would be conclusive if this proposer were `timely` too.
+    fn is_conclusive_with_own_view(&self, context: &Context) -> bool {
+        let (config, mut viewers) = (context.config, self.get_viewers(View::Timely));
+        viewers.insert(context.node);
+        self.is_half_timely(config)
+            && self.follower.protocol.voting_rule.is_conclusive(config, &self.create_timely_claim(viewers))
     }
 
     /// Returns whether this proposer, once it has rebuilt the payload, can send the `late` validators their shards.
@@ -116,11 +145,12 @@ impl<'a> BidAssessment<'a> {
     }
 
     /// Returns whether `proven` lacks only a bid, or this proposer's rebuild, to outrank `late` evidence.
-    fn lacks_only_shard_source(&self, config: &Config) -> bool {
+    fn lacks_only_shard_source(&self, context: &Context) -> bool {
+        let config = context.config;
         // A sample from one slow validator can keep the proposer's own arrival from being early.
         let has_samples = config.availability != Availability::Full && self.parent.view == View::Timely;
         self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
-            && (has_samples || is_payload_early(config, self.parent))
+            && (has_samples || is_payload_early(config, self.parent) || self.is_conclusive_with_own_view(context))
             && self.can_quorum_have_proof(config)
     }
 
@@ -150,12 +180,14 @@ impl<'a> BidAssessment<'a> {
         self.observations.find_evidence(self.parent.reference, View::Late).is_some()
     }
 
-    /// Returns whether the bid names a large proof that validators may need (V6) and the proposer cannot send them.
+    /// Returns whether the bid names a large proof that validators may need (V6), and that neither the proposer nor
+    /// the proof relays can send them.
     pub fn lacks_proof(&self, config: &Config) -> bool {
         self.view == View::Timely
             && !config.has_small_proofs()
             && self.parent.proof.is_none()
             && !self.is_conclusive(config)
+            && !(self.is_half_timely(config) && self.can_quorum_have_proof(config))
     }
 
     /// Returns the validators that are claimed to have `view` of the parent.
@@ -191,7 +223,7 @@ impl<'a> BidAssessment<'a> {
             // V1: the validators may have locked the head.
             _ if parent.slot < head.slot && !observations.has_quorum(context, parent.slot) => bid_timeout,
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
-            Support::LateEvidence if self.lacks_only_shard_source(config) => evidence_timeout,
+            Support::LateEvidence if self.lacks_only_shard_source(context) => evidence_timeout,
             Support::LateEvidence if self.expects_timely_observations(config) => evidence_timeout,
             Support::LateEvidence | Support::EvidenceWithData => 0,
             Support::EvidenceWithoutData if !self.has_late_evidence() => {

@@ -171,7 +171,7 @@ impl Requester {
     pub fn handle_deadline(&mut self, context: &mut Context, follower: &Follower) {
         let slot = context.get_slot();
         self.retry_expired_requests(context);
-        if self.round_slot != Some(slot) {
+        if self.round_slot != Some(slot) && !follower.chain.is_far_behind() {
             // This round runs into the next slot, and the host may already be short of time.
             if is_vote_outstanding(follower, slot) {
                 self.window.halve();
