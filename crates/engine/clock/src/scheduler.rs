@@ -4,7 +4,7 @@ use crate::inbox::Inbox;
 use crate::minimum_tree::{Keys, MinimumTree};
 use crate::window::{Impact, Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{MAX_HELD_INPUT_COUNT, Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -178,7 +178,7 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| {
             if std::mem::replace(&mut entry.attachment, Attachment::Attached) == Attachment::Paused {
                 (entry.resume_time, entry.times) = (time, entry.times.with_input(time));
-                entry.inbox.truncate_before(time, MAX_HELD_INPUT_COUNT);
+                entry.inbox.truncate_before(time);
             }
         });
     }
@@ -189,21 +189,21 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| entry.attachment = Attachment::Down);
     }
 
-    /// Stops waiting for `node`, and keeps the first [`MAX_HELD_INPUT_COUNT`] messages that arrive until it continues.
+    /// Stops waiting for `node`, and keeps the first messages that arrive until it continues.
     pub fn pause_node(&mut self, node: NodeId) {
         self.update_entry(node, |entry| entry.attachment = Attachment::Paused);
     }
 
-    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, impact: Impact, message: M) {
+    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, impact: Impact, message: M, byte_count: usize) {
         let (tolerance, watermark) = (self.window.get_tolerance(), self.position.watermark);
         self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
                 entry.inbox.take_messages_before(watermark);
             } else if entry.attachment == Attachment::Paused {
-                entry.inbox.truncate_before(watermark, MAX_HELD_INPUT_COUNT);
+                entry.inbox.truncate_before(watermark);
             }
             if entry.attachment != Attachment::Starting || arrival >= entry.resume_time {
-                entry.inbox.insert_message(arrival, impact, tolerance, message);
+                entry.inbox.insert_message(arrival, impact, tolerance, message, byte_count);
             }
         });
     }

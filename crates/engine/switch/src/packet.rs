@@ -76,7 +76,8 @@ pub struct Packet {
 
 impl Packet {
     pub(crate) fn queue_in(self, scheduler: &mut Scheduler<Packet>) {
-        scheduler.queue_message(self.route.to, self.route.arrival, self.route.impact, self);
+        let byte_count = self.body.encoding.len() + self.body.data.len();
+        scheduler.queue_message(self.route.to, self.route.arrival, self.route.impact, self, byte_count);
     }
 }
 

@@ -3,7 +3,10 @@
 use crate::{disk::Disk, event::EventClass, queue::EventKey, setup::Setup};
 use slotsim_link::{Downlink, FairQueue, SocketQueues, Uplink};
 use slotsim_scenario::TimedNodeAction;
-use slotsim_types::{BlockRef, Input, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, derive_random, mix_bits};
+use slotsim_types::{
+    BlockRef, Config, Input, MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, derive_random,
+    mix_bits,
+};
 use std::collections::VecDeque;
 
 /// What every event of a node uses, in three cache lines, so that all machines together occupy few memory pages.
@@ -42,6 +45,8 @@ pub struct ColdState {
     pub background_finish_time: Nanos,
     /// The inputs that wait for the end of a pause.
     pub held_inputs: Vec<Input>,
+    /// The wire size of their messages.
+    pub held_bytes: usize,
     /// The node's fault actions that have been loaded and have not happened yet, earliest first.
     pub pending_actions: VecDeque<TimedNodeAction>,
 }
@@ -77,12 +82,17 @@ impl Machine {
 
     /// Keeps `input` for the end of a pause. A node that is down loses it.
     #[cold]
-    pub fn hold_input(&mut self, input: Input) {
-        let has_capacity =
-            self.cold.held_inputs.len() < MAX_HELD_INPUT_COUNT || !matches!(input, Input::Message { .. });
-        if self.process.is_some() && has_capacity {
-            self.cold.held_inputs.push(input);
+    pub fn hold_input(&mut self, input: Input, config: &Config) {
+        if self.process.is_none() {
+            return;
         }
+        if let Input::Message { message, .. } = &input {
+            if self.cold.held_inputs.len() >= MAX_HELD_INPUT_COUNT || self.cold.held_bytes >= MAX_HELD_BYTES {
+                return;
+            }
+            self.cold.held_bytes += message.get_wire_size(config);
+        }
+        self.cold.held_inputs.push(input);
     }
 
     /// Returns the tie-breaker of the next event that this node creates.

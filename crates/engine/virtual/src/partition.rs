@@ -223,7 +223,7 @@ impl<'a> Partition<'a> {
     fn deliver_input(&mut self, node_index: u32, take_input: impl FnOnce(&mut Schedule) -> Input) {
         let machine = &mut self.machines[node_index as usize];
         let Some(process) = machine.process.as_mut().filter(|_| !machine.is_paused) else {
-            return machine.hold_input(take_input(&mut self.schedule));
+            return machine.hold_input(take_input(&mut self.schedule), &self.setup.config);
         };
         machine.busy_until = machine.busy_until.max(self.now);
         let mut context = Context {

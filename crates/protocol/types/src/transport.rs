@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A paused node drops later messages once it keeps this many bytes, or [`crate::MAX_HELD_INPUT_COUNT`] inputs.
+pub const MAX_HELD_BYTES: usize = 64 << 20;
+
 /// The data bytes of a TCP segment in a packet of 1,500 bytes, with IPv4 and timestamps.
 pub const SEGMENT_BYTES: u32 = 1448;
 

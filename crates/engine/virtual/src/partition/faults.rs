@@ -96,14 +96,14 @@ impl Partition<'_> {
         machine.cold.sockets = Default::default();
         machine.busy_until = machine.busy_until.min(machine.crash_time).max(self.now);
         (machine.cold.prover_jobs, machine.cold.background_finish_time) = (Vec::new(), 0);
-        machine.cold.held_inputs = Vec::new();
+        (machine.cold.held_inputs, machine.cold.held_bytes) = (Vec::new(), 0);
         self.collector.record_measurement(machine.busy_until, Measurement::NodeDown(machine.id));
     }
 
     /// Ends a pause. The node receives the held messages only now, so they are late for a deadline during the pause.
     fn resume_node(&mut self, node_index: u32) {
         let machine = &mut self.machines[node_index as usize];
-        machine.is_paused = false;
+        (machine.is_paused, machine.cold.held_bytes) = (false, 0);
         let node_time = self.now + machine.clock_offset;
         for mut input in std::mem::take(&mut machine.cold.held_inputs) {
             if let Input::Message { received_at, .. } = &mut input {
