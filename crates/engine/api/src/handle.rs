@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use slotsim_backend::PublicKeys;
 use slotsim_store::{Reader, StoreError};
-use slotsim_types::{Backend, Config, Input, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status};
+use slotsim_types::{
+    Backend, Config, Input, Nanos, NodeId, Payload, PayloadId, SharedTransferPool, Slot, Snapshot, Status,
+};
 use std::{
     convert::Infallible,
     path::PathBuf,
@@ -114,6 +116,11 @@ impl ApiHandle {
     /// Sets a builder's state. Clients see it once every slot that it includes is saved.
     pub fn publish_saved_state(&self, snapshot: Snapshot) {
         self.shared.ledger.lock().update_state(snapshot);
+    }
+
+    /// Sets the pool that admits clients' transfers and gives their status. Call it before [`Self::publish_saved_state`].
+    pub fn publish_transfer_pool(&self, pool: SharedTransferPool) {
+        self.shared.ledger.lock().pool = pool;
     }
 
     /// Answers an [`Input::PayloadRequested`].

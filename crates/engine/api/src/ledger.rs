@@ -1,17 +1,15 @@
 //! What a builder's API knows of accounts and transfers.
 
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use slotsim_types::{Digest, Slot, Snapshot, Status, Transfer};
+use slotsim_types::{SharedTransferPool, Slot, Snapshot, Status};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
 const MAX_TRANSFERS_PER_SECOND: usize = 500;
-/// Submitted transfers that a builder remembers, to report them as pending.
-const MAX_REMEMBERED_TRANSFERS: usize = 4096;
 
-/// The state that clients may see, and the recently submitted transfers.
+/// The state that clients may see, and the builder's pending transfers.
 #[derive(Default)]
 pub(crate) struct Ledger {
     status: Status,
@@ -20,8 +18,9 @@ pub(crate) struct Ledger {
     saved_state: Option<Snapshot>,
     /// A state that includes a slot which is not saved yet.
     next_state: Option<Snapshot>,
-    /// The most recent first.
-    submissions: VecDeque<(Instant, Transfer, Digest)>,
+    pub pool: SharedTransferPool,
+    /// The times of the latest accepted submissions, the most recent first.
+    submissions: VecDeque<Instant>,
 }
 
 impl Ledger {
@@ -50,18 +49,14 @@ impl Ledger {
         self.saved_state.clone().filter(|snapshot| self.status.is_caught_up && snapshot.slot >= self.min_state_slot)
     }
 
-    pub fn add_submission(&mut self, now: Instant, transfer: Transfer, id: Digest) {
-        self.submissions.truncate(MAX_REMEMBERED_TRANSFERS - 1);
-        self.submissions.push_front((now, transfer, id));
-    }
-
-    pub fn find_submission(&self, id: Digest) -> Option<Transfer> {
-        self.submissions.iter().find(|(.., other_id)| *other_id == id).map(|&(_, transfer, _)| transfer)
+    pub fn add_submission(&mut self, now: Instant) {
+        self.submissions.truncate(MAX_TRANSFERS_PER_SECOND - 1);
+        self.submissions.push_front(now);
     }
 
     pub fn check_rate(&self, now: Instant) -> ApiResult<()> {
         let oldest_in_window = self.submissions.get(MAX_TRANSFERS_PER_SECOND - 1);
-        if oldest_in_window.is_some_and(|(submitted_at, ..)| now - *submitted_at < Duration::from_secs(1)) {
+        if oldest_in_window.is_some_and(|submitted_at| now - *submitted_at < Duration::from_secs(1)) {
             let message = format!("a builder accepts at most {MAX_TRANSFERS_PER_SECOND} transfers a second");
             return Err(ApiError::new(ErrorCode::RateLimited, message));
         }
@@ -78,10 +73,9 @@ mod tests {
     fn rate_limit_accepts_500_transfers_in_any_second() {
         let (mut ledger, start) = (Ledger::default(), Instant::now());
         let mut submit_at = |milliseconds| {
-            let (now, transfer) =
-                (start + Duration::from_millis(milliseconds), Transfer { from: 1, to: 2, amount: 5, nonce: 0 });
+            let now = start + Duration::from_millis(milliseconds);
             ledger.check_rate(now).map_err(|error| error.into_response().status())?;
-            ledger.add_submission(now, transfer, transfer.get_id());
+            ledger.add_submission(now);
             Ok(())
         };
         (0..500).for_each(|milliseconds| assert_eq!(submit_at(milliseconds), Ok(())));

@@ -14,7 +14,9 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use slotsim_backend::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, MAX_RECEIPT_COUNT};
-use slotsim_types::{Account, Digest, Input, Slot, Snapshot, Transfer};
+use slotsim_types::{
+    Account, Digest, Input, MAX_PENDING_TRANSFERS, PoolStatus, Slot, Snapshot, Transfer, TransferOrigin,
+};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -83,11 +85,15 @@ fn find_account(snapshot: &Snapshot, account: u32, code: ErrorCode) -> ApiResult
     snapshot.state.get_account(account).ok_or_else(|| ApiError::new(code, describe_error()))
 }
 
-/// Fails if another transfer has executed with the nonce of `transfer`.
+/// Fails if the nonce of `transfer`, which has no receipt, is used.
 fn check_nonce(transfer: &Transfer, sender: Account) -> ApiResult<()> {
     let Transfer { from, nonce, .. } = transfer;
     if *nonce < sender.nonce {
-        let message = format!("nonce {nonce} of account {from} is used; its next nonce is {}", sender.nonce);
+        let message = format!(
+            "nonce {nonce} of account {from} is used, by another transfer or by this one before the last \
+             {MAX_RECEIPT_COUNT} executed; its next nonce is {}",
+            sender.nonce
+        );
         return Err(ApiError::new(ErrorCode::NonceUsed, message));
     }
     Ok(())
@@ -118,7 +124,7 @@ async fn read_transfer(body: Body) -> ApiResult<Transfer> {
     (status = 413, description = "The body exceeds 1,024 bytes", body = ApiError),
     (status = 415, description = "`Content-Type` is not `application/json`", body = ApiError),
     (status = 429, description = "More than 500 transfers a second", body = ApiError),
-    (status = 503, description = "The builder is recovering", body = ApiError),
+    (status = 503, description = "The builder is recovering, or its pool is full", body = ApiError),
 ))]
 pub(crate) async fn submit_transfer(
     State(shared): State<Arc<Shared>>,
@@ -144,8 +150,17 @@ pub(crate) async fn submit_transfer(
         return Err(ApiError::new(ErrorCode::InsufficientBalance, message));
     }
     shared.ledger.lock().check_rate(Instant::now())?;
-    shared.submit_input(Input::TransferSubmitted(transfer))?;
-    shared.ledger.lock().add_submission(Instant::now(), transfer, id);
+    let pool = shared.ledger.lock().pool.clone();
+    if !pool.lock().insert_transfer(transfer, TransferOrigin::Client, &snapshot) {
+        let message = format!(
+            "the builder has reached its limit of {MAX_PENDING_TRANSFERS} pending transfers; submit any missing lower \
+             nonce of account {from}, and then this transfer again"
+        );
+        return Err(ApiError::new(ErrorCode::Overloaded, message));
+    }
+    shared.ledger.lock().add_submission(Instant::now());
+    // If the node's queue is full, the pool's next retransmission forwards the transfer.
+    let _ = shared.submit_input(Input::TransferSubmitted(transfer));
     Ok((StatusCode::ACCEPTED, ReceiptBody::new(id, None)))
 }
 
@@ -168,12 +183,18 @@ pub(crate) async fn get_transfer(
     if let Some(slot) = snapshot.state.get_execution_slot(&id) {
         return Ok(ReceiptBody::new(id, Some(slot)));
     }
-    let Some(transfer) = shared.ledger.lock().find_submission(id) else {
-        let message = format!("transfer {id} is neither pending here nor among the last {MAX_RECEIPT_COUNT} executed");
-        return Err(ApiError::new(ErrorCode::NotFound, message));
-    };
-    check_nonce(&transfer, find_account(&snapshot, transfer.from, ErrorCode::NotFound)?)?;
-    Ok(ReceiptBody::new(id, None))
+    let pool = shared.ledger.lock().pool.clone();
+    match pool.lock().get_status(&id, snapshot.slot) {
+        Some(PoolStatus::Pending) => Ok(ReceiptBody::new(id, None)),
+        Some(PoolStatus::Replaced) => {
+            Err(ApiError::new(ErrorCode::NonceUsed, format!("another transfer has used the nonce of transfer {id}")))
+        }
+        None => {
+            let message =
+                format!("transfer {id} is neither pending here nor among the last {MAX_RECEIPT_COUNT} executed");
+            Err(ApiError::new(ErrorCode::NotFound, message))
+        }
+    }
 }
 
 /// Returns an account's saved balance and nonce.

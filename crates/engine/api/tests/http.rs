@@ -476,6 +476,43 @@ fn transfer_is_visible_only_once_its_slot_is_saved() {
 }
 
 #[test]
+fn pool_of_the_builder_decides_admission_and_status_of_a_transfer() {
+    let node = TestNode::start(BUILDER);
+    let (pool, mut saved) =
+        (SharedTransferPool::default(), Snapshot { slot: Slot(1), state: node.backend.create_genesis_state() });
+    node.api.publish_transfer_pool(pool.clone());
+    node.api.publish_saved_state(saved.clone());
+    node.publish_status(true, 0);
+    let create_transfer = |from, nonce| Transfer { from, to: 7, amount: 1, nonce };
+    let get_path = |from, nonce| format!("/v1/transactions/{}", create_transfer(from, nonce).get_id());
+    let submit_transfer = |from, nonce| node.post_transfer(&json!(create_transfer(from, nonce)));
+    assert_eq!(submit_transfer(1, 0).0, 202);
+    for nonce in 1..=MAX_PENDING_TRANSFERS as u64 {
+        assert!(pool.lock().insert_transfer(create_transfer(3, nonce), TransferOrigin::Builder, &saved));
+    }
+    assert_eq!(submit_transfer(2, 1).1["error"], "overloaded");
+    node.assert_error(&get_path(2, 1), 404, "not_found");
+    assert_eq!([submit_transfer(2, 0).0, submit_transfer(3, 1).0], [202, 202]);
+    for (from, nonce) in [(1, 0), (2, 0), (3, 2)] {
+        assert_eq!(node.get_json(&get_path(from, nonce)).1["status"], "pending");
+    }
+
+    // One transfer executes and one is replaced. Later transfers then displace their receipts.
+    let first_batch = vec![create_transfer(1, 0), Transfer { amount: 2, ..create_transfer(2, 0) }];
+    let create_batch = |from| (0..17_000).map(|nonce| create_transfer(from, nonce)).collect();
+    for batch in [first_batch, create_batch(4), create_batch(5)] {
+        let payload = node.backend.build_payload(&*saved.state, saved.slot, BUILDER, 2_000_000, &batch).get_payload();
+        saved = Snapshot { slot: saved.slot + 1, state: saved.state.execute(&payload) };
+        pool.lock().update_state(&saved);
+    }
+    assert_eq!(node.get_json(&get_path(1, 0)).1["status"], "pending");
+    node.api.publish_saved_state(saved);
+    node.publish_status(true, 3);
+    node.assert_error(&get_path(1, 0), 404, "not_found");
+    node.assert_error(&get_path(2, 0), 409, "nonce_used");
+}
+
+#[test]
 fn serves_streams_up_to_the_connection_limit_and_rejects_the_next() {
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
     let raised_limit = rustix::process::Rlimit { current: limit.maximum, ..limit };

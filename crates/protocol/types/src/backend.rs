@@ -104,4 +104,9 @@ pub trait ExecutionState: Send + Sync + Debug + std::any::Any {
 
     /// Returns the slot that executed the client transfer with `transfer_id`.
     fn get_execution_slot(&self, transfer_id: &Digest) -> Option<Slot>;
+
+    /// Returns whether [`Self::get_execution_slot`] knows every client transfer that executed in `slot` or later.
+    fn has_receipts_since(&self, _slot: Slot) -> bool {
+        false
+    }
 }

@@ -24,6 +24,7 @@ mod repair;
 mod retention;
 mod shard_range;
 mod store;
+mod transfer_pool;
 mod transport;
 
 pub use attestation::*;
@@ -47,4 +48,5 @@ pub use repair::*;
 pub use retention::*;
 pub use shard_range::*;
 pub use store::*;
+pub use transfer_pool::*;
 pub use transport::*;

@@ -2,7 +2,8 @@
 
 use crate::{
     BackgroundJob, BackgroundResult, BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId,
-    Payload, PayloadId, PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
+    Payload, PayloadId, PrefetchStage, Read, ReadResult, SharedTransferPool, Slot, Snapshot, StoredState, Transfer,
+    Write,
 };
 
 /// A paused node keeps this many inputs and drops later messages, as full socket buffers would.
@@ -31,6 +32,12 @@ pub trait Node: Send {
 
     /// Returns a builder's state after its latest executed saved slot.
     fn get_saved_state(&self) -> Option<Snapshot> {
+        None
+    }
+
+    /// Returns a builder's pending transfers. An engine may insert a client's transfer at any time, to learn whether it is
+    /// accepted. The builder forwards it at [`Input::TransferSubmitted`], or else a few slots later.
+    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
         None
     }
 

@@ -3,7 +3,8 @@
 use crate::TraceFilter;
 use slotsim_scenario::IndexRanges;
 use slotsim_types::{
-    Context, Event, Input, MessageSummary, Node, NodeId, Output, Payload, PayloadId, Snapshot, Status, Timer,
+    Context, Event, Input, MessageSummary, Node, NodeId, Output, Payload, PayloadId, SharedTransferPool, Snapshot,
+    Status, Timer,
 };
 
 /// Wraps `node` if `filter` selects `id`. Apply it after the fault wrappers, so that it sees what is really sent.
@@ -54,6 +55,10 @@ impl Node for TracedNode {
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.node.find_payload(id)
+    }
+
+    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
+        self.node.get_transfer_pool()
     }
 
     fn get_saved_state(&self) -> Option<Snapshot> {

@@ -167,4 +167,10 @@ impl ExecutionState for AccountState {
         });
         execution_slots.get(transfer_id).copied()
     }
+
+    fn has_receipts_since(&self, slot: Slot) -> bool {
+        let receipts = self.bytes[ACCOUNT_TABLE_BYTES..].as_chunks::<RECEIPT_BYTES>().0;
+        receipts.len() < MAX_RECEIPT_COUNT
+            || borsh::from_slice::<(Digest, Slot)>(&receipts[0]).is_ok_and(|(_, oldest_slot)| oldest_slot < slot)
+    }
 }

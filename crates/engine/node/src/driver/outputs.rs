@@ -128,7 +128,8 @@ impl Driver<'_> {
         let (now, process) = (self.get_time(), &mut *self.process);
         process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
         if mem::take(&mut self.has_handled_input) {
-            if let Some(snapshot) = self.node.get_saved_state() {
+            if let Some((snapshot, pool)) = self.node.get_saved_state().zip(self.node.get_transfer_pool()) {
+                process.api.publish_transfer_pool(pool);
                 process.api.publish_saved_state(snapshot);
             }
             let slot = process.config.get_slot_at(now + process.environment.get_clock_offset(now));

@@ -13,7 +13,7 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose, ReadResult,
-    RepairMessage, Snapshot, Status, Timer,
+    RepairMessage, SharedTransferPool, Snapshot, Status, Timer,
 };
 use std::sync::Arc;
 
@@ -80,7 +80,7 @@ impl Builder {
             }
             Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
             Message::Transfer(transfer) if context.config.is_builder(from) => {
-                return self.mempool.add_transfer(transfer);
+                return self.mempool.add_transfer(transfer, self.executor.get_saved_state());
             }
             message => follower.handle_input(context, Input::Message { from, received_at, message }),
         }
@@ -101,6 +101,7 @@ impl Builder {
         follower.payloads.results.clear();
         self.shard_supply.advance(context, follower);
         self.executor.advance(context, follower);
+        self.mempool.update_state(self.executor.get_saved_state());
         let is_lagging = self.executor.find_state(&follower.chain.tree.get_head().block.pre_state).is_none();
         if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
             context.report(Event::ExecutionLag { is_lagging });
@@ -133,7 +134,7 @@ impl Node for Builder {
                 self.publisher.handle_deadline(context);
                 self.executor.handle_deadline(context);
                 self.shard_supply.handle_deadline();
-                self.mempool.handle_deadline(context, self.executor.get_saved_state());
+                self.mempool.handle_deadline(context);
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),
             Input::Timer(Timer::EarlyRequests(slot)) => {
@@ -148,7 +149,9 @@ impl Node for Builder {
             Input::ReadCompleted { purpose: ReadPurpose::Replay, result: ReadResult::Chain(segment) } => {
                 self.executor.handle_replay_read(segment)
             }
-            Input::TransferSubmitted(transfer) => return self.mempool.submit_transfer(context, transfer),
+            Input::TransferSubmitted(transfer) => {
+                return self.mempool.submit_transfer(context, transfer, self.executor.get_saved_state());
+            }
             input => follower.handle_input(context, input),
         }
         self.advance(context);
@@ -167,6 +170,10 @@ impl Node for Builder {
 
     fn get_status(&self) -> Status {
         self.follower.get_status()
+    }
+
+    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
+        Some(self.mempool.pool.clone())
     }
 
     fn get_saved_state(&self) -> Option<Snapshot> {

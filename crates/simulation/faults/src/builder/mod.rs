@@ -11,8 +11,8 @@ use payload_release::PayloadRelease;
 use proof_release::ProofRelease;
 use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
 use slotsim_types::{
-    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof, Slot,
-    Snapshot, Status, Timer, Workload,
+    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof,
+    SharedTransferPool, Slot, Snapshot, Status, Timer, Workload,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -203,6 +203,10 @@ impl Node for BuilderWrapper {
 
     fn get_status(&self) -> Status {
         self.honest_node.get_status()
+    }
+
+    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
+        self.honest_node.get_transfer_pool()
     }
 
     fn get_saved_state(&self) -> Option<Snapshot> {

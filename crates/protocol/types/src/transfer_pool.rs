@@ -1,0 +1,204 @@
+//! A builder's pending transfers. The builder and its API share one pool, so a client's answer is the pool's own.
+//!
+//! A transfer is *executable* if the sender's saved balance covers it and the pool has an executable transfer for every
+//! unused nonce below it. All others are *blocked*. A full pool refuses transfers instead of evicting accepted ones, and
+//! blocked transfers do not count against executable ones.
+
+use crate::{Account, Digest, Slot, Snapshot, Transfer};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+/// A client's transfer is refused at this many executable transfers or, if it is blocked, at this many in all.
+pub const MAX_PENDING_TRANSFERS: usize = 10_000;
+/// The same limit for a transfer that another builder has accepted. It is higher because the builders' pools differ.
+const MAX_FORWARDED_TRANSFERS: usize = 2 * MAX_PENDING_TRANSFERS;
+/// Every sender may have this many executable transfers even in a full pool, so that no sender can exclude another.
+const RESERVED_TRANSFERS_PER_SENDER: usize = 16;
+/// A transfer that is blocked this many slots after its latest submission is dropped.
+const MAX_AGE_SLOTS: u32 = 2_000;
+/// A local transfer is forwarded again at intervals that double within this range of slots.
+const FORWARD_INTERVAL_RANGE: (u32, u32) = (4, 256);
+/// It exceeds the number of transfers that one update can remove.
+const MAX_REMOVED_TRANSFERS: usize = 65_536;
+
+#[derive(Clone, Default)]
+pub struct SharedTransferPool(Arc<Mutex<TransferPool>>);
+
+impl SharedTransferPool {
+    pub fn lock(&self) -> MutexGuard<'_, TransferPool> {
+        self.0.lock().expect("no thread panics while it holds the transfer pool")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferOrigin {
+    Client,
+    Builder,
+}
+
+/// The status of a transfer that has no receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PoolStatus {
+    Pending,
+    /// Another transfer has executed with its nonce.
+    Replaced,
+}
+
+#[derive(Default)]
+pub struct TransferPool {
+    senders: BTreeMap<u32, SenderQueue>,
+    pending_ids: BTreeSet<Digest>,
+    executable_count: usize,
+    /// The most recent first.
+    removed: VecDeque<RemovedTransfer>,
+}
+
+/// The nonce, the recipient and the amount.
+type TransferKey = (u64, u32, u64);
+
+struct SenderQueue {
+    transfers: BTreeMap<TransferKey, PendingTransfer>,
+    executable_count: usize,
+    /// The sender's account after its executable transfers.
+    next_account: Account,
+}
+
+struct PendingTransfer {
+    transfer: Transfer,
+    age_slots: u32,
+    /// Whether a client submitted it to this builder, which then forwards it.
+    is_local: bool,
+    is_executable: bool,
+    /// The slot of the latest state in which its nonce was unused.
+    state_slot: Slot,
+}
+
+struct RemovedTransfer {
+    id: Digest,
+    /// The slot of the state in which the pool found its nonce used.
+    state_slot: Slot,
+    is_replaced: bool,
+}
+
+impl SenderQueue {
+    /// Marks the transfers that can execute from `next_account` on, and returns their number.
+    fn mark_executable_transfers(&mut self) -> usize {
+        let previous_count = self.executable_count;
+        loop {
+            let Account { balance, nonce } = self.next_account;
+            let mut candidates = self.transfers.range_mut((nonce, 0, 0)..=(nonce, u32::MAX, u64::MAX));
+            let Some((_, pending)) = candidates.find(|(_, pending)| pending.transfer.amount <= balance) else {
+                return self.executable_count - previous_count;
+            };
+            pending.is_executable = true;
+            let Transfer { from, to, amount, .. } = pending.transfer;
+            self.next_account =
+                Account { balance: if from == to { balance } else { balance - amount }, nonce: nonce + 1 };
+            self.executable_count += 1;
+        }
+    }
+}
+
+impl TransferPool {
+    /// Returns the pending transfers in the order of sender and nonce.
+    pub fn list_transfers(&self) -> Vec<Transfer> {
+        self.senders.values().flat_map(|sender| sender.transfers.values()).map(|pending| pending.transfer).collect()
+    }
+
+    /// Returns whether the pool holds `transfer` afterwards. It does not if it is full, or if `saved` has used the nonce.
+    #[must_use]
+    pub fn insert_transfer(&mut self, transfer: Transfer, origin: TransferOrigin, saved: &Snapshot) -> bool {
+        let Transfer { from, to, amount, nonce } = transfer;
+        let Some(account) = saved.state.get_account(from).filter(|account| account.nonce <= nonce) else {
+            return false;
+        };
+        let create_queue = || SenderQueue { transfers: BTreeMap::new(), executable_count: 0, next_account: account };
+        let sender = self.senders.entry(from).or_insert_with(create_queue);
+        let is_local = origin == TransferOrigin::Client;
+        if let Some(pending) = sender.transfers.get_mut(&(nonce, to, amount)) {
+            // Two builders that both forward a transfer would otherwise renew it for each other without end.
+            if is_local || !pending.is_local {
+                (pending.age_slots, pending.is_local) = (0, is_local);
+            }
+            return true;
+        }
+        let limit = if is_local { MAX_PENDING_TRANSFERS } else { MAX_FORWARDED_TRANSFERS };
+        let has_capacity = if nonce == sender.next_account.nonce && amount <= sender.next_account.balance {
+            self.executable_count < limit || sender.executable_count < RESERVED_TRANSFERS_PER_SENDER
+        } else {
+            self.pending_ids.len() < limit
+        };
+        if has_capacity {
+            let pending =
+                PendingTransfer { transfer, age_slots: 0, is_local, is_executable: false, state_slot: saved.slot };
+            sender.transfers.insert((nonce, to, amount), pending);
+            self.pending_ids.insert(transfer.get_id());
+            self.executable_count += sender.mark_executable_transfers();
+        }
+        has_capacity
+    }
+
+    /// Returns the status of transfer `id` for a client that sees the state of `state_slot`, which may precede the pool's.
+    pub fn get_status(&self, id: &Digest, state_slot: Slot) -> Option<PoolStatus> {
+        if self.pending_ids.contains(id) {
+            return Some(PoolStatus::Pending);
+        }
+        let removed = self.removed.iter().find(|removed| removed.id == *id)?;
+        if state_slot < removed.state_slot {
+            return Some(PoolStatus::Pending);
+        }
+        removed.is_replaced.then_some(PoolStatus::Replaced)
+    }
+
+    /// Removes the transfers whose nonce `saved` has used, and classifies the others again.
+    pub fn update_state(&mut self, saved: &Snapshot) {
+        for (&from, sender) in &mut self.senders {
+            let account = saved.state.get_account(from).unwrap_or_default();
+            sender.transfers.retain(|_, pending| {
+                if pending.transfer.nonce >= account.nonce {
+                    (pending.is_executable, pending.state_slot) = (false, saved.slot);
+                    return true;
+                }
+                let id = pending.transfer.get_id();
+                let is_replaced =
+                    saved.state.has_receipts_since(pending.state_slot) && saved.state.get_execution_slot(&id).is_none();
+                self.pending_ids.remove(&id);
+                self.removed.truncate(MAX_REMOVED_TRANSFERS - 1);
+                self.removed.push_front(RemovedTransfer { id, state_slot: saved.slot, is_replaced });
+                false
+            });
+            self.executable_count -= std::mem::take(&mut sender.executable_count);
+            sender.next_account = account;
+            self.executable_count += sender.mark_executable_transfers();
+            // This occurs only if a replacement has spent the balance that this sender's executable transfers needed.
+            while self.pending_ids.len() - self.executable_count > MAX_FORWARDED_TRANSFERS
+                && let Some(entry) = sender.transfers.last_entry().filter(|entry| !entry.get().is_executable)
+            {
+                self.pending_ids.remove(&entry.remove().transfer.get_id());
+            }
+        }
+    }
+
+    /// Ages every transfer by one slot, drops the expired ones, and returns those to forward again.
+    pub fn advance_slot(&mut self) -> Vec<Transfer> {
+        let mut due_transfers = Vec::new();
+        self.senders.retain(|_, sender| {
+            sender.transfers.retain(|_, pending| {
+                pending.age_slots += 1;
+                if !pending.is_executable && pending.age_slots >= MAX_AGE_SLOTS {
+                    self.pending_ids.remove(&pending.transfer.get_id());
+                    return false;
+                }
+                let (min_interval, max_interval) = FORWARD_INTERVAL_RANGE;
+                let interval = pending.age_slots.next_power_of_two().clamp(min_interval, max_interval);
+                due_transfers
+                    .extend((pending.is_local && pending.age_slots % interval == 0).then_some(pending.transfer));
+                true
+            });
+            !sender.transfers.is_empty()
+        });
+        due_transfers
+    }
+}
