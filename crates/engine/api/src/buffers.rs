@@ -13,7 +13,7 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Payloads that are being retrieved or written to a file. A link of 1 Gbit/s takes about this many of 2 MB in the time of
+/// Payloads that are being retrieved. A link of 1 Gbit/s takes about this many of 2 MB in the time of
 /// one retrieval (journal/one-machine.md).
 const MAX_RETRIEVALS: usize = 32;
 const MAX_MEMORY_BUFFERS: usize = 8;
@@ -90,6 +90,8 @@ impl Tier {
 
 pub(crate) struct BufferPool {
     permits: Arc<Semaphore>,
+    /// For the one payload that is being copied to a buffer, or written to a file in exchange.
+    copy_permit: Arc<Semaphore>,
     memory: Tier,
     files: Tier,
     spill_directory: PathBuf,
@@ -99,6 +101,7 @@ impl BufferPool {
     pub fn new(spill_directory: PathBuf, max_file_count: usize) -> BufferPool {
         BufferPool {
             permits: Arc::new(Semaphore::new(MAX_RETRIEVALS)),
+            copy_permit: Arc::new(Semaphore::new(1)),
             memory: Tier::new(MAX_MEMORY_BUFFERS),
             files: Tier::new(max_file_count),
             spill_directory,
@@ -108,6 +111,10 @@ impl BufferPool {
     /// Permits are granted in the order of the requests.
     pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
         self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    pub async fn acquire_copy_permit(&self) -> OwnedSemaphorePermit {
+        self.copy_permit.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
     /// Holds `permit` until the buffer that this one displaces has left memory.
@@ -152,10 +159,10 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (pool, mut buffers) = (BufferPool::new(directory.path().into(), 3), Vec::new());
         for value in 0..13 {
-            buffers.push(pool.insert_buffer(vec![value; PART_BYTES + 1], pool.acquire_permit().await));
+            buffers.push(pool.insert_buffer(vec![value; PART_BYTES + 1], pool.acquire_copy_permit().await));
             buffers[0].read_part(0).unwrap();
         }
-        let _permits = pool.permits.acquire_many(MAX_RETRIEVALS as u32).await;
+        let _permit = pool.acquire_copy_permit().await;
         assert_eq!(pool.count_buffers(), [MAX_MEMORY_BUFFERS, 3]);
         assert!(matches!(*buffers[0].contents.lock(), Contents::Memory(_)));
         for (buffer, value) in buffers.iter().zip(0..) {

@@ -17,6 +17,7 @@ use std::{
     convert::Infallible,
     path::PathBuf,
     sync::{Arc, OnceLock, atomic::AtomicUsize},
+    time::Duration,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -34,9 +35,10 @@ pub struct ApiOptions {
     pub get_public_keys: Box<dyn Fn() -> PublicKeys + Send + Sync>,
     /// Returns the reading of the run's clock. It is called only after the node has published a status.
     pub get_time: Box<dyn Fn() -> Nanos + Send + Sync>,
-    /// Queues an [`Input::PayloadRequested`] or [`Input::TransferSubmitted`] for the node without blocking. Returns
-    /// false if the queue is full.
+    /// Queues a client's input for the node without blocking. Returns false if the queue is full.
     pub submit_input: Box<dyn Fn(Input) -> bool + Send + Sync>,
+    /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
+    pub wake_node: Box<dyn Fn() + Send + Sync>,
 }
 
 /// Totals since the start of the process. The node increments the public ones.
@@ -73,7 +75,7 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(options: ApiOptions) -> Shared {
         Shared {
-            payloads: PayloadCache::new(options.spill_directory.clone(), options.config.max_payload_bytes),
+            payloads: PayloadCache::new(options.spill_directory.clone(), &options.config),
             options,
             progress: watch::Sender::default(),
             ledger: Mutex::default(),
@@ -85,6 +87,10 @@ impl Shared {
 
     pub fn get_progress(&self) -> Progress {
         *self.progress.borrow()
+    }
+
+    pub fn get_slot_duration(&self) -> Duration {
+        Duration::from_nanos(self.options.config.timing.slot_duration.unsigned_abs())
     }
 
     pub fn check_read<T>(&self, result: Result<T, StoreError>) -> ApiResult<T> {
@@ -126,6 +132,11 @@ impl ApiHandle {
     /// Answers an [`Input::PayloadRequested`].
     pub fn complete_retrieval(&self, id: PayloadId, payload: Option<Payload>) {
         self.shared.payloads.complete_retrieval(id, payload);
+    }
+
+    /// Tells the queued retrievals whether the node holds their payloads.
+    pub fn answer_lookups(&self, find_payload: impl Fn(&PayloadId) -> Option<Payload>) {
+        self.shared.payloads.answer_lookups(find_payload);
     }
 
     pub fn get_counters(&self) -> &Counters {

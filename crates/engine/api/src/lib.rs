@@ -16,6 +16,7 @@ mod payload_cache;
 mod payloads;
 mod proofs;
 mod records;
+mod retrieval;
 mod routes;
 mod server;
 mod spill;

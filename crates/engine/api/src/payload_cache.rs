@@ -3,26 +3,43 @@
 use crate::{
     buffers::{Buffer, BufferPool},
     error::ApiResult,
+    retrieval::compute_window_bytes,
     spill,
 };
 use parking_lot::Mutex;
-use slotsim_types::{Payload, PayloadId};
+use slotsim_types::{Config, Payload, PayloadId};
 use std::{
     collections::{HashMap, VecDeque},
     path::PathBuf,
-    sync::{Arc, Weak, atomic::AtomicU64},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
 };
-use tokio::sync::{OnceCell, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 
 /// Payloads that stay buffered after their last response.
 const CACHED_BUFFERS: usize = 2;
 
+#[derive(Clone)]
+pub(crate) enum RetrievalState {
+    Queued,
+    /// The node has been asked.
+    Started,
+    Ended(ApiResult<Arc<Buffer>>),
+}
+
 /// It lives while a request, a response or the cache refers to it.
-#[derive(Default)]
 pub(crate) struct Retrieval {
-    pub result: OnceCell<ApiResult<Arc<Buffer>>>,
-    /// [`PayloadCache::success_count`] when the node was asked; `None` while the retrieval waits for a permit.
-    pub initial_success_count: Mutex<Option<u64>>,
+    pub state: watch::Receiver<RetrievalState>,
+    has_late_request: Arc<AtomicBool>,
+}
+
+/// The other end of a [`Retrieval`]. `state` is closed once that is dropped.
+pub(crate) struct RetrievalTask {
+    pub state: watch::Sender<RetrievalState>,
+    /// Whether a request has joined since the node was asked.
+    pub has_late_request: Arc<AtomicBool>,
 }
 
 pub(crate) struct PayloadCache {
@@ -31,17 +48,26 @@ pub(crate) struct PayloadCache {
     cached: Mutex<VecDeque<Arc<Retrieval>>>,
     /// Requests that the node has yet to answer.
     pending: Mutex<HashMap<PayloadId, oneshot::Sender<Option<Payload>>>>,
+    /// Queued retrievals that ask whether the node holds their payload.
+    lookups: Mutex<HashMap<PayloadId, oneshot::Sender<Option<Payload>>>>,
+    /// It has a permit for each of `window_bytes`.
+    window: Semaphore,
+    window_bytes: u32,
     pub success_count: AtomicU64,
     pub buffers: BufferPool,
 }
 
 impl PayloadCache {
-    pub fn new(spill_directory: PathBuf, max_payload_bytes: u32) -> PayloadCache {
-        let max_file_count = spill::get_max_file_count(max_payload_bytes);
+    pub fn new(spill_directory: PathBuf, config: &Config) -> PayloadCache {
+        let max_file_count = spill::get_max_file_count(config.max_payload_bytes);
+        let window_bytes = compute_window_bytes(config);
         PayloadCache {
             retrievals: Mutex::default(),
             cached: Mutex::default(),
             pending: Mutex::default(),
+            lookups: Mutex::default(),
+            window: Semaphore::new(window_bytes as usize),
+            window_bytes,
             success_count: AtomicU64::default(),
             buffers: BufferPool::new(spill_directory, max_file_count),
         }
@@ -63,16 +89,43 @@ impl PayloadCache {
         }
     }
 
-    pub fn join_retrieval(&self, id: PayloadId) -> Arc<Retrieval> {
+    pub fn register_lookup(&self, id: PayloadId) -> oneshot::Receiver<Option<Payload>> {
+        let (sender, receiver) = oneshot::channel();
+        self.lookups.lock().insert(id, sender);
+        receiver
+    }
+
+    pub fn answer_lookups(&self, find_payload: impl Fn(&PayloadId) -> Option<Payload>) {
+        let lookups = std::mem::take(&mut *self.lookups.lock());
+        for (id, sender) in lookups {
+            // It fails only if the retrieval is no longer queued.
+            let _ = sender.send(find_payload(&id));
+        }
+    }
+
+    /// Shares are granted in the order of the requests. A payload that exceeds the window takes all of it.
+    pub async fn acquire_window_share(&self, byte_count: u32) -> SemaphorePermit<'_> {
+        self.window.acquire_many(byte_count.min(self.window_bytes)).await.expect("the semaphore is never closed")
+    }
+
+    /// Returns the retrieval of `id`, and calls `start_task` if it is a new one.
+    pub fn join_retrieval(&self, id: PayloadId, start_task: impl FnOnce(RetrievalTask)) -> Arc<Retrieval> {
         let mut retrievals = self.retrievals.lock();
-        let existing = retrievals.get(&id).and_then(Weak::upgrade);
-        let is_usable = |result: &ApiResult<Arc<Buffer>>| result.as_ref().is_ok_and(|buffer| !buffer.is_evicted());
-        existing.filter(|retrieval| retrieval.result.get().is_none_or(is_usable)).unwrap_or_else(|| {
-            let retrieval = Arc::default();
-            retrievals.retain(|_, retrieval| retrieval.strong_count() > 0);
-            retrievals.insert(id, Arc::downgrade(&retrieval));
-            retrieval
-        })
+        if let Some(retrieval) = retrievals.get(&id).and_then(Weak::upgrade) {
+            let state = retrieval.state.borrow().clone();
+            retrieval.has_late_request.fetch_or(matches!(state, RetrievalState::Started), Ordering::Relaxed);
+            match state {
+                RetrievalState::Queued | RetrievalState::Started => return retrieval,
+                RetrievalState::Ended(Ok(buffer)) if !buffer.is_evicted() => return retrieval,
+                RetrievalState::Ended(_) => {}
+            }
+        }
+        let (sender, receiver) = watch::channel(RetrievalState::Queued);
+        let retrieval = Arc::new(Retrieval { state: receiver, has_late_request: Arc::default() });
+        retrievals.retain(|_, retrieval| retrieval.strong_count() > 0);
+        retrievals.insert(id, Arc::downgrade(&retrieval));
+        start_task(RetrievalTask { state: sender, has_late_request: retrieval.has_late_request.clone() });
+        retrieval
     }
 
     pub fn mark_used(&self, retrieval: &Arc<Retrieval>) {
@@ -80,5 +133,28 @@ impl PayloadCache {
         cached.retain(|other| !Arc::ptr_eq(other, retrieval));
         cached.truncate(CACHED_BUFFERS - 1);
         cached.push_front(retrieval.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::{Digest, Slot};
+
+    #[test]
+    fn task_learns_of_a_request_after_its_start_and_of_the_last_disconnect() {
+        let cache = PayloadCache::new(PathBuf::new(), &Config::new_uniform(4, 1));
+        let id = PayloadId { slot: Slot(1), length: 1, commitment: Digest::default() };
+        let mut task = None;
+        let mut requests = vec![cache.join_retrieval(id, |new_task| task = Some(new_task))];
+        let task = task.unwrap();
+        for (state, is_late) in [(RetrievalState::Queued, false), (RetrievalState::Started, true)] {
+            task.state.send_replace(state);
+            requests.push(cache.join_retrieval(id, |_| panic!("a second task started")));
+            assert_eq!(task.has_late_request.load(Ordering::Relaxed), is_late);
+        }
+        while requests.pop().is_some() {
+            assert_eq!(task.state.is_closed(), requests.is_empty());
+        }
     }
 }

@@ -4,7 +4,8 @@ use crate::{
     buffers::Buffer,
     error::{ApiError, ApiResult, ErrorCode, Path},
     handle::Shared,
-    payload_cache::Retrieval,
+    payload_cache::{Retrieval, RetrievalState},
+    retrieval::{create_unavailable_error, run_retrieval},
     spill::PART_BYTES,
     timeout::wait_while_progressing,
 };
@@ -16,7 +17,7 @@ use axum::{
 };
 use futures_util::stream;
 use slotsim_store::is_custody_expired;
-use slotsim_types::{Input, Outcome, PayloadId, Slot};
+use slotsim_types::{Outcome, PayloadId, Slot};
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -31,7 +32,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(10);
     (status = 200, description = "Bytes that match the record's commitment", content_type = "application/octet-stream"),
     (status = 404, description = "The slot is not saved yet", body = ApiError),
     (status = 410, description = "The slot is empty or a no-op, or its custody has expired", body = ApiError),
-    (status = 503, description = "The node lacks the record, or too few shards are reachable", body = ApiError),
+    (status = 503, description = "The node lacks the record or is overloaded, or too few shards are reachable", body = ApiError),
 ))]
 pub(crate) async fn get_payload(State(shared): State<Arc<Shared>>, Path(slot): Path<u64>) -> ApiResult<Response> {
     let id = find_payload_id(&shared, Slot(slot))?;
@@ -62,22 +63,35 @@ struct Source {
     retrieval: Arc<Retrieval>,
 }
 
-async fn wait_for_buffer(shared: &Shared, id: PayloadId) -> ApiResult<Source> {
-    let retrieval = shared.payloads.join_retrieval(id);
-    let slot_duration = Duration::from_nanos(shared.options.config.timing.slot_duration.unsigned_abs());
-    let timeout = MIN_TIMEOUT.max(TIMEOUT_SLOTS * slot_duration);
-    // The successes of other retrievals are progress only for one that is queued behind them.
-    let get_progress = || {
-        let initial_count = *retrieval.initial_success_count.lock();
-        initial_count.unwrap_or_else(|| shared.payloads.success_count.load(Ordering::Relaxed))
-    };
-    let result = retrieval.result.get_or_init(|| retrieve_payload(shared, &retrieval, id));
-    let result = wait_while_progressing(result, timeout, &shared.options.get_time, get_progress).await;
-    let create_timeout_error = || Err(create_unavailable_error(id, &format!("it took more than {timeout:?}")));
+async fn wait_for_buffer(shared: &Arc<Shared>, id: PayloadId) -> ApiResult<Source> {
+    let retrieval =
+        shared.payloads.join_retrieval(id, |task| drop(tokio::spawn(run_retrieval(shared.clone(), id, task))));
     // A retry cannot help if the payload has expired during the retrieval.
-    let buffer = (result.map_or_else(create_timeout_error, Clone::clone))
-        .or_else(|error| check_custody(shared, id.slot).and(Err(error)))?;
+    let result = wait_for_result(shared, &retrieval, id).await;
+    let buffer = result.or_else(|error| check_custody(shared, id.slot).and(Err(error)))?;
     Ok(Source { buffer, retrieval })
+}
+
+async fn wait_for_result(shared: &Shared, retrieval: &Retrieval, id: PayloadId) -> ApiResult<Arc<Buffer>> {
+    let timeout = MIN_TIMEOUT.max(TIMEOUT_SLOTS * shared.get_slot_duration());
+    let mut state = retrieval.state.clone();
+    loop {
+        let is_queued = match &*state.borrow_and_update() {
+            RetrievalState::Ended(result) => return result.clone(),
+            state => matches!(state, RetrievalState::Queued),
+        };
+        // The successes of other retrievals are progress only for one that is queued behind them.
+        let get_progress = || if is_queued { shared.payloads.success_count.load(Ordering::Relaxed) } else { 0 };
+        match wait_while_progressing(state.changed(), timeout, &shared.options.get_time, get_progress).await {
+            Some(Ok(())) => {}
+            _ if is_queued => {
+                let message =
+                    format!("the payload of slot {} was queued behind other retrievals for {timeout:?}", id.slot);
+                return Err(ApiError::new(ErrorCode::Overloaded, message));
+            }
+            _ => return Err(create_unavailable_error(id, &format!("it took more than {timeout:?}"))),
+        }
+    }
 }
 
 fn find_payload_id(shared: &Shared, slot: Slot) -> ApiResult<PayloadId> {
@@ -103,30 +117,4 @@ fn check_custody(shared: &Shared, slot: Slot) -> ApiResult<()> {
         return Err(ApiError::new(ErrorCode::PayloadExpired, message));
     }
     Ok(())
-}
-
-async fn retrieve_payload(shared: &Shared, retrieval: &Retrieval, id: PayloadId) -> ApiResult<Arc<Buffer>> {
-    // Another request starts the retrieval again if the one that started it has ended.
-    *retrieval.initial_success_count.lock() = None;
-    let permit = shared.payloads.buffers.acquire_permit().await;
-    *retrieval.initial_success_count.lock() = Some(shared.payloads.success_count.load(Ordering::Relaxed));
-    let receiver = shared.payloads.register_request(id);
-    shared.submit_input(Input::PayloadRequested(id))?;
-    shared.counters.payload_retrievals.inc();
-    let payload = receiver.await.ok().flatten();
-    let payload = payload.ok_or_else(|| create_unavailable_error(id, "too few of its shards are reachable"))?;
-    let (config, backend) = (&shared.options.config, &shared.options.backend);
-    let is_valid = payload.id == id
-        && payload.chunks.len() == config.get_chunk_count(id.length) as usize
-        && (payload.chunks.iter().zip(0..))
-            .all(|(chunk, index)| (chunk.payload, chunk.index) == (id, index) && backend.verify_chunk(chunk));
-    if !is_valid {
-        return Err(create_unavailable_error(id, "the result does not match the commitment"));
-    }
-    shared.payloads.success_count.fetch_add(1, Ordering::Relaxed);
-    Ok(shared.payloads.buffers.insert_buffer(backend.get_payload_bytes(&payload), permit))
-}
-
-fn create_unavailable_error(id: PayloadId, cause: &str) -> ApiError {
-    ApiError::new(ErrorCode::PayloadUnavailable, format!("cannot retrieve the payload of slot {}: {cause}", id.slot))
 }

@@ -75,6 +75,7 @@ impl TestNode {
             get_public_keys: Box::new(move || public_keys.clone()),
             get_time: Box::new(|| 7_500_000_000),
             submit_input: Box::new(move |input| sender.send(input).is_ok()),
+            wake_node: Box::new(|| {}),
         };
         edit_options(&mut options);
         let api = start_server(listener, options).unwrap();
@@ -129,6 +130,18 @@ impl TestNode {
 
     fn request_payload(&self, payload: &Payload) -> BufReader<TcpStream> {
         self.send_request("GET", &format!("/v1/slots/{}/payload", payload.id.slot), "", "")
+    }
+
+    /// Starts 32 retrievals of small payloads, from block `first_index` on.
+    fn start_blocked_retrievals(&self, first_index: usize) -> Vec<BufReader<TcpStream>> {
+        let start_retrieval = |block: &Arc<Block>| {
+            let client = self.send_request("GET", &format!("/v1/slots/{}/payload", block.slot), "", "");
+            assert!(
+                matches!(self.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequested(id)) if id.slot == block.slot)
+            );
+            client
+        };
+        self.chain[first_index..first_index + 32].iter().map(start_retrieval).collect()
     }
 
     fn assert_download(&self, client: BufReader<TcpStream>, payload: &Payload) {
@@ -377,6 +390,50 @@ fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
     clients.into_iter().for_each(|client| assert_eq!(read_json(client).1["error"], "payload_unavailable"));
     node.answer_retrieval(Some(node.large_payloads[8].clone()));
     node.assert_download(queued_client, &node.large_payloads[8]);
+}
+
+/// Returns a node, and a receiver that gets a message whenever a retrieval is queued.
+fn start_node_with_uplinks(bits_per_second: u64) -> (TestNode, mpsc::Receiver<()>) {
+    let (sender, queued_retrievals) = mpsc::channel();
+    let node = TestNode::start_with(NodeId(0), |options| {
+        let placements = &mut Arc::make_mut(&mut options.config).placements;
+        placements.iter_mut().for_each(|placement| placement.uplink_bits_per_second = bits_per_second);
+        options.wake_node = Box::new(move || _ = sender.send(()));
+    });
+    node.publish_status(true, 100);
+    (node, queued_retrievals)
+}
+
+#[test]
+fn abandoned_retrieval_is_cancelled_and_keeps_its_permit_until_the_node_answers() {
+    let (node, queued_retrievals) = start_node_with_uplinks(10_000_000_000);
+    drop(node.start_blocked_retrievals(30));
+    for _ in 0..32 {
+        assert!(matches!(node.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequestCancelled(_))));
+    }
+    let client = node.request_payload(&node.payload);
+    queued_retrievals.recv_timeout(TIMEOUT).unwrap();
+    assert!(node.inputs.try_recv().is_err(), "a 33rd retrieval started");
+    node.api.complete_retrieval(node.chain[30].get_payload_id(), None);
+    node.answer_retrieval(Some(node.payload.clone()));
+    node.assert_download(client, &node.payload);
+}
+
+#[test]
+fn retrievals_wait_for_the_window_of_the_uplinks_unless_the_node_holds_the_payload() {
+    // The window is 4.5 MB.
+    let (node, queued_retrievals) = start_node_with_uplinks(300_000_000);
+    let [first, second, queued, held] = node.large_payloads.first_chunk().unwrap();
+    let _clients =
+        [first, second].map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()));
+    let [queued_client, held_client] = [queued, held]
+        .map(|payload| (node.request_payload(payload), queued_retrievals.recv_timeout(TIMEOUT).unwrap()).0);
+    node.api.answer_lookups(|id| (*id == held.id).then(|| held.clone()));
+    node.assert_download(held_client, held);
+    assert!(node.inputs.try_recv().is_err(), "a third retrieval started");
+    node.api.complete_retrieval(first.id, Some(first.clone()));
+    node.answer_retrieval(Some(queued.clone()));
+    node.assert_download(queued_client, queued);
 }
 
 #[test]

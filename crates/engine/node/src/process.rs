@@ -55,7 +55,7 @@ impl Process {
 
         let notifier = Arc::new(Notifier::new()?);
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
-        let (api_notifier, api_clock) = (notifier.clone(), clock.clone());
+        let (api_notifier, lookup_notifier, api_clock) = (notifier.clone(), notifier.clone(), clock.clone());
         let keys = genesis.keys;
         let options = ApiOptions {
             config: config.clone(),
@@ -69,6 +69,7 @@ impl Process {
             submit_input: Box::new(move |input| {
                 input_sender.try_send(input).inspect(|()| api_notifier.set_readable()).is_ok()
             }),
+            wake_node: Box::new(move || lookup_notifier.set_readable()),
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {

@@ -208,6 +208,7 @@ impl Follower {
             }
             Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
             Input::PayloadRequested(payload) => self.payloads.retrieve(context, payload, Requester::Client, &[]),
+            Input::PayloadRequestCancelled(payload) => self.payloads.cancel_client_request(&payload),
             Input::ReadCompleted { purpose: ReadPurpose::Serve(peer), result } => match result {
                 ReadResult::Chain(Some(segment)) => context.send(peer, Message::SyncResponse(Arc::new(segment))),
                 ReadResult::Shard(Some(shard)) => context.send(peer, Message::Shard(shard)),

@@ -83,8 +83,10 @@ pub enum Input {
     /// The prover finished an [`Output::Prove`] that was not cancelled.
     ProofComputed(BlockRef),
     /// A client asks for the payload of a proven record. The answer is one [`Output::PayloadRetrieved`], which may
-    /// serve several requests.
+    /// serve several requests. It is a failure only 8 slots after the latest request, or beyond 40 requested payloads.
     PayloadRequested(PayloadId),
+    /// No client waits for this payload any more. The node reports it only if the answers in transit complete it.
+    PayloadRequestCancelled(PayloadId),
     /// A client submits a transfer to a builder.
     TransferSubmitted(Transfer),
     /// The disk found that its shard of a proven block fails its checksum.

@@ -139,6 +139,7 @@ impl Driver<'_> {
             self.published_status = status;
             self.retrievals.drain(..).for_each(|(id, payload)| process.api.complete_retrieval(id, payload));
         }
+        process.api.answer_lookups(|id| self.node.find_payload(id));
         Ok(mem::take(&mut process.network.outbox))
     }
 }

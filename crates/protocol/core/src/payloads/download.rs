@@ -18,8 +18,9 @@ pub struct Download {
     pub part: PayloadPart,
     /// Nodes that are likely to hold the payload, asked before the rebuilders.
     sources: Vec<NodeId>,
-    request_count: usize,
-    /// The node that was asked last.
+    /// The nodes that were asked, each with the time of its request until it acknowledges.
+    requests: Vec<(NodeId, Option<Nanos>)>,
+    /// The node that acknowledged, or else the one that was asked last.
     latest_source: Option<NodeId>,
     is_acknowledged: bool,
     chunks: Vec<Fragment>,
@@ -30,7 +31,7 @@ impl Download {
         Download {
             part,
             sources: sources.to_vec(),
-            request_count: 0,
+            requests: Vec::new(),
             latest_source: None,
             is_acknowledged: false,
             chunks: Vec::new(),
@@ -48,36 +49,44 @@ impl Download {
         context.config.timing.round_to_tick(delay as Nanos)
     }
 
-    /// Returns how long to wait for the node that was asked last.
-    pub fn get_timeout(&self, context: &Context) -> Nanos {
+    /// Returns how long to wait for `latest_source`. `round_trip_time` is that of this node's latest acknowledged request.
+    pub fn get_timeout(&self, context: &Context, round_trip_time: Nanos) -> Nanos {
         let (timing, factor) = (&context.config.timing, get_timeout_factor(context));
         match (self.part, self.is_acknowledged) {
             (PayloadPart::Shard, true) => factor * timing.slot_duration,
-            (PayloadPart::Shard, false) if self.request_count > self.sources.len() => factor * timing.relay_timeout,
+            (PayloadPart::Shard, false) if self.requests.len() > self.sources.len() => factor * timing.relay_timeout,
             (_, true) => factor.isqrt() * timing.slot_duration,
-            (_, false) => timing.relay_timeout,
+            (PayloadPart::Shard, false) => timing.relay_timeout,
+            // Every source that is asked within a round trip sends a copy of the payload.
+            (PayloadPart::Whole, false) => {
+                (round_trip_time * 3 / 2).min(context.config.get_delay_bound()).max(timing.relay_timeout)
+            }
         }
     }
 
     /// Returns false if this node should rebuild the payload itself instead.
     pub fn ask_next_source(&mut self, context: &mut Context, payload: PayloadId) -> bool {
         self.sources.retain(|&source| source != context.node);
-        let source = self.sources.get(self.request_count).copied().or_else(|| {
-            let rank = self.request_count - self.sources.len();
+        let source = self.sources.get(self.requests.len()).copied().or_else(|| {
+            let rank = self.requests.len() - self.sources.len();
             let validator_count = context.config.validator_count as usize;
             let index = derive_index(context.config.seed, "rebuilder", &[payload.slot.0, rank as u64], validator_count);
             (rank < REBUILDER_COUNT).then_some(NodeId(index as u32))
         });
-        self.request_count += 1;
         (self.latest_source, self.is_acknowledged) = (source.filter(|&source| source != context.node), false);
+        self.requests.extend(self.latest_source.map(|source| (source, Some(context.now))));
         self.latest_source
             .inspect(|&source| context.send(source, Message::PayloadRequest { payload, part: self.part }))
             .is_some()
     }
 
-    /// Returns whether this is the first acknowledgement of the node that was asked last.
-    pub fn acknowledge_source(&mut self, source: NodeId) -> bool {
-        self.is_latest_source(source) && !std::mem::replace(&mut self.is_acknowledged, true)
+    /// Waits for `source` and returns its round-trip time, if it was asked, has not acknowledged before, and the download
+    /// waits for no other source's data.
+    pub fn acknowledge_source(&mut self, now: Nanos, source: NodeId) -> Option<Nanos> {
+        let (_, sent_at) = self.requests.iter_mut().find(|(node, sent_at)| *node == source && sent_at.is_some())?;
+        let sent_at = sent_at.take().filter(|_| !self.is_acknowledged)?;
+        (self.latest_source, self.is_acknowledged) = (Some(source), true);
+        Some(now - sent_at)
     }
 
     pub fn is_latest_source(&self, node: NodeId) -> bool {

@@ -13,7 +13,8 @@ use download::Download;
 use rebuild::Rebuild;
 use slotsim_gossip::PayloadGossip;
 use slotsim_types::{
-    Context, EncodedPayload, Fragment, Message, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart, Slot, Timer,
+    Context, EncodedPayload, Fragment, Message, Nanos, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart,
+    Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -23,6 +24,10 @@ const MAX_RETRIEVALS: usize = 16;
 const MAX_RETRIEVALS_FOR_PEERS: usize = 8;
 /// Retrievals that clients have started have their own bound, so that they cannot displace the others.
 const MAX_CLIENT_RETRIEVALS: usize = 40;
+/// A client's retrieval fails at the first observation deadline that is this many slots after its latest request.
+const CLIENT_TIMEOUT_SLOTS: u32 = 8;
+/// After this many observation deadlines a client's retrieval asks no further rebuilder, so that time remains to rebuild.
+const CLIENT_DOWNLOAD_SLOTS: u32 = 3;
 
 /// Who waits for a retrieval.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +57,23 @@ struct Retrieval {
     stage: Stage,
     /// The id of the only timer that counts.
     timer_id: u64,
+    /// The observation deadlines since a client's latest request; `None` if no client waits. A [`Requester::Client`] that
+    /// has cancelled stays until the timer fires.
+    client_age_slots: Option<u32>,
+}
+
+impl Retrieval {
+    fn new(payload: PayloadId, requester: Requester, stage: Stage) -> Retrieval {
+        let client_age_slots = (requester == Requester::Client).then_some(0);
+        Retrieval { payload, requesters: vec![requester], stage, timer_id: 0, client_age_slots }
+    }
+
+    /// Returns whether a requester remains.
+    fn remove_client(&mut self) -> bool {
+        self.client_age_slots = None;
+        self.requesters.retain(|requester| *requester != Requester::Client);
+        !self.requesters.is_empty()
+    }
 }
 
 pub struct Payloads {
@@ -62,6 +84,8 @@ pub struct Payloads {
     /// The certified snapshots that this node may retrieve. They are coded like payloads.
     snapshots: Vec<PayloadId>,
     timer_count: u64,
+    /// From the latest acknowledged request to its acknowledgement.
+    round_trip_time: Nanos,
 }
 
 impl Payloads {
@@ -73,6 +97,7 @@ impl Payloads {
             retrievals: Vec::new(),
             snapshots: Vec::new(),
             timer_count: 0,
+            round_trip_time: 0,
         }
     }
 
@@ -117,7 +142,7 @@ impl Payloads {
         self.gossip.get_buffered_item_count() + self.cache.len() + self.retrievals.len()
     }
 
-    /// Forgets old payloads except `head_payload`, whose outcome is still open.
+    /// Forgets old payloads except `head_payload`, whose outcome is still open, and fails clients' expired requests.
     pub fn prune(&mut self, context: &mut Context, slot: Slot, head_payload: &PayloadId) {
         if head_payload.slot < slot - 1
             && let Some(payload) = self.gossip.get_payload(head_payload)
@@ -126,6 +151,25 @@ impl Payloads {
         }
         self.cache.prune(slot, head_payload);
         self.gossip.prune(context, slot - 1);
+        self.expire_client_requests(context);
+    }
+
+    fn expire_client_requests(&mut self, context: &mut Context) {
+        let mut expired_payloads = Vec::new();
+        self.retrievals.retain_mut(|retrieval| {
+            retrieval.client_age_slots = retrieval.client_age_slots.map(|age_slots| age_slots + 1);
+            let is_expired = retrieval.client_age_slots > Some(CLIENT_TIMEOUT_SLOTS);
+            expired_payloads.extend(is_expired.then_some(retrieval.payload));
+            !is_expired || retrieval.remove_client()
+        });
+        expired_payloads.into_iter().for_each(|payload| self.answer_requester(context, payload, Requester::Client));
+    }
+
+    /// Sends no further request for `payload` on behalf of clients.
+    pub fn cancel_client_request(&mut self, payload: &PayloadId) {
+        if let Some(index) = self.find_retrieval_index(payload) {
+            self.retrievals[index].client_age_slots = None;
+        }
     }
 
     /// Obtains this validator's shard of `payload` from `sources` or a rebuilder, even if it could derive it. A third
@@ -149,8 +193,7 @@ impl Payloads {
         }
         let mut rebuild = Rebuild::new(context);
         let timeout = rebuild.request_every_shard(context, payload);
-        let requesters = vec![Requester::Local(PayloadPart::Whole)];
-        self.retrievals.push(Retrieval { payload, requesters, stage: Stage::Rebuild(rebuild), timer_id: 0 });
+        self.retrievals.push(Retrieval::new(payload, Requester::Local(PayloadPart::Whole), Stage::Rebuild(rebuild)));
         self.set_timer(context, self.retrievals.len() - 1, timeout);
     }
 
@@ -163,7 +206,10 @@ impl Payloads {
             }
             return self.start_retrieval(context, payload, requester, sources);
         };
-        let Retrieval { requesters, stage, .. } = &mut self.retrievals[index];
+        let Retrieval { requesters, stage, client_age_slots, .. } = &mut self.retrievals[index];
+        if requester == Requester::Client {
+            *client_age_slots = Some(0);
+        }
         let is_new = !requesters.contains(&requester);
         requesters.extend(is_new.then_some(requester));
         if is_held {
@@ -187,7 +233,9 @@ impl Payloads {
     fn can_start_retrieval(&self, requester: Requester) -> bool {
         let client_count = self.retrievals.iter().filter(|other| other.requesters[0] == Requester::Client).count();
         match requester {
-            Requester::Client => client_count < MAX_CLIENT_RETRIEVALS,
+            Requester::Client => {
+                self.retrievals.iter().filter(|other| other.client_age_slots.is_some()).count() < MAX_CLIENT_RETRIEVALS
+            }
             Requester::Local(_) => self.retrievals.len() - client_count < MAX_RETRIEVALS,
             Requester::Peer(..) => self.retrievals.len() - client_count < MAX_RETRIEVALS_FOR_PEERS,
         }
@@ -206,7 +254,7 @@ impl Payloads {
         };
         let delay =
             if let Stage::Download(download) = &stage { download.get_start_delay(context, &payload) } else { 0 };
-        self.retrievals.push(Retrieval { payload, requesters: vec![requester], stage, timer_id: 0 });
+        self.retrievals.push(Retrieval::new(payload, requester, stage));
         match delay {
             0 => self.advance_retrieval(context, self.retrievals.len() - 1),
             _ => self.set_timer(context, self.retrievals.len() - 1, delay),
@@ -278,9 +326,10 @@ impl Payloads {
     pub fn handle_rebuild_started(&mut self, context: &mut Context, from: NodeId, payload: &PayloadId) {
         if let Some(index) = self.find_retrieval_index(payload)
             && let Stage::Download(download) = &mut self.retrievals[index].stage
-            && download.acknowledge_source(from)
+            && let Some(round_trip_time) = download.acknowledge_source(context.now, from)
         {
-            let timeout = download.get_timeout(context);
+            self.round_trip_time = round_trip_time;
+            let timeout = download.get_timeout(context, self.round_trip_time);
             self.set_timer(context, index, timeout);
         }
     }
@@ -342,13 +391,17 @@ impl Payloads {
 
     /// Sends the next requests of a retrieval, or ends it when none is left.
     fn advance_retrieval(&mut self, context: &mut Context, index: usize) {
-        let payload = self.retrievals[index].payload;
+        let Retrieval { payload, client_age_slots, .. } = self.retrievals[index];
+        if client_age_slots.is_none() && !self.retrievals[index].remove_client() {
+            self.retrievals.remove(index);
+            return;
+        }
         let is_held = self.get_payload(&payload).is_some();
         let stage = &mut self.retrievals[index].stage;
         match stage {
             Stage::Download(download) => {
-                if download.ask_next_source(context, payload) {
-                    let timeout = download.get_timeout(context);
+                if client_age_slots < Some(CLIENT_DOWNLOAD_SLOTS) && download.ask_next_source(context, payload) {
+                    let timeout = download.get_timeout(context, self.round_trip_time);
                     self.set_timer(context, index, timeout);
                 } else {
                     *stage = Stage::Rebuild(Rebuild::new(context));
@@ -360,14 +413,14 @@ impl Payloads {
                 let timeout = rebuild.request_snapshot_shards(context, payload);
                 self.set_timer(context, index, timeout);
             }
-            Stage::Rebuild(rebuild) => match rebuild.request_shards(context, payload) {
+            Stage::Rebuild(rebuild) => match rebuild.request_shards(context, payload, client_age_slots.is_some()) {
                 Some(timeout) => self.set_timer(context, index, timeout),
                 None => self.finish_retrieval(context, &payload),
             },
         }
     }
 
-    fn set_timer(&mut self, context: &mut Context, index: usize, timeout: slotsim_types::Nanos) {
+    fn set_timer(&mut self, context: &mut Context, index: usize, timeout: Nanos) {
         self.timer_count += 1;
         self.retrievals[index].timer_id = self.timer_count;
         context.set_timer(context.now + timeout, Timer::Retrieval(self.timer_count));

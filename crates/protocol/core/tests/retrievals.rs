@@ -1,0 +1,88 @@
+//! How long a client's retrieval lasts, and how many copies it requests.
+
+use slotsim_backend::ModelledBackend;
+use slotsim_core::testing::Cluster;
+use slotsim_types::{Config, Input, MILLISECOND, Message, Nanos, NodeId, PayloadId};
+use std::{cell::Cell, rc::Rc, sync::Arc};
+
+const CLIENT_NODE: NodeId = NodeId(10);
+const REQUEST_SLOT: u64 = 12;
+
+/// Requests an old payload at the start of [`REQUEST_SLOT`]. `get_delay` takes the slot, and drops a message with `None`.
+/// Also returns the number of requests that [`CLIENT_NODE`] sends.
+fn start_retrieval(get_delay: fn(u64, &Message) -> Option<Nanos>) -> (Cluster, PayloadId, Rc<Cell<u32>>) {
+    let config = Config::new_uniform(10, 1);
+    let mut cluster = Cluster::new(config.clone(), Arc::new(ModelledBackend::new(Arc::new(config.clone()))));
+    cluster.run_until_slot(REQUEST_SLOT);
+    let id = *cluster.hosts[0].disk.shards.keys().min_by_key(|id| id.slot).unwrap();
+    let request_count = Rc::new(Cell::new(0));
+    let counter = request_count.clone();
+    cluster.filter = Box::new(move |now, from, _, message| {
+        let is_request = matches!(message, Message::ShardRequest(payload) | Message::PayloadRequest { payload, .. } if *payload == id);
+        counter.set(counter.get() + u32::from(is_request && from == CLIENT_NODE));
+        match message {
+            Message::Shard(fragment) | Message::PayloadChunk(fragment) if fragment.payload != id => Some(0),
+            _ => get_delay(config.get_slot_at(now).0, message),
+        }
+    });
+    cluster.deliver_input(CLIENT_NODE, Input::PayloadRequested(id));
+    (cluster, id, request_count)
+}
+
+fn list_successes(cluster: &Cluster) -> Vec<bool> {
+    cluster.hosts[CLIENT_NODE.as_usize()].retrieved_payloads.iter().map(|(_, payload)| payload.is_some()).collect()
+}
+
+fn drop_shards(_slot: u64, message: &Message) -> Option<Nanos> {
+    (!matches!(message, Message::Shard(_))).then_some(0)
+}
+
+#[test]
+fn retrieval_succeeds_if_shards_become_reachable_after_six_slots() {
+    let (mut cluster, ..) = start_retrieval(|slot, message| {
+        (slot >= REQUEST_SLOT + 6 || !matches!(message, Message::Shard(_) | Message::RebuildStarted(_))).then_some(0)
+    });
+    cluster.run_until_slot(REQUEST_SLOT + 8);
+    assert_eq!(list_successes(&cluster), [true]);
+}
+
+#[test]
+fn retrieval_fails_after_eight_slots_and_then_sends_nothing() {
+    let (mut cluster, _, request_count) = start_retrieval(drop_shards);
+    cluster.run_until_slot(REQUEST_SLOT + 8);
+    assert_eq!(list_successes(&cluster), []);
+    cluster.run_until_slot(REQUEST_SLOT + 9);
+    assert_eq!(list_successes(&cluster), [false]);
+    assert!(request_count.take() <= 10 * 10, "more than about one pass a slot");
+    cluster.run_until_slot(REQUEST_SLOT + 12);
+    assert_eq!(request_count.get(), 0);
+}
+
+#[test]
+fn cancelled_retrieval_sends_nothing_and_reports_no_failure() {
+    let (mut cluster, id, request_count) = start_retrieval(drop_shards);
+    cluster.deliver_input(CLIENT_NODE, Input::PayloadRequestCancelled(id));
+    cluster.run_until_slot(REQUEST_SLOT + 10);
+    assert_eq!((request_count.get(), list_successes(&cluster)), (1, vec![]));
+}
+
+#[test]
+fn cancelled_retrieval_continues_for_a_new_request() {
+    let (mut cluster, id, _) =
+        start_retrieval(|slot, message| drop_shards(slot, message).or((slot > REQUEST_SLOT + 2).then_some(0)));
+    cluster.deliver_input(CLIENT_NODE, Input::PayloadRequestCancelled(id));
+    cluster.deliver_input(CLIENT_NODE, Input::PayloadRequested(id));
+    cluster.run_until_slot(REQUEST_SLOT + 8);
+    assert_eq!(list_successes(&cluster), [true]);
+}
+
+#[test]
+fn late_acknowledgement_stops_the_requests_to_further_rebuilders() {
+    let (mut cluster, _, request_count) = start_retrieval(|_, message| match message {
+        Message::RebuildStarted(_) => Some(80 * MILLISECOND),
+        Message::PayloadChunk(_) => Some(600 * MILLISECOND),
+        _ => Some(0),
+    });
+    cluster.run_until_slot(REQUEST_SLOT + 2);
+    assert_eq!((request_count.get(), list_successes(&cluster)), (2, vec![true]));
+}
