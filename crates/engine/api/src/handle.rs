@@ -59,6 +59,8 @@ pub struct Counters {
 pub(crate) struct Progress {
     pub status: Status,
     pub current_slot: Slot,
+    /// Whether the node has published a status, and so has the run's clock.
+    pub is_started: bool,
 }
 
 pub(crate) struct Shared {
@@ -115,7 +117,8 @@ impl ApiHandle {
     pub fn publish_status(&self, status: Status, current_slot: Slot) {
         self.shared.ledger.lock().update_status(status);
         self.shared.progress.send_if_modified(|progress| {
-            std::mem::replace(progress, Progress { status, current_slot }).status.saved_slot != status.saved_slot
+            std::mem::replace(progress, Progress { status, current_slot, is_started: true }).status.saved_slot
+                != status.saved_slot
         });
     }
 

@@ -23,7 +23,7 @@ pub(crate) struct StatusBody {
     /// The slot of the node's clock.
     slot: u64,
     /// The run's clock, from the start of slot 0 and without this node's clock error. It need not keep pace with the wall
-    /// clock. Null before slot 1.
+    /// clock. Null before slot 1, and while the node's process waits for its start.
     run_time_ms: Option<u64>,
     /// The node serves every record up to this slot. It is the latest saved slot only if `is_caught_up` is true.
     saved_slot: u64,
@@ -135,8 +135,9 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
         is_caught_up: progress.status.is_caught_up,
         ready: progress.status.is_ready,
         slot: progress.current_slot.0,
-        run_time_ms: (progress.current_slot > Slot::GENESIS)
-            .then(|| ((shared.options.get_time)() / MILLISECOND).max(0) as u64),
+        run_time_ms: (progress.is_started.then(&shared.options.get_time))
+            .filter(|&time| time >= shared.options.config.get_slot_start(Slot(1)))
+            .map(|time| (time / MILLISECOND) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
     })

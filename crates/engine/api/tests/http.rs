@@ -226,6 +226,16 @@ fn serves_only_saved_records_and_answers_not_ready_while_recovering() {
 }
 
 #[test]
+fn run_time_is_null_before_slot_1_of_the_run_whatever_the_clock_of_the_node() {
+    for (time, node_slot, expected) in [(7 * SECOND, 0, json!(7000)), (SECOND, 5, Value::Null)] {
+        let node = TestNode::start_with(NodeId(0), |options| options.get_time = Box::new(move || time));
+        assert_eq!(node.get_json("/v1/status").1["run_time_ms"], Value::Null);
+        node.api.publish_status(Status::default(), Slot(node_slot));
+        assert_eq!(node.get_json("/v1/status").1["run_time_ms"], expected);
+    }
+}
+
+#[test]
 fn rejects_malformed_requests_with_their_cause() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 10);
