@@ -34,6 +34,8 @@ pub(crate) struct GenesisBody {
     slot_duration_ns: i64,
     /// The length of a payload chunk, which the commitment depends on.
     chunk_bytes: u32,
+    /// A payload expires once a slot more than this many above it is saved. Null if none expires.
+    custody_retention_slots: Option<u64>,
     /// `bls`: an uncompressed G2 point of 192 bytes for each validator. `ed25519`: 32 bytes for each validator, then
     /// for each builder.
     #[schema(value_type = Object)]
@@ -180,6 +182,7 @@ pub(crate) async fn get_genesis(State(shared): State<Arc<Shared>>) -> impl IntoR
             quorum: config.get_quorum(),
             slot_duration_ns: config.timing.slot_duration,
             chunk_bytes: config.gossip.chunk_bytes,
+            custody_retention_slots: config.custody_retention_slots,
             public_keys: (shared.options.get_public_keys)(),
         };
         Bytes::from(serde_json::to_vec(&body).expect("the body is valid JSON"))

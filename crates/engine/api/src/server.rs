@@ -6,7 +6,7 @@ use crate::{
     handle::{ApiHandle, ApiOptions, Shared},
     routes::create_router,
 };
-use axum::{Router, routing::get};
+use axum::{Router, middleware::map_response, response::Response, routing::get};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -74,7 +74,7 @@ async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
     let connection_limit = MAX_CONNECTIONS.min(descriptor_limit / 2) as usize;
     let socket_permits = Arc::new(Semaphore::new(connection_limit + MAX_REJECTED_CONNECTIONS));
     // Most nodes never have a client, and so never build the router.
-    let router = LazyCell::new(|| create_router(shared.clone()));
+    let router = LazyCell::new(|| add_chain_header(create_router(shared.clone()), &shared));
     loop {
         let permit = socket_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let Ok((stream, _)) = listener.accept().await else {
@@ -94,12 +94,19 @@ async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
             let message = format!("the node has reached its limit of {connection_limit} connections");
             let error = ApiError::new(ErrorCode::Overloaded, message);
             let router = Router::new().route(events::PATH, get(events::create_failed_stream(&error))).fallback(error);
+            let router = add_chain_header(router, &shared);
             tokio::spawn(async move {
                 serve_connection(stream, router, REJECTED_HEADER_TIMEOUT, false).await;
                 drop(permit);
             });
         }
     }
+}
+
+/// Names the chain in every response, so that a client notices when another run has taken the port.
+fn add_chain_header(router: Router, shared: &Shared) -> Router {
+    let headers = [("slotsim-chain-id", shared.options.config.chain_id.to_string())];
+    router.layer(map_response(move |response: Response| std::future::ready((headers.clone(), response))))
 }
 
 async fn serve_connection(stream: TcpStream, router: Router, header_timeout: Duration, is_persistent: bool) {

@@ -318,6 +318,7 @@ fn openapi_document_has_the_statuses_media_types_and_bounds_of_the_server() {
         for value in ["2", "0", "11", "-1", "x"] {
             let path = format!("{}?from={value}", template.replace("{slot}", value).replace("{id}", value));
             let head = read_head(&mut node.send_request(&method.to_uppercase(), &path, "", ""));
+            assert!(head.contains(&format!("slotsim-chain-id: {}", Config::new_uniform(4, 1).chain_id)), "{head:?}");
             let status = head[0].split(' ').nth(1).unwrap();
             let content_type = head.iter().find_map(|line| line.strip_prefix("content-type: ")).unwrap();
             let media_type = content_type.split(';').next().unwrap();
@@ -500,6 +501,7 @@ fn certificate_links_the_record_to_a_later_voted_block() {
     assert_eq!(proof["proof"]["post_state"], proof["record"]["post_state"]);
     assert_eq!(node.get_json("/v1/slots/2/proof").1["proof"], Value::Null);
     assert_eq!(node.get_json("/v1/genesis").1["public_keys"]["bls"].as_str().unwrap().len(), 4 * 192 * 2);
+    assert_eq!(node.get_json("/v1/genesis").1["custody_retention_slots"], 100);
     assert_eq!(node.get_json("/openapi.json").1["paths"].as_object().unwrap().len(), 13);
 }
 

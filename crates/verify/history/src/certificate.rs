@@ -55,6 +55,23 @@ struct ProofBody {
     record: Record,
     block: Option<BlockBody>,
     successor: BlockBody,
+    proof: Option<SignedClaim>,
+}
+
+#[derive(Deserialize)]
+struct SignedClaim {
+    value: Digest,
+    claim_bytes: HexBytes,
+    builder_signature: HexBytes,
+    post_state: Digest,
+}
+
+/// One response of `/certificate`, whose blocks imply `record`.
+#[derive(Clone, Debug)]
+pub struct CertificatePage {
+    pub record: Record,
+    /// The slot and the id of the last block if it has no vote certificate. The record is then only as certain as that block.
+    pub unvoted_block: Option<(u64, Digest)>,
 }
 
 struct Header<'a> {
@@ -111,23 +128,31 @@ impl Verifier {
         Ok(Verifier { genesis, bls_keys, ed25519_keys: public_keys.ed25519.0 })
     }
 
-    /// Returns the record in the body of `/v1/slots/{slot}/certificate` if the rest of the body implies it.
-    pub fn verify_certificate_body(&self, body: &[u8]) -> Result<Record> {
+    /// Verifies the body of `/v1/slots/{slot}/certificate`.
+    pub fn verify_certificate_body(&self, body: &[u8]) -> Result<CertificatePage> {
         let CertificateBody { record, blocks, vote_certificate } = serde_json::from_slice(body)?;
         let headers = self.verify_chain(&record, blocks.iter())?;
         let last = &headers[headers.len() - 1];
         ensure!(last.slot > record.slot, "no block follows slot {}", record.slot);
-        match vote_certificate {
-            Some(certificate) => self.verify_votes(&certificate, last)?,
+        match &vote_certificate {
+            Some(certificate) => self.verify_votes(certificate, last)?,
             None => ensure!(headers.len() == 32, "vote_certificate is null after {} blocks", headers.len()),
         }
-        Ok(record)
+        Ok(CertificatePage { record, unvoted_block: vote_certificate.is_none().then_some((last.slot, last.id)) })
     }
 
     /// Returns the record in the body of `/v1/slots/{slot}/proof` if the rest of the body implies it.
     pub fn verify_proof_body(&self, body: &[u8]) -> Result<Record> {
-        let ProofBody { record, block, successor } = serde_json::from_slice(body)?;
-        self.verify_chain(&record, block.iter().chain([&successor]))?;
+        let ProofBody { record, block, successor, proof } = serde_json::from_slice(body)?;
+        let headers = self.verify_chain(&record, block.iter().chain([&successor]))?;
+        let is_correct = match (proof, headers.get(1).and_then(|successor| successor.parent_proof)) {
+            (Some(SignedClaim { value, claim_bytes, builder_signature, post_state }), Some(expected)) => {
+                (value, post_state) == (hash_values("slotsim/proof", &[&claim_bytes.0]), record.post_state)
+                    && expected.split_at(CLAIM_BYTES) == (&claim_bytes.0, &builder_signature.0)
+            }
+            (proof, expected) => proof.is_none() && expected.is_none(),
+        };
+        ensure!(is_correct, "the field proof differs from the proof in the successor");
         Ok(record)
     }
 

@@ -30,7 +30,7 @@ fn flip_bit(hex_text: &Value, byte_index: usize) -> Value {
 #[test]
 fn payload_gives_the_commitment_and_post_state_of_its_record_unless_it_is_altered() {
     let verifier = create_verifier();
-    let record = verifier.verify_certificate_body(CERTIFICATE).unwrap();
+    let record = verifier.verify_certificate_body(CERTIFICATE).unwrap().record;
     assert_eq!(verifier.verify_proof_body(PROOF).unwrap(), record);
     let mut altered = PAYLOAD.to_vec();
     // The amount of the first transfer.
@@ -67,5 +67,14 @@ fn rejects_tampered_proofs() {
         let body = edit_body(PROOF, "/successor/header_bytes", |text| flip_bit(text, byte_index));
         let message = create_verifier().verify_proof_body(&body).unwrap_err().to_string();
         assert!(message.contains(expected_message), "{message}");
+    }
+}
+
+#[test]
+fn rejects_a_proof_field_that_is_not_the_proof_of_the_successor() {
+    let pointers = ["/proof/value", "/proof/claim_bytes", "/proof/builder_signature", "/proof/post_state"];
+    let bodies = pointers.map(|pointer| edit_body(PROOF, pointer, |text| flip_bit(text, 0)));
+    for body in bodies.into_iter().chain([edit_body(PROOF, "/proof", |_| Value::Null)]) {
+        assert!(create_verifier().verify_proof_body(&body).unwrap_err().to_string().contains("differs"));
     }
 }

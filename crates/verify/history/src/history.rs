@@ -8,7 +8,8 @@ use std::{
     path::Path,
 };
 
-pub const FORMAT_VERSION: u32 = 1;
+/// Version 1 has neither `custody_retention_slots` nor checkpoints.
+pub const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
@@ -49,6 +50,14 @@ pub struct Genesis {
     pub builder_count: u32,
     pub slot_duration_ns: u64,
     pub chunk_bytes: u32,
+    pub custody_retention_slots: Option<u64>,
+}
+
+impl Genesis {
+    /// Returns whether the payload of `slot` has expired once `saved_slot` is saved.
+    pub fn is_expired(&self, slot: u64, saved_slot: u64) -> bool {
+        self.custody_retention_slots.is_some_and(|slot_count| slot.saturating_add(slot_count) < saved_slot)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -184,6 +193,12 @@ pub enum Entry {
     FinalAudit {
         slot: u64,
     },
+    /// The client's state after `slot`. The next session continues from it, because earlier payloads may have expired.
+    Checkpoint {
+        slot: u64,
+        #[serde(with = "hex")]
+        snapshot: Vec<u8>,
+    },
 }
 
 /// Reads a history. A line that a killed recorder left incomplete is skipped.
@@ -192,8 +207,8 @@ pub fn read_history(path: &Path) -> Result<Vec<Entry>> {
     let mut entries = Vec::new();
     for (index, line) in BufReader::new(file).lines().enumerate() {
         match serde_json::from_str(&line?) {
-            Ok(Entry::Session { format_version, .. }) if format_version != FORMAT_VERSION => {
-                bail!("{} has format_version {format_version}; expected {FORMAT_VERSION}", path.display())
+            Ok(Entry::Session { format_version, .. }) if !(1..=FORMAT_VERSION).contains(&format_version) => {
+                bail!("{} has format_version {format_version}; expected 1 to {FORMAT_VERSION}", path.display())
             }
             Ok(entry) => entries.push(entry),
             Err(error) => ensure!(error.is_eof(), "{}:{}: {error}", path.display(), index + 1),

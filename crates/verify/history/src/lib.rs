@@ -15,6 +15,8 @@ mod history;
 mod payload;
 mod recorder;
 mod session;
+#[cfg(test)]
+mod session_tests;
 
 pub use check::{CheckOptions, Percentiles, Property, Report, Verdict, check_history};
 pub use history::*;

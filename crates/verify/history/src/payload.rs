@@ -122,7 +122,19 @@ impl State {
         client_transfers
     }
 
-    pub fn compute_root(&self) -> Digest {
+    pub fn decode_snapshot(snapshot: &[u8]) -> Option<State> {
+        let (accounts, receipts) = snapshot.split_at_checked(16 * ACCOUNT_COUNT as usize)?;
+        let decode_account =
+            |bytes: &[u8]| Account { balance: decode_integer(&bytes[..8]), nonce: decode_integer(&bytes[8..]) };
+        let decode_receipt =
+            |bytes: &[u8]| bytes.split_first_chunk().map(|(id, slot)| (Digest(*id), decode_integer(slot)));
+        Some(State {
+            accounts: accounts.chunks(16).map(decode_account).collect(),
+            receipts: receipts.chunks(40).map(decode_receipt).collect::<Option<_>>()?,
+        })
+    }
+
+    pub fn encode_snapshot(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         for account in &self.accounts {
             bytes.extend(account.balance.to_le_bytes());
@@ -132,6 +144,10 @@ impl State {
             bytes.extend(id.0);
             bytes.extend(slot.to_le_bytes());
         }
-        Digest(compute_root(Tree::State, bytes.chunks(STATE_PAGE_BYTES)))
+        bytes
+    }
+
+    pub fn compute_root(&self) -> Digest {
+        Digest(compute_root(Tree::State, self.encode_snapshot().chunks(STATE_PAGE_BYTES)))
     }
 }

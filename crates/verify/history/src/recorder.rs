@@ -1,9 +1,11 @@
 //! Starts the clients, and stops them.
 
 use crate::{
-    HistoryWriter,
+    Digest, Entry, HistoryWriter,
     certificate::Verifier,
-    clients::{Client, auditor},
+    clients::{Client, auditor, auditor::Checkpoint},
+    payload::State,
+    read_history,
     session::{Session, Transport},
 };
 use anyhow::{Context, Result, ensure};
@@ -21,6 +23,8 @@ use tokio::time::{sleep, timeout};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ENDPOINTS_FILE: &str = "endpoints.json";
 const ENDPOINTS_INTERVAL: Duration = Duration::from_millis(250);
+/// The idle timeout once another run has taken a node's address.
+const FOREIGN_CHAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecordOptions {
@@ -61,14 +65,15 @@ pub fn record_history(options: &RecordOptions, stop: &AtomicBool) -> Result<()> 
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let deadline = tokio::time::Instant::now() + options.total_timeout;
         let session = tokio::select! {
-            session = open_session(options) => Some(Rc::new(session?)),
+            session = open_session(options) => Some(session?),
             _ = tokio::time::timeout_at(deadline, wait_for_stop()) => None,
         };
-        let session = session.with_context(|| format!("no node of {} answered", options.run_directory.display()))?;
+        let (session, mut checkpoint) =
+            session.with_context(|| format!("no node of {} answered", options.run_directory.display()))?;
         for id in 0..options.client_count {
             tokio::task::spawn_local(Client::new(id, session.clone(), options.seed).run());
         }
-        let executed_slot = Cell::new(0);
+        let executed_slot = Cell::new(checkpoint.slot);
         let audit = async {
             wait_until_saved(&session, options.final_slot).await;
             auditor::run_final_audit(session.clone(), options.seed, options.final_slot).await;
@@ -79,10 +84,19 @@ pub fn record_history(options: &RecordOptions, stop: &AtomicBool) -> Result<()> 
         tokio::select! {
             () = audit => {}
             () = wait_until_saved(&session, options.stop_slot.unwrap_or(u64::MAX)) => {}
-            () = auditor::execute_chain(session.clone(), options.seed, &executed_slot) => {}
+            () = auditor::execute_chain(session.clone(), options.seed, &mut checkpoint, &executed_slot) => {}
             () = follow_endpoints(&session.transport, options) => {}
             result = wait_until_idle(&session, options.idle_timeout) => result?,
             _ = tokio::time::timeout_at(deadline, wait_for_stop()) => {}
+        }
+        if let Some(address) = session.transport.foreign_addresses.borrow().iter().min() {
+            slotsim_console::eprintln!("note: {address} now serves another chain, so it got no further request");
+        }
+        if session.verifier.genesis.custody_retention_slots.is_some() {
+            session.append_entry(&Entry::Checkpoint {
+                slot: checkpoint.slot,
+                snapshot: checkpoint.state.encode_snapshot(),
+            });
         }
         session.flush_history()
     })
@@ -95,7 +109,11 @@ async fn wait_until_saved(session: &Session, slot: u64) {
 }
 
 async fn wait_until_idle(session: &Session, idle_timeout: Duration) -> Result<()> {
-    while session.last_response_time.get().elapsed() < idle_timeout {
+    let get_timeout = || match session.transport.foreign_addresses.borrow().is_empty() {
+        true => idle_timeout,
+        false => idle_timeout.min(FOREIGN_CHAIN_IDLE_TIMEOUT),
+    };
+    while session.last_response_time.get().elapsed() < get_timeout() {
         sleep(POLL_INTERVAL).await;
         session.flush_history()?;
     }
@@ -127,7 +145,29 @@ fn read_addresses(path: &Path, allow_remote: bool) -> Result<Vec<Cell<SocketAddr
     endpoints.iter().map(parse_url).collect()
 }
 
-async fn open_session(options: &RecordOptions) -> Result<Session> {
+/// Returns the state from which the history at `path` continues. Fails if it is that of another chain.
+fn read_checkpoint(path: &Path, chain_id: Digest) -> Result<Checkpoint> {
+    let mut checkpoint = Checkpoint { slot: 0, state: State::new_genesis() };
+    for entry in if path.is_file() { read_history(path)? } else { Vec::new() } {
+        match entry {
+            Entry::Session { genesis, .. } => ensure!(
+                genesis.chain_id == chain_id,
+                "{} is the history of chain {}, but the nodes serve chain {chain_id}",
+                path.display(),
+                genesis.chain_id
+            ),
+            Entry::Checkpoint { slot, snapshot } => {
+                let describe_error = || format!("the checkpoint of slot {slot} in {} is truncated", path.display());
+                checkpoint =
+                    Checkpoint { slot, state: State::decode_snapshot(&snapshot).with_context(describe_error)? };
+            }
+            _ => {}
+        }
+    }
+    Ok(checkpoint)
+}
+
+async fn open_session(options: &RecordOptions) -> Result<(Rc<Session>, Checkpoint)> {
     let path = options.run_directory.join(ENDPOINTS_FILE);
     loop {
         // `resume` removes the file and may change the URLs, so it is read again before and after each attempt.
@@ -147,8 +187,9 @@ async fn open_session(options: &RecordOptions) -> Result<Session> {
                     "{} lists {node_count} nodes; expected {expected_count}",
                     path.display()
                 );
+                let checkpoint = read_checkpoint(&options.history_path, verifier.genesis.chain_id)?;
                 let writer = HistoryWriter::open(&options.history_path, verifier.genesis.clone())?;
-                return Ok(Session::new(transport, verifier, writer));
+                return Ok((Rc::new(Session::new(transport, verifier, writer)), checkpoint));
             }
         }
         sleep(POLL_INTERVAL).await;

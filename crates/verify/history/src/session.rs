@@ -1,18 +1,22 @@
 //! What the clients of one recording share: the connection pool, the history file and the verification cache.
 
-use crate::{Entry, HistoryWriter, Operation, Outcome, Record, Request, Response, certificate::Verifier, payload};
-use anyhow::{Result, bail};
+use crate::{
+    Digest, Entry, HistoryWriter, Operation, Outcome, Record, Request, Response,
+    certificate::{CertificatePage, Verifier},
+    payload,
+};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::Incoming;
+use hyper::{body::Incoming, header::HeaderValue};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
 use serde::Deserialize;
 use std::{
-    cell::{Cell, RefCell},
-    collections::{BTreeSet, HashMap},
+    cell::{Cell, OnceCell, RefCell},
+    collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -31,13 +35,28 @@ pub struct Transport {
     pool: Client<HttpConnector, Full<Bytes>>,
     /// Validators, then builders. An address changes when its node moves to another host.
     pub addresses: Vec<Cell<SocketAddr>>,
+    /// The header `Slotsim-Chain-Id` of the first response, which every later one must repeat.
+    pub chain_header: OnceCell<Option<HeaderValue>>,
+    /// Addresses that another run or program has taken. They get no further request.
+    pub foreign_addresses: RefCell<HashSet<SocketAddr>>,
 }
 
 impl Transport {
     pub fn new(addresses: Vec<Cell<SocketAddr>>) -> Transport {
         let mut builder = Client::builder(TokioExecutor::new());
         builder.pool_timer(TokioTimer::new()).pool_idle_timeout(POOL_IDLE_TIMEOUT).pool_max_idle_per_host(8);
-        Transport { pool: builder.build_http(), addresses }
+        Transport {
+            pool: builder.build_http(),
+            addresses,
+            chain_header: OnceCell::new(),
+            foreign_addresses: RefCell::default(),
+        }
+    }
+
+    pub fn get_address(&self, node: u32) -> Result<SocketAddr> {
+        let address = self.addresses[node as usize].get();
+        ensure!(!self.foreign_addresses.borrow().contains(&address), "{address} serves another chain");
+        Ok(address)
     }
 
     /// Sends a POST if there is a `body`, and otherwise a GET.
@@ -48,13 +67,24 @@ impl Transport {
         last_event_id: Option<u64>,
         body: Option<Vec<u8>>,
     ) -> Result<hyper::Response<Incoming>> {
+        if body.is_some() {
+            // The response to a POST would name another chain only after it has changed that chain.
+            drop(read_body(Box::pin(self.open_request(node, "/v1/status", None, None)).await?).await);
+        }
+        let address = self.get_address(node)?;
         let mut builder = hyper::Request::builder()
             .method(if body.is_some() { "POST" } else { "GET" })
-            .uri(format!("http://{}{path}", self.addresses[node as usize].get()));
+            .uri(format!("http://{address}{path}"));
         if let Some(slot) = last_event_id {
             builder = builder.header("last-event-id", slot);
         }
-        Ok(self.pool.request(builder.body(body.unwrap_or_default().into())?).await?)
+        let response = self.pool.request(builder.body(body.unwrap_or_default().into())?).await?;
+        let chain_header = response.headers().get("slotsim-chain-id");
+        if self.chain_header.get_or_init(|| chain_header.cloned()).as_ref() != chain_header {
+            self.foreign_addresses.borrow_mut().insert(address);
+            bail!("{address} serves another chain");
+        }
+        Ok(response)
     }
 
     /// Returns the body of a success, or else the response to record.
@@ -89,6 +119,9 @@ pub struct Session {
     write_error: RefCell<Option<anyhow::Error>>,
     /// Verifying a body costs milliseconds, so the result is kept by the hash of path and body.
     verified_bodies: RefCell<HashMap<blake3::Hash, Response>>,
+    verified_pages: RefCell<HashMap<blake3::Hash, Result<CertificatePage, Response>>>,
+    /// Last blocks of certificate pages that are known to lead to a vote certificate.
+    certified_block_ids: RefCell<HashSet<Digest>>,
     /// The highest slot of a record that any client received.
     pub saved_slot: Cell<u64>,
     pub proven_slots: RefCell<BTreeSet<u64>>,
@@ -103,6 +136,8 @@ impl Session {
             writer: writer.into(),
             write_error: RefCell::default(),
             verified_bodies: RefCell::default(),
+            verified_pages: RefCell::default(),
+            certified_block_ids: RefCell::default(),
             saved_slot: Cell::new(0),
             proven_slots: RefCell::default(),
             last_response_time: Cell::new(Instant::now()),
@@ -125,7 +160,10 @@ impl Session {
     }
 
     pub fn append_operation(&self, operation: Operation) {
-        if !matches!(operation.response, Response::Disconnected | Response::TimedOut) {
+        // The response to a malformed request does not name its chain.
+        if !matches!(operation.response, Response::Disconnected | Response::TimedOut)
+            && !matches!(operation.request, Request::Malformed { .. })
+        {
             self.last_response_time.set(Instant::now());
         }
         if let Response::Records(records) = &operation.response {
@@ -156,8 +194,17 @@ impl Session {
         };
         let start_us = get_time_us();
         let result = self.transport.fetch_body(node, &path, body).await;
-        let end_us = get_time_us();
+        let mut end_us = get_time_us();
         let (response, body) = match result {
+            Ok(body) if matches!(request, Request::Certificate { .. }) => {
+                let result =
+                    tokio::time::timeout(REQUEST_TIMEOUT, self.follow_certificate(node, &body, &mut end_us)).await;
+                let result = result.unwrap_or_else(|_| {
+                    end_us = get_time_us();
+                    Err(Response::TimedOut)
+                });
+                (result.map_or_else(|response| response, |record| Response::Records(vec![record])), body)
+            }
             Ok(body) => (self.interpret_body(&request, &path, &body), body),
             Err(response) => (response, Bytes::new()),
         };
@@ -165,9 +212,35 @@ impl Session {
         (response, body)
     }
 
+    /// Returns the record in `body` once the pages that continue it have led to a vote certificate. Sets `end_us` to the
+    /// time of the last response.
+    async fn follow_certificate(&self, node: u32, body: &[u8], end_us: &mut u64) -> Result<Record, Response> {
+        let CertificatePage { record, mut unvoted_block } = self.verify_page(body)?;
+        let mut block_ids = Vec::new();
+        while let Some((slot, id)) = unvoted_block.filter(|(_, id)| !self.certified_block_ids.borrow().contains(id)) {
+            let result = self.transport.fetch_body(node, &format!("/v1/slots/{slot}/certificate"), None).await;
+            *end_us = get_time_us();
+            let page = match result {
+                Err(Response::Error { status: 404, .. }) => None,
+                result => Some(self.verify_page(&result?)?).filter(|page| page.record.block_id == Some(id)),
+            };
+            let create_error = || Response::Invalid(format!("no vote certificate follows block {id} of slot {slot}"));
+            unvoted_block = page.ok_or_else(create_error)?.unvoted_block;
+            block_ids.push(id);
+        }
+        self.certified_block_ids.borrow_mut().extend(block_ids);
+        Ok(record)
+    }
+
+    fn verify_page(&self, body: &[u8]) -> Result<CertificatePage, Response> {
+        let verify =
+            || self.verifier.verify_certificate_body(body).map_err(|error| Response::Invalid(format!("{error:#}")));
+        self.verified_pages.borrow_mut().entry(blake3::hash(body)).or_insert_with(verify).clone()
+    }
+
     pub fn interpret_body(&self, request: &Request, path: &str, body: &[u8]) -> Response {
         let parse = || self.parse_body(request, body).unwrap_or_else(|error| Response::Invalid(format!("{error:#}")));
-        if !matches!(request, Request::Payload { .. } | Request::Proof { .. } | Request::Certificate { .. }) {
+        if !matches!(request, Request::Payload { .. } | Request::Proof { .. }) {
             return parse();
         }
         let key = blake3::keyed_hash(blake3::hash(path.as_bytes()).as_bytes(), body);
@@ -188,7 +261,7 @@ impl Session {
             }
             Request::Range { .. } => Response::Records(serde_json::from_slice(body)?),
             Request::Proof { .. } => Response::Records(vec![self.verifier.verify_proof_body(body)?]),
-            Request::Certificate { .. } => Response::Records(vec![self.verifier.verify_certificate_body(body)?]),
+            Request::Certificate { .. } => unreachable!("a certificate may need further requests"),
             Request::Payload { slot } | Request::Burst { slot } => Response::Payload {
                 length: body.len(),
                 commitment: payload::compute_commitment(&self.verifier.genesis, *slot, body)?,

@@ -58,6 +58,7 @@ fn create_history() -> Vec<Entry> {
         builder_count: 1,
         slot_duration_ns: SLOT_US * 1000,
         chunk_bytes: 65_536,
+        custody_retention_slots: None,
     };
     let mut entries = vec![Entry::Session { format_version: FORMAT_VERSION, genesis }];
     entries.push(create_operation(0, 3, Request::Submit(TRANSFER), Response::Receipt { slot: None }));
@@ -252,6 +253,62 @@ fn appends_after_a_torn_line_and_refuses_another_version() {
     std::fs::write(&path, format!("{line}\n{}", &line[..40])).unwrap();
     HistoryWriter::open(&path, genesis).unwrap().flush().unwrap();
     assert_eq!(read_history(&path).unwrap(), [session.clone(), session]);
-    std::fs::write(&path, line.replace("\"format_version\":1", "\"format_version\":2")).unwrap();
-    assert!(read_history(&path).unwrap_err().to_string().contains("format_version 2"));
+    std::fs::write(&path, line.replace("\"format_version\":2", "\"format_version\":3")).unwrap();
+    assert!(read_history(&path).unwrap_err().to_string().contains("format_version 3"));
+}
+
+#[test]
+fn node_that_gave_no_answer_after_its_time_to_catch_up_is_missing_data() {
+    let create_status =
+        |is_caught_up| Response::Status { is_caught_up, ready: false, slot: 5, run_time_ms: None, saved_slot: 4 };
+    let range = Request::Range { from: 1, limit: 4 };
+    for (slot, request, response, expected_status) in [
+        (6, Request::Status, create_status(false), 3),
+        (6, Request::Status, create_status(true), 3),
+        (12, Request::Status, create_status(false), 1),
+        (12, range, create_error(503, "disk_error"), 1),
+    ] {
+        let mut entries = edit_operations(|operation| {
+            if operation.node == 2 && matches!(operation.request, Request::Status | Request::Range { .. }) {
+                operation.response = Response::Disconnected;
+            }
+        });
+        entries.push(create_operation(slot, 2, request, response));
+        let report = check_default(&entries);
+        assert_eq!(report.get_exit_status(), expected_status, "slot {slot}: {report}");
+    }
+}
+
+#[test]
+fn accepts_an_expired_payload_only_beyond_the_retention() {
+    for (retention_slots, has_later_status, expected_status) in
+        [(Some(8), true, 0), (Some(9), true, 1), (Some(9), false, 3), (None, false, 1)]
+    {
+        let mut entries = edit_operations(|operation| {
+            if operation.request == (Request::Payload { slot: 1 }) {
+                operation.response = create_error(410, "payload_expired");
+            }
+        });
+        let Entry::Session { genesis, .. } = &mut entries[0] else { unreachable!() };
+        genesis.custody_retention_slots = retention_slots;
+        entries.extend(has_later_status.then(|| create_operation(12, 2, Request::Latest, create_records([LAST_SLOT]))));
+        let report = check_default(&entries);
+        assert_eq!(report.get_exit_status(), expected_status, "{retention_slots:?}: {report}");
+    }
+}
+
+#[test]
+fn rejects_the_denial_of_an_executed_transfer() {
+    for (response, is_receipt_kept, expected_status) in [
+        (Response::Receipt { slot: None }, false, 1),
+        (create_error(409, "nonce_used"), false, 1),
+        (create_error(404, "not_found"), true, 1),
+        (create_error(404, "not_found"), false, 0),
+    ] {
+        let mut entries = create_history();
+        entries.push(create_operation(12, 3, Request::Receipt(TRANSFER), response));
+        let receipt = create_operation(13, 3, Request::Receipt(TRANSFER), Response::Receipt { slot: Some(4) });
+        entries.extend(is_receipt_kept.then_some(receipt));
+        assert_eq!(check_default(&entries).get_exit_status(), expected_status);
+    }
 }

@@ -61,8 +61,8 @@ pub fn check_history(entries: &[Entry], options: &CheckOptions) -> Result<Report
     let mut geneses = entries
         .iter()
         .filter_map(|entry| if let Entry::Session { genesis, .. } = entry { Some(genesis) } else { None });
-    let genesis = geneses.next().context("the history has no session")?;
-    ensure!(geneses.all(|other| other == genesis), "the history has sessions of different chains");
+    let genesis = geneses.next_back().context("the history has no session")?;
+    ensure!(geneses.all(|other| other.chain_id == genesis.chain_id), "the history has sessions of different chains");
     let mut chain = BTreeMap::new();
     for record in iter_operations(entries).flat_map(Operation::get_records) {
         chain.entry(record.slot).or_insert(record);

@@ -1,8 +1,8 @@
 //! Validity and availability.
 
-use super::{CheckOptions, History, Verdict, iter_operations};
-use crate::{Entry, Outcome, Request, Response};
-use std::collections::HashSet;
+use super::{CheckOptions, History, Verdict, iter_operations, records};
+use crate::{Entry, Operation, Outcome, Request, Response};
+use std::collections::{HashMap, HashSet};
 
 /// Promise 2, as far as a client can see it: each record has a verified certificate and proof, and each post-state is
 /// the result of executing the payload. Only the run's own checker can see whether a proof was on time.
@@ -37,6 +37,18 @@ pub fn check_validity(history: &History, verdict: &mut Verdict) {
 
 /// Promise 3: a node that has a proven record returns its payload, and the bytes match the commitment.
 pub fn check_availability(history: &History, options: &CheckOptions, verdict: &mut Verdict) {
+    // For each node, the start time of every request whose answer gave its latest saved slot, and that slot.
+    let mut claims: HashMap<u32, Vec<(u64, u64)>> = HashMap::new();
+    for operation in iter_operations(history.entries) {
+        let claim = records::get_claimed_latest_slot(operation).map(|slot| (operation.start_us, slot));
+        claims.entry(operation.node).or_default().extend(claim);
+    }
+    let is_retention_known =
+        history.entries.iter().any(|entry| matches!(entry, Entry::Session { format_version: 2.., .. }));
+    let may_have_expired = |operation: &Operation, slot| {
+        let later_claims = claims[&operation.node].iter().filter(|&&(start_us, _)| start_us > operation.end_us);
+        history.genesis.is_expired(slot, later_claims.map(|&(_, saved_slot)| saved_slot).min().unwrap_or(u64::MAX))
+    };
     for operation in iter_operations(history.entries) {
         let (Request::Payload { slot } | Request::Burst { slot }) = operation.request else { continue };
         let Some(record) = history.chain.get(&slot) else { continue };
@@ -47,6 +59,7 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
             }
             (_, Some("empty_slot")) => record.outcome == Outcome::Empty,
             (_, Some("noop_slot")) => record.outcome == Outcome::Noop,
+            (_, Some("payload_expired")) if is_retention_known => may_have_expired(operation, slot),
             (_, Some("payload_unavailable")) => (options.impaired_slots.iter())
                 .any(|range| start_slot as u64 <= *range.end() && end_slot as u64 >= *range.start()),
             _ => continue,
@@ -62,9 +75,13 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
     let Some((final_slot, entries)) = history.final_audit else {
         return verdict.report_missing_data("the history has no final audit".into());
     };
+    let saved_slot = iter_operations(history.entries).map(records::get_reported_slot).max().unwrap_or(0);
     let retrieved_slots: HashSet<u64> = iter_operations(entries)
         .filter_map(|operation| match (&operation.request, &operation.response) {
             (Request::Payload { slot }, Response::Payload { .. }) => Some(*slot),
+            (Request::Payload { slot }, _) if operation.get_error_code() == Some("payload_expired") => {
+                history.genesis.is_expired(*slot, saved_slot).then_some(*slot)
+            }
             _ => None,
         })
         .collect();

@@ -42,7 +42,7 @@ fn get_requested_slots(request: &Request) -> Option<(u64, u64)> {
 }
 
 /// Returns the slot above which the response claims that nothing is saved. A recovering node claims nothing (R3).
-fn get_claimed_latest_slot(operation: &Operation) -> Option<u64> {
+pub fn get_claimed_latest_slot(operation: &Operation) -> Option<u64> {
     match (&operation.request, &operation.response) {
         (_, status @ Response::Status { .. }) => status.get_caught_up_slot(),
         (Request::Latest, Response::Records(records)) => records.last().map(|record| record.slot),
@@ -53,19 +53,27 @@ fn get_claimed_latest_slot(operation: &Operation) -> Option<u64> {
     }
 }
 
+/// Returns the highest slot that the response shows to be saved.
+pub fn get_reported_slot(operation: &Operation) -> u64 {
+    match operation.response {
+        Response::Status { saved_slot, .. } => saved_slot,
+        _ => operation.get_records().last().map_or(0, |record| record.slot),
+    }
+}
+
 /// The times at which the highest value in any response rose, each with that value.
 #[derive(Default)]
-struct RunningMaximum(Vec<(u64, u64)>);
+pub struct RunningMaximum(Vec<(u64, u64)>);
 
 impl RunningMaximum {
-    fn add_response(&mut self, operation: &Operation, value: u64) {
+    pub fn add_response(&mut self, operation: &Operation, value: u64) {
         if self.0.last().is_none_or(|&(_, maximum)| maximum < value) {
             self.0.push((operation.end_us, value));
         }
     }
 
     /// Only a response that had arrived before a request was sent constrains the answer to that request.
-    fn get_before_request(&self, operation: &Operation) -> u64 {
+    pub fn get_before_request(&self, operation: &Operation) -> u64 {
         let earlier = &self.0[..self.0.partition_point(|&(time, _)| time < operation.start_us)];
         earlier.last().map_or(0, |&(_, maximum)| maximum)
     }
@@ -92,11 +100,7 @@ pub fn check_order(history: &History, verdict: &mut Verdict) {
                 format!("rollback: {}, after it had reported slot {reported_slot}", operation.describe())
             });
         }
-        let reported_slot = match operation.response {
-            Response::Status { saved_slot, .. } => saved_slot,
-            _ => slots.last().copied().unwrap_or(0),
-        };
-        node_reports.add_response(operation, reported_slot);
+        node_reports.add_response(operation, get_reported_slot(operation));
     }
 }
 
@@ -129,14 +133,26 @@ pub fn check_recovery(history: &History, verdict: &mut Verdict) {
     }
     // A node that is merely behind is a violation only once it has had this many saved slots in which to catch up.
     const CATCH_UP_SLOTS: u64 = 5;
-    let has_time_passed = history.chain.contains_key(&final_slot.saturating_add(CATCH_UP_SLOTS));
+    let deadline_us = iter_operations(history.entries)
+        .find(|operation| get_reported_slot(operation) >= final_slot.saturating_add(CATCH_UP_SLOTS))
+        .map_or(u64::MAX, |operation| operation.end_us);
+    // Only its own answer shows that. The run may have ended before the node was asked again.
+    let is_lagging = |operation: &&Operation| match (&operation.response, operation.get_error_code()) {
+        (status @ Response::Status { .. }, _) => status.get_caught_up_slot() < Some(final_slot),
+        (_, Some("not_ready" | "not_saved" | "disk_error")) => {
+            get_requested_slots(&operation.request).is_some_and(|(slot, _)| slot <= final_slot)
+        }
+        _ => false,
+    };
+    let late_operations = iter_operations(entries).filter(|operation| operation.start_us > deadline_us);
+    let lagging_nodes: HashSet<u32> = late_operations.filter(is_lagging).map(|operation| operation.node).collect();
     for node in 0..history.genesis.validator_count + history.genesis.builder_count {
         let (served_count, is_caught_up) =
             (served_slots.get(&node).map_or(0, HashSet::len), caught_up_nodes.contains(&node));
         let has_recovered = is_caught_up && served_count as u64 == final_slot;
         let describe =
             || format!("node {node} served {served_count} of {final_slot} records; is_caught_up is {is_caught_up}");
-        if has_recovered || (has_time_passed && served_slots.contains_key(&node)) {
+        if has_recovered || lagging_nodes.contains(&node) {
             verdict.require(has_recovered, describe);
         } else {
             verdict.report_missing_data(describe());

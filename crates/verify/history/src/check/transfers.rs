@@ -1,6 +1,6 @@
 //! Transfers execute exactly once, and receipts and accounts agree with the clients' own execution.
 
-use super::{History, Verdict, iter_operations};
+use super::{History, Verdict, iter_operations, records::RunningMaximum};
 use crate::{
     Entry, Operation, Request, Response, Transfer,
     payload::{Account, State},
@@ -47,7 +47,37 @@ pub fn check_transfers(history: &History, verdict: &mut Verdict) {
             _ => {}
         }
     }
+    check_denied_executions(history, &execution_slots, verdict);
     if !submitted.iter().any(|transfer| execution_slots.contains_key(transfer)) {
         verdict.report_missing_data("no submitted transfer executed".into());
+    }
+}
+
+/// No builder says that an executed transfer was replaced. Once it has shown a state with that transfer, it does not call it
+/// pending, nor unknown while it still has the receipt.
+fn check_denied_executions(history: &History, execution_slots: &HashMap<&Transfer, u64>, verdict: &mut Verdict) {
+    let mut state_slots: HashMap<u32, RunningMaximum> = HashMap::new();
+    let mut last_receipt_times = HashMap::new();
+    for operation in iter_operations(history.entries) {
+        if let Response::Account { slot, .. } | Response::Receipt { slot: Some(slot) } = operation.response {
+            state_slots.entry(operation.node).or_default().add_response(operation, slot);
+            if let Request::Submit(transfer) | Request::Receipt(transfer) = &operation.request {
+                last_receipt_times.insert((operation.node, transfer), operation.start_us);
+            }
+        }
+    }
+    for operation in iter_operations(history.entries) {
+        let (Request::Submit(transfer) | Request::Receipt(transfer)) = &operation.request else { continue };
+        let Some(&slot) = execution_slots.get(transfer) else { continue };
+        let is_shown =
+            state_slots.get(&operation.node).is_some_and(|slots| slots.get_before_request(operation) >= slot);
+        let has_receipt = last_receipt_times.get(&(operation.node, transfer)) > Some(&operation.end_us);
+        let is_wrong = match (&operation.request, &operation.response, operation.get_error_code()) {
+            (_, Response::Receipt { slot: None }, _) => is_shown,
+            (Request::Receipt(_), _, Some("nonce_used")) => true,
+            (_, _, Some("not_found" | "nonce_used")) => is_shown && has_receipt,
+            _ => continue,
+        };
+        verdict.require(!is_wrong, || format!("{}; it executed in slot {slot}", operation.describe()));
     }
 }

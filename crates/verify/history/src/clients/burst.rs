@@ -7,7 +7,6 @@ use crate::{
 };
 use futures_util::future::join_all;
 use http_body_util::BodyExt;
-use std::net::SocketAddr;
 
 const REQUEST_COUNT: usize = 300;
 
@@ -25,9 +24,8 @@ async fn fetch_hash(transport: &Transport, path: &str) -> Result<blake3::Hash, R
 }
 
 /// Returns the result of each request, or nothing if no runtime can be created.
-fn fetch_hashes(address: SocketAddr, path: &str) -> Vec<Result<blake3::Hash, Response>> {
+fn fetch_hashes(transport: Transport, path: &str) -> Vec<Result<blake3::Hash, Response>> {
     let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_all().build() else { return Vec::new() };
-    let transport = Transport::new(vec![address.into()]);
     runtime.block_on(join_all((0..REQUEST_COUNT).map(|_| async {
         tokio::time::timeout(REQUEST_TIMEOUT, fetch_hash(&transport, path)).await.unwrap_or(Err(Response::TimedOut))
     })))
@@ -37,8 +35,10 @@ impl Client {
     /// The burst has its own thread, so that it does not add to the latency that the other clients measure.
     pub(super) async fn send_burst(&self, node: u32) {
         let Some(slot) = self.session.proven_slots.borrow().iter().rev().take(8).next_back().copied() else { return };
-        let (address, start_us) = (self.session.transport.addresses[node as usize].get(), get_time_us());
-        let task = tokio::task::spawn_blocking(move || fetch_hashes(address, &format!("/v1/slots/{slot}/payload")));
+        let Ok(address) = self.session.transport.get_address(node) else { return };
+        let (mut transport, start_us) = (Transport::new(vec![address.into()]), get_time_us());
+        transport.chain_header = self.session.transport.chain_header.clone();
+        let task = tokio::task::spawn_blocking(move || fetch_hashes(transport, &format!("/v1/slots/{slot}/payload")));
         let (results, end_us) = (task.await.unwrap_or_default(), get_time_us());
         let (reference, body) = self.session.send_request(self.id, node, Request::Payload { slot }).await;
         let reference_hash = matches!(reference, Response::Payload { .. }).then(|| blake3::hash(&body));

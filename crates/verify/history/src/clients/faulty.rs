@@ -71,7 +71,7 @@ impl Client {
     }
 
     async fn send_text(&self, node: u32, text: &str) -> io::Result<TcpStream> {
-        let address = self.session.transport.addresses[node as usize].get();
+        let address = self.session.transport.get_address(node).map_err(io::Error::other)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let mut stream = socket.connect(address).await?;
