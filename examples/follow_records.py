@@ -9,6 +9,7 @@ docs/reference/api.md specifies the encodings.
 """
 
 import argparse
+import contextlib
 import json
 import random
 import struct
@@ -129,10 +130,20 @@ class Verifier:
         self.state_root = record["post_state"]
 
 
-def follow_records(urls: list[str]) -> Iterator[Json]:
+def iter_urls(endpoints_path: Path) -> Iterator[str]:
+    """Yield the nodes' current URLs in a random order, without end. A failover or `resume` can change them."""
+    endpoints = json.loads(endpoints_path.read_text())
+    for index in cycle(random.sample(range(len(endpoints)), len(endpoints))):
+        # `resume` removes the file until its nodes listen.
+        with contextlib.suppress(FileNotFoundError):
+            endpoints = json.loads(endpoints_path.read_text())
+        yield endpoints[index]["url"]
+
+
+def follow_records(urls: Iterator[str]) -> Iterator[Json]:
     """Yield every saved record once and in order, from whichever of `urls` answers correctly."""
     verifier, last_slot, last_record_time = None, 0, time.monotonic()
-    for url in cycle(urls):
+    for url in urls:
         if time.monotonic() - last_record_time > RUN_TIMEOUT_SECONDS:
             sys.exit(f"no node has served slot {last_slot + 1} for {RUN_TIMEOUT_SECONDS} s")
         try:
@@ -164,9 +175,7 @@ def main() -> None:
     endpoints_path = arguments.run_directory / "endpoints.json"
     if not endpoints_path.is_file():
         parser.error(f"{endpoints_path} does not exist; a live run writes it once its nodes listen")
-    urls = [endpoint["url"] for endpoint in json.loads(endpoints_path.read_text())]
-    random.shuffle(urls)
-    for record in islice(follow_records(urls), arguments.slots):
+    for record in islice(follow_records(iter_urls(endpoints_path)), arguments.slots):
         print(f"slot {record['slot']}: {record['outcome']}, state {record['post_state'][:16]}, verified", flush=True)
 
 
