@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod explanations;
+mod listener;
 mod page;
 mod run_data;
 mod server;

@@ -6,6 +6,7 @@
 //! check.
 
 use crate::{
+    listener::BoundedListener,
     page,
     run_data::{LiveProgress, RunData},
 };
@@ -34,8 +35,6 @@ const CACHE_LIFETIME_FACTOR: u32 = 20;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A page that has polled within this time gets as long to fetch the final results.
 const FINAL_POLL_TIMEOUT: Duration = Duration::from_secs(3);
-/// Lets the last response leave before the connections close.
-const FINAL_RESPONSE_DELAY: Duration = Duration::from_millis(200);
 
 /// Serves until it is dropped.
 pub struct LiveServer {
@@ -59,7 +58,6 @@ struct Cache {
 
 struct CachedData {
     encoded: Bytes,
-    is_final: bool,
     expires_at: Instant,
     served_at: Instant,
 }
@@ -80,12 +78,14 @@ impl LiveServer {
             .route("/data", get(serve_data))
             .route("/next-data", get(serve_next_data))
             .layer(middleware::from_fn(check_host))
+            // A page's persistent connection would soon be the oldest, which the listener closes first.
+            .layer(middleware::map_response(async |response: Response| ([(header::CONNECTION, "close")], response)))
             .with_state(state.clone());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
         let (shutdown, shutdown_receiver) = oneshot::channel();
         thread::Builder::new().name("report".into()).spawn(move || {
-            runtime.spawn(axum::serve(listener, router).into_future());
+            runtime.spawn(axum::serve(BoundedListener::new(listener), router).into_future());
             // The receiver resolves when the sender is dropped. Dropping the runtime closes every connection.
             let _ = runtime.block_on(shutdown_receiver);
         })?;
@@ -100,18 +100,15 @@ impl LiveServer {
         *lock_mutex(&self.state.progress) = Some(LiveProgress { saved_slot, findings });
     }
 
-    /// Stops serving after the run has ended. If a page is open, first waits for it to fetch the final results.
+    /// Stops serving after the run has ended. If a page is open, first gives every page the time to fetch the final
+    /// results, because their number is unknown.
     pub fn finish(self) {
         *lock_mutex(&self.state.progress) = None;
         match &mut lock_mutex(&self.state.cache).data {
             Some(data) if data.served_at.elapsed() < FINAL_POLL_TIMEOUT => data.expires_at = data.served_at,
             _ => return,
         }
-        let (started_at, mut is_fetched) = (Instant::now(), false);
-        while !is_fetched && started_at.elapsed() < FINAL_POLL_TIMEOUT {
-            is_fetched = lock_mutex(&self.state.cache).data.as_ref().is_some_and(|data| data.is_final);
-            thread::sleep(FINAL_RESPONSE_DELAY);
-        }
+        thread::sleep(FINAL_POLL_TIMEOUT);
     }
 }
 
@@ -127,11 +124,10 @@ impl ServerState {
             return Ok(data.encoded.clone());
         }
         let progress = lock_mutex(&self.progress).clone();
-        let is_final = progress.is_none();
         let data = RunData::read_update(&self.directory, &mut cache.frame_reader, progress)?;
         let encoded = Bytes::from(page::encode_data(&data)?);
         let expires_at = requested_at + requested_at.elapsed() * CACHE_LIFETIME_FACTOR;
-        cache.data = Some(CachedData { encoded: encoded.clone(), is_final, expires_at, served_at: Instant::now() });
+        cache.data = Some(CachedData { encoded: encoded.clone(), expires_at, served_at: Instant::now() });
         Ok(encoded)
     }
 }
