@@ -198,6 +198,10 @@ fn retrieval_may_fail_without_w_reachable_holders() {
 fn samples_notice_failures_during_a_short_outage_and_requests_without_an_answer() {
     let outage = [format_fault("crash", "29-31", "validators = '0-2'")];
     let is_dropped = |slot: Slot, output: &Output| (29..=32).contains(&slot.0) && is_shard_request(slot, output);
+    // A retrieval outlasts four slots without shards.
+    assert_eq!(run_faults(&outage, drop_outputs(is_dropped)).promises.availability.status, PromiseStatus::Holds);
+    let is_dropped =
+        |slot: Slot, output: &Output| (29..=31).contains(&slot.0) && matches!(output, Output::PayloadRetrieved { .. });
     assert_eq!(run_faults(&outage, drop_outputs(is_dropped)).promises.availability.status, PromiseStatus::Violated);
     let is_answer = |_, output: &Output| matches!(output, Output::PayloadRetrieved { .. });
     assert_eq!(run_faults(&[], drop_outputs(is_answer)).promises.availability.status, PromiseStatus::Violated);

@@ -13,6 +13,8 @@ mod proposers;
 mod recovery;
 mod repair;
 mod retention;
+mod retrievals;
 mod shard_relays;
 mod successors;
 mod support;
+mod transfers;

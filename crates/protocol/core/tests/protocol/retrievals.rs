@@ -1,9 +1,9 @@
 //! How long a client's retrieval lasts, and how many copies it requests.
 
-use slotsim_backend::ModelledBackend;
+use crate::support::create_cluster;
 use slotsim_core::testing::Cluster;
-use slotsim_types::{Config, Input, MILLISECOND, Message, Nanos, NodeId, PayloadId};
-use std::{cell::Cell, rc::Rc, sync::Arc};
+use slotsim_types::{Input, MILLISECOND, Message, Nanos, NodeId, PayloadId};
+use std::{cell::Cell, rc::Rc};
 
 const CLIENT_NODE: NodeId = NodeId(10);
 const REQUEST_SLOT: u64 = 12;
@@ -11,8 +11,8 @@ const REQUEST_SLOT: u64 = 12;
 /// Requests an old payload at the start of [`REQUEST_SLOT`]. `get_delay` takes the slot, and drops a message with `None`.
 /// Also returns the number of requests that [`CLIENT_NODE`] sends.
 fn start_retrieval(get_delay: fn(u64, &Message) -> Option<Nanos>) -> (Cluster, PayloadId, Rc<Cell<u32>>) {
-    let config = Config::new_uniform(10, 1);
-    let mut cluster = Cluster::new(config.clone(), Arc::new(ModelledBackend::new(Arc::new(config.clone()))));
+    let mut cluster = create_cluster(10, 1);
+    let config = cluster.protocol.config.clone();
     cluster.run_until_slot(REQUEST_SLOT);
     let id = *cluster.hosts[0].disk.shards.keys().min_by_key(|id| id.slot).unwrap();
     let request_count = Rc::new(Cell::new(0));

@@ -1,7 +1,7 @@
 //! The admission, status and execution of client transfers when the pool is full.
 
+use crate::support::create_real_cluster;
 use slotsim_backend::{GENESIS_BALANCE, MAX_RECEIPT_COUNT, RealBackend, TRANSFER_BYTES};
-use slotsim_core::testing::Cluster;
 use slotsim_types::{
     Backend, Config, Input, MAX_PENDING_TRANSFERS, NodeId, PoolStatus, Slot, Snapshot, Transfer, TransferOrigin,
     TransferPool,
@@ -55,7 +55,7 @@ impl TestPool {
 
 #[test]
 fn full_pool_of_blocked_transfers_admits_the_missing_nonce_and_other_senders() {
-    let mut cluster = Cluster::new(Config::new_uniform(4, 2), create_backend());
+    let mut cluster = create_real_cluster(4, 2);
     cluster.run_until_slot(2);
     let blocked_transfers = (1..=POOL_LIMIT).map(|nonce| create_transfer(0, nonce));
     for transfer in blocked_transfers.chain([create_transfer(0, 0), create_transfer(1, 0)]) {
