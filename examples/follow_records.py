@@ -158,9 +158,10 @@ def follow_records(urls: Iterator[str]) -> Iterator[Json]:
                         if line.startswith("data:"):
                             record = json.loads(line.removeprefix("data:"))
                             verifier.verify_record(client, last_slot + 1, record)
+                            yield record
+                            # The timeouts start only now, because the consumer may have blocked.
                             last_slot, last_record_time = last_slot + 1, time.monotonic()
                             stall_deadline = last_record_time + STALL_TIMEOUT_SECONDS
-                            yield record
                         require(time.monotonic() < stall_deadline, f"no record for {STALL_TIMEOUT_SECONDS} s")
         except (httpx.HTTPError, ValueError, LookupError, TypeError, struct.error) as error:
             print(f"leaving {url}: {error}", file=sys.stderr)
