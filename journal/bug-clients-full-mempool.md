@@ -30,7 +30,7 @@ One eviction remains, to bound memory. A replacement that spends a sender's bala
 ## Tests
 
 `transfers.rs` in the core's protocol tests, and `pool_of_the_builder_decides_admission_and_status_of_a_transfer`. They use the new pool, so they
-were not run without the fix. With the finder's script, 26,000 of 26,000 accepted transfers execute, and so does that of the other account.
+were not run without the fix, but the mutant `executable-transfers` restores the single limit. With the finder's script, 26,000 of 26,000 accepted transfers execute, and so does that of the other account.
 
 ## Cost
 

@@ -16,6 +16,8 @@ use slotsim_types::{
 use std::{collections::VecDeque, sync::Arc};
 
 const MAX_RECENT_STATES: usize = 8;
+/// If a flush takes more slots than this, the saved state advances in steps.
+const MAX_UNFLUSHED_STATES: usize = 16;
 const SNAPSHOT_INTERVAL_SLOTS: u64 = 64;
 const SNAPSHOT_SOURCE_COUNT: usize = 2;
 /// Payloads before a coded snapshot have probably expired, so they are requested only after it has had this many slots.
@@ -43,6 +45,8 @@ pub struct Executor {
     /// The pre-state of a durable committed block; `None` only before the start.
     saved: Option<Snapshot>,
     recent_states: VecDeque<RecentState>,
+    /// The pre-states of committed blocks that are not durable yet. On a slow disk they outlast `recent_states`.
+    unflushed_states: VecDeque<Snapshot>,
     /// Observation deadlines that have passed while the builder had no state for any block in its tree.
     lagging_slot_count: u32,
     /// Whether that has been the case in this slot.
@@ -74,7 +78,8 @@ impl Executor {
 
     pub fn find_state(&self, root: &Digest) -> Option<&Arc<dyn ExecutionState>> {
         let recent = self.recent_states.iter().rfind(|recent| recent.root == *root).map(|recent| &recent.state);
-        recent.or_else(|| self.saved.as_ref().map(|saved| &saved.state).filter(|state| state.get_root() == *root))
+        let mut committed = self.saved.iter().chain(&self.unflushed_states).map(|snapshot| &snapshot.state);
+        recent.or_else(|| committed.find(|state| state.get_root() == *root))
     }
 
     pub fn find_post_state(&self, block: &Block) -> Option<&Arc<dyn ExecutionState>> {
@@ -156,6 +161,7 @@ impl Executor {
             self.set_saved_state(context, Snapshot { slot: durable_tip.slot, state: state.clone() });
             self.replay_blocks.clear();
         }
+        self.update_unflushed_states(context, follower);
         let Some(state_slot) = self.execute_unsaved_blocks(context, follower) else {
             (self.lagging_slot_count, self.peer_download) = (0, None);
             follower.payloads.set_snapshots(context, &[]);
@@ -168,6 +174,22 @@ impl Executor {
             if self.lagging_slot_count > 0 || context.config.builder_count == 1 {
                 self.recover_from_validators(context, follower, state_slot);
             }
+        }
+    }
+
+    /// Saves the states whose blocks have become durable, and keeps that of the tip until it has.
+    fn update_unflushed_states(&mut self, context: &mut Context, follower: &Follower) {
+        let (tip, durable_slot) = (&follower.chain.tree.get_tip().block, follower.chain.get_durable_tip().slot);
+        while let Some(snapshot) = self.unflushed_states.pop_front_if(|snapshot| snapshot.slot <= durable_slot) {
+            if self.saved.as_ref().is_some_and(|saved| saved.slot < snapshot.slot) {
+                self.restart_replay(context, snapshot);
+            }
+        }
+        if self.unflushed_states.back().map_or(durable_slot, |snapshot| snapshot.slot) < tip.slot
+            && self.unflushed_states.len() < MAX_UNFLUSHED_STATES
+            && let Some(state) = self.find_state(&tip.pre_state).cloned()
+        {
+            self.unflushed_states.push_back(Snapshot { slot: tip.slot, state });
         }
     }
 

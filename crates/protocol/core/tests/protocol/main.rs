@@ -15,6 +15,7 @@ mod repair;
 mod retention;
 mod retrievals;
 mod shard_relays;
+mod slow_disk;
 mod successors;
 mod support;
 mod transfers;
