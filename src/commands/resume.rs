@@ -8,7 +8,7 @@ use anyhow::Result;
 use slotsim_results::{RunDirectory, RunState, Summary, lock_directory};
 use slotsim_virtual::EarlierResults;
 
-use crate::engine::{Engine, drive_virtual, finish_run};
+use crate::engine::{Engine, drive_virtual, finish_run, print_result};
 use crate::live;
 
 #[derive(clap::Args)]
@@ -38,7 +38,11 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
             resume_virtual(&directory, thread_count)
         }
     };
-    finish_run(&directory, result)
+    match result {
+        // A refusal changes no file, the report included.
+        Err(error) if live::is_start_error(&error) => print_result(&directory, Err(error)),
+        result => finish_run(&directory, result),
+    }
 }
 
 fn resume_virtual(directory: &RunDirectory, thread_count: Option<usize>) -> Result<Summary> {

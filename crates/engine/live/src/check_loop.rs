@@ -19,7 +19,7 @@ use crate::remote::ClusterClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The protocol clock runs at most this many slots beyond the start of the first unchecked slot.
-const MAX_UNCHECKED_SLOTS: u64 = 3;
+pub const MAX_UNCHECKED_SLOTS: u64 = 3;
 /// On the wall clock: the least time between the end of a slot and its check, for the nodes' log entries to arrive.
 const MIN_CHECK_LAG: Nanos = 300 * MILLISECOND;
 

@@ -28,6 +28,21 @@ pub fn create_backend(genesis: &Genesis) -> Result<Arc<dyn Backend>> {
     Ok(Arc::new(RealBackend::new(genesis.config.clone(), &genesis.public_keys, [])?))
 }
 
+pub fn create_recorder_options(
+    scenario: &Scenario,
+    genesis: &Genesis,
+    faults: SharedFaultSchedule,
+) -> Result<RecorderOptions> {
+    Ok(RecorderOptions {
+        scenario: scenario.clone(),
+        config: genesis.config.clone(),
+        backend: create_backend(genesis)?,
+        slot_count: scenario.get_slot_count(),
+        faults,
+        trace: scenario.get_trace_filter().cloned(),
+    })
+}
+
 pub struct StreamingCheck {
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
@@ -42,31 +57,14 @@ pub struct StreamingCheck {
 }
 
 impl StreamingCheck {
-    /// Starts recording, or continues from the recording if `is_resumed`. Without a `cluster_client` the nodes' files
-    /// are in `directory`.
+    /// Continues from the watermark of `recorder`. Without a `cluster_client` the nodes' files are in `directory`.
     pub fn open(
         directory: &RunDirectory,
-        scenario: &Scenario,
-        genesis: &Genesis,
-        faults: SharedFaultSchedule,
+        recorder: Recorder,
         cluster_client: Option<&Arc<ClusterClient>>,
-        is_resumed: bool,
     ) -> Result<StreamingCheck> {
-        let (layout, config) = (Layout::new(directory.get_path())?, genesis.config.clone());
-        let backend = create_backend(genesis)?;
-        let options = RecorderOptions {
-            scenario: scenario.clone(),
-            config: config.clone(),
-            backend: backend.clone(),
-            slot_count: scenario.get_slot_count(),
-            faults: faults.clone(),
-            trace: scenario.get_trace_filter().cloned(),
-        };
-        let recorder = if is_resumed {
-            Recorder::resume(directory, options.clone())
-        } else {
-            Recorder::create(directory, options.clone())
-        }?;
+        let (layout, options) = (Layout::new(directory.get_path())?, recorder.get_options().clone());
+        let RecorderOptions { config, backend, faults, .. } = options.clone();
         let watermark = recorder.get_watermark();
         let (tail, stores): (Box<dyn EventSource + Send>, Arc<dyn Stores>) = match cluster_client {
             Some(cluster_client) => {
@@ -220,9 +218,10 @@ mod tests {
             let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address] };
             let client = ClusterClient::new(cluster, &Plan::default(), &genesis.config, Arc::default()).unwrap();
             client.close_connections();
-            let faults = scenario.create_shared_fault_schedule();
-            let mut check =
-                StreamingCheck::open(&directory, &scenario, &genesis, faults, Some(&client), false).unwrap();
+            let options =
+                create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
+            let recorder = Recorder::create(&directory, options).unwrap();
+            let mut check = StreamingCheck::open(&directory, recorder, Some(&client)).unwrap();
             check.record_measurement(0, Measurement::NodeDown(NodeId(0)));
             assert!(client.read_chain(NodeId(0), Slot::GENESIS, 1).is_none());
 

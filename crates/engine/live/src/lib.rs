@@ -15,6 +15,7 @@ mod audit;
 mod cgroup;
 mod check_loop;
 mod checking;
+mod consistency;
 mod coordinator;
 mod duration;
 mod fault_socket;
@@ -36,6 +37,7 @@ mod resources;
 mod resume;
 mod setup;
 mod stopwatch;
+mod stored_data;
 mod supervision;
 mod tail;
 
@@ -46,11 +48,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use slotsim_node::Genesis;
-use slotsim_results::{Findings, Progress, RunDirectory, Summary};
+use slotsim_results::{Findings, Progress, Recorder, RunDirectory, Summary};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Backend, Slot};
 
-use crate::checking::{StreamingCheck, create_backend};
+use crate::checking::{StreamingCheck, create_backend, create_recorder_options};
 use crate::coordinator::Coordinator;
 use crate::duration::estimate_duration;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
@@ -228,6 +230,7 @@ impl PreparedRun {
         let launcher = launcher.map(|command| Launcher { command, host_directory });
         match &local {
             Some((preflight, _)) => {
+                Plan { is_setup_pending: true, ..plan.clone() }.write(&layout)?;
                 write_json(&layout.get_root().join(preflight::FILE_NAME), preflight, Durability::Unsynced)?
             }
             None => Launcher::record(launcher.as_ref(), &layout)?,
@@ -244,8 +247,8 @@ impl PreparedRun {
             (options.on_notification)(Notification::StartingHosts { launcher });
         }
         let faults = scenario.create_shared_fault_schedule();
-        let check =
-            StreamingCheck::open(directory, &scenario, &genesis, faults.clone(), cluster_client.as_ref(), false)?;
+        let recorder = Recorder::create(directory, create_recorder_options(&scenario, &genesis, faults.clone())?)?;
+        let check = StreamingCheck::open(directory, recorder, cluster_client.as_ref())?;
         Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, cluster_client, options, started_at }
             .run_plan(plan, launcher.as_ref())
     }

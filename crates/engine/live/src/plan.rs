@@ -55,6 +55,9 @@ pub struct Plan {
     pub clock_table_path: Option<PathBuf>,
     #[serde(default)]
     pub membership: Membership,
+    /// On one machine: the keys and the evidence may be incomplete, and no node has been started.
+    #[serde(default)]
+    pub is_setup_pending: bool,
     pub is_stop_requested: bool,
     /// The stop was requested before the end of the run.
     #[serde(default)]
@@ -79,10 +82,13 @@ fn get_unrecorded_clock() -> ClockMode {
 }
 
 /// What several hosts need to continue a run after all of them have stopped.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Restart {
     /// The checker has the events before this time.
     pub watermark: Nanos,
+    /// The highest saved slot in those events.
+    #[serde(default)]
+    pub saved_slot: Slot,
     /// The indices of the hosts that may start without their data.
     pub lost_hosts: Vec<usize>,
     /// Until every host has reported its last time, `interrupted_at` is not set for this attempt and no node starts.
@@ -99,22 +105,21 @@ impl Plan {
 
     /// Starts the slot clock, which reads `start_time` now.
     ///
-    /// The file is published before it is synced. A sync can take seconds on a busy disk, and slots would pass meanwhile
-    /// with no node running.
+    /// The new file is published before it is synced. A sync can take seconds on a busy disk, and slots would pass
+    /// meanwhile with no node running.
     pub fn start_clock(&mut self, layout: &Layout, start_time: Nanos) -> Result<()> {
         self.genesis_unix_nanos = Some(get_unix_nanos() - start_time);
-        self.write_clock(layout)
-    }
-
-    pub fn write_clock(&self, layout: &Layout) -> Result<()> {
         let path = layout.get_clock_path(self.attempt);
         write_json(&path, &self.genesis_unix_nanos, Durability::Unsynced)?;
         sync_path(&path)
     }
 
+    pub fn write_clock(&self, layout: &Layout) -> Result<()> {
+        write_json(&layout.get_clock_path(self.attempt), &self.genesis_unix_nanos, Durability::Synced)
+    }
+
     pub fn write(&self, layout: &Layout) -> Result<()> {
-        write_json(&layout.get_plan_path(), self, Durability::Synced)?;
-        sync_path(layout.get_root())
+        write_json(&layout.get_plan_path(), self, Durability::Synced)
     }
 
     /// Returns a key by which the newer of two copies is the greater.
@@ -131,8 +136,11 @@ impl Plan {
     /// Updates a host's copy from `source`, unless that is older or is a second proposal for the same epoch.
     pub fn adopt_plan(&mut self, source: Plan) {
         let (own, other) = (&self.membership, &source.membership);
-        if source.attempt > self.attempt {
-            // The run was resumed without this host.
+        // The coordinator of a failed start may never have learned of this host's epoch.
+        let has_start_failed =
+            source.attempt == self.attempt && source.is_released && self.genesis_unix_nanos.is_none();
+        // With a higher attempt, the run was resumed without this host.
+        if source.attempt > self.attempt || has_start_failed {
             self.release_hosts();
         } else if source.get_version() > self.get_version()
             && (other.epoch > own.epoch || other.proposal_id == own.proposal_id)
@@ -268,6 +276,8 @@ pub struct HostState {
     pub phase: HostPhase,
     /// The latest time on the slot clock at which the host ran.
     pub time: Nanos,
+    /// On the wall clock, which runs on during a stop: the time at which the host's last node had exited.
+    pub exit_time: Nanos,
     /// The time from the start of the host's process until all of its nodes listened.
     pub startup_seconds: f64,
     /// The wall time that the preflight expects the host's own work to take, divided by the protocol time.

@@ -18,7 +18,7 @@ pub fn check(directory: &RunDirectory) -> Result<Summary> {
     let layout = Layout::new(directory.get_path())?;
     let genesis = Genesis::read_file(&layout.get_genesis_path())?;
     ensure!(*genesis.config == directory.read_config()?, "genesis.json and evidence.bin are of different runs");
-    let plan = Plan::read(&layout).unwrap_or_default();
+    let plan = Plan::read(&layout)?;
     let layouts: Result<Vec<_>, String> = match plan.hosts.len() {
         0 => Ok(vec![layout.clone()]),
         _ => {

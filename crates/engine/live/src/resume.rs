@@ -4,21 +4,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use slotsim_clock::ClockMode;
-use slotsim_node::{Genesis, PortReservation};
-use slotsim_results::{FailureKind, Measurement, RunDirectory, Summary};
+use slotsim_node::{Genesis, PortReservation, Secrets};
+use slotsim_results::{FailureKind, Measurement, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::SECOND;
 
-use crate::checking::StreamingCheck;
+use crate::checking::{StreamingCheck, create_recorder_options};
+use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use crate::coordinator::Coordinator;
-use crate::host::{read_time_bound, record_log_ends, reset_endpoints, write_endpoints};
-use crate::layout::{Layout, iter_nodes, sync_path};
+use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
+use crate::layout::{Layout, iter_nodes};
 use crate::migration::restore_builder_states;
-use crate::plan::{HostPhase, HostState, Plan, Restart};
+use crate::plan::{HostState, Plan, Restart};
 use crate::remote::{Bundle, ClusterClient, Launcher, find_running_plan, release_hosts};
 use crate::setup::{parse_scenario, reserve_loopback_ports};
+use crate::stored_data::HostData;
 use crate::{
     DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
     check_local_host,
@@ -72,18 +74,37 @@ pub fn resume(directory: &RunDirectory, changes: DeploymentChanges, options: Run
         );
     }
     if !layout.get_plan_path().exists() {
-        if has_hosts {
-            return Err(StartError("the run ended before it started any host; use `slotsim run` again".into()).into());
-        }
-        let scenario = parse_scenario(&directory.read_scenario_text()?)?;
-        let deployment = Deployment { is_overload_allowed: changes.is_overload_allowed, ..Deployment::default() };
-        return PreparedRun::new(scenario, deployment, layout.get_root())?.run(directory, options);
+        return Err(StartError(format!(
+            "{} does not exist; restore it or, if the run ended before it started a node, use `slotsim run` again",
+            layout.get_plan_path().display()
+        ))
+        .into());
     }
-    let (mut plan, genesis) = (Plan::read(&layout)?, Genesis::read_file(&layout.get_genesis_path())?);
+    let mut plan = Plan::read(&layout).map_err(StartError::from)?;
     changes.update_plan(&mut plan);
-    let scenario = parse_scenario(&genesis.scenario)?;
+    if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
+        return prepare_again(directory, &plan).map_err(StartError::from)?.run(directory, options);
+    }
+    let genesis = Genesis::read_file(&layout.get_genesis_path()).map_err(StartError::from)?;
+    let scenario = parse_scenario(&genesis.scenario).map_err(StartError::from)?;
     let run = InterruptedRun { directory, layout, scenario, genesis, plan, options, started_at };
     if run.plan.hosts.is_empty() { run.resume_locally() } else { run.resume_on_hosts(&changes) }
+}
+
+/// Prepares a run on one machine that ended before it started a node.
+fn prepare_again(directory: &RunDirectory, plan: &Plan) -> Result<PreparedRun> {
+    let deployment = Deployment {
+        clock: plan.clock,
+        host_timeout: Some(plan.host_timeout),
+        failover_timeout: Some(plan.failover_timeout),
+        is_overload_allowed: plan.is_overload_allowed,
+        ..Deployment::default()
+    };
+    PreparedRun::new(parse_scenario(&directory.read_scenario_text()?)?, deployment, directory.get_path())
+}
+
+fn get_evidence_end(recorder: &Recorder) -> EvidenceEnd {
+    EvidenceEnd { watermark: recorder.get_watermark().max(0), saved_slot: recorder.get_progress().saved_slot }
 }
 
 struct InterruptedRun<'a, 'b> {
@@ -97,11 +118,36 @@ struct InterruptedRun<'a, 'b> {
 }
 
 impl InterruptedRun<'_, '_> {
+    /// Fails unless the nodes can continue on this machine from what the directory holds. It writes nothing.
+    fn validate_local_run(&self, evidence: EvidenceEnd) -> Result<HostData> {
+        let InterruptedRun { layout, plan, genesis: Genesis { config, .. }, .. } = self;
+        let root = layout.get_root();
+        let remedy = "restore a copy that was made while the run was stopped, into an empty directory";
+        ensure!(
+            !plan.is_setup_pending && !layout.get_clock_path(plan.attempt + 1).exists(),
+            "{} has files of a later start than its plan.json, as after a restore over the run; {remedy}",
+            root.display()
+        );
+        for node in iter_nodes(config) {
+            Secrets::read_file(&layout.get_node_arguments(config, node).secrets)?;
+        }
+        let data = HostData::read(layout, config, plan, 0)?;
+        let host = StoppedHost { index: 0, data: &data, reported_time: 0, is_lost: false };
+        if let Some(OldCopy { cause, .. }) = find_old_copy(config, evidence, &[host]) {
+            bail!("a part of {} is an old copy: {cause}; {remedy}", root.display());
+        }
+        let start_slot = plan.get_start_slot(config).max(config.get_slot_at(data.end_time) + 1);
+        check_local_host(&self.scenario, plan.clock, start_slot, root, plan.is_overload_allowed)?;
+        Ok(data)
+    }
+
     fn resume_locally(mut self) -> Result<Summary> {
+        let (faults, recorder) = self.read_evidence()?;
+        let data = self.validate_local_run(get_evidence_end(&recorder)).map_err(StartError::from)?;
         restore_builder_states(self.directory, &self.layout, &self.genesis)?;
         let config = self.genesis.config.clone();
-        record_log_ends(&self.layout, &config, &Vec::from_iter(iter_nodes(&config)))?;
-        let (faults, mut check) = self.open_check(None)?;
+        record_log_ends(&self.layout, &config, &data)?;
+        let mut check = StreamingCheck::open(self.directory, recorder, None)?;
         let ports = match PortReservation::reclaim(&self.genesis.addresses) {
             Some(ports) => ports,
             None => {
@@ -109,8 +155,10 @@ impl InterruptedRun<'_, '_> {
                 reserve_loopback_ports(&config)?
             }
         };
-        self.genesis.addresses = ports.get_addresses().to_vec();
-        self.write_genesis()?;
+        if self.genesis.addresses != ports.get_addresses() {
+            self.genesis.addresses = ports.get_addresses().to_vec();
+            self.write_genesis()?;
+        }
         let pids: Vec<_> = iter_nodes(&config).map(|node| (node, None)).collect();
         write_endpoints(&self.layout, &self.genesis, &self.plan.membership, &pids, |_| &self.layout)?;
 
@@ -118,8 +166,7 @@ impl InterruptedRun<'_, '_> {
         self.plan.begin_attempt();
         let state = HostState::read(&self.layout, 0)?;
         let time = check.drain_logs()?.max(state.time);
-        let bound = if state.phase == HostPhase::Stopped { time } else { read_time_bound(&self.layout)? };
-        self.plan.set_interruption_time(time.max(bound));
+        self.plan.set_interruption_time(time.max(data.end_time));
         if self.plan.clock != ClockMode::Wall {
             self.plan.previous_wall_seconds = state.measured_wall_duration as f64 / SECOND as f64;
         }
@@ -135,14 +182,11 @@ impl InterruptedRun<'_, '_> {
                 .into_iter()
                 .for_each(|measurement| check.record_measurement(time, measurement));
         }
-        let (start_slot, root) = (self.plan.get_start_slot(&config), self.layout.get_root());
-        check_local_host(&self.scenario, self.plan.clock, start_slot, root, self.plan.is_overload_allowed)
-            .map_err(StartError::from)?;
         self.run_plan(faults, check, None, None)
     }
 
     fn resume_on_hosts(mut self, changes: &DeploymentChanges) -> Result<Summary> {
-        let mut bundle = Bundle::read_file(&self.layout.get_bundle_path())?;
+        let mut bundle = Bundle::read_file(&self.layout.get_bundle_path()).map_err(StartError::from)?;
         let launcher = Launcher::select(&self.layout, changes);
         if let Some(running_plan) = find_running_plan(&bundle.cluster) {
             // The run directory may be a copy that is older than the hosts' plan.
@@ -163,7 +207,8 @@ impl InterruptedRun<'_, '_> {
                     &self.genesis.config,
                     self.options.interrupt.clone(),
                 )?;
-                let (faults, check) = self.open_check(Some(&cluster_client))?;
+                let (faults, recorder) = self.read_evidence()?;
+                let check = StreamingCheck::open(self.directory, recorder, Some(&cluster_client))?;
                 return self.run_plan(faults, check, Some(cluster_client), None);
             }
             release_hosts(&bundle.cluster)?;
@@ -179,12 +224,18 @@ impl InterruptedRun<'_, '_> {
             &self.genesis.config,
             self.options.interrupt.clone(),
         )?;
-        let (faults, check) = self.open_check(Some(&cluster_client))?;
-        self.plan.restart = has_started.then(|| Restart {
-            watermark: self.genesis.config.get_slot_start(check.get_open_slot()),
+        let (faults, recorder) = self.read_evidence()?;
+        let EvidenceEnd { watermark, saved_slot } = get_evidence_end(&recorder);
+        let check = StreamingCheck::open(self.directory, recorder, Some(&cluster_client))?;
+        // The evidence shows a start even if the clock file is lost.
+        self.plan.restart = (has_started || watermark > 0).then(|| Restart {
+            watermark,
+            saved_slot,
             lost_hosts: changes.lost_hosts.clone(),
             is_interruption_time_pending: true,
         });
+        // An old copy that was restored over the run directory leaves the clock file of an abandoned attempt.
+        self.plan.write_clock(&self.layout)?;
         bundle.write_file(&self.layout)?;
         self.write_genesis()?;
         reset_endpoints(&self.layout, &self.genesis, &self.plan.membership)?;
@@ -209,16 +260,15 @@ impl InterruptedRun<'_, '_> {
         Ok(())
     }
 
-    fn open_check(&self, cluster_client: Option<&Arc<ClusterClient>>) -> Result<(SharedFaultSchedule, StreamingCheck)> {
+    /// Returns the run's faults, and a recorder that has written nothing yet.
+    fn read_evidence(&self) -> Result<(SharedFaultSchedule, Recorder), StartError> {
         let faults = SharedFaultSchedule::new(self.plan.create_fault_schedule(&self.scenario)?);
-        let check =
-            StreamingCheck::open(self.directory, &self.scenario, &self.genesis, faults.clone(), cluster_client, true)?;
-        Ok((faults, check))
+        let options = create_recorder_options(&self.scenario, &self.genesis, faults.clone())?;
+        Ok((faults, Recorder::resume(self.directory, options).map_err(anyhow::Error::from)?))
     }
 
     fn write_genesis(&self) -> Result<()> {
-        self.genesis.write_file(&self.layout.get_genesis_path())?;
-        sync_path(&self.layout.get_genesis_path())
+        self.genesis.write_file(&self.layout.get_genesis_path())
     }
 
     fn warn(&mut self, message: &str) {

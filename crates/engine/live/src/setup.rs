@@ -1,9 +1,7 @@
 //! Writes what the nodes start from: their keys, their addresses and the genesis file.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::net::Ipv4Addr;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -46,18 +44,15 @@ pub fn write_node_files<'a>(
     genesis: &Genesis,
     nodes: impl IntoIterator<Item = (NodeId, &'a Secrets)>,
 ) -> Result<()> {
-    let mut file_paths = vec![layout.get_genesis_path()];
-    for (node, secrets) in nodes {
+    let nodes: Vec<_> = nodes.into_iter().collect();
+    // Keys cannot be replaced, so they must survive a power loss. Parallel syncs share journal commits.
+    nodes.par_iter().try_for_each(|&(node, secrets)| {
         let directory = layout.get_node_directory(&genesis.config, node);
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let path = layout.get_node_arguments(&genesis.config, node).secrets;
-        secrets.write_file(&path)?;
-        file_paths.push(path);
+        secrets.write_file(&layout.get_node_arguments(&genesis.config, node).secrets)
+    })?;
+    if !nodes.is_empty() {
+        sync_path(&layout.get_nodes_directory())?;
     }
-    genesis.write_file(&layout.get_genesis_path())?;
-    // Keys cannot be replaced, so they must survive a power loss. Parallel syncs share journal commits.
-    let paths: BTreeSet<&Path> = (file_paths.iter())
-        .flat_map(|path| path.ancestors().take_while(|path| path.starts_with(layout.get_root())))
-        .collect();
-    paths.par_iter().try_for_each(|path| sync_path(path))
+    genesis.write_file(&layout.get_genesis_path())
 }

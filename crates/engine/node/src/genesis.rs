@@ -93,7 +93,7 @@ pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 fn write_versioned(path: &Path, contents: &impl Serialize, mode: u32) -> Result<()> {
     let bytes = serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?;
-    replace_file_with_mode(path, &bytes, Durability::Unsynced, mode)
+    replace_file_with_mode(path, &bytes, Durability::Synced, mode)
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

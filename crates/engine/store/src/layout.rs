@@ -161,33 +161,46 @@ impl Layout {
     /// Creates the directory, locks it against other writers until the result is dropped, and checks its identity.
     pub fn acquire_lock(&self) -> Result<File> {
         fs::create_dir_all(&self.directory).add_context("create", &self.directory)?;
-        let path = self.directory.join("identity");
+        let path = self.get_identity_path();
         let mut file = open_writable(&path)?;
         wait_for_lock(&file).add_context("take the writer's lock on", &path)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes).add_context("read", &path)?;
-        let expected = Identity { version: FORMAT_VERSION, chain_id: self.config.chain_id, node: self.node };
-        match decode_checked::<Identity>(0, &bytes) {
+        if !self.check_identity(&bytes)? {
+            // Recovery syncs it.
+            file.set_len(0)
+                .and_then(|()| file.write_all_at(&encode_checked(0, &self.get_identity()), 0))
+                .add_context("write", &path)?;
+        }
+        Ok(file)
+    }
+
+    pub fn get_identity_path(&self) -> PathBuf {
+        self.directory.join("identity")
+    }
+
+    fn get_identity(&self) -> Identity {
+        Identity { version: FORMAT_VERSION, chain_id: self.config.chain_id, node: self.node }
+    }
+
+    /// Fails if `bytes` identify another store or an unsupported version. Returns whether they are valid and current.
+    pub fn check_identity(&self, bytes: &[u8]) -> Result<bool> {
+        let (path, expected) = (self.get_identity_path(), self.get_identity());
+        match decode_checked::<Identity>(0, bytes) {
             Some(found) if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&found.version) => {
-                return Err(StoreError::UnsupportedVersion { path, found: found.version, expected: expected.version });
+                Err(StoreError::UnsupportedVersion { path, found: found.version, expected: expected.version })
             }
             Some(found) if (found.chain_id, found.node) != (expected.chain_id, expected.node) => {
-                return Err(StoreError::WrongOwner {
+                Err(StoreError::WrongOwner {
                     path,
                     found_node: found.node,
                     found_chain: Box::new(found.chain_id),
                     expected_node: expected.node,
                     expected_chain: Box::new(expected.chain_id),
-                });
+                })
             }
-            Some(found) if found.version == FORMAT_VERSION => {}
-            // Recovery syncs it.
-            _ => file
-                .set_len(0)
-                .and_then(|()| file.write_all_at(&encode_checked(0, &expected), 0))
-                .add_context("write", &path)?,
+            found => Ok(found.is_some_and(|found| found.version == FORMAT_VERSION)),
         }
-        Ok(file)
     }
 }
 

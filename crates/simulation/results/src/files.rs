@@ -6,8 +6,9 @@ use crate::{
     auditor::Checkpoint,
     convert_csv_to_parquet,
     error::WithPath,
+    get_build_id,
     node_table::NodeTable,
-    recheck::seal::{create_final_seal, create_seal},
+    recheck::seal::{SealedFile, create_final_seal, create_seal},
     recording::Entry,
     recording_file::RecordingWriter,
     trace::TraceWriter,
@@ -31,6 +32,12 @@ impl RunFiles {
         nodes: NodeTable,
         is_traced: bool,
     ) -> Result<RunFiles> {
+        if !directory.read_manifest()?.is_from_build(get_build_id()?) {
+            // The manifest gains this build. No file matches this seal, so a kill before the next one leaves the manifest
+            // unverified instead of different from the evidence.
+            recording.append(&Entry::Seal([(MANIFEST_FILE.into(), SealedFile::Digest(Default::default()))].into()))?;
+            recording.sync()?;
+        }
         directory.set_state(RunState::Incomplete)?;
         recording.append(&Entry::Seal(create_seal(directory, [MANIFEST_FILE])?))?;
         recording.sync()?;
@@ -67,10 +74,6 @@ impl RunFiles {
         self.recording.sync()?;
         let bytes = borsh::to_vec(checkpoint).with_path(&self.directory.get_path().join(CHECKPOINT_FILE))?;
         self.directory.replace_file(CHECKPOINT_FILE, &bytes)
-    }
-
-    pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
-        self.directory.read_audited_state()
     }
 
     /// Writes the remaining files. The manifest comes last, so that `complete` implies that all are durable.

@@ -56,8 +56,17 @@ pub struct Recorder {
     schedule: ScheduleReader,
     workload: ScenarioWorkload,
     files: Option<RunFiles>,
+    /// Until a resumed run first writes.
+    unopened_files: Option<UnopenedFiles>,
     checkpoint_time: Instant,
     checkpoint_slot: Slot,
+}
+
+struct UnopenedFiles {
+    directory: RunDirectory,
+    /// The length of the recording without the end of the earlier attempt.
+    recording_length: u64,
+    nodes: NodeTable,
 }
 
 impl Recorder {
@@ -71,6 +80,7 @@ impl Recorder {
             schedule: ScheduleReader::new(&options),
             workload: options.scenario.create_workload(&options.faults),
             files: None,
+            unopened_files: None,
             checkpoint_time: Instant::now(),
             checkpoint_slot: Slot::GENESIS,
             options,
@@ -91,7 +101,7 @@ impl Recorder {
     }
 
     /// Continues an interrupted run from its recording. The engine must then supply the inputs from
-    /// [`Recorder::get_watermark`] on, and no earlier ones.
+    /// [`Recorder::get_watermark`] on, and no earlier ones. No file changes before [`Recorder::advance`] or [`Recorder::finish`].
     pub fn resume(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
         let path = directory.get_path().join(RECORDING_FILE);
         let (mut reader, header) = RecordingReader::open(&path)?;
@@ -109,19 +119,27 @@ impl Recorder {
             }
             length = reader.offset;
         }
-        let mut files = RunFiles::open(
-            directory,
-            RecordingWriter::open_at(&path, length)?,
-            nodes,
-            recorder.options.trace.is_some(),
-        )?;
-        files.write_rows(recorder.checker.rows.drain(..))?;
-        if let Some(checkpoint) = files.read_checkpoint()? {
+        if let Some(checkpoint) = directory.read_audited_state()? {
             recorder.auditor.restore_checkpoint(checkpoint);
         }
         recorder.custody_auditor = CustodyAuditor::resume(&recorder.checker);
         recorder.pending = EventCollector::new(recorder.options.config.clone(), None, recorder.checker.next_frame_slot);
-        Ok(Recorder { files: Some(files), ..recorder })
+        let unopened_files = Some(UnopenedFiles { directory: directory.clone(), recording_length: length, nodes });
+        Ok(Recorder { unopened_files, ..recorder })
+    }
+
+    /// Removes the results of a resumed run's earlier attempt, and continues its recording.
+    fn open_files(&mut self) -> Result<()> {
+        if let Some(UnopenedFiles { directory, recording_length, nodes }) = self.unopened_files.take() {
+            let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
+            let files = RunFiles::open(&directory, recording, nodes, self.options.trace.is_some())?;
+            self.files.insert(files).write_rows(self.checker.rows.drain(..))?;
+        }
+        Ok(())
+    }
+
+    pub fn get_options(&self) -> &RecorderOptions {
+        &self.options
     }
 
     pub fn create_collector(&self) -> EventCollector {
@@ -159,6 +177,7 @@ impl Recorder {
         watermark: Nanos,
         audit: &mut dyn Audit,
     ) -> Result<()> {
+        self.open_files()?;
         collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
         while self.pending.get_first_open_slot() < self.options.config.get_slot_at(watermark) {
             self.check_next_frame(audit)?;
@@ -197,6 +216,7 @@ impl Recorder {
         audit: &mut dyn Audit,
         report: EngineReport,
     ) -> Result<(Summary, Vec<SlotRow>)> {
+        self.open_files()?;
         let report =
             EngineReport { dropped_faults: self.options.scenario.get_settings().dropped_faults.clone(), ..report };
         let has_ended = report.is_complete;

@@ -2,67 +2,60 @@
 
 use anyhow::Result;
 use rayon::prelude::*;
-use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
+use slotsim_node::{EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, Nanos};
 
 use super::jobs::JobContext;
-use super::time_bound::read_time_bound;
 use crate::layout::Layout;
-use crate::plan::{HostPhase, HostState, Restart};
+use crate::plan::{HostState, Plan};
+use crate::stored_data::{HostData, NodeData};
 
-const READ_ENTRY_LIMIT: usize = 1024;
-
-/// Records in the event log of each of `nodes` that later entries may be lost, after truncating a torn one. Logs are not
-/// synced, and nothing tells a power loss from SIGKILL. Returns the time of the latest entry.
-pub fn record_log_ends(layout: &Layout, config: &Config, nodes: &[NodeId]) -> Result<Nanos> {
-    let record_end = |&node: &NodeId| {
-        let path = layout.get_node_arguments(config, node).event_log;
-        let mut log = EventLogWriter::open(&path)?;
-        let (mut reader, mut time) = (EventLogReader::new(path), 0);
-        while let Some(entry_time) = reader.read_entries(READ_ENTRY_LIMIT)?.iter().map(|entry| entry.time).max() {
-            time = time.max(entry_time);
-        }
+/// Records in the event log of each node that later entries may be lost, after truncating a torn one. Logs are not
+/// synced, and nothing tells a power loss from SIGKILL.
+pub fn record_log_ends(layout: &Layout, config: &Config, data: &HostData) -> Result<()> {
+    data.nodes.par_iter().try_for_each(|&NodeData { node, log_end_time: time, .. }| {
+        let mut log = EventLogWriter::open(&layout.get_node_arguments(config, node).event_log)?;
         log.append_entry(&LogEntry { time, item: LogItem::Measurement(Measurement::NodeUnobserved(node)) });
-        log.write_frames()?;
-        Ok(time)
-    };
-    nodes.par_iter().map(record_end).try_reduce(|| 0, |left, right| Ok(left.max(right)))
+        Ok(log.write_frames()?)
+    })
 }
 
-/// How the host's previous process ended.
-pub struct Interruption {
-    /// The last time at which the host or one of its nodes was active.
-    pub time: Nanos,
-    nodes: Vec<NodeId>,
+/// Returns when the nodes of host `host_index` ended, no earlier than the checker still reads, and whether their disks are
+/// lost. The data of a lost host does not show that time, so it is that of the other hosts.
+fn find_outage(plan: &Plan, host_index: usize, data: &HostData) -> Option<(Nanos, bool)> {
+    let restart = plan.restart.as_ref()?;
+    let is_lost = restart.lost_hosts.contains(&host_index);
+    Some((if is_lost { plan.interrupted_at? } else { data.end_time.max(restart.watermark) }, is_lost))
 }
 
-impl Interruption {
-    /// `log_end_time` is the result of [`record_log_ends`].
-    pub fn read(layout: &Layout, nodes: Vec<NodeId>, state: &HostState, log_end_time: Nanos) -> Result<Interruption> {
-        let bound = if state.phase == HostPhase::Stopped { 0 } else { read_time_bound(layout)? };
-        Ok(Interruption { time: log_end_time.max(state.time).max(bound), nodes })
-    }
+/// Records the end of every node in its event log, once `plan` has the interruption time of its restart.
+pub fn record_outages(context: &JobContext, plan: &Plan, data: &HostData) -> Result<()> {
+    let Some((time, is_lost)) = find_outage(plan, context.host_index, data) else { return Ok(()) };
+    let wall_time_lost = HostState::measure_age(&context.layout, context.host_index);
+    data.nodes.par_iter().try_for_each(|&NodeData { node, .. }| {
+        let mut log = EventLogWriter::open(&context.layout.get_node_arguments(&context.config, node).event_log)?;
+        let failure =
+            Measurement::UnplannedFailure { kind: FailureKind::Resume, node: Some(node), host: None, wall_time_lost };
+        let measurements =
+            [Some(Measurement::NodeDown(node)), is_lost.then_some(Measurement::DiskLost(node)), Some(failure)];
+        for measurement in measurements.into_iter().flatten() {
+            log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+        }
+        Ok(log.write_frames()?)
+    })
+}
 
-    /// Records the end of every node in its event log, no earlier than the checker still reads.
-    pub fn record_outages(&self, context: &JobContext, restart: &Restart, host_index: usize) -> Result<()> {
-        let is_lost = restart.lost_hosts.contains(&host_index);
-        let wall_time_lost = HostState::measure_age(&context.layout, host_index);
-        let time = self.time.max(restart.watermark);
-        self.nodes.par_iter().try_for_each(|&node| {
-            let mut log = EventLogWriter::open(&context.layout.get_node_arguments(&context.config, node).event_log)?;
-            let failure = Measurement::UnplannedFailure {
-                kind: FailureKind::Resume,
-                node: Some(node),
-                host: None,
-                wall_time_lost,
-            };
-            let measurements =
-                [Some(Measurement::NodeDown(node)), is_lost.then_some(Measurement::DiskLost(node)), Some(failure)];
-            for measurement in measurements.into_iter().flatten() {
-                log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
-            }
-            Ok(log.write_frames()?)
-        })
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::Restart;
+
+    #[test]
+    fn outage_of_a_lost_host_is_not_dated_by_an_old_run_directory() {
+        let restart = Restart { watermark: 10, lost_hosts: vec![3], ..Restart::default() };
+        let plan = Plan { interrupted_at: Some(100), restart: Some(restart), ..Plan::default() };
+        assert_eq!(find_outage(&plan, 3, &HostData::default()), Some((100, true)));
+        assert_eq!(find_outage(&plan, 2, &HostData { end_time: 98, ..HostData::default() }), Some((98, false)));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{Receiver, Sender};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::Host;
 use super::agent::AgentEvent;
 use super::directory::HostDirectory;
-use super::interruption::{Interruption, record_log_ends};
+use super::interruption::{record_log_ends, record_outages};
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
 use crate::preflight::{self, Preflight};
@@ -22,6 +22,7 @@ use crate::remote::{
 };
 use crate::setup::parse_scenario;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
+use crate::stored_data::HostData;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -53,15 +54,17 @@ fn report_exclusion(plan: &Plan, host_index: usize) -> bool {
     is_lost
 }
 
-/// Waits until `is_met` accepts the plan. Returns false if a stop is requested first.
-fn wait_unless_stopped(plan: &Mutex<Plan>, is_met: impl Fn(&Plan) -> bool) -> bool {
-    while !is_met(&plan.lock()) {
-        if plan.lock().is_stop_requested {
-            return false;
+/// Waits for the interruption time of the plan's restart. Returns false if the plan or `events` request a stop first.
+fn wait_for_interruption_time(plan: &Mutex<Plan>, events: &Receiver<AgentEvent>) -> Result<bool> {
+    while plan.lock().restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending) {
+        match events.recv_timeout(POLL_INTERVAL) {
+            _ if plan.lock().is_stop_requested => return Ok(false),
+            Ok(AgentEvent::StopRequested) => return Ok(false),
+            Ok(AgentEvent::ClockMeasured(Err(error))) => return Err(error),
+            _ => {}
         }
-        sleep(POLL_INTERVAL);
     }
-    true
+    Ok(true)
 }
 
 /// Starts a thread that stops the agent once no coordinator has asked `service` for events during `linger_time`.
@@ -90,7 +93,8 @@ fn watch_for_exclusion(service: Arc<DataService>, cluster: ClusterSettings, host
 fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
     let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
     let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
-    let plan_client = PlanClient::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone());
+    let plan_client =
+        PlanClient::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone(), linger_time)?;
     let mut plan = shared_plan.lock().clone();
     if plan.is_released {
         eprintln!("host {host_index}: the coordinator has already ended the run");
@@ -120,16 +124,14 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     shared_plan.lock().clock_table.clone_from(&plan.clock_table);
     directory.unpack_bundle(&layout, &plan)?;
     write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
+    let stored_data = plan.has_started().then(|| HostData::read(&layout, config, &plan, host_index)).transpose()?;
     // This truncates the event logs that a power loss has torn, so it precedes the service that reads them.
-    let log_end_time = if plan.has_started() { record_log_ends(&layout, config, &nodes)? } else { 0 };
-    let interruption = plan
-        .get_pending_restart()
-        .map(|_| Interruption::read(&layout, nodes, &host.state, log_end_time))
-        .transpose()?;
+    stored_data.iter().try_for_each(|data| record_log_ends(&layout, config, data))?;
+    let stored_data = stored_data.filter(|_| plan.get_pending_restart().is_some());
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),
         state: host.state.clone(),
-        last_active_time: interruption.as_ref().map(|interruption| interruption.time),
+        stored_data: stored_data.clone(),
         ..HostReport::default()
     }));
     let service = DataService::start(
@@ -148,13 +150,12 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     let event_sender = host.event_sender.clone();
     plan_client
         .start_following(layout.clone(), move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
-    if let Some((interruption, restart)) = interruption.zip(plan.get_pending_restart()) {
-        let is_pending =
-            |plan: &Plan| plan.restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending);
-        if !wait_unless_stopped(&shared_plan, |plan| !is_pending(plan)) {
+    if let Some(data) = stored_data {
+        if !wait_for_interruption_time(&shared_plan, &host.events)? {
             return Ok(());
         }
-        interruption.record_outages(&host.context, restart, host_index)?;
+        let plan = shared_plan.lock().clone();
+        record_outages(&host.context, &plan, &data)?;
     }
     let plan = shared_plan.lock().clone();
     let (_lock, events) = host.run_agent(plan, Some(report))?;

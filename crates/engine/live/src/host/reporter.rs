@@ -80,7 +80,7 @@ impl Reporter {
                     state: state.clone(),
                     pids: raw_pids,
                     sample: latest_sample.clone(),
-                    last_active_time: None,
+                    stored_data: None,
                 };
             }
             // Event logs are not synced, so after a power loss `resume` takes the time from this file.

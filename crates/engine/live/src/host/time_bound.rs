@@ -1,6 +1,7 @@
 //! A synced bound on the protocol time, from which a host continues after a crash or a power loss.
 //!
 //! No host's clock passes the bound of any host, so one disk that survives is enough to keep the clock from decreasing.
+//! The wall clock cannot wait, so it passes its bound if the disk stalls.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -13,7 +14,7 @@ use anyhow::{Context, Result};
 use slotsim_clock::ClockTable;
 use slotsim_types::Nanos;
 
-use crate::layout::{Durability, Layout, read_json, replace_file, sync_path};
+use crate::layout::{Durability, Layout, read_json, replace_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The bound is written at least this often, which shows whether the disk answers.
@@ -30,19 +31,20 @@ fn format_bound(bound: Nanos) -> String {
 }
 
 /// Starts the thread that keeps the bound of `table` at least half a slot ahead of its reading, and calls `on_failure` if
-/// it cannot. Returns the number of finished writes.
+/// it cannot. The bound reaches `start_time` before this returns. Returns the number of finished writes.
 pub fn start_bound_writer(
     layout: &Layout,
     table: Arc<ClockTable>,
+    start_time: Nanos,
     slot_duration: Nanos,
     on_failure: impl FnOnce(anyhow::Error) + Send + 'static,
 ) -> Result<Arc<AtomicU64>> {
-    let (mut bound, layout, write_count) = (read_time_bound(layout)?, layout.clone(), Arc::<AtomicU64>::default());
+    let (mut bound, path) = (read_time_bound(layout)?.max(start_time - 1), layout.get_time_bound_path());
+    replace_file(&path, format_bound(bound).as_bytes(), Durability::Synced)?;
+    let write_count = Arc::<AtomicU64>::default();
     let shared_count = write_count.clone();
     let mut write_bounds = move || -> Result<()> {
-        replace_file(&layout.get_time_bound_path(), format_bound(bound).as_bytes(), Durability::Synced)?;
-        sync_path(layout.get_root())?;
-        let file = File::options().write(true).open(layout.get_time_bound_path())?;
+        let file = File::options().write(true).open(&path)?;
         let get_needed_bound = || ((table.get_time() + slot_duration / 2) / slot_duration + 1) * slot_duration - 1;
         loop {
             table.set_durable_bound(bound);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_channel::ServiceKey;
 use slotsim_node::{Genesis, NodeAddress, Secrets, parse_versioned, read_secret_file, write_secret_file};
 
-use crate::layout::{Layout, sync_path};
+use crate::layout::Layout;
 use crate::plan::Plan;
 
 /// How the coordinator and the hosts reach each other.
@@ -69,8 +69,7 @@ pub struct Bundle {
 
 impl Bundle {
     pub fn write_file(&self, layout: &Layout) -> Result<()> {
-        write_secret_file(&layout.get_bundle_path(), self)?;
-        sync_path(&layout.get_bundle_path())
+        write_secret_file(&layout.get_bundle_path(), self)
     }
 
     /// Reads the file at `path`, or standard input if `path` is `-`.

@@ -31,6 +31,8 @@ const STARTUP_WARNING_DELAY: Duration = Duration::from_secs(30);
 /// Time for every host to fetch the plan that releases it, and then for the launcher to end.
 const RELEASE_TIME: Duration = Duration::from_secs(1);
 const LAUNCHER_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a restart waits for the other hosts after one has failed. They may know that the run no longer needs that host.
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Reachability {
@@ -60,6 +62,8 @@ pub struct ClusterHosts {
     stored_times: Vec<Nanos>,
     published_pids: Vec<(NodeId, Option<i32>)>,
     files_updated_at: Instant,
+    /// When a host was first found unable to start.
+    start_failed_at: Option<Instant>,
 }
 
 impl ClusterHosts {
@@ -81,6 +85,7 @@ impl ClusterHosts {
             hosts: vec![KnownHost::default(); cluster_client.get_host_count()],
             published_pids: Vec::new(),
             files_updated_at: Instant::now(),
+            start_failed_at: None,
             genesis,
             cluster_client,
         })
@@ -103,6 +108,21 @@ impl ClusterHosts {
             }
         }
         launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
+    }
+
+    /// Returns whether a host of a restart may still bring a later membership than the run directory has.
+    fn is_membership_pending(&self) -> bool {
+        let plan = self.cluster_client.get_plan();
+        let is_pending = |index| {
+            let (has_timed_out, contact) =
+                (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
+            contact.plan_version.1 > plan.membership.epoch
+                || (contact.answer_count == 0 && contact.exit_cause.is_none() && !has_timed_out)
+        };
+        let has_exit_cause = |index| self.cluster_client.get_contact(index).exit_cause.is_some();
+        plan.restart.is_some()
+            && plan.iter_remaining_hosts().any(has_exit_cause)
+            && plan.iter_remaining_hosts().any(is_pending)
     }
 
     /// Copies the latest report of a host, and merges it into `state`.
@@ -209,7 +229,14 @@ impl Hosts for ClusterHosts {
         if let Some(membership) = self.find_newer_membership(shared_plan.get_copy().membership.epoch) {
             shared_plan.adopt_membership(membership)?;
         }
-        self.check_start().map_err(StartError::from)?;
+        if let Err(error) = self.check_start() {
+            let is_recent = self.start_failed_at.get_or_insert_with(Instant::now).elapsed() < MEMBERSHIP_TIMEOUT;
+            return if is_recent && self.is_membership_pending() {
+                Ok(())
+            } else {
+                Err(StartError::from(error).into())
+            };
+        }
         if let Some(restart) = shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending) {
             let time = find_interruption_time(&self.cluster_client, &self.genesis.config, &restart, &self.stored_times);
             if let Some(time) = time.map_err(StartError::from)? {

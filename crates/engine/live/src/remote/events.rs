@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use slotsim_channel::{Client, generate_random_bytes};
+use slotsim_clock::ClockMode;
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{EventCollector, FailureKind, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
@@ -16,6 +17,7 @@ use super::cluster_client::ClusterClient;
 use super::exclusion::announce_exclusion;
 use super::link_cuts::LinkCuts;
 use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
+use crate::check_loop::MAX_UNCHECKED_SLOTS;
 use crate::plan::{HostPhase, Plan};
 use crate::tail::{EventSource, record_entry};
 
@@ -39,6 +41,18 @@ struct HostBuffer {
 }
 
 impl HostBuffer {
+    /// Returns what the check records for the nodes once it finds the host lost. A check that continues an old copy of the run
+    /// directory gets there long before the failover, at which their new hosts record the loss of their disks.
+    fn select_loss_measurement(&self, plan: &Plan, slot_duration: Nanos) -> fn(NodeId) -> Measurement {
+        let max_time = self.end_time.max(0) + (MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration;
+        let is_behind = plan.clock != ClockMode::Wall && plan.get_time() > Some(max_time);
+        if is_behind && self.queues.values().all(VecDeque::is_empty) {
+            Measurement::NodeUnobserved
+        } else {
+            Measurement::DiskLost
+        }
+    }
+
     /// Queues a measurement for every node, after all that was gathered.
     fn add_measurement(&mut self, create_measurement: fn(NodeId) -> Measurement) {
         for (&node, queue) in &mut self.queues {
@@ -213,8 +227,10 @@ impl EventSource for RemoteEvents {
             has_later_entries |= buffer.has_later_entries && !is_lost;
             // The audit cannot read a lost host's disk from now on, even if the check has not reached its last entry.
             if is_lost && !std::mem::replace(&mut buffer.is_loss_recorded, true) {
+                let create_measurement =
+                    buffer.select_loss_measurement(&self.cluster_client.get_plan(), self.slot_duration);
                 for &node in buffer.queues.keys() {
-                    collector.record_measurement(watermark - 1, Measurement::DiskLost(node));
+                    collector.record_measurement(watermark - 1, create_measurement(node));
                 }
                 buffer.add_measurement(Measurement::NodeUnobserved);
             }
@@ -224,5 +240,45 @@ impl EventSource for RemoteEvents {
 
     fn get_latest_time(&self) -> Nanos {
         self.latest_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_clock::ClockTable;
+
+    use super::*;
+
+    /// Returns what a check in slot 10 records for a lost host while the clock is in `clock_slot`.
+    fn select_measurement(clock_slot: Nanos, has_gathered_entries: bool) -> Measurement {
+        let mut buffer = HostBuffer {
+            queues: [(NodeId(0), VecDeque::new())].into(),
+            end_time: 10 * SECOND,
+            links_end_time: Nanos::MAX,
+            link_cuts: LinkCuts::default(),
+            needed_time: 0,
+            has_later_entries: true,
+            is_loss_recorded: false,
+        };
+        if has_gathered_entries {
+            buffer.end_time = clock_slot * SECOND;
+            buffer.add_measurement(Measurement::NodeDown);
+        }
+        let table = Arc::new(ClockTable::create().unwrap());
+        table.raise_time(clock_slot * SECOND);
+        let plan = Plan { genesis_unix_nanos: Some(0), clock_table: Some(table), ..Plan::default() };
+        buffer.select_loss_measurement(&plan, SECOND)(NodeId(0))
+    }
+
+    #[test]
+    fn check_of_an_old_copy_does_not_record_lost_disks_before_the_failover() {
+        assert_eq!(select_measurement(13, false), Measurement::DiskLost(NodeId(0)));
+        assert_eq!(select_measurement(100, false), Measurement::NodeUnobserved(NodeId(0)));
+    }
+
+    #[test]
+    #[should_panic(expected = "the loss is backdated")]
+    fn host_that_is_lost_while_the_check_catches_up_is_not_backdated() {
+        assert_ne!(select_measurement(100, true), Measurement::DiskLost(NodeId(0)), "the loss is backdated");
     }
 }

@@ -13,6 +13,7 @@ use crate::audit::ShardSearch;
 use crate::layout::Layout;
 use crate::plan::{HostState, Plan, PlanVersion};
 use crate::resources::ResourceSample;
+use crate::stored_data::HostData;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -92,7 +93,7 @@ pub struct HostReport {
     pub pids: Vec<(NodeId, Option<i32>)>,
     pub sample: Option<ResourceSample>,
     /// Where the previous attempt ended on this host, while it waits for the plan's `interrupted_at`.
-    pub last_active_time: Option<Nanos>,
+    pub stored_data: Option<HostData>,
 }
 
 /// Sends a type that already has a JSON form, because it is also a file.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use slotsim_channel::Client;
@@ -61,7 +61,7 @@ pub struct PlanClient {
 }
 
 impl PlanClient {
-    /// Waits until a source answers, and updates `plan`.
+    /// Waits up to `timeout` until a source answers, and updates `plan`.
     ///
     /// The stored start time is never enough: if all hosts were stopped, `resume` chooses a new one.
     pub fn connect(
@@ -69,7 +69,8 @@ impl PlanClient {
         host_index: usize,
         slot_duration: Nanos,
         plan: Arc<Mutex<Plan>>,
-    ) -> PlanClient {
+        timeout: Duration,
+    ) -> Result<PlanClient> {
         let addresses = [cluster.coordinator_address].into_iter().chain(cluster.host_addresses.iter().copied());
         let mut plan_client = PlanClient {
             sources: addresses.map(|address| Client::new(address, cluster.key)).collect(),
@@ -87,14 +88,18 @@ impl PlanClient {
                 plan_client.join_attempt(response);
                 break;
             }
+            let address = cluster.coordinator_address;
+            ensure!(
+                started_at.elapsed() < timeout,
+                "neither the coordinator at {address} nor another host has answered within --linger ({timeout:?})"
+            );
             if started_at.elapsed() > WAITING_NOTICE_DELAY && !std::mem::replace(&mut has_printed_notice, true) {
-                let address = cluster.coordinator_address;
                 eprintln!("host {host_index}: waiting for the coordinator at {address} or another host of this run");
             }
             sleep(POLL_INTERVAL / 10);
         }
         plan_client.figures.max_correction = 0;
-        plan_client
+        Ok(plan_client)
     }
 
     /// Follows on a new thread and keeps the plan's files in `layout` current. Passes the figures or an error to

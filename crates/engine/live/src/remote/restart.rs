@@ -1,26 +1,25 @@
 //! The coordinator's part in starting the hosts of an interrupted run again.
 //!
 //! 1. `resume` makes sure that no host of the previous attempt is running, and publishes a plan with a [`Restart`].
-//! 2. Each host checks its data, and reports the last time at which it was active.
-//! 3. The coordinator publishes the latest of those times. The hosts then start their nodes, and the slot clock
-//!    continues with the next slot.
+//! 2. Each host checks its data, and reports where that ends.
+//! 3. The coordinator compares the reports with each other and with its evidence, and publishes the latest time. The hosts
+//!    then start their nodes, and the slot clock continues with the next slot.
 
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use slotsim_channel::Client;
-use slotsim_types::{Config, Nanos, SECOND};
+use slotsim_types::{Config, Nanos};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::messages::{PlanResponse, Request};
+use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use crate::plan::{Plan, Restart, get_unix_nanos};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A host publishes its time before it has stored it, so its data may end this long before its last report.
-const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
 
 /// Sends `request` to all hosts at once, and returns the responses in the order of the hosts.
 fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Option<Plan>> {
@@ -66,20 +65,23 @@ pub fn find_interruption_time(
     restart: &Restart,
     known_times: &[Nanos],
 ) -> Result<Option<Nanos>> {
-    let mut interruption_time = restart.watermark;
-    for (index, &known_time) in known_times.iter().enumerate().filter(|&(index, _)| !cluster_client.is_excluded(index))
-    {
-        let report = &cluster_client.get_contact(index).report;
-        let Some(time) = report.last_active_time else { return Ok(None) };
-        ensure!(
-            known_time <= time + MAX_UNSTORED_DURATION || restart.lost_hosts.contains(&index),
-            "host {index}: {} is an old copy: it ends in slot {}, and the host had reached slot {}; restore the latest \
-             data, or pass --lost-hosts {index}",
-            report.layout.get_root().display(),
-            config.get_slot_at(time),
-            config.get_slot_at(known_time)
-        );
-        interruption_time = interruption_time.max(time).max(known_time);
+    let plan = cluster_client.get_plan();
+    let contacts: Vec<_> =
+        plan.iter_remaining_hosts().map(|index| (index, cluster_client.get_contact(index).clone())).collect();
+    let mut hosts = Vec::new();
+    for &(index, ref contact) in &contacts {
+        // A later epoch may exclude some of these hosts, so it is adopted first.
+        let is_epoch_known = contact.plan_version.1 <= plan.membership.epoch;
+        let Some(data) = contact.report.stored_data.as_ref().filter(|_| is_epoch_known) else { return Ok(None) };
+        let is_lost = restart.lost_hosts.contains(&index);
+        hosts.push(StoppedHost { index, data, reported_time: known_times[index], is_lost });
     }
-    Ok(Some(interruption_time))
+    let evidence = EvidenceEnd { watermark: restart.watermark, saved_slot: restart.saved_slot };
+    if let Some(OldCopy { host_index: index, cause }) = find_old_copy(config, evidence, &hosts) {
+        bail!(
+            "host {index}: {} is an old copy: {cause}; restore the latest data, or pass --lost-hosts {index}",
+            cluster_client.get_contact(index).report.layout.get_root().display()
+        );
+    }
+    Ok(Some(hosts.iter().map(|host| host.data.end_time.max(host.reported_time)).fold(restart.watermark, Nanos::max)))
 }

@@ -108,6 +108,25 @@ fn interrupted_or_killed_run_is_incomplete_and_resumes_to_the_same_results() {
     }
 }
 
+#[test]
+fn upgrade_that_is_killed_before_it_seals_its_manifest_leaves_no_violation() {
+    let (mut run, (_parent, directory)) = (create_run(), create_directory());
+    let manifest = Manifest { build_id: Some(Digest::default()), ..directory.read_manifest().unwrap() };
+    let write_manifest = |manifest: &Manifest| {
+        fs::write(directory.get_path().join(MANIFEST_FILE), serde_json::to_vec(manifest).unwrap()).unwrap()
+    };
+    write_manifest(&manifest);
+    run.feed(&mut Recorder::create(&directory, run.options.clone()).unwrap(), 1, 20);
+    Recorder::resume(&directory, run.options.clone()).unwrap().advance([], 0, &mut run.disks).unwrap();
+    let (recording, manifest) = (read_file(&directory, RECORDING_FILE), directory.read_manifest().unwrap());
+    write_manifest(&Manifest { scenario: "edited".into(), ..manifest.clone() });
+    assert_eq!(check_directory(&directory).unwrap().get_exit_status(), 1);
+
+    write_manifest(&manifest);
+    fs::write(directory.get_path().join(RECORDING_FILE), &recording[..recording.len() - 1]).unwrap();
+    assert_eq!(check_directory(&directory).unwrap().get_exit_status(), 3);
+}
+
 /// Returns the cells of the `_count` columns of `nodes.csv`.
 fn read_node_counts(directory: &RunDirectory) -> Vec<(String, String)> {
     let reader = csv::Reader::from_path(directory.get_path().join(NODES_CSV_FILE)).unwrap();

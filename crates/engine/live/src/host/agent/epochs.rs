@@ -57,12 +57,12 @@ impl Agent {
 
     fn start_own_clock(&mut self, clock: &ProtocolClock, start: EpochStart) -> Result<()> {
         let (slot_duration, events) = (self.context.config.timing.slot_duration, self.event_sender.clone());
+        let on_failure = move |error| _ = events.send(AgentEvent::Failed(error));
+        self.disk_write_count =
+            start_bound_writer(&self.context.layout, clock.table.clone(), start.time, slot_duration, on_failure)?;
         clock.table.raise_time(start.time);
         // The checker needs the earlier events of this host before its limit lets another round end.
         clock.table.raise_watermark(start.time);
-        let on_failure = move |error| _ = events.send(AgentEvent::Failed(error));
-        self.disk_write_count =
-            start_bound_writer(&self.context.layout, clock.table.clone(), slot_duration, on_failure)?;
         if self.is_late {
             self.skip_actions(self.state.time.max(start.time - MAX_SKIPPED_SLOTS * slot_duration).min(start.time));
         }

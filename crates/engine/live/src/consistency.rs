@@ -1,0 +1,151 @@
+//! Decides whether the data of a stopped run is of one moment, so that its nodes can continue the chain from it.
+
+use slotsim_types::{Config, Nanos, SECOND, Slot};
+
+use crate::stored_data::HostData;
+
+/// A host publishes its time before it has stored it, so without a clock limit its data may end this long before that.
+const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
+/// A clock that waits at its limit reads a little more. The tolerance is the slot length divided by this.
+const LIMIT_TOLERANCE_DIVISOR: Nanos = 10;
+
+/// How far the checker's synced evidence reaches.
+#[derive(Clone, Copy)]
+pub struct EvidenceEnd {
+    pub watermark: Nanos,
+    pub saved_slot: Slot,
+}
+
+pub struct StoppedHost<'a> {
+    pub index: usize,
+    pub data: &'a HostData,
+    /// The time in the host's last report in the run directory.
+    pub reported_time: Nanos,
+    /// Whether the user has declared its data lost.
+    pub is_lost: bool,
+}
+
+/// A host whose data is older than the rest of the run.
+#[derive(Debug)]
+pub struct OldCopy {
+    pub host_index: usize,
+    pub cause: String,
+}
+
+pub fn find_old_copy(config: &Config, evidence: EvidenceEnd, hosts: &[StoppedHost]) -> Option<OldCopy> {
+    compare_times(config, evidence.watermark, hosts).or_else(|| compare_locks(config, evidence.saved_slot, hosts))
+}
+
+/// No protocol clock passes the limit of any host, so every later time proves that the limit is from an old copy.
+fn compare_times(config: &Config, watermark: Nanos, hosts: &[StoppedHost]) -> Option<OldCopy> {
+    let nodes = hosts.iter().flat_map(|host| &host.data.nodes);
+    let run_time = nodes.map(|node| node.signed_at).fold(watermark, Nanos::max);
+    hosts.iter().filter(|host| !host.is_lost).find_map(|host| {
+        let (end_time, tolerance, reached_time) = match host.data.clock_limit {
+            Some(limit) => {
+                (limit, config.timing.slot_duration / LIMIT_TOLERANCE_DIVISOR, run_time.max(host.reported_time))
+            }
+            None => (host.data.end_time, MAX_UNSTORED_DURATION, host.reported_time),
+        };
+        let [end_slot, reached_slot] = [end_time, reached_time].map(|time| config.get_slot_at(time));
+        (reached_time > end_time + tolerance).then(|| OldCopy {
+            host_index: host.index,
+            cause: format!("its clock ends in slot {end_slot}, and the run had reached slot {reached_slot}"),
+        })
+    })
+}
+
+/// A quorum of validators has flushed a lock above each saved slot. If a third of all validators no longer have that lock,
+/// the others can save another chain. Erased and damaged stores are exempt, because the checker counts those as lost disks.
+fn compare_locks(config: &Config, checked_slot: Slot, hosts: &[StoppedHost]) -> Option<OldCopy> {
+    let nodes = hosts.iter().flat_map(|host| host.data.nodes.iter().map(move |node| (host, node)));
+    let saved_slot = nodes.clone().map(|(_, node)| node.saved_slot).fold(checked_slot, Slot::max);
+    let validators = nodes.filter(|(_, data)| config.is_validator(data.node));
+    let (holders, mut stale_validators): (Vec<_>, Vec<_>) =
+        validators.partition(|(_, node)| node.lock_slot > saved_slot);
+    stale_validators
+        .retain(|(host, node)| !host.is_lost && node.is_store_intact && node.disk_loss_slot < Some(saved_slot));
+    let is_tolerated = holders.len() + config.get_witness_threshold() > config.get_quorum();
+    // That many need not have voted.
+    let is_explained = stale_validators.len() <= config.validator_count as usize - config.get_quorum();
+    let (host, oldest) = stale_validators.iter().min_by_key(|(_, node)| node.lock_slot)?;
+    (saved_slot > Slot::GENESIS && !is_tolerated && !is_explained).then(|| OldCopy {
+        host_index: host.index,
+        cause: format!(
+            "the run had saved slot {saved_slot}, but the stores of only {} of {} validators show that, and the store of \
+             validator {} ends in slot {}",
+            holders.len(),
+            config.validator_count,
+            oldest.node,
+            oldest.lock_slot
+        ),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_types::NodeId;
+
+    use super::*;
+    use crate::stored_data::NodeData;
+
+    /// Returns a host whose one validator voted in `slot` and was killed late in that slot.
+    fn create_host(config: &Config, index: usize, slot: u64) -> HostData {
+        let (signed_at, limit) = (config.get_slot_start(Slot(slot)), config.get_slot_start(Slot(slot + 2)) - 1);
+        let node = NodeData {
+            node: NodeId(index as u32),
+            signed_at,
+            saved_slot: Slot(slot - 1),
+            lock_slot: Slot(slot),
+            is_store_intact: true,
+            ..NodeData::default()
+        };
+        HostData { nodes: vec![node], clock_limit: Some(limit), end_time: limit }
+    }
+
+    /// Returns the index of the refused host, if the evidence ends with `checked_slot` and the hosts in `slots`.
+    fn find_refused_host(checked_slot: u64, slots: [u64; 7], change: impl Fn(&mut HostData)) -> Option<usize> {
+        let config = Config::new_uniform(7, 2);
+        let mut data: Vec<_> = (0..7).map(|index| create_host(&config, index, slots[index])).collect();
+        data.iter_mut().for_each(change);
+        let create_stopped_host = |(index, data)| StoppedHost { index, data, reported_time: 0, is_lost: false };
+        let hosts: Vec<_> = data.iter().enumerate().map(create_stopped_host).collect();
+        let watermark = config.get_slot_start(Slot(checked_slot + 1));
+        let evidence = EvidenceEnd { watermark, saved_slot: Slot(checked_slot - 1) };
+        find_old_copy(&config, evidence, &hosts).map(|copy| copy.host_index)
+    }
+
+    #[test]
+    fn current_data_is_accepted_with_evidence_of_any_age() {
+        assert_eq!([1, 20].map(|checked_slot| find_refused_host(checked_slot, [20; 7], |_| {})), [None; 2]);
+    }
+
+    #[test]
+    fn data_that_lacks_one_checked_slot_is_refused() {
+        assert_eq!(find_refused_host(21, [20; 7], |_| {}), Some(0));
+    }
+
+    #[test]
+    fn host_that_is_older_than_the_others_is_refused_without_current_evidence() {
+        assert_eq!(find_refused_host(1, [20, 20, 20, 17, 20, 20, 20], |_| {}), Some(3));
+    }
+
+    #[test]
+    fn old_stores_are_refused_once_they_prove_that_a_third_has_lost_its_votes() {
+        let remove_limit = |data: &mut HostData| data.clock_limit = None;
+        assert_eq!(find_refused_host(1, [17, 16, 18, 19, 20, 20, 20], remove_limit), None);
+        assert_eq!(find_refused_host(1, [17, 16, 18, 19, 19, 20, 20], remove_limit), Some(1));
+    }
+
+    #[test]
+    fn only_a_disk_loss_after_the_last_save_explains_an_old_store() {
+        for (disk_loss_slot, is_store_intact, expected) in
+            [(Some(Slot(20)), true, None), (None, false, None), (Some(Slot(5)), true, Some(0))]
+        {
+            let lose_votes = |data: &mut HostData| {
+                data.nodes[0] = NodeData { lock_slot: Slot(10), disk_loss_slot, is_store_intact, ..data.nodes[0] }
+            };
+            assert_eq!(find_refused_host(20, [20; 7], lose_votes), expected);
+        }
+    }
+}

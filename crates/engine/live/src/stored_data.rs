@@ -1,0 +1,127 @@
+//! Reads where the data of a stopped host ends. It writes nothing.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use slotsim_clock::ClockMode;
+use slotsim_node::{EventLogReader, LogEntry, LogItem};
+use slotsim_results::Measurement;
+use slotsim_store::read_store_progress;
+use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
+
+use crate::host::read_time_bound;
+use crate::layout::Layout;
+use crate::plan::{HostPhase, HostState, Plan};
+
+const READ_ENTRY_LIMIT: usize = 1024;
+
+/// What the store and the event log of one node show.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NodeData {
+    pub node: NodeId,
+    pub log_end_time: Nanos,
+    /// The time of its last prevote, vote or observation.
+    pub signed_at: Nanos,
+    /// The highest slot that it has stored or reported as saved.
+    pub saved_slot: Slot,
+    /// The slot of the lock or of the tip in its store, whichever is higher.
+    pub lock_slot: Slot,
+    pub is_store_intact: bool,
+    /// The slot of the last loss of its disk that the log records.
+    pub disk_loss_slot: Option<Slot>,
+}
+
+impl NodeData {
+    fn read(layout: &Layout, config: &Arc<Config>, node: NodeId) -> Result<NodeData> {
+        let arguments = layout.get_node_arguments(config, node);
+        let store = read_store_progress(&arguments.data_directory, config, node)?;
+        let mut data = NodeData {
+            node,
+            saved_slot: store.tip_slot - 1,
+            lock_slot: store.lock_slot.max(store.tip_slot),
+            is_store_intact: store.is_intact,
+            ..NodeData::default()
+        };
+        for LogEntry { time, item } in iter_log_entries(&arguments.event_log) {
+            data.log_end_time = data.log_end_time.max(time);
+            match item {
+                LogItem::Event(Event::Attested(_)) => data.signed_at = time,
+                LogItem::Event(Event::Saved(record)) => data.saved_slot = data.saved_slot.max(record.slot),
+                LogItem::Measurement(Measurement::DiskLost(_)) => data.disk_loss_slot = Some(config.get_slot_at(time)),
+                _ => {}
+            }
+        }
+        Ok(data)
+    }
+}
+
+/// Iterates over the event log at `path`, up to its first frame that is torn or cannot be read.
+pub fn iter_log_entries(path: &Path) -> impl Iterator<Item = LogEntry> + use<> {
+    let mut reader = EventLogReader::new(path);
+    let read_batch = move || reader.read_entries(READ_ENTRY_LIMIT).ok().filter(|entries| !entries.is_empty());
+    std::iter::from_fn(read_batch).flatten()
+}
+
+/// What the directory of one host shows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostData {
+    pub nodes: Vec<NodeData>,
+    /// The time that the host's protocol clock was allowed to reach. `None` on the wall clock and before version 0.4.0.
+    pub clock_limit: Option<Nanos>,
+    /// The last time at which the host or one of its nodes can have been active.
+    pub end_time: Nanos,
+}
+
+impl HostData {
+    /// Fails if a store belongs to another node or chain, or is of an unsupported version.
+    pub fn read(layout: &Layout, config: &Arc<Config>, plan: &Plan, host_index: usize) -> Result<HostData> {
+        let read_node = |node| NodeData::read(layout, config, node);
+        let nodes: Vec<_> =
+            plan.list_host_nodes(config, host_index).into_par_iter().map(read_node).collect::<Result<_>>()?;
+        Ok(HostData::new(config, plan.clock, nodes, &HostState::read(layout, host_index)?, read_time_bound(layout)?))
+    }
+
+    /// `bound` is the result of [`read_time_bound`].
+    fn new(config: &Config, clock: ClockMode, nodes: Vec<NodeData>, state: &HostState, bound: Nanos) -> HostData {
+        let clock_limit = (clock != ClockMode::Wall && bound >= 0).then_some(bound);
+        let recorded_time = nodes.iter().map(|node| node.log_end_time).fold(state.time, Nanos::max);
+        // Stores are synced, so they show slots that a power loss has erased from the event logs.
+        let lock_slot = nodes.iter().map(|node| node.lock_slot).max().unwrap_or_default();
+        let possible_time = match clock_limit {
+            _ if state.phase == HostPhase::Stopped => state.exit_time,
+            Some(limit) => limit,
+            // The wall clock does not wait for its bound.
+            None if bound >= 0 || lock_slot == Slot::GENESIS => bound.max(config.get_slot_start(lock_slot)),
+            None => config.get_slot_start(lock_slot + 1),
+        };
+        HostData { nodes, clock_limit, end_time: recorded_time.max(possible_time) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn end_time_covers_what_the_logs_and_the_last_report_lack() {
+        let config = Config::new_uniform(7, 2);
+        let get_time = |slot| config.get_slot_start(Slot(slot));
+        let node = NodeData { log_end_time: get_time(10), lock_slot: Slot(20), ..NodeData::default() };
+        let killed = HostState { phase: HostPhase::Running, time: get_time(15), ..HostState::default() };
+        let stopped = HostState { phase: HostPhase::Stopped, exit_time: get_time(27), ..killed.clone() };
+        for (clock, state, bound, expected_slot) in [
+            (ClockMode::Fast, &killed, get_time(23) - 1, 22),
+            (ClockMode::Fast, &killed, -1, 21),
+            (ClockMode::Wall, &killed, -1, 21),
+            (ClockMode::Wall, &killed, get_time(18) - 1, 20),
+            (ClockMode::Wall, &killed, get_time(25) - 1, 24),
+            (ClockMode::Wall, &stopped, get_time(18) - 1, 27),
+        ] {
+            let end_time = HostData::new(&config, clock, vec![node], state, bound).end_time;
+            assert_eq!(config.get_slot_at(end_time), Slot(expected_slot), "{clock}, bound {bound}");
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Reads how far a store has come, without changing it.
+
+use crate::{
+    error::Result,
+    layout::Layout,
+    log::{Generation, read_log_file},
+};
+use slotsim_types::{Config, NodeId, Slot, Write};
+use std::{fs, path::Path, sync::Arc};
+
+/// The highest slots in the write-ahead log of a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreProgress {
+    pub tip_slot: Slot,
+    pub lock_slot: Slot,
+    /// False if the log is absent, unreadable or corrupt, so that the node may have reached higher slots.
+    pub is_intact: bool,
+}
+
+/// Reads the store of `node` in `directory`. It fails only for a store that the node would refuse to open.
+pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId) -> Result<StoreProgress> {
+    let layout = Layout::new(directory, config.clone(), node);
+    layout.check_identity(&fs::read(layout.get_identity_path()).unwrap_or_default())?;
+    let decode_file = |file_index| Ok(Generation::decode(layout.seed, &read_log_file(&layout, file_index)?));
+    let mut generations = (0..2).map(decode_file).collect::<Result<Vec<_>>>().unwrap_or_default();
+    generations.sort_by_key(|generation| generation.number);
+    let mut progress = StoreProgress::default();
+    for generation in generations {
+        if let Some(state) = generation.checkpoint {
+            let (tip_slot, lock_slot) = (state.get_tip_slot(), state.working_set.safety.lock.slot);
+            progress = StoreProgress { tip_slot, lock_slot, is_intact: true };
+        }
+        progress.is_intact &= !generation.has_gap;
+        for write in generation.writes {
+            match write {
+                Write::Safety(safety) => progress.lock_slot = safety.lock.slot,
+                Write::Commit(segment) => {
+                    progress.tip_slot = segment.blocks.last().map_or(progress.tip_slot, |block| block.slot)
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(progress)
+}
