@@ -1,6 +1,6 @@
 //! What differs between the wall clock and the protocol clock: how a node waits, and how its messages travel.
 
-use crate::driver::{Driver, LoopExit};
+use crate::driver::Driver;
 use crate::{Command, NodeError};
 use slotsim_types::{MILLISECOND, Nanos, StoredState};
 
@@ -11,6 +11,6 @@ pub trait EventLoop {
     /// Blocks until the next command, and returns `None` at the end of standard input.
     fn read_command(&mut self) -> anyhow::Result<Option<Command>>;
 
-    /// Starts the node from `stored_state`, and gives it its inputs in timestamp order.
-    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<LoopExit, NodeError>;
+    /// Starts the node from `stored_state`, and gives it its inputs in timestamp order until standard input ends.
+    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError>;
 }

@@ -10,12 +10,16 @@
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::FaultCommand;
 use slotsim_store::ExternalPaths;
+use slotsim_types::Slot;
 use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 pub const READY_PREFIX: &str = "ready ";
 
 /// The exit status after a failed write or flush (R4).
 pub const DISK_FAILURE_EXIT_STATUS: u8 = 4;
+
+/// The exit status of a node that must start again, from the intact part of its chain (R4).
+pub const CORRUPT_CHAIN_EXIT_STATUS: u8 = 5;
 
 /// The command line of `slotsim node`.
 #[derive(Clone, Debug, clap::Args)]
@@ -105,6 +109,8 @@ impl Command {
 pub enum NodeError {
     #[error("the node stopped signing after a disk failure: {0:#}")]
     Disk(anyhow::Error),
+    #[error("the stored chain is corrupt at slot {0}; the next start syncs it again")]
+    CorruptChain(Slot),
     #[error("{0:#}")]
     Other(#[from] anyhow::Error),
 }
@@ -113,6 +119,7 @@ impl NodeError {
     pub fn get_exit_status(&self) -> u8 {
         match self {
             NodeError::Disk(_) => DISK_FAILURE_EXIT_STATUS,
+            NodeError::CorruptChain(_) => CORRUPT_CHAIN_EXIT_STATUS,
             NodeError::Other(_) => 2,
         }
     }

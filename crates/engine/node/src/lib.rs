@@ -22,6 +22,7 @@ mod protocol_loop;
 mod prover;
 mod queue;
 mod startup;
+mod store_fingerprint;
 mod sys;
 mod urgency;
 mod wall;
@@ -29,6 +30,9 @@ mod wall;
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use genesis_cache::DecodedGenesis;
-pub use launch::{Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX};
+pub use launch::{
+    CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX,
+};
 pub use ports::{NodeAddress, PortReservation};
-pub use startup::{BUFFERED_PAYLOAD_COUNT, is_store_replaced, run_node};
+pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
+pub use store_fingerprint::may_store_lack_data;

@@ -209,12 +209,6 @@ impl Network {
         }
     }
 
-    /// Forgets the held and the unsent messages. The caller has discarded those that it held.
-    pub fn reset_held_bytes(&mut self) {
-        (self.held_bytes, self.fair_queue) = (0, FairQueue::default());
-        self.sockets = SocketQueues::default();
-    }
-
     /// Returns what the node has sent, and what its full queues have dropped, since the previous call.
     pub fn take_traffic(&mut self) -> impl Iterator<Item = Measurement> + use<> {
         let (byte_count, message_count) =

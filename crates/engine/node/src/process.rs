@@ -3,9 +3,10 @@
 use crate::clock::{self, Clock};
 use crate::environment::Environment;
 use crate::network::Network;
+use crate::store_fingerprint::StoreFingerprint;
 use crate::sys::Notifier;
 use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, Secrets};
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
 use slotsim_store::Reader;
@@ -23,7 +24,6 @@ const BULK_SLACK_DIVISOR: Nanos = 300;
 /// a `timely` view of each proven slot that it had not yet read.
 const SYNCED_LOG_COUNT: u32 = 8;
 
-/// What outlives a restart of the node inside the process.
 pub struct Process {
     pub id: NodeId,
     pub config: Arc<Config>,
@@ -36,8 +36,7 @@ pub struct Process {
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`]. On the wall clock none is, because a sync would delay it.
     pub is_log_synced: bool,
-    /// The next start must log [`Measurement::DiskReplaced`].
-    pub is_store_replaced: bool,
+    pub store_fingerprint: StoreFingerprint,
 }
 
 impl Process {
@@ -84,7 +83,7 @@ impl Process {
             api,
             client_inputs,
             notifier,
-            is_store_replaced: false,
+            store_fingerprint: StoreFingerprint::read(arguments).context("cannot read the fingerprint of the store")?,
         })
     }
 
@@ -105,6 +104,6 @@ impl Process {
 /// Ends the node as a failed read of its own does, so that the result shows an unplanned failure.
 fn exit_after_read_failure(error: &slotsim_store::StoreError) {
     let error = NodeError::Disk(error.clone().into());
-    eprintln!("error: {error}");
+    slotsim_console::eprintln!("error: {error}");
     std::process::exit(error.get_exit_status().into())
 }

@@ -2,7 +2,7 @@
 //!
 //! The clock waits for a disk job and charges it as modelled, so the loop does those itself and needs no threads for them.
 
-use crate::driver::{Driver, LoopExit};
+use crate::driver::Driver;
 use crate::encoding::{create_proof_padding, get_fragment_data};
 use crate::event_loop::{EventLoop, MAX_BATCH_DURATION};
 use crate::network::{Envelope, Outgoing, Stamp};
@@ -31,8 +31,6 @@ pub struct ProtocolLoop {
     writer: FrameWriter,
     delivered_bodies: DeliveredBodies,
     proof_padding: Bytes,
-    /// When the previous start of the node in this process ended.
-    restart_time: Nanos,
 }
 
 impl EventLoop for ProtocolLoop {
@@ -44,12 +42,12 @@ impl EventLoop for ProtocolLoop {
         }
     }
 
-    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<LoopExit, NodeError> {
+    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError> {
         let mut pending_start = Some(stored_state);
         while let Some((grant, packets)) = self.wait_for_grant(driver)? {
             driver.resume_time = grant.resume_time;
             if let Some(stored_state) = pending_start.take() {
-                driver.start_node(stored_state, grant.resume_time.max(self.restart_time))?;
+                driver.start_node(stored_state, grant.resume_time)?;
             }
             self.delivered_bodies.record_packets(&packets);
             for packet in packets {
@@ -58,13 +56,9 @@ impl EventLoop for ProtocolLoop {
             driver.queue_client_inputs(grant.input_time);
             let result = self.handle_due_items(driver, grant).and_then(|()| driver.run_maintenance());
             // The messages that precede a failed write still leave, and that failure matters more than a later one.
-            let report_result = self.send_report(driver, grant.tolerance, matches!(result, Ok(Some(_))));
-            if let Some(exit) = result.and_then(|exit| report_result.map(|()| exit))? {
-                self.restart_time = driver.now;
-                return Ok(exit);
-            }
+            result.and(self.send_report(driver, grant.tolerance))?;
         }
-        Ok(LoopExit::InputClosed)
+        Ok(())
     }
 }
 
@@ -72,7 +66,7 @@ impl ProtocolLoop {
     pub fn new(config: &Config) -> ProtocolLoop {
         sys::use_batch_scheduling();
         let ((reader, writer, delivered_bodies), proof_padding) = (Default::default(), create_proof_padding(config));
-        ProtocolLoop { socket: io::stdin(), reader, writer, delivered_bodies, proof_padding, restart_time: 0 }
+        ProtocolLoop { socket: io::stdin(), reader, writer, delivered_bodies, proof_padding }
     }
 
     fn read_frame(&mut self) -> Result<Option<(ToNode, Vec<Packet>)>> {
@@ -151,16 +145,15 @@ impl ProtocolLoop {
         Ok(())
     }
 
-    /// Ends the grant. A node that `is_restarting` asks for the next one at once.
-    fn send_report(&mut self, driver: &mut Driver, tolerance: Nanos, is_restarting: bool) -> Result<(), NodeError> {
+    /// Ends the grant.
+    fn send_report(&mut self, driver: &mut Driver, tolerance: Nanos) -> Result<(), NodeError> {
         let messages = driver.release_effects()?;
         let (queue, jobs, status) = (&driver.queue, &driver.jobs, driver.published_status);
-        let restart_time = if is_restarting { driver.now } else { Nanos::MAX };
-        let job_time = jobs.get_next_time().min(restart_time);
+        let job_time = jobs.get_next_time();
         let times = NodeTimes {
             next_time: queue.get_next_time().min(job_time),
             hold_time: queue.get_hold_time(tolerance).min(job_time),
-            active_time: driver.get_active_time().min(restart_time),
+            active_time: driver.get_active_time(),
             is_gated: queue.peek().is_some_and(|(due, item)| due < job_time && item.is_gated()),
         };
         let report = NodeReport { times, is_caught_up: status.is_caught_up, is_ready: status.is_ready };

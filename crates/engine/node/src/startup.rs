@@ -1,22 +1,19 @@
 //! The start and the lifetime of a node process.
 
 use crate::clock::{self, Clock};
-use crate::driver::{Driver, LoopExit};
+use crate::driver::Driver;
 use crate::event_loop::EventLoop;
 use crate::process::Process;
 use crate::protocol_loop::ProtocolLoop;
+use crate::store_fingerprint::StoreFingerprint;
 use crate::wall::WallLoop;
 use crate::{Command, DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
 use anyhow::{Context, Result, anyhow};
 use slotsim_clock::ClockTable;
-use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{Availability, NodeId, Slot, Status};
-use std::fs;
+use slotsim_types::{Availability, NodeId};
 use std::io::{self, Write};
 use std::net::TcpListener;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Gossip holds the payloads of this many slots. Their memory is touched before slot 1, so that the first slots do
@@ -45,13 +42,12 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     if config.availability == Availability::Full || !config.is_validator(id) {
         sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     }
-    let open_store = || {
-        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.get_external_store_paths())
-            .map_err(|error| NodeError::Disk(error.into()))
-    };
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
-    let (mut store, mut recovered) = open_store()?;
+    StoreFingerprint::record_replacement(arguments).context("cannot record the fingerprint of the store")?;
+    let (store, recovered) =
+        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.get_external_store_paths())
+            .map_err(|error| NodeError::Disk(error.into()))?;
     let secrets = Secrets::read_file(&arguments.secrets)?;
     let mut event_loop: Box<dyn EventLoop> = match clock {
         Clock::Wall => Box::new(WallLoop::bind(&config, id, &genesis.addresses, secrets.transport_key)?),
@@ -59,50 +55,14 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     };
     let mut process = Process::create(arguments, (genesis, secrets), listener, store.get_reader(), &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
-    let Some(mut is_restart) = wait_for_start(&mut process, &mut *event_loop)? else { return Ok(()) };
-    process.is_store_replaced =
-        update_store_fingerprint(arguments).context("cannot record the fingerprint of the store")?;
+    let Some(is_restart) = wait_for_start(&mut process, &mut *event_loop)? else { return Ok(()) };
 
-    loop {
-        let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
-        let mut driver = Driver::new(&mut process, clock.clone(), store);
-        let exit = event_loop.run_node(&mut driver, stored_state);
-        if !matches!(exit, Ok(LoopExit::ChainDamaged)) {
-            // Events of the last batch remain after an error, and that error matters more than one from here.
-            let _ = driver.process.log.write_frames();
-            return exit.map(drop);
-        }
-        eprintln!("node {id}: the stored chain is corrupt; restarting from its intact part");
-        driver.process.api.publish_status(Status::default(), Slot::GENESIS);
-        driver.log_measurement(Measurement::NodeDown(id));
-        driver.log_measurement(Measurement::DiskLost(id));
-        drop(driver);
-        process.network.reset_held_bytes();
-        (store, recovered) = open_store()?;
-        is_restart = true;
-    }
-}
-
-/// Keeps the inode and the change time of the store's `identity` file beside the event log. No copy of the file has both.
-/// Returns whether they differ from those of the previous start.
-fn update_store_fingerprint(arguments: &NodeArguments) -> io::Result<bool> {
-    let is_replaced = is_store_replaced(arguments)?;
-    fs::write(get_fingerprint_path(arguments), read_store_fingerprint(arguments)?).map(|()| is_replaced)
-}
-
-fn get_fingerprint_path(arguments: &NodeArguments) -> PathBuf {
-    arguments.event_log.with_extension("store")
-}
-
-fn read_store_fingerprint(arguments: &NodeArguments) -> io::Result<String> {
-    let metadata = fs::metadata(arguments.data_directory.join("identity"))?;
-    Ok(format!("{} {}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
-}
-
-/// Returns whether the node's store is another than that of its previous start. It changes no file.
-pub fn is_store_replaced(arguments: &NodeArguments) -> io::Result<bool> {
-    let path = get_fingerprint_path(arguments);
-    Ok(path.exists() && fs::read(&path)? != read_store_fingerprint(arguments)?.as_bytes())
+    let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
+    let mut driver = Driver::new(&mut process, clock, store);
+    let result = event_loop.run_node(&mut driver, stored_state);
+    // Events of the last batch remain after an error, and that error matters more than one from here.
+    let _ = driver.process.log.write_frames();
+    result
 }
 
 /// Returns whether this is a restart, or `None` if standard input ends first.

@@ -38,6 +38,7 @@ pub use error::StoreError;
 pub use estimate::estimate_disk_bytes;
 pub use flusher::Flusher;
 pub use layout::{ExternalPaths, is_custody_expired};
+pub use loss::has_lost_flushed_data;
 pub use progress::{StoreProgress, read_store_progress};
 pub use reader::Reader;
 pub use repair::ShardSync;

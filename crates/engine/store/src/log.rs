@@ -82,7 +82,7 @@ pub(crate) struct Generation {
     /// 0 if the file has no valid frame.
     pub number: u64,
     /// The offset that follows the last frame that was kept.
-    pub end_offset: u64,
+    end_offset: u64,
     pub checkpoint: Option<State>,
     pub writes: Vec<Write>,
     /// Whether durable frames were lost before later ones that were kept.
@@ -90,6 +90,10 @@ pub(crate) struct Generation {
 }
 
 impl Generation {
+    pub fn get_end(&self) -> LogPosition {
+        LogPosition { generation: self.number, offset: self.end_offset }
+    }
+
     /// Decodes a log file (R4). Invalid bytes that a later frame shows to have been durable are corruption, and are
     /// skipped. Other invalid bytes are a torn tail, which ends the generation.
     pub fn decode(seed: u64, bytes: &[u8]) -> Generation {

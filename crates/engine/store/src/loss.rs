@@ -3,13 +3,19 @@
 use crate::{
     bad_sector::read_file,
     error::{IoContext, Result, allow_missing},
-    layout::{Layout, decode_checked, encode_checked, open_writable, sync_path},
-    log::LogPosition,
+    layout::{ExternalPaths, Layout, decode_checked, encode_checked, open_writable, sync_path},
+    log::{Generation, LogPosition, read_log_file},
 };
 use slotsim_files::{Durability, replace_file};
-use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use slotsim_types::{Config, NodeId};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-/// Writes [`crate::ExternalPaths::flush_position`]. It needs no sync, because an earlier position is still a true bound.
+/// Writes [`ExternalPaths::flush_position`]. It needs no sync, because an earlier position is still a true bound.
 pub(crate) struct FlushPositionFile {
     path: PathBuf,
     file: fs::File,
@@ -31,6 +37,19 @@ impl FlushPositionFile {
 pub(crate) fn read_flush_position(layout: &Layout) -> Result<LogPosition> {
     let bytes = layout.external_paths.flush_position.as_deref().map(read_file).transpose()?.flatten();
     Ok(bytes.and_then(|bytes| decode_checked(layout.seed, &bytes)).unwrap_or_default())
+}
+
+/// Returns whether a store that no process has open records a loss, or has a log that ends before its latest flush.
+/// It changes no file.
+pub fn has_lost_flushed_data(
+    directory: &Path,
+    config: Arc<Config>,
+    node: NodeId,
+    external_paths: ExternalPaths,
+) -> Result<bool> {
+    let layout = Layout::new_audited(directory, config, node, external_paths);
+    let read_end = |index| read_log_file(&layout, index).map(|bytes| Generation::decode(layout.seed, &bytes).get_end());
+    Ok(read_loss(&layout)?.is_some() || read_flush_position(&layout)? > read_end(0)?.max(read_end(1)?))
 }
 
 /// Records a loss durably. The next checkpoint erases every other sign of it.

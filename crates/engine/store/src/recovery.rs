@@ -5,7 +5,7 @@ use crate::{
     error::{IoContext, Result, StoreError, allow_missing},
     flusher::Flusher,
     layout::Layout,
-    log::{Generation, LogPosition, read_log_file},
+    log::{Generation, read_log_file},
     loss::read_flush_position,
     state::State,
 };
@@ -41,7 +41,7 @@ impl Recovery {
             |file_index| Ok((file_index, Generation::decode(layout.seed, &read_log_file(layout, file_index)?)));
         let mut generations = [decode(0)?, decode(1)?];
         generations.sort_by_key(|(_, generation)| generation.number);
-        let log_end = LogPosition { generation: generations[1].1.number, offset: generations[1].1.end_offset };
+        let log_end = generations[1].1.get_end();
         let flushed_end = read_flush_position(layout)?;
         // Positions must increase also after a loss, or a later restore of a copy could go unnoticed.
         let latest_generation = log_end.max(flushed_end).generation;

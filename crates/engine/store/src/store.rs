@@ -45,10 +45,8 @@ impl Recovered {
 /// Corruption that a read or the scrub found after the store was opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
-    /// The node must repair this shard (P4).
+    /// The node must repair its shard of this payload (P4), or of the snapshot whose certificate it has stored (C5).
     Shard(PayloadId),
-    /// The node must get its shard of this coded snapshot again, unless a later one replaces it (C5).
-    SnapshotShard(PayloadId),
     /// The chain has a hole at this slot. The next [`Store::open`] moves the tip below it, so the node must restart.
     Chain(Slot),
 }
@@ -213,7 +211,7 @@ impl Store {
         for slot in suspect_slots {
             if slot == self.archive.layout.get_snapshot_slot() {
                 let previous = std::mem::replace(&mut self.lost_snapshot, self.archive.find_lost_snapshot()?);
-                damage.extend(self.lost_snapshot.filter(|&lost| Some(lost) != previous).map(Damage::SnapshotShard));
+                damage.extend(self.lost_snapshot.filter(|&lost| Some(lost) != previous).map(Damage::Shard));
             }
             match self.archive.verify_slot(slot, self.state.get_tip_slot())? {
                 Finding::ChainHole => {

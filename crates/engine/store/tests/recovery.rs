@@ -485,7 +485,7 @@ fn lost_snapshot_shard_is_reported_and_stale_disk_has_no_later_snapshot() {
     let snapshot = recovered.snapshot_custody.certificate.unwrap().snapshot;
     fs::write(disk.get_path("snapshot-shard-0000000064"), [1; 100]).unwrap();
     assert_eq!(store.get_reader().read_shard(snapshot).unwrap(), None);
-    assert_eq!(store.take_damage().unwrap(), [Damage::SnapshotShard(snapshot)]);
+    assert_eq!(store.take_damage().unwrap(), [Damage::Shard(snapshot)]);
     assert_eq!(collect_damage(&mut store), [], "the loss is reported once");
     drop(store);
     disk.apply_fault(DiskFault::Stale { slot_count: 20 });

@@ -46,6 +46,9 @@ struct NodeRow {
     sent_bytes: u64,
     sent_messages: u64,
     first_measured_slot: u64,
+    /// The node's host and the node itself can both report the loss that precedes a start.
+    #[serde(skip)]
+    is_disk_loss_counted: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -162,8 +165,14 @@ impl NodeRow {
             Action::PrevoteWithheld { .. } => self.withheld_prevote_count += 1,
             Action::ViewFrozen(report) if report.view == View::Timely => self.timely_view_count += 1,
             Action::ViewFrozen(_) => self.late_view_count += 1,
-            Action::Started { is_restart: true, .. } => self.restart_count += 1,
-            Action::DiskLost => self.disk_loss_count += 1,
+            Action::Started { is_restart, .. } => {
+                self.restart_count += u64::from(*is_restart);
+                self.is_disk_loss_counted = false;
+            }
+            Action::DiskLost if !self.is_disk_loss_counted => {
+                self.disk_loss_count += 1;
+                self.is_disk_loss_counted = true;
+            }
             Action::QueueFull => self.full_queue_slot_count += 1,
             Action::Saved(record) => self.saved_slot = record.slot.0,
             _ => {}

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use slotsim_node::{Command, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_store::{DiskFault, apply_disk_fault};
@@ -154,6 +155,18 @@ impl JobContext {
             apply_disk_fault(&arguments.data_directory, &self.config, node, fault)?;
         }
         Ok(())
+    }
+
+    /// Makes the stores and event logs of `nodes`, which have stopped, durable. No later start replays the write-ahead
+    /// logs of a complete run, and `check` reads the archives.
+    pub fn sync_node_files(&self, nodes: &[NodeId]) -> Result<()> {
+        let list_directories = |&node: &NodeId| {
+            let data_directory = self.layout.get_node_arguments(&self.config, node).data_directory;
+            [data_directory, self.layout.get_node_directory(&self.config, node)]
+        };
+        nodes.par_iter().flat_map_iter(list_directories).filter(|path| path.exists()).try_for_each(|path| {
+            slotsim_files::sync_directory_files(&path).with_context(|| format!("cannot sync {}", path.display()))
+        })
     }
 
     /// Returns true if the data directory of `node` is absent or empty.

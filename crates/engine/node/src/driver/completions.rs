@@ -34,11 +34,7 @@ impl Driver<'_> {
                 self.finish_job(job, finished_at, Input::ReadCompleted { purpose, result });
             }
             Completion::Background(result) => {
-                match &result {
-                    BackgroundResult::ShardsRead { .. } => {}
-                    BackgroundResult::Rebuilt { .. } => self.has_rebuilt = true,
-                    BackgroundResult::ShardsStored(shards) => self.store.confirm_repaired_shards(shards),
-                }
+                self.has_rebuilt |= matches!(result, BackgroundResult::Rebuilt { .. });
                 let job = self.jobs.background.pop_front().expect("a background job is pending");
                 self.finish_job(job, finished_at, Input::BackgroundCompleted(result));
             }

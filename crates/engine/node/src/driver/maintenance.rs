@@ -1,6 +1,6 @@
 //! The work of once a slot, after its observation deadline.
 
-use super::Driver;
+use super::{Driver, TimedInput};
 use crate::{NodeError, sys};
 use slotsim_store::Damage;
 use slotsim_types::Input;
@@ -11,19 +11,11 @@ use std::mem;
 /// involves too many of them for that, so a rebuilder also does so at its next deadline.
 const TRIM_INTERVAL_SLOTS: u64 = 64;
 
-/// Why a loop ended without an error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LoopExit {
-    InputClosed,
-    /// The stored chain is corrupt, and the node must start again from what is left (R4).
-    ChainDamaged,
-}
-
 impl Driver<'_> {
     /// Does nothing unless a deadline was handled since the previous call.
-    pub fn run_maintenance(&mut self) -> Result<Option<LoopExit>, NodeError> {
+    pub fn run_maintenance(&mut self) -> Result<(), NodeError> {
         if !mem::take(&mut self.has_handled_deadline) {
-            return Ok(None);
+            return Ok(());
         }
         let (config, id, now) = (&self.process.config, self.process.id, self.now);
         let is_trim_due = (config.get_slot_at(now).0 + u64::from(id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
@@ -33,15 +25,15 @@ impl Driver<'_> {
         for measurement in self.process.network.take_traffic().chain(self.host_delays.take_measurements()) {
             self.log_measurement(measurement);
         }
-        let mut exit = None;
         for damage in self.store.take_damage().map_err(|error| NodeError::Disk(error.into()))? {
             match damage {
-                Damage::Shard(payload) | Damage::SnapshotShard(payload) => {
-                    self.queue_input(now, Input::ShardLost(payload))
+                // It bypasses the queue, in which a deadline could precede it and replace the stored snapshot.
+                Damage::Shard(payload) => {
+                    self.handle_input(now, TimedInput { input: Input::ShardLost(payload), host_delay: 0 })?
                 }
-                Damage::Chain(_) => exit = Some(LoopExit::ChainDamaged),
+                Damage::Chain(slot) => return Err(NodeError::CorruptChain(slot)),
             }
         }
-        Ok(exit)
+        Ok(())
     }
 }

@@ -8,8 +8,9 @@
 mod completions;
 mod maintenance;
 mod outputs;
-
-pub use maintenance::LoopExit;
+mod store_loss;
+#[cfg(test)]
+mod tests;
 
 use self::outputs::HandlerTiming;
 use crate::handler_time::HandlerStopwatch;
@@ -25,7 +26,9 @@ use slotsim_backend::{get_thread_cpu_time, scale_duration};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{Context, Input, Nanos, Node, Output, Payload, PayloadId, Slot, Status, StoredState, Timer};
+use slotsim_types::{
+    BackgroundResult, Context, Input, Nanos, Node, Output, Payload, PayloadId, Slot, Status, StoredState, Timer,
+};
 use std::{mem, thread};
 
 /// An entry of the queue.
@@ -125,10 +128,7 @@ impl<'process> Driver<'process> {
 
     pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: Nanos) -> Result<(), NodeError> {
         self.start_slot = self.process.config.get_slot_at(time);
-        if std::mem::take(&mut self.process.is_store_replaced) {
-            let item = LogItem::Measurement(Measurement::DiskReplaced(self.process.id));
-            self.process.log.append_entry(&LogEntry { time, item });
-        }
+        self.log_store_loss(time).map_err(NodeError::Disk)?;
         self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })
     }
 
@@ -279,6 +279,11 @@ impl<'process> Driver<'process> {
             *received_at = due + clock_offset;
         }
 
+        // Until this input the node would ignore another loss of these shards, so the store must not report one.
+        if let Input::BackgroundCompleted(BackgroundResult::ShardsStored(shards)) = &input {
+            self.store.confirm_repaired_shards(shards);
+        }
+
         let mut outputs = mem::take(&mut self.outputs);
         let Process { id, config, backend, .. } = &*self.process;
         let mut context =
@@ -290,10 +295,12 @@ impl<'process> Driver<'process> {
         let scaled_cpu_time = scale_duration(cpu_time, self.process.environment.work_time_factor);
         self.modelled_finish = modelled_start + self.clock.select_time(scaled_cpu_time, || cpu_time);
         self.now = self.clock.select_time(self.modelled_finish, || self.clock.get_time());
-        self.has_handled_input = true;
 
         let timing = HandlerTiming { started_at: now, clock_offset, host_delay };
-        outputs.drain(..).try_for_each(|output| self.handle_output(output, &timing))?;
+        // After a failed output the node's status describes writes that the store lacks, and must not be published.
+        let result = outputs.drain(..).try_for_each(|output| self.handle_output(output, &timing));
+        self.has_handled_input = result.is_ok();
+        result?;
         self.outputs = outputs;
         self.queue_uplink_turn();
         Ok(())

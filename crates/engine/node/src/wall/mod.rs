@@ -7,7 +7,7 @@ mod transport;
 use self::control::ControlPipe;
 use self::disk_threads::DiskThread;
 use self::transport::{Received, Transport};
-use crate::driver::{Driver, LoopExit};
+use crate::driver::Driver;
 use crate::event_loop::{EventLoop, MAX_BATCH_DURATION};
 use crate::sys::{self, WakeTimer};
 use crate::{Command, NodeAddress, NodeError, TransportKey, clock};
@@ -38,25 +38,21 @@ impl EventLoop for WallLoop {
         self.control.read_command()
     }
 
-    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<LoopExit, NodeError> {
+    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError> {
         let (sender, results) = mpsc::channel();
         let threads: [(_, fn()); 3] = [("flusher", || ()), ("reader", || ()), ("background", sys::use_idle_scheduling)];
         let mut threads = threads
             .map(|(name, configure)| DiskThread::new(name, configure, sender.clone(), driver.process.notifier.clone()));
         driver.start_node(stored_state, driver.clock.get_time())?;
-        let mut exit = None;
         loop {
             self.send_messages(driver)?;
-            if let Some(exit) = exit {
-                return Ok(exit);
-            }
             start_disk_tasks(driver, &mut threads).context("cannot start a disk thread")?;
             // The sockets are read after this time, so every message that precedes it is queued before a deadline (O1).
             let gate = driver.clock.get_time();
             let readiness = self.wait_for_work(driver, gate).context("cannot poll the sockets")?;
             let horizon = driver.clock.get_time();
             if readiness[CONTROL_INDEX] || self.control.has_buffered_command() {
-                let Some(command) = self.control.read_command()? else { return Ok(LoopExit::InputClosed) };
+                let Some(command) = self.control.read_command()? else { return Ok(()) };
                 driver.process.apply_command(command)?;
             }
             if readiness[NOTIFIER_INDEX] {
@@ -79,7 +75,7 @@ impl EventLoop for WallLoop {
                 self.queue_received_messages(driver);
                 self.log_message_loss(driver);
             }
-            exit = driver.run_maintenance()?;
+            driver.run_maintenance()?;
         }
     }
 }

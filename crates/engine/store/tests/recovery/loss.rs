@@ -43,8 +43,19 @@ fn older_copy_that_lacks_only_a_vote_is_a_loss_each_time_it_is_restored() {
     let copies = ["log-0", "log-1"].map(|name| (disk.get_path(name), fs::read(disk.get_path(name)).unwrap()));
     write_durably(&mut store, [create_lease(11)]);
     drop(store);
+    let has_lost_data = || {
+        slotsim_store::has_lost_flushed_data(
+            disk.directory.path(),
+            disk.config.clone(),
+            NODE,
+            disk.external_paths.clone(),
+        )
+        .unwrap()
+    };
     for _ in 0..2 {
+        assert!(!has_lost_data());
         copies.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        assert!(has_lost_data());
         assert_loss_is_reported(&disk, "the log ends before its latest flush");
     }
 }

@@ -83,9 +83,10 @@ impl SnapshotCustodian {
         self.latest_certificate.as_ref().map(|certificate| certificate.snapshot)
     }
 
-    /// Returns whether `id` names a snapshot that this validator holds or needs, as opposed to a payload.
+    /// Returns whether `id` names a snapshot that this validator holds, needs or has lost, as opposed to a payload.
     pub fn is_snapshot(&self, id: &PayloadId) -> bool {
-        self.get_certified_snapshot() == Some(*id) || self.has_shard(id)
+        let mut certificates = self.latest_certificate.iter().chain(&self.stored_certificate);
+        certificates.any(|certificate| certificate.snapshot == *id) || self.has_shard(id)
     }
 
     fn has_shard(&self, snapshot: &PayloadId) -> bool {

@@ -195,6 +195,22 @@ fn replacing_each_disk_after_the_previous_one_is_ready_keeps_the_state() {
 }
 
 #[test]
+fn lost_shard_of_a_replaced_snapshot_is_not_taken_for_that_of_a_payload() {
+    let (mut cluster, validator) = (create_cluster(4, 1), NodeId(0));
+    cluster.run_until_slot(400);
+    cluster.crash_node(validator);
+    let lost_shard = cluster.hosts[0].disk.snapshot_custody.shards.pop().unwrap();
+    cluster.run_until_slot(660);
+    cluster.restart_node(validator);
+    cluster.run_until(cluster.now + cluster.protocol.config.timing.slot_duration / 2);
+    assert_eq!(get_certified_slot(&cluster, 0), lost_shard.payload.slot.0);
+    cluster.deliver_input(validator, Input::ShardLost(lost_shard.payload));
+    cluster.run_until_slot(700);
+    let status = cluster.get_status(validator);
+    assert_eq!((status.is_ready, status.missing_shard_count, get_certified_slot(&cluster, 0)), (true, 0, 512));
+}
+
+#[test]
 fn validator_that_gets_no_certificate_is_not_ready() {
     // No payload has expired, so only the unknown certificate keeps the validator from being ready.
     let mut cluster = create_configured_cluster(Config { custody_retention_slots: Some(33), ..create_config(7, 2) });

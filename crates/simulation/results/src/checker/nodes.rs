@@ -115,11 +115,9 @@ impl Checker {
     }
 
     /// Requires the disk of each honest node that was up at the end to hold the blocks of the records that it reported.
-    /// A disk that lost data may have holes that its node has not found yet, so only its tip is required.
     pub fn check_stored_chains(&mut self, audit: &mut dyn Audit) {
         let nodes = self.iter_honest_nodes().filter(|(_, state)| !state.is_down && state.saved_slot > Slot::GENESIS);
-        let get_start = |state: &NodeState| state.disk_loss_slot.map_or(Slot::GENESIS, |_| state.saved_slot);
-        let starts: Vec<_> = nodes.map(|(node, state)| (node, get_start(state))).collect();
+        let starts: Vec<_> = nodes.map(|(node, _)| (node, Slot::GENESIS)).collect();
         for (&(node, _), end_slot) in starts.iter().zip(audit.list_chain_ends(&starts)) {
             self.promises.agreement.add_examined("stored_chains", 1);
             if end_slot <= self.nodes[node.as_usize()].saved_slot {

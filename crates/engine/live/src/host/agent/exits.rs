@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use slotsim_node::CORRUPT_CHAIN_EXIT_STATUS;
 use slotsim_results::FailureKind;
 use slotsim_types::{Nanos, NodeId};
 
@@ -65,15 +66,17 @@ impl Agent {
             (FailureKind::NodeExit, 0)
         };
         node.outage.iter_mut().for_each(|outage| outage.failure = Some(failure));
-        node.restart_blocker = context.clock.is_none().then_some(RestartBlocker::UnexpectedExit);
+        // Only a restart repairs a corrupt chain.
+        let stays_down = context.clock.is_none() && status.code() != Some(CORRUPT_CHAIN_EXIT_STATUS.into());
+        node.restart_blocker = stays_down.then_some(RestartBlocker::UnexpectedExit);
         node.earliest_start = Instant::now() + RESTART_DELAY_STEP * node.failure_count;
         node.failure_count += 1;
-        if node.failure_count >= MAX_FAILURE_COUNT && context.clock.is_some() {
+        if node.failure_count >= MAX_FAILURE_COUNT && !stays_down {
             self.state.stop_cause =
                 Some(format!("a node has failed {MAX_FAILURE_COUNT} times in a row: {description}"));
         }
         // A real disk failure is no failure of the run if the node goes on afterwards.
-        let is_failure = cause == ExitCause::Defect || (cause == ExitCause::Error && context.clock.is_none());
+        let is_failure = cause == ExitCause::Defect || (cause == ExitCause::Error && stays_down);
         self.state.unexpected_exits.push(UnexpectedExit { description, is_failure, process_id: self.state.process_id });
         Ok(())
     }

@@ -16,7 +16,7 @@ use std::{fs, mem};
 use anyhow::{Context, Result, ensure};
 use nix::unistd::Pid;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use slotsim_node::is_store_replaced;
+use slotsim_node::may_store_lack_data;
 use slotsim_results::FailureKind;
 use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction, derive_disk_seed};
 use slotsim_store::DiskFault;
@@ -89,7 +89,8 @@ pub struct Agent {
 /// Returns whether the store of `node` is missing, unreadable, or another than that of its previous start.
 fn is_store_lost(context: &JobContext, node: NodeId) -> bool {
     context.is_store_missing(node)
-        || is_store_replaced(&context.layout.get_node_arguments(&context.config, node)).unwrap_or(true)
+        || may_store_lack_data(&context.layout.get_node_arguments(&context.config, node), &context.config)
+            .unwrap_or(true)
 }
 
 impl Agent {
@@ -358,6 +359,7 @@ impl Agent {
             self.state.phase = HostPhase::Running;
         }
         if self.stop_requested_at.is_some() && self.nodes.values().all(HostedNode::is_idle) {
+            self.context.sync_node_files(&Vec::from_iter(self.nodes.keys().copied()))?;
             self.state.phase = HostPhase::Stopped;
         }
         self.is_report_due |= self.state.phase != previous_phase;

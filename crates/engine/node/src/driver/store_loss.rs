@@ -1,0 +1,28 @@
+//! Tells the checker what happened to the store before this start.
+
+use super::Driver;
+use crate::{LogEntry, LogItem};
+use anyhow::{Context, Result};
+use slotsim_results::Measurement;
+use slotsim_types::Nanos;
+
+impl Driver<'_> {
+    /// The event log has each finding durably before the file that holds it is changed, so no interruption erases it.
+    pub(super) fn log_store_loss(&mut self, time: Nanos) -> Result<()> {
+        let (process, loss) = (&mut *self.process, self.store.get_loss_description());
+        let findings = [
+            process.store_fingerprint.is_replaced().then_some(Measurement::DiskReplaced(process.id)),
+            loss.map(|_| Measurement::DiskLost(process.id)),
+        ];
+        if let Some(description) = loss {
+            slotsim_console::eprintln!("node {}: the store has lost flushed data: {description}", process.id);
+        }
+        for measurement in findings.into_iter().flatten() {
+            process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+            process.log.request_sync();
+        }
+        process.log.write_frames()?;
+        self.store.acknowledge_loss()?;
+        process.store_fingerprint.acknowledge_replacement().context("cannot record the fingerprint of the store")
+    }
+}

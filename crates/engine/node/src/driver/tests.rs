@@ -1,0 +1,168 @@
+//! A scripted validator on the protocol clock, with a real store and event log.
+
+use super::Driver;
+use crate::{clock::Clock, process::Process, store_fingerprint::StoreFingerprint, *};
+use slotsim_backend::KeySet;
+use slotsim_clock::ClockTable;
+use slotsim_results::Measurement;
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_store::Store;
+use slotsim_types::*;
+use std::{fs, net::TcpListener, path::Path, sync::Arc};
+
+const SCENARIO: &str = r#"
+validators.count = 16
+builders.count = 1
+faults = [{ kind = "disk-full", validators = "1", slots = "5" }]
+"#;
+
+/// Emits `outputs` and has saved slot 1 once it has started.
+#[derive(Default)]
+struct ScriptedNode {
+    outputs: Vec<Output>,
+    status: Status,
+}
+
+impl Node for ScriptedNode {
+    fn handle_input(&mut self, context: &mut Context, _input: Input) {
+        context.outputs.append(&mut self.outputs);
+        self.status.saved_slot = Slot(1);
+    }
+
+    fn get_status(&self) -> Status {
+        self.status
+    }
+}
+
+/// Opens validator `id` in `directory` and calls `run_steps` on a new thread. Returns the contents of the event log.
+fn run_validator(
+    directory: &Path,
+    id: u32,
+    outputs: Vec<Output>,
+    run_steps: impl FnOnce(&mut Driver) + Send,
+) -> Vec<LogItem> {
+    let [genesis, secrets, data_directory, event_log] =
+        ["genesis", "secrets", "data", "events"].map(|name| directory.join(name));
+    let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
+    let arguments = NodeArguments {
+        id,
+        genesis,
+        genesis_cache,
+        clock_table,
+        audited_slot_file,
+        api_address,
+        secrets,
+        data_directory,
+        event_log,
+    };
+    let run_driver = || {
+        let clock = Clock::Protocol(Arc::new(ClockTable::create().unwrap()));
+        let (mut process, store) = create_process(&arguments, &clock);
+        let mut driver = Driver::new(&mut process, clock, store);
+        driver.node = Box::new(ScriptedNode { outputs, ..Default::default() });
+        run_steps(&mut driver);
+    };
+    std::thread::scope(|scope| _ = scope.spawn(run_driver));
+    let entries = EventLogReader::new(arguments.event_log).read_entries(usize::MAX).unwrap();
+    entries.into_iter().map(|entry| entry.item).collect()
+}
+
+fn create_process(arguments: &NodeArguments, clock: &Clock) -> (Process, Store) {
+    let scenario = Scenario::parse("test", SCENARIO, &Overrides::default(), &["view-merge"]).unwrap();
+    let (config, node) = (Arc::new(scenario.create_config(Digest([1; 32]))), NodeId(arguments.id));
+    let KeySet { public_keys, secret_keys } = KeySet::generate(&config).unwrap();
+    let signing_keys = secret_keys.into_iter().nth(node.as_usize()).unwrap();
+    let secrets = Secrets { signing_keys, transport_key: TransportKey::generate().unwrap() };
+    StoreFingerprint::record_replacement(arguments).unwrap();
+    let paths = arguments.get_external_store_paths();
+    let (store, _) = Store::open_audited(&arguments.data_directory, config.clone(), node, paths).unwrap();
+    let genesis = Genesis { config, scenario: SCENARIO.into(), public_keys, addresses: Vec::new() };
+    let (genesis, listener) = (DecodedGenesis::decode(genesis).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    (Process::create(arguments, (genesis, secrets), listener, store.get_reader(), clock).unwrap(), store)
+}
+
+/// Makes every later `fdatasync` of the calling thread fail with `EIO`.
+fn inject_sync_failure() {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+    let instructions = [
+        (BPF_LD | BPF_ABS, 0, std::mem::offset_of!(libc::seccomp_data, nr) as u32),
+        (BPF_JMP | BPF_JEQ, 1, libc::SYS_fdatasync as u32),
+        (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
+        (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+    ];
+    let mut filter = instructions.map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: `program` and `filter` outlive the call, in which the kernel copies them.
+    unsafe {
+        assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize), 0);
+        assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER as usize, &raw const program), 0);
+    }
+}
+
+#[test]
+fn status_is_not_published_after_a_failed_write() {
+    for (slot, is_disk_full) in [(Slot(2), false), (Slot(5), true)] {
+        let outputs = vec![Output::Write(Write::Safety(SafetyState::default()))];
+        run_validator(tempfile::tempdir().unwrap().path(), 1, outputs, |driver| {
+            let time = driver.process.config.get_observation_deadline(slot);
+            assert_eq!(driver.start_node(None, time).is_err(), is_disk_full);
+            driver.release_effects().unwrap();
+            assert_eq!(driver.published_status.saved_slot, Slot(u64::from(!is_disk_full)));
+        });
+    }
+}
+
+#[test]
+fn every_second_of_16_validators_syncs_its_event_log_with_a_frozen_view() {
+    let view = Event::ViewFrozen(FrozenView {
+        block: BlockRef::default(),
+        view: View::Timely,
+        block_received_at: 0,
+        payload_received_at: Some(0),
+        proof_received_at: Some(0),
+        has_invalid_proof: false,
+    });
+    for (id, event, is_synced) in
+        [(0, &view, true), (1, &view, false), (14, &view, true), (0, &Event::DeletionOverdue, false)]
+    {
+        let items =
+            run_validator(tempfile::tempdir().unwrap().path(), id, vec![Output::Report(event.clone())], |driver| {
+                driver.start_node(None, 0).unwrap();
+                inject_sync_failure();
+                assert_eq!(driver.release_effects().is_err(), is_synced, "validator {id}");
+            });
+        assert_eq!(items, [LogItem::Event(event.clone())], "the write must precede the sync");
+    }
+}
+
+#[test]
+fn change_of_the_store_is_logged_once_although_starts_are_interrupted() {
+    let delete_log: fn(&Path) = |directory| fs::remove_file(directory.join("data/log-0")).unwrap();
+    let copy_identity: fn(&Path) = |directory| {
+        let [identity, copy] = ["data/identity", "copy"].map(|name| directory.join(name));
+        fs::copy(&identity, &copy).and_then(|_| fs::rename(copy, identity)).unwrap()
+    };
+    let restore_position: fn(&Path) = |directory| {
+        fs::File::open(directory.join("events.flushed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap()
+    };
+    for (change_store, expected) in [
+        (delete_log, Some(Measurement::DiskLost(NodeId(1)))),
+        (copy_identity, Some(Measurement::DiskReplaced(NodeId(1)))),
+        (restore_position, Some(Measurement::DiskReplaced(NodeId(1)))),
+        (|_| (), None),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let start_node =
+            || run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
+        assert_eq!(start_node(), []);
+        change_store(directory.path());
+        run_validator(directory.path(), 1, Vec::new(), |_| ());
+        run_validator(directory.path(), 1, Vec::new(), |driver| {
+            inject_sync_failure();
+            assert_eq!(driver.start_node(None, 0).is_err(), expected.is_some());
+        });
+        fs::remove_file(directory.path().join("events")).unwrap();
+        let expected = Vec::from_iter(expected.map(LogItem::Measurement));
+        (0..2).for_each(|_| assert_eq!(start_node(), expected));
+    }
+}

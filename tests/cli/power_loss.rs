@@ -1,0 +1,143 @@
+//! Runs on an ext4 file system of their own, which loses power.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::process::Command;
+
+use nix::libc;
+use nix::sys::signal::Signal;
+use slotsim_results::RunDirectory;
+
+use crate::cluster::{Process, Workspace, assert_output, get_text, wait_until};
+use crate::store_damage::{OPTIONS, interrupt_run, read_disk_loss_counts};
+
+/// A file system at `disk`. `out` is a link to a directory on it.
+struct Disk<'workspace>(&'workspace Workspace);
+
+impl Disk<'_> {
+    fn create(workspace: &Workspace) -> Disk<'_> {
+        // The mounts are private to this thread and its children, so they end with the test and nothing else holds them.
+        // SAFETY: the call takes no pointer.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+        let disk = Disk(workspace);
+        disk.execute_script(
+            "mount --make-rprivate /; mkdir disk; truncate -s 256m image; mkfs.ext4 -q -b 4096 image
+             mount -o loop image disk; ln -s disk/out out",
+        );
+        disk
+    }
+
+    fn try_script(&self, script: &str) -> std::process::Output {
+        Command::new("sh").args(["-ec", script]).current_dir(self.0.get_path("")).output().unwrap()
+    }
+
+    fn execute_script(&self, script: &str) {
+        assert_output(&self.try_script(script), 0, "");
+    }
+
+    /// Erases the last 8 bytes of a synced file from the device but not from the page cache, as a failed writeback does.
+    fn erase_written_suffix(&self, path: &Path) {
+        let (image_path, contents) = (self.0.get_path("image"), fs::read(path).unwrap());
+        let last_page = contents.chunks(4096).last().unwrap();
+        let block_index = fs::read(&image_path).unwrap().chunks(4096).position(|block| {
+            block.strip_prefix(last_page).is_some_and(|padding| padding.iter().all(|&byte| byte == 0))
+        });
+        let zeros = &[0; 8][..last_page.len().min(8)];
+        let offset = block_index.unwrap() * 4096 + last_page.len() - zeros.len();
+        File::options().write(true).open(image_path).unwrap().write_all_at(zeros, offset as u64).unwrap();
+    }
+
+    /// Discards every write that has not reached the device, kills `run`, and mounts the file system again.
+    fn inject_power_loss(&self, run: Option<Process>) {
+        const EXT4_IOC_SHUTDOWN: u32 = 0x8004_587d;
+        const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
+        let mount_point = File::open(self.0.get_path("disk")).unwrap();
+        assert_ne!(mount_point.metadata().unwrap().dev(), self.0.get_path("").metadata().unwrap().dev());
+        // SAFETY: the request reads one `u32` from its argument.
+        let result =
+            unsafe { libc::ioctl(mount_point.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &EXT4_GOING_FLAGS_NOLOGFLUSH) };
+        assert_eq!(result, 0);
+        drop((mount_point, run));
+        wait_until("the file system is unmounted", || self.try_script("umount disk").status.success());
+        // A new image gets a new loop device, although a child of another test may have inherited a descriptor of the old one.
+        self.execute_script("cp image copy; mv copy image; mount -o loop image disk");
+        // It is not synced, so it may be empty.
+        self.execute_script("rm -f out/endpoints.json");
+    }
+}
+
+impl Drop for Disk<'_> {
+    fn drop(&mut self) {
+        self.try_script("umount --lazy disk");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn complete_run_passes_check_after_a_power_loss() {
+    for options in ["--engine virtual", OPTIONS] {
+        let workspace = Workspace::new(40, "protocol.custody_retention_slots = 8\n[trace]");
+        let disk = Disk::create(&workspace);
+        assert_output(&workspace.execute(&format!("run small.toml --output disk/out {options}")), 0, "");
+        disk.inject_power_loss(None);
+        assert_output(&workspace.execute("check disk/out"), 0, "");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn power_loss_erases_no_checked_slot_from_the_evidence_and_no_record_of_a_disk_fault() {
+    // Of 10 validators, those with an odd index do not sync their event logs with their views.
+    let fault = r#"faults = [{ kind = "crash", validators = "1", slots = "10-12", disk = "stale" }]"#;
+    let workspace = Workspace::new(1000, fault);
+    let disk = Disk::create(&workspace);
+    let run = workspace.spawn(&format!("run small.toml --output disk/out {OPTIONS} --set validators.count=10"));
+    workspace.wait_for_saved_slot(0, 30);
+    let row_count = workspace.open_run().read_rows().unwrap().len();
+    workspace.wait_for_saved_slot(0, row_count as u64 + 10);
+    disk.inject_power_loss(Some(run));
+
+    let mut log = slotsim_node::EventLogReader::new(workspace.get_path("out/nodes/validator-1/events.log"));
+    let loss = slotsim_node::LogItem::Measurement(slotsim_results::Measurement::DiskLost(slotsim_types::NodeId(1)));
+    assert!(log.read_entries(usize::MAX).unwrap().iter().any(|entry| entry.item == loss));
+
+    let run = workspace.spawn("resume disk/out");
+    workspace.wait_for_saved_slot(0, 1);
+    let status = workspace.fetch_json(0, "/v1/status").unwrap();
+    workspace.wait_for_saved_slot(0, status["slot"].as_u64().unwrap() + 20);
+    run.send_signal(Signal::SIGINT);
+    let text = get_text(&run.wait_for_output());
+    let directory = RunDirectory::open(&workspace.get_path("out")).unwrap();
+    assert!(directory.read_rows().unwrap()[..row_count].iter().all(|row| !row.is_marked()), "{text}");
+    assert!(directory.read_summary().unwrap().promises.iter().all(|(_, promise)| promise.violation_count == 0), "{text}");
+    assert!(!text.contains("a timely view of the proof were lost"), "{text}");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn failed_writeback_of_every_archive_loses_nothing_at_a_later_reboot() {
+    let workspace = Workspace::new(1000, "");
+    let disk = Disk::create(&workspace);
+    let run = workspace.spawn(&format!("run small.toml --output disk/out {OPTIONS} --set validators.count=4"));
+    interrupt_run(&workspace, run);
+    for validator in 0..4 {
+        for name in ["chain-0000000000", "shards-0000000000"] {
+            disk.erase_written_suffix(&workspace.get_path(&format!("out/nodes/validator-{validator}/data/{name}")));
+        }
+    }
+    // Each start overwrites one of the two log files.
+    interrupt_run(&workspace, workspace.spawn("resume disk/out"));
+    let run = workspace.spawn("resume disk/out");
+    workspace.wait_for_saved_slot(1, 20);
+    let records = workspace.fetch_json(1, "/v1/slots?limit=20").unwrap();
+    interrupt_run(&workspace, run);
+    disk.inject_power_loss(None);
+    let run = workspace.spawn("resume disk/out");
+    workspace.wait_for_saved_slot(1, 1);
+    assert_eq!(workspace.fetch_json(1, "/v1/slots?limit=20"), Some(records));
+    interrupt_run(&workspace, run);
+    assert_eq!(read_disk_loss_counts(&workspace), [0; 6]);
+    assert_output(&workspace.execute("check disk/out"), 3, "");
+}
