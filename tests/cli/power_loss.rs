@@ -90,10 +90,13 @@ fn complete_run_passes_check_after_a_power_loss() {
 #[ignore = "needs root"]
 fn power_loss_erases_no_checked_slot_from_the_evidence_and_no_record_of_a_disk_fault() {
     // Of 10 validators, those with an odd index do not sync their event logs with their views.
-    let fault = r#"faults = [{ kind = "crash", validators = "1", slots = "10-12", disk = "stale" }]"#;
+    let fault = r#"faults = [{ kind = "crash", validators = "1", slots = "25-27", disk = "stale" }]"#;
     let workspace = Workspace::new(1000, fault);
     let disk = Disk::create(&workspace);
     let run = workspace.spawn(&format!("run small.toml --output disk/out {OPTIONS} --set validators.count=10"));
+    workspace.wait_for_saved_slot(0, 1);
+    // Until its first writeback, ext4 writes a file that was truncated to 0 bytes whenever a process closes it.
+    disk.execute_script("sync -f disk");
     workspace.wait_for_saved_slot(0, 30);
     let row_count = workspace.open_run().read_rows().unwrap().len();
     workspace.wait_for_saved_slot(0, row_count as u64 + 10);
@@ -122,6 +125,7 @@ fn failed_writeback_of_every_archive_loses_nothing_at_a_later_reboot() {
     let disk = Disk::create(&workspace);
     let run = workspace.spawn(&format!("run small.toml --output disk/out {OPTIONS} --set validators.count=4"));
     interrupt_run(&workspace, run);
+    disk.execute_script("sync -f disk");
     for validator in 0..4 {
         for name in ["chain-0000000000", "shards-0000000000"] {
             disk.erase_written_suffix(&workspace.get_path(&format!("out/nodes/validator-{validator}/data/{name}")));

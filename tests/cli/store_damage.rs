@@ -20,6 +20,8 @@ pub fn interrupt_run(workspace: &Workspace, run: Process) {
     workspace.wait_for_saved_slot(1, status.unwrap()["slot"].as_u64().unwrap() + 10);
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume");
+    // Another run may take these ports before the next `resume`.
+    fs::remove_file(workspace.get_path("out/endpoints.json")).unwrap();
 }
 
 pub fn read_disk_loss_counts(workspace: &Workspace) -> Vec<u64> {
