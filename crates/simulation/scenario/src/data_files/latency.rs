@@ -10,7 +10,7 @@ use crate::settings::{NetworkSettings, RegionSettings};
 use crate::units::{Duration, MatrixEntry, Proportion};
 use slotsim_link::Region;
 use slotsim_types::{MILLISECOND, Nanos};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
 const MAX_ROW_COUNT: usize = 1_000_000;
@@ -26,6 +26,8 @@ struct Measurements {
     regions: BTreeMap<String, (usize, String)>,
     /// By the ids of the source and the destination.
     times: HashMap<(usize, usize), Vec<Nanos>>,
+    /// The first line in which each pair has a time of zero.
+    zero_lines: HashMap<(usize, usize), usize>,
 }
 
 /// Sets `network.round_trip_times` from the CSV in `text`, and `network.regions` unless it is set.
@@ -40,7 +42,7 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
     let mut measurements = if let Some(table) = Table::find_with_columns(text, &PAIR_COLUMNS[1..]) {
         read_pairs(&table)?
     } else if let Some(table) = Table::find(text, is_matrix_header) {
-        read_matrix(&table)?
+        read_matrix(&table, network.regions.is_some())?
     } else {
         let message = "expected the columns `source`, `destination` and `round_trip_ms`, or a matrix with the same \
                        region names in its first row and its first column";
@@ -54,38 +56,65 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
     }
     let ids = regions.iter().map(|region| measurements.find_region(&region.name)).collect::<DataResult<Vec<_>>>()?;
     let create_row = |&source: &usize| ids.iter().map(|&to| measurements.compute_entry(source, to)).collect();
-    let matrix: Vec<Vec<MatrixEntry>> = ids.iter().map(create_row).collect();
+    let mut matrix: Vec<Vec<MatrixEntry>> = ids.iter().map(create_row).collect::<DataResult<_>>()?;
+    clear_zero_triangle(&mut matrix);
     let names: Vec<&str> = regions.iter().map(|region| region.name.as_str()).collect();
     resolve_matrix(&matrix, &names, false).map_err(|error| DataError::new(None, error.message))?;
     (network.regions, network.round_trip_times) = (Some(regions), Some(matrix));
     Ok(())
 }
 
+/// Blanks the zeros between regions if the measured times form a triangle in some order of the regions.
+fn clear_zero_triangle(matrix: &mut [Vec<MatrixEntry>]) {
+    let indices = 0..matrix.len();
+    let is_measured = |from: usize, to: usize| from != to && matrix[from][to].0.is_some_and(|time| time.0 > 0);
+    let counts: Vec<_> =
+        indices.clone().map(|from| indices.clone().filter(|&to| is_measured(from, to)).count()).collect();
+    let pairs =
+        indices.clone().flat_map(|from| indices.clone().filter(move |&to| to != from).map(move |to| (from, to)));
+    if pairs
+        .clone()
+        .all(|(from, to)| is_measured(from, to) == (counts[from] > counts[to]) && counts[from] != counts[to])
+    {
+        pairs.filter(|&(from, to)| counts[from] < counts[to]).for_each(|(from, to)| matrix[from][to].0 = None);
+    }
+}
+
 fn read_pairs(table: &Table) -> DataResult<Measurements> {
     let [source_column, destination_column, time_column] = PAIR_COLUMNS.map(|name| table.require_column(name));
     let (source_column, destination_column, time_column) = (source_column?, destination_column?, time_column?);
-    let rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    let mut rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    rows.retain(|row| !row.is_aggregate_label(source_column) && !row.is_aggregate_label(destination_column));
     let format = NumberFormat::detect(table, &rows, &[time_column])?;
     let mut measurements = Measurements::default();
     for row in &rows {
         let pair = (measurements.add_region(row, source_column)?, measurements.add_region(row, destination_column)?);
-        measurements.add_time(pair, read_time(table, format, row, time_column)?);
+        measurements.add_time(pair, row.line, read_time(table, format, row, time_column)?);
     }
     Ok(measurements)
 }
 
-fn read_matrix(table: &Table) -> DataResult<Measurements> {
+fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measurements> {
     let header = &table.header;
     let column_count = header.iter_cells().count();
     let rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
     let has_times = |&column: &usize| rows.iter().any(|row| row.get_cell(column).contains(char::is_numeric));
-    let columns: Vec<usize> = (1..column_count).filter(has_times).collect();
+    let columns: Vec<usize> =
+        (1..column_count).filter(has_times).filter(|&column| !header.is_aggregate_label(column)).collect();
     let format = NumberFormat::detect(table, &rows, &columns)?;
     let mut measurements = Measurements::default();
     for row in &rows {
         for &column in &columns {
             let pair = (measurements.add_region(row, 0)?, measurements.add_region(header, column)?);
-            measurements.add_time(pair, read_time(table, format, row, column)?);
+            measurements.add_time(pair, row.line, read_time(table, format, row, column)?);
+        }
+    }
+    let row_ids = rows.iter().map(|row| measurements.add_region(row, 0)).collect::<DataResult<HashSet<_>>>()?;
+    for &column in &columns {
+        if !are_regions_listed && !row_ids.contains(&measurements.add_region(header, column)?) {
+            let remedy = "remove it, add a row for it, or list the regions to use in `network.regions`";
+            let message = format!("no row has the name of the column `{}`; {remedy}", header.get_cell(column));
+            return Err(DataError::new(header.line, message));
         }
     }
     Ok(measurements)
@@ -120,7 +149,10 @@ impl Measurements {
         Ok(self.regions.entry(fold_name(&name)).or_insert((next_id, name)).0)
     }
 
-    fn add_time(&mut self, pair: (usize, usize), time: Option<Nanos>) {
+    fn add_time(&mut self, pair: (usize, usize), line: usize, time: Option<Nanos>) {
+        if time == Some(0) {
+            self.zero_lines.entry(pair).or_insert(line);
+        }
         if let Some(time) = time {
             self.times.entry(pair).or_default().push(time);
         }
@@ -147,11 +179,18 @@ impl Measurements {
     }
 
     /// Returns the median of a pair's measurements. A region without one to itself is a single site, with a time of 0.
-    fn compute_entry(&mut self, source: usize, destination: usize) -> MatrixEntry {
+    fn compute_entry(&mut self, source: usize, destination: usize) -> DataResult<MatrixEntry> {
+        if let Some(&line) = self.zero_lines.get(&(source, destination))
+            && source != destination
+            && self.times[&(source, destination)].iter().any(|&time| time > 0)
+        {
+            let message = "the time is zero, unlike another of the same pair; leave a failed measurement blank";
+            return Err(DataError::new(line, message));
+        }
         let median = self.times.get_mut(&(source, destination)).map(|times| {
             times.sort_unstable();
             times[(times.len() - 1) / 2].midpoint(times[times.len() / 2])
         });
-        MatrixEntry(median.or((source == destination).then_some(0)).map(Duration))
+        Ok(MatrixEntry(median.or((source == destination).then_some(0)).map(Duration)))
     }
 }

@@ -8,8 +8,12 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is among this many first rows. Those before it are titles.
 const MAX_HEADER_ROW_COUNT: usize = 50;
 
-/// The first cells of the rows that a spreadsheet computes from the data rows, after [`normalize_name`].
-const AGGREGATE_LABELS: [&str; 8] = ["total", "totals", "subtotal", "grandtotal", "sum", "average", "mean", "median"];
+/// The labels of the rows and columns that a spreadsheet computes from the data, after [`normalize_name`].
+const AGGREGATE_LABELS: [&str; 11] =
+    ["total", "totals", "subtotal", "grandtotal", "sum", "average", "avg", "mean", "median", "min", "max"];
+
+/// A spreadsheet's errors. They start with `#`, but are cells and not comments.
+const FORMULA_ERRORS: [&str; 7] = ["#N/A", "#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
 
 pub(super) struct Row {
     /// The line of the file on which the row starts, from 1.
@@ -34,6 +38,14 @@ impl Row {
         (0..self.cells.len()).map(|column| self.get_cell(column))
     }
 
+    pub fn is_aggregate_label(&self, column: usize) -> bool {
+        AGGREGATE_LABELS.contains(&normalize_name(self.get_cell(column)).as_str())
+    }
+
+    fn has_comment_prefix(&self) -> bool {
+        self.get_cell(0).starts_with('#') && !FORMULA_ERRORS.contains(&self.get_cell(0))
+    }
+
     /// Iterates over the indices of the cells that spell `name`.
     pub fn find_columns(&self, name: &str) -> impl Iterator<Item = usize> {
         let name = normalize_name(name);
@@ -47,7 +59,10 @@ impl Table {
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
         let (delimiter, header) = DELIMITERS.into_iter().find_map(|delimiter| {
             let mut rows: Vec<Row> = read_rows(&text, delimiter).take(MAX_HEADER_ROW_COUNT).collect();
-            let index = (0..rows.len()).find(|&index| is_header(&rows[index], rows.get(index + 1)))?;
+            let find_next_row = |index: usize| rows[index + 1..].iter().find(|row| !row.has_comment_prefix());
+            let candidates = (0..rows.len()).filter(|&index| is_header(&rows[index], find_next_row(index)));
+            // A header may start with `#`, but so may a comment that names the columns.
+            let index = candidates.min_by_key(|&index| rows[index].has_comment_prefix())?;
             Some((delimiter, rows.swap_remove(index)))
         })?;
         Some(Table { text, delimiter, header })
@@ -74,17 +89,19 @@ impl Table {
         })
     }
 
-    /// Returns the rows after the header, without repeated headers and aggregates. There is at least one.
+    /// Returns the rows after the header, without comments, repeated headers and aggregates. There is at least one.
     pub fn read_data_rows(&self, max_row_count: usize) -> DataResult<Vec<Row>> {
         let is_data = |row: &Row| {
-            row.line > self.header.line
-                && !row.iter_cells().eq(self.header.iter_cells())
-                && !AGGREGATE_LABELS.contains(&normalize_name(row.get_cell(0)).as_str())
+            row.line > self.header.line && !row.iter_cells().eq(self.header.iter_cells()) && !row.is_aggregate_label(0)
         };
-        let rows: Vec<Row> = read_rows(&self.text, self.delimiter).filter(is_data).take(max_row_count + 1).collect();
-        let column_count = self.header.cells.len();
-        for row in &rows {
-            if row.iter_cells().skip(column_count).any(|cell| !cell.is_empty()) {
+        let iter_rows = || read_rows(&self.text, self.delimiter).filter(is_data);
+        // If every row starts with `#`, then `#1` is a row number.
+        let has_row_numbers = iter_rows().all(|row| row.has_comment_prefix());
+        let (mut rows, column_count) = (Vec::new(), self.header.cells.len());
+        for row in iter_rows() {
+            let is_comment =
+                row.has_comment_prefix() && !(has_row_numbers && row.get_cell(0)[1..].trim().parse::<u64>().is_ok());
+            if !is_comment && row.iter_cells().skip(column_count).any(|cell| !cell.is_empty()) {
                 let message = format!(
                     "the row has {} cells, and the header {column_count}; quote a cell that contains `{}`",
                     row.cells.len(),
@@ -97,6 +114,10 @@ impl Table {
             if row.iter_cells().any(|cell| cell.contains('\n') && cell.lines().skip(1).all(is_row)) {
                 return Err(DataError::new(row.line, "a quoted cell contains the following rows; close its quote"));
             }
+            rows.extend((!is_comment).then_some(row));
+            if rows.len() > max_row_count {
+                break;
+            }
         }
         match rows.len() {
             0 => Err(DataError::new(self.header.line, "no data row follows the header")),
@@ -108,7 +129,7 @@ impl Table {
     }
 }
 
-/// Iterates over the rows that are neither blank nor comments. Every line of `text` ends with a line feed alone.
+/// Iterates over the rows that are neither blank nor comments of one cell. Every line of `text` ends with a line feed alone.
 fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let mut builder = ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);

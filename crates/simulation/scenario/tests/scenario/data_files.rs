@@ -184,3 +184,37 @@ fn invalid_latency_file_is_refused() {
     );
     assert_refused(&format!("{LATENCY}network.round_trip_times = []"), ",a\na,1", "not both");
 }
+
+#[test]
+fn commented_rows_are_skipped_and_numbered_rows_are_not() {
+    let rows = ["1,6600.5,1200000,45000000", "2,810,64000,1250000", "3,7100,950,9000"];
+    let header = "block,proving_ms,payload_bytes,block_value";
+    for contents in [
+        format!("{header}\n{}\n", rows.join("\n# 9,99000,2000000,1\n#9,1,1,1\n# a, b, c, d, and e\n")),
+        format!("# columns: {header}\n{header}\n{}\n", rows.join("\n")),
+        format!("# {header}\n{}\n#4,1,1,1", rows.join("\n")),
+        format!("{header}\n#{}\n# checked, twice", rows.join("\n#")),
+    ] {
+        assert_eq!(list_blocks(&load_with_file(WORKLOAD, contents, &[]).unwrap(), 6), EXPECTED_BLOCKS.repeat(2));
+    }
+    assert_refused(WORKLOAD, format!("{BLOCKS}#N/A,1,1"), "line 5: proving_ms: `#N/A` is not a number");
+}
+
+#[test]
+fn comments_aggregates_and_a_triangle_of_zeros_do_not_change_the_network() {
+    let load_network = |contents| describe_network(&load_with_file(LATENCY, contents, &[]).unwrap());
+    for contents in [
+        ",b,c,a\nb,4,93,230\nc,0,6,150\na,0,0,3",
+        ",b,c,a,Grand Total\n# measured, twice\nb,4,93,230,327\nc,,6,150,156\na,,,3,3\nGrand Total,4,99,383,486",
+        "source,destination,round_trip_ms\nb,b,4\nb,c,93\n#b,c,9\nb,a,230\nb,Average,109\nc,c,6\nc,a,150\na,a,3",
+    ] {
+        assert_eq!(load_network(contents), load_network(",b,c,a\nb,4,93,230\nc,,6,150\na,,,3"), "{contents}");
+    }
+}
+
+#[test]
+fn failed_ping_and_column_without_a_row_are_refused() {
+    assert_refused(LATENCY, "source,destination,round_trip_ms\na,b,200\na,b,0\na,b,204", "line 3: the time is zero");
+    assert_refused(LATENCY, ",a,b\na,1,5\nb,5,1\nb,0,1", "line 4: the time is zero");
+    assert_refused(LATENCY, ",a,b,samples\na,1,5,100\nb,5,1,100", "no row has the name of the column `samples`");
+}
