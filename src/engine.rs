@@ -3,10 +3,13 @@
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use clap::ValueEnum;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 use slotsim_results::{RunDirectory, RunState, Summary};
 
 use crate::INVALID_INPUT;
@@ -15,6 +18,9 @@ use crate::progress::ProgressDisplay;
 
 /// Exit status of a run that did not finish, or whose data is missing.
 pub const INCOMPLETE: u8 = 3;
+
+/// Signals within this time of the first are the same request. `timeout`, for one, sends its signal twice.
+const DUPLICATE_SIGNAL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Engine {
@@ -38,13 +44,20 @@ impl Engine {
     }
 }
 
-/// Returns a flag that the first SIGINT or SIGTERM sets. The second ends the process at once.
+/// Returns a flag that the first SIGINT or SIGTERM sets. One that is no duplicate of it ends the process at once.
 pub fn register_interrupt() -> Result<Arc<AtomicBool>> {
     let interrupt = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_shutdown(signal, INCOMPLETE.into(), interrupt.clone())?;
         signal_hook::flag::register(signal, interrupt.clone())?;
     }
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    thread::Builder::new().name("interrupt".into()).spawn(move || {
+        signals.forever().next();
+        thread::sleep(DUPLICATE_SIGNAL_INTERVAL);
+        signals.pending().for_each(drop);
+        signals.forever().next();
+        signal_hook::low_level::exit(INCOMPLETE.into());
+    })?;
     Ok(interrupt)
 }
 

@@ -10,6 +10,7 @@ mod compatibility;
 mod data_files;
 mod economics;
 mod engine_agreement;
+mod environment;
 mod faults;
 mod host_clock;
 mod host_failures;

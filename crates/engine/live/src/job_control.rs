@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::{self, SigHandler, Signal, kill, raise};
+use nix::sys::signal::{self, SigHandler, SigSet, Signal, kill, raise};
 use nix::unistd::Pid;
 use parking_lot::{RwLock, RwLockReadGuard};
 use procfs::process::{Process, all_processes};
@@ -23,9 +23,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 static SUSPENSION_LOCK: RwLock<()> = RwLock::new(());
 
 /// Ignores SIGHUP, and makes SIGTSTP stop this process and its `slotsim` descendants until it receives SIGCONT.
+///
+/// A blocked signal and an ignored SIGCHLD survive `exec`, so it resets both. Call it before any thread starts.
 pub fn install_job_control() -> io::Result<()> {
     // SAFETY: ignoring a signal installs no handler.
     unsafe { signal::signal(Signal::SIGHUP, SigHandler::SigIgn) }?;
+    // SAFETY: the default disposition installs no handler.
+    unsafe { signal::signal(Signal::SIGCHLD, SigHandler::SigDfl) }?;
+    SigSet::empty().thread_set_mask()?;
     let last_signal = Arc::new(AtomicUsize::new(0));
     for signal in [SIGTSTP, SIGCONT] {
         signal_hook::flag::register_usize(signal, last_signal.clone(), signal as usize)?;

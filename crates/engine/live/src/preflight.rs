@@ -123,6 +123,7 @@ impl Preflight {
         first_slot: Slot,
         directory: &Path,
     ) -> Result<Preflight> {
+        check_path_encoding(directory)?;
         raise_soft_limits()?;
         let mut workload = HostWorkload::new(scenario, nodes, clock, first_slot)?;
         if let Ok(layout) = Layout::new(directory) {
@@ -209,6 +210,15 @@ fn get_available_memory_bytes() -> u64 {
     let mut system = System::new();
     system.refresh_memory();
     system.available_memory()
+}
+
+/// `endpoints.json` names the nodes' directories by their canonical paths. `directory` need not exist.
+fn check_path_encoding(directory: &Path) -> Result<()> {
+    for path in std::path::absolute(directory)?.ancestors() {
+        let path = path.canonicalize().unwrap_or_else(|_| path.into());
+        ensure!(path.to_str().is_some(), "the path {} is not UTF-8; choose another directory", path.display());
+    }
+    Ok(())
 }
 
 fn get_available_disk_bytes(directory: &Path) -> Result<u64> {
