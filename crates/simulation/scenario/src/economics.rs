@@ -7,7 +7,7 @@ use crate::selection::SelectionScope;
 use crate::settings::{Settings, Strategy};
 use crate::units::{Duration, Share};
 use crate::{NodeGroup, NodeSet};
-use slotsim_types::{Config, INITIAL_WINDOW_BYTES, Nanos, Slot, derive_random};
+use slotsim_types::{Config, GossipMode, INITIAL_WINDOW_BYTES, Nanos, Slot, derive_random};
 use std::f64::consts::SQRT_2;
 
 /// The median and the lognormal sigma of [`draw_base_value`].
@@ -23,8 +23,13 @@ const REFERENCE_PAYLOAD_BYTES: f64 = 1_000_000.0;
 /// The lognormal sigma of a builder's uncertainty about the time that it has for a proof.
 const PROVING_BUDGET_SIGMA: f64 = 0.05;
 
-/// A builder bids as if it had at least this chance, so that the win shares still decide a block that none can prove.
+/// The fastest builder bids as if it had at least this chance, and the others in proportion to their speed. A block that
+/// none expects to prove is therefore still built, and by one of the fastest.
 const MIN_PROOF_PROBABILITY: f64 = 0.001;
+
+/// What a hop adds under `announced` gossip, for the announcement, the request and the transfer of a chunk. It is
+/// measured in journal/bug-results-too-slow-builder-still-wins.md.
+const ANNOUNCED_HOP_ROUND_TRIP_COUNT: Nanos = 3;
 
 const MAX_VOLATILITY: Share = Share::from_percent(1000);
 const MAX_NOOP_PENALTY: Share = Share::from_percent(10_000);
@@ -109,10 +114,12 @@ impl Economics {
         (block_value as f64 * (1.0 + self.volatility * motion)) as i64
     }
 
-    /// Returns the bid with an expected profit of zero, as a share of the block's value.
-    pub fn compute_break_even_share(&self, proving_time: f64) -> f64 {
+    /// Returns the bid with an expected profit of zero, as a share of the block's value. `min_proving_time` is that of the
+    /// fastest builder.
+    pub fn compute_break_even_share(&self, proving_time: f64, min_proving_time: f64) -> f64 {
         let deviation = libm::log(proving_time / self.proving_budget.max(1) as f64) / PROVING_BUDGET_SIGMA;
-        let probability = (libm::erfc(deviation / SQRT_2) / 2.0).max(MIN_PROOF_PROBABILITY);
+        let min_probability = MIN_PROOF_PROBABILITY * (min_proving_time / proving_time.max(1.0));
+        let probability = (libm::erfc(deviation / SQRT_2) / 2.0).max(min_probability);
         probability / (1.0 + (1.0 - probability) * self.noop_penalty.as_f64())
     }
 }
@@ -132,6 +139,11 @@ fn estimate_proof_delivery_time(config: &Config) -> Nanos {
         let hop_time = upload_times.sum::<Nanos>() / Nanos::from(config.validator_count)
             + Nanos::from(slow_start_round_count) * gossip.round_trip_time
             + config.proof_verification_time;
+        if gossip.mode == GossipMode::Announced {
+            // Each chunk is forwarded at once, so the transfers of all hops overlap.
+            let hop_latency = ANNOUNCED_HOP_ROUND_TRIP_COUNT * gossip.round_trip_time;
+            return config.timing.round_to_tick(hop_time) + hop_latency * Nanos::from(hop_count);
+        }
         return config.timing.round_to_tick(hop_time) * Nanos::from(hop_count);
     }
     // The builder sends two copies for each group, and a relay one for each member.
@@ -146,7 +158,7 @@ fn resolve_strategies(settings: &Settings, scope: SelectionScope) -> SettingResu
     for (index, entry) in settings.builders.strategies.iter().enumerate() {
         let seed = derive_random(settings.seed, "builder-strategy", &[index as u64]);
         let group = NodeGroup { validators: None, builders: Some(entry.builders.clone()) };
-        let builders = group.select_nodes(scope, seed, &NodeSet::default());
+        let builders = group.check_rounding(scope).and_then(|()| group.select_nodes(scope, seed, &NodeSet::default()));
         for builder in builders.map_err(|error| error.prefix_key(format!("builders.strategies.{index}")))?.iter() {
             strategies[(builder.0 - settings.validators.count) as usize] = entry.strategy;
         }

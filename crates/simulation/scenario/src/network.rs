@@ -25,6 +25,7 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
     let network = &settings.network;
     let profile = resolve_profile(settings, config)?;
     let mut labels = NodeLabels {
+        format_version: settings.format_version,
         region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
         class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
         assignments: profile.assign_nodes(config.seed, config.validator_count, config.builder_count),
@@ -179,7 +180,9 @@ fn apply_override(labels: &mut NodeLabels, node_override: &NodeOverride, config:
     let class =
         node_override.class.as_ref().map(|name| find_name("class", "class", name, &labels.class_names)).transpose()?;
     let group = NodeGroup::new(&node_override.validators, &node_override.builders);
-    for node in group.select_nodes(SelectionScope { config, labels, slot: None }, seed, &NodeSet::default())?.iter() {
+    let scope = SelectionScope { config, labels, slot: None };
+    group.check_rounding(scope)?;
+    for node in group.select_nodes(scope, seed, &NodeSet::default())?.iter() {
         let assignment = &mut labels.assignments[node.as_usize()];
         assignment.region = region.unwrap_or(assignment.region);
         assignment.class = class.unwrap_or(assignment.class);

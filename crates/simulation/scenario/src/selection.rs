@@ -40,6 +40,8 @@ pub enum LabelKind {
 /// The region and the link class of every node.
 #[derive(Debug)]
 pub(crate) struct NodeLabels {
+    /// Of the scenario. A stored run must keep its selections.
+    pub format_version: u32,
     pub region_names: Vec<String>,
     pub class_names: Vec<String>,
     /// Indexed by [`NodeId`].
@@ -303,7 +305,9 @@ impl NodeSelection {
         let get_speed_rank = |node: NodeId| (Reverse(config.placements[node.as_usize()].uplink_bits_per_second), node);
         match self {
             NodeSelection::Ranked(NodeOrder::Random, _) => {
-                move_lowest_first(&mut candidates, count, |node| derive_random(seed, "selection", &[node.0.into()]));
+                move_lowest_first(&mut candidates, count, |node| {
+                    derive_random(seed, "selection", &[get_draw_counter(config, labels.format_version, node)])
+                });
             }
             NodeSelection::Ranked(NodeOrder::Fastest, _) => move_lowest_first(&mut candidates, count, get_speed_rank),
             NodeSelection::Ranked(NodeOrder::Slowest, _) => {
@@ -342,6 +346,14 @@ impl NodeLabels {
     }
 }
 
+/// Returns the counter of the draws for `node`. From `format_version` 4 on, a builder's is independent of the validator count.
+fn get_draw_counter(config: &Config, format_version: u32, node: NodeId) -> u64 {
+    match node.0.checked_sub(config.validator_count) {
+        Some(builder_index) if format_version >= 4 => (1 << u32::BITS) + u64::from(builder_index),
+        _ => node.0.into(),
+    }
+}
+
 /// Moves the `count` nodes with the lowest ranks to the front, in linear time. Ranks must be distinct.
 fn move_lowest_first<Rank: Ord>(nodes: &mut Vec<NodeId>, count: usize, get_rank: impl Fn(NodeId) -> Rank) {
     if (1..nodes.len()).contains(&count) {
@@ -369,6 +381,34 @@ impl NodeGroup {
 
     pub(crate) fn has_proposer(&self) -> bool {
         self.validators.as_ref().is_some_and(NodeSelection::is_proposer)
+    }
+
+    pub(crate) fn has_label(&self) -> bool {
+        self.validators.iter().chain(&self.builders).any(|selection| matches!(selection, NodeSelection::Labelled(..)))
+    }
+
+    /// Fails if the group has only shares, of which one is above zero, and they all round down to no node.
+    pub(crate) fn check_rounding(&self, SelectionScope { config, labels, .. }: SelectionScope) -> SettingResult {
+        let mut result = Ok(());
+        for (key, selection, role_count) in [
+            ("validators", &self.validators, config.validator_count),
+            ("builders", &self.builders, config.builder_count),
+        ] {
+            match selection {
+                None => {}
+                Some(
+                    selection @ (NodeSelection::LowestShare(share)
+                    | NodeSelection::Ranked(_, SelectionSize::Share(share))),
+                ) if share.multiply(role_count.into()) == 0 => {
+                    if *share > Share::ZERO && labels.format_version >= 4 {
+                        let message = format!("`{selection}` rounds down to none of the {role_count} {key}");
+                        result = Err(SettingError::new(key, message));
+                    }
+                }
+                Some(_) => return Ok(()),
+            }
+        }
+        result
     }
 
     pub(crate) fn has_indices(&self) -> bool {
@@ -406,6 +446,10 @@ impl NodeGroup {
 impl NodeSet {
     pub fn contains(&self, node: NodeId) -> bool {
         self.0.binary_search(&node).is_ok()
+    }
+
+    pub(crate) fn intersect_with(&mut self, other: &NodeSet) {
+        *self = self.iter().filter(|&node| other.contains(node)).collect();
     }
 
     /// Iterates in increasing order.

@@ -8,7 +8,7 @@ use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// Declares a table in which every key is optional, with each default beside its field.
 macro_rules! define_table {

@@ -85,6 +85,7 @@ pub struct ScenarioWorkload {
     max_payload_size: Size,
     /// Indexed by builder, up to the last one that has a speed.
     speeds: Vec<f64>,
+    max_speed: f64,
     distributions: Arc<SlotDistributions>,
     economics: Arc<Economics>,
     /// Indexed by builder. They sum to 1.
@@ -111,6 +112,9 @@ impl ScenarioWorkload {
             validator_count: settings.validators.count,
             max_payload_size: settings.payload.max_size,
             speeds: settings.builders.speeds.clone(),
+            max_speed: (0..settings.builders.count as usize)
+                .map(|index| get_listed_speed(&settings.builders.speeds, index))
+                .fold(0.0, f64::max),
             distributions,
             economics,
             win_shares,
@@ -162,7 +166,9 @@ impl ScenarioWorkload {
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
         let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
         if self.economics.strategies[builder_index] != Strategy::Naive {
-            bid_share *= self.economics.compute_break_even_share(self.estimate_proving_time(slot, builder));
+            let min_proving_time = self.draw_proving_cost(slot) / self.max_speed;
+            bid_share *=
+                self.economics.compute_break_even_share(self.estimate_proving_time(slot, builder), min_proving_time);
         }
         (self.get_block_value(slot) as f64 * bid_share) as u64
     }
@@ -177,12 +183,16 @@ impl ScenarioWorkload {
     }
 
     fn get_speed(&self, builder: NodeId) -> f64 {
-        self.speeds.get(self.get_builder_index(builder)).copied().unwrap_or(1.0)
+        get_listed_speed(&self.speeds, self.get_builder_index(builder))
     }
 
     fn get_builder_index(&self, builder: NodeId) -> usize {
         (builder.0 - self.validator_count) as usize
     }
+}
+
+fn get_listed_speed(speeds: &[f64], builder_index: usize) -> f64 {
+    speeds.get(builder_index).copied().unwrap_or(1.0)
 }
 
 impl Workload for ScenarioWorkload {
@@ -193,8 +203,9 @@ impl Workload for ScenarioWorkload {
             payload_bytes: self.get_payload_bytes(slot),
             proving_cost: match injected_cost {
                 None => self.draw_proving_cost(slot) as Nanos,
-                Some(InjectedCost::Fixed(cost)) => cost,
-                Some(InjectedCost::DrawnTimes(factor)) => (factor * self.draw_proving_cost(slot)) as Nanos,
+                Some(InjectedCost { fixed_cost, drawn_cost_factor }) => {
+                    fixed_cost.max((drawn_cost_factor * self.draw_proving_cost(slot)) as Nanos)
+                }
             },
         }
     }

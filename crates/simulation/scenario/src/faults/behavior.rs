@@ -3,16 +3,16 @@
 use crate::{NodeSet, VanishPoint};
 use slotsim_types::Nanos;
 
-/// The proving cost that a `prover-killer` declares.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum InjectedCost {
-    Fixed(Nanos),
+/// The proving cost that a `prover-killer` declares: the higher of these two.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct InjectedCost {
+    pub fixed_cost: Nanos,
     /// Multiplies the cost that the workload draws for the slot.
-    DrawnTimes(f64),
+    pub drawn_cost_factor: f64,
 }
 
 /// The faults of one builder's block in one slot. The default is an honest builder. Where two entries of the schedule
-/// have the same kind, the later one applies.
+/// have the same kind, each setting takes the more damaging value.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct BuilderFaults {
     /// `slow-builder`: multiplies the CPU time of the proof, but not its declared cost.
@@ -52,6 +52,21 @@ pub struct SplitView {
     pub early_release_at: Nanos,
     /// When the proof is sent to the other nodes, as an offset from the start of the slot.
     pub late_release_at: Nanos,
+}
+
+impl Withholding {
+    pub(super) fn merge_with(&mut self, other: &Withholding) {
+        self.release_at = self.release_at.zip(other.release_at).map(|(own, other)| own.max(other));
+        self.recipients.intersect_with(&other.recipients);
+    }
+}
+
+impl SplitView {
+    pub(super) fn merge_with(&mut self, other: &SplitView) {
+        self.recipients.intersect_with(&other.recipients);
+        self.early_release_at = self.early_release_at.max(other.early_release_at);
+        self.late_release_at = self.late_release_at.max(other.late_release_at);
+    }
 }
 
 /// The faults of one validator in one slot. The default is an honest validator.

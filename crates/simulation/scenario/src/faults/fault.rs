@@ -42,6 +42,8 @@ pub(super) struct Fault {
     settings: Arc<FaultSettings>,
     /// Whether each repetition selects its nodes anew.
     is_redrawn: bool,
+    /// False for a selection such as `random:0`, with which the fault does nothing.
+    pub has_nodes: bool,
 }
 
 /// The variant of a fault's [`Effect`].
@@ -114,7 +116,35 @@ impl Fault {
             Effect::Node { .. } => (Target::Node, NodeGroup::new(&settings.validators, &settings.builders).is_random()),
             Effect::Network(_) => (Target::Network, settings.groups.iter().flatten().any(NodeGroup::is_random)),
         };
-        Ok((Fault { kind: settings.kind, target, timing, settings: Arc::new(settings.clone()), is_redrawn }, effect))
+        let has_nodes = match &effect {
+            Effect::Validator { validators: nodes } | Effect::Node { nodes, .. } => !nodes.is_empty(),
+            Effect::Network(NetworkRule { node_groups: Some(groups), .. }) if !timing.is_per_slot => {
+                groups.iter().any(|group| *group != groups[0])
+            }
+            _ => true,
+        };
+        let fault =
+            Fault { kind: settings.kind, target, timing, settings: Arc::new(settings.clone()), is_redrawn, has_nodes };
+        fault.check_later_draws(context)?;
+        Ok((fault, effect))
+    }
+
+    /// How far a random group overlaps a later region or class decides how many nodes are left for a third group.
+    fn check_later_draws(&self, context: &FaultContext) -> SettingResult {
+        let mut groups = self.settings.groups.iter().flatten();
+        if groups.any(NodeGroup::is_random) && groups.any(NodeGroup::has_label) && groups.next().is_some() {
+            let mut last_repetition = 0;
+            for slot in self.timing.iter_scheduled_slots() {
+                let repetition = self.timing.get_repetition(slot.0);
+                if std::mem::replace(&mut last_repetition, repetition) != repetition {
+                    self.resolve_effect(context, self.get_draw_index(slot)).map_err(|error| SettingError {
+                        message: format!("{} in slot {slot}", error.message),
+                        ..error
+                    })?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the part of `slot` in which the fault applies.
@@ -270,6 +300,9 @@ impl<'a> Resolver<'a> {
                 format!("found {} groups; expected 1 to {MAX_GROUP_COUNT}", groups.len()),
             ));
         }
+        for (index, group) in groups.iter().enumerate() {
+            group.check_rounding(self.scope).map_err(|error| error.prefix_key(format!("groups.{index}")))?;
+        }
         let mut parts: Vec<(usize, NodeGroup)> = (groups.iter().enumerate())
             .flat_map(|(index, group)| group.split_by_role().into_iter().map(move |part| (index, part)))
             .collect();
@@ -291,6 +324,7 @@ impl<'a> Resolver<'a> {
 
     fn select_nodes(&self, seed: u64) -> SettingResult<NodeSet> {
         let group = NodeGroup::new(&self.settings.validators, &self.settings.builders);
+        group.check_rounding(self.scope)?;
         group.select_nodes(self.scope, seed, &NodeSet::default())
     }
 

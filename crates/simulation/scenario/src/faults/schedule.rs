@@ -4,12 +4,13 @@ use super::fault::{BuilderFault, Effect, Fault, FaultContext, Target};
 use super::node_actions::NodeFault;
 use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
 use super::{
-    BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, InjectedCost, LocalFaults, ValidatorFaults,
+    BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, LocalFaults, SplitView, ValidatorFaults,
+    Withholding,
 };
 use crate::distribution::convert_to_uniform;
 use crate::error::{SettingError, SettingResult};
 use crate::selection::NodeLabels;
-use crate::{IndexRanges, ScenarioError, Settings};
+use crate::{IndexRanges, NodeSet, ScenarioError, Settings};
 use slotsim_link::{NetworkConditions, NetworkRule};
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
 use std::collections::{BTreeSet, HashMap};
@@ -111,24 +112,37 @@ impl FaultSchedule {
                 continue;
             }
             match fault {
-                BuilderFault::Slow { factor } => result.proving_time_factor = Some(*factor),
+                BuilderFault::Slow { factor } => {
+                    merge_fault(&mut result.proving_time_factor, factor, |merged, new| *merged = merged.max(*new))
+                }
                 BuilderFault::ProverKiller { cost, spread, is_factor } => {
                     let deviation = convert_to_uniform(derive_random(timing.seed, "cost", &[slot.0]));
                     let cost = cost * (1.0 + spread * deviation);
-                    result.proving_cost = Some(if *is_factor {
-                        InjectedCost::DrawnTimes(cost)
+                    let merged = result.proving_cost.get_or_insert_default();
+                    if *is_factor {
+                        merged.drawn_cost_factor = merged.drawn_cost_factor.max(cost);
                     } else {
-                        InjectedCost::Fixed(cost as Nanos)
-                    });
+                        merged.fixed_cost = merged.fixed_cost.max(cost as Nanos);
+                    }
                 }
-                BuilderFault::Vanish(point) => result.vanish = Some(*point),
-                BuilderFault::WithholdPayload(withholding) => result.withhold_payload = Some(withholding.clone()),
-                BuilderFault::WithholdProof(withholding) => result.withhold_proof = Some(withholding.clone()),
-                BuilderFault::SplitView(split_view) => result.split_view = Some(split_view.clone()),
+                BuilderFault::Vanish(point) => {
+                    merge_fault(&mut result.vanish, point, |merged, new| *merged = *new.min(merged))
+                }
+                BuilderFault::WithholdPayload(withholding) => {
+                    merge_fault(&mut result.withhold_payload, withholding, Withholding::merge_with)
+                }
+                BuilderFault::WithholdProof(withholding) => {
+                    merge_fault(&mut result.withhold_proof, withholding, Withholding::merge_with)
+                }
+                BuilderFault::SplitView(split_view) => {
+                    merge_fault(&mut result.split_view, split_view, SplitView::merge_with)
+                }
                 BuilderFault::InvalidProof => result.invalid_proof = true,
                 BuilderFault::ReplayProof => result.replay_proof = true,
                 BuilderFault::OmitProof => result.omit_proof = true,
-                BuilderFault::WithholdSnapshot { recipients } => result.snapshot_recipients = Some(recipients.clone()),
+                BuilderFault::WithholdSnapshot { recipients } => {
+                    merge_fault(&mut result.snapshot_recipients, recipients, NodeSet::intersect_with)
+                }
                 BuilderFault::FalseSnapshot => result.false_snapshot = true,
             }
         }
@@ -260,7 +274,7 @@ impl FaultSchedule {
             {
                 return builder.filter(|builder| builders.contains(*builder)).map(|_| fault.kind);
             }
-            Some(fault.kind)
+            fault.has_nodes.then_some(fault.kind)
         };
         self.resolve_slot(slot).occurrences.iter().filter_map(get_kind).collect::<BTreeSet<_>>().into_iter().collect()
     }
@@ -268,6 +282,14 @@ impl FaultSchedule {
     /// Returns [`FaultSchedule::list_slot_faults`] as text such as `split-view+crash`; empty for a fault-free slot.
     pub fn get_slot_label(&self, slot: Slot, builder: Option<NodeId>) -> String {
         self.list_slot_faults(slot, builder).into_iter().map(<&str>::from).collect::<Vec<_>>().join("+")
+    }
+}
+
+/// Sets `merged` to `fault`, or combines it with the fault of the same kind that is already there.
+fn merge_fault<T: Clone>(merged: &mut Option<T>, fault: &T, merge_with: impl FnOnce(&mut T, &T)) {
+    match merged {
+        Some(merged) => merge_with(merged, fault),
+        None => *merged = Some(fault.clone()),
     }
 }
 

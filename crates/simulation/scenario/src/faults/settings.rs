@@ -40,7 +40,7 @@ pub enum FaultKind {
 }
 
 /// The last thing that a vanishing builder sends for its block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum VanishPoint {
     Bid,

@@ -103,8 +103,13 @@ impl FaultTiming {
 
     /// Iterates over the slots in which a builder or validator fault applies.
     pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
+        self.iter_scheduled_slots().filter(|&slot| self.get_slot_times(slot).is_some())
+    }
+
+    /// Iterates over `slots` in every repetition, whatever `probability` and `lifetime` are.
+    pub fn iter_scheduled_slots(&self) -> impl Iterator<Item = Slot> {
         let ranges = std::iter::successors(self.find_range(1), |range| self.find_range(range.end() + 1));
-        ranges.flatten().map(Slot).filter(|&slot| self.get_slot_times(slot).is_some())
+        ranges.flatten().map(Slot)
     }
 
     /// Returns whether the fault may apply in any of `slots`.

@@ -26,6 +26,7 @@ fn builder_that_cannot_prove_in_time_wins_only_if_it_is_naive_or_no_other_can() 
     assert_eq!(count_wins("builders.speeds = [0.1]"), 0);
     assert_eq!(count_wins(&format!("builders.speeds = [0.1]\n{NAIVE}")), count_wins(""));
     assert_eq!(count_wins("prover.cost = '200%'"), count_wins(""));
+    assert_eq!(count_wins("prover.cost = '200%'\nbuilders.speeds = [0.3]"), 0);
     assert!(count_wins("") > 70);
 }
 
@@ -40,7 +41,7 @@ fn bid_is_the_break_even_share_of_the_chance_and_the_penalty() {
         ("prover.cost = '70%'", 1, 0.5),
         ("prover.cost = '70%'\neconomics.noop_penalty = '200%'", 1, 0.25),
         (slowdown, 7, 1.0),
-        (slowdown, 8, 0.001),
+        (slowdown, 8, 0.001 / 20.0),
         (slowdown, 22, 1.0),
     ] {
         let share = get_bid(text, slot) / get_bid("", slot);
@@ -101,5 +102,17 @@ fn invalid_economics_are_refused() {
     ] {
         let message = try_parse_scenario(text, &[]).map(|_| ()).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn proving_budget_under_announced_gossip_covers_the_measured_delivery() {
+    for (size, measured_ms) in [("20kB", 80), ("300kB", 178), ("1MB", 211)] {
+        let text = format!(
+            "{RATIONAL}validators.count = 100\nnetwork.gossip = 'announced'\nprover.proof_wire_size = '{size}'"
+        );
+        let option = create_workload(&parse_scenario(&text)).find_proof_option(Slot(1), NodeId(100)).unwrap();
+        let estimate_ms = 900 - option.decision_time / MILLISECOND;
+        assert!((measured_ms..2 * measured_ms).contains(&estimate_ms), "{estimate_ms} ms for {size}");
     }
 }

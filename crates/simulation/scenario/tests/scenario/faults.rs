@@ -224,3 +224,31 @@ fn clock_offset_takes_a_negative_share_of_the_slot() {
     let schedule = parse_faults("{ kind = 'clock-offset', validators = 2, slots = 3, amount = '-30%' }");
     assert_eq!(schedule.get_local_faults(NodeId(2), 3000 * MILLISECOND).clock_offset, -300 * MILLISECOND);
 }
+
+#[test]
+fn milder_builder_fault_of_the_same_kind_changes_nothing_in_either_order() {
+    for (kind, severe, mild) in [
+        ("withhold-proof", "", ", release_at = '50%'"),
+        ("withhold-payload", ", recipients = '0-1', release_at = '90%'", ", recipients = '0-3', release_at = '50%'"),
+        ("slow-builder", ", factor = 10", ", factor = 1.5"),
+        ("prover-killer", ", cost = '5s'", ", cost_factor = 2, cost_base = 'drawn'"),
+        ("vanish", "", ", after = 'payload'"),
+        ("split-view", ", recipients = '0-1'", ", recipients = 'all'"),
+        ("withhold-snapshot", "", ", recipients = '0-1'"),
+    ] {
+        let resolve_faults = |keys: &[&str]| {
+            let entries: Vec<_> = keys.iter().map(|keys| format!("{{ kind = '{kind}'{keys} }}")).collect();
+            let scenario = crate::parse_scenario(&format!("faults = [{}]", entries.join(",")));
+            let mut faults = scenario.get_fault_schedule().get_builder_faults(Slot(1), crate::FIRST_BUILDER);
+            faults.proving_cost = None;
+            let plan = slotsim_types::Workload::get_bid_plan(
+                &crate::create_workload(&scenario),
+                Slot(1),
+                crate::FIRST_BUILDER,
+            );
+            (faults, plan.proving_cost)
+        };
+        assert_eq!(resolve_faults(&[severe, mild]), resolve_faults(&[severe]), "{kind}");
+        assert_eq!(resolve_faults(&[mild, severe]), resolve_faults(&[severe]), "{kind}");
+    }
+}

@@ -139,3 +139,44 @@ fn selector_without_nodes_is_refused() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn draws_of_builders_do_not_depend_on_the_validator_count_from_format_version_4_on() {
+    let list_draws = |format_version: u32, validator_count: u32| -> Vec<_> {
+        let scenario = parse_scenario(&format!(
+            "format_version = {format_version}\nvalidators.count = {validator_count}\n\
+             faults = [{{ kind = 'vanish', builders = 'random:25%' }}]"
+        ));
+        let get_faults = |builder| scenario.get_fault_schedule().get_builder_faults(Slot(1), builder);
+        create_config(&scenario).iter_builders().map(get_faults).collect()
+    };
+    assert_eq!(list_draws(4, 20), list_draws(4, 50));
+    assert_ne!(list_draws(3, 20), list_draws(3, 50));
+}
+
+#[test]
+fn fault_without_a_node_is_refused_or_labels_no_slot() {
+    for fault in [
+        "kind = 'crash', validators = 'X'",
+        "kind = 'equivocate', validators = 'X'",
+        "kind = 'partition', groups = [{ validators = 'X' }]",
+    ] {
+        let get_label = |format_version: u32, selector| {
+            let fault = fault.replace('X', selector);
+            let text = format!("format_version = {format_version}\nvalidators.count = 7\nfaults = [{{ {fault} }}]");
+            try_parse_scenario(&text, &[]).map(|scenario| scenario.get_fault_schedule().get_slot_label(Slot(1), None))
+        };
+        assert!(get_label(4, "10%").unwrap_err().to_string().contains("`10%` rounds down to none of the 7 validators"));
+        assert_eq!([get_label(3, "10%").unwrap(), get_label(4, "random:0").unwrap()], ["", ""]);
+        assert_ne!(get_label(4, "15%").unwrap(), "");
+    }
+}
+
+#[test]
+fn groups_that_do_not_fit_in_a_later_repetition_are_refused() {
+    let text = "seed = 2\nslots = 500\nvalidators.count = 100\n[[faults]]\nkind = 'partition'\nslots = '5-6'\n\
+                groups = [{ validators = 'random:33%' }, { validators = 'region:europe' }, { validators = 'random:33%' }]";
+    parse_scenario(text);
+    let message = try_parse_scenario(text, &["faults.0.every=10"]).unwrap_err().to_string();
+    assert!(message.contains("faults.0.groups.2") && message.contains("are available in slot"), "{message}");
+}
