@@ -394,18 +394,17 @@ impl NodeGroup {
             ("validators", &self.validators, config.validator_count),
             ("builders", &self.builders, config.builder_count),
         ] {
-            match selection {
-                None => {}
-                Some(
-                    selection @ (NodeSelection::LowestShare(share)
-                    | NodeSelection::Ranked(_, SelectionSize::Share(share))),
-                ) if share.multiply(role_count.into()) == 0 => {
-                    if *share > Share::ZERO && labels.format_version >= 4 {
-                        let message = format!("`{selection}` rounds down to none of the {role_count} {key}");
-                        result = Err(SettingError::new(key, message));
-                    }
-                }
-                Some(_) => return Ok(()),
+            let Some(selection) = selection else { continue };
+            let (NodeSelection::LowestShare(share) | NodeSelection::Ranked(_, SelectionSize::Share(share))) = selection
+            else {
+                return Ok(());
+            };
+            if share.multiply(role_count.into()) > 0 {
+                return Ok(());
+            }
+            if *share > Share::ZERO && labels.format_version >= 4 {
+                let message = format!("`{selection}` rounds down to none of the {role_count} {key}");
+                result = Err(SettingError::new(key, message));
             }
         }
         result
