@@ -17,9 +17,6 @@ failure, because a new request for the same payload could receive it.
 
 **Elsewhere.** The API's own timeout takes the same path. A builder or validator whose retrieval is refused repeats it, and tells no client.
 
-A client that closes only its sending side still gets no payload. Until the server writes, TCP does not distinguish that from a disconnect, and
-the status is not known before the retrieval ends. The manual now states it.
-
 ## Tests
 
 `abandoned_retrieval_is_cancelled_and_keeps_its_permit_until_the_node_answers` does not compile without the fix.

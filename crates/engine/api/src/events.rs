@@ -9,7 +9,7 @@
 use crate::{
     error::{ApiError, ApiResult, ErrorCode, Query},
     handle::Shared,
-    records::RecordBody,
+    records::{BATCH_RECORD_COUNT, RecordBody, format_json},
 };
 use axum::{
     body::Body,
@@ -18,7 +18,7 @@ use axum::{
     response::IntoResponse,
 };
 use futures_util::stream;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use slotsim_types::Slot;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use utoipa::IntoParams;
@@ -26,8 +26,6 @@ use utoipa::IntoParams;
 pub(crate) const PATH: &str = "/v1/events";
 const HEADERS: [(header::HeaderName, &str); 2] =
     [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
-/// Records that a stream reads at once, and so holds while its client stalls.
-const BATCH_RECORD_COUNT: u32 = 32;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, IntoParams)]
@@ -84,10 +82,6 @@ fn format_event(record: &RecordBody) -> String {
 
 fn format_error_comment(error: &ApiError) -> String {
     format!(": {}\n", format_json(error))
-}
-
-fn format_json(body: &impl Serialize) -> String {
-    serde_json::to_string(body).expect("the body is valid JSON")
 }
 
 fn parse_last_event_id(headers: &HeaderMap) -> ApiResult<Option<Slot>> {

@@ -20,6 +20,9 @@ mod retrieval;
 mod routes;
 mod server;
 mod spill;
+#[cfg(test)]
+#[path = "../../store/tests/common/mod.rs"]
+mod test_chain;
 mod timeout;
 mod transactions;
 

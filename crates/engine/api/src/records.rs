@@ -4,7 +4,14 @@ use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path, Query},
     handle::Shared,
 };
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::header::{CONTENT_LENGTH, CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use futures_util::stream;
 use serde::{Deserialize, Serialize};
 use slotsim_types::{Block, Digest, MILLISECOND, Outcome, Record, Slot, Status};
 use std::sync::Arc;
@@ -12,6 +19,8 @@ use utoipa::{IntoParams, ToSchema};
 
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 1000;
+/// Records that a response holds while its client stalls.
+pub(crate) const BATCH_RECORD_COUNT: u32 = 32;
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct StatusBody {
@@ -179,10 +188,68 @@ pub(crate) async fn get_latest_record(State(shared): State<Arc<Shared>>) -> ApiR
 pub(crate) async fn list_records(
     State(shared): State<Arc<Shared>>,
     Query(query): Query<RangeQuery>,
-) -> ApiResult<Json<Vec<RecordBody>>> {
+) -> ApiResult<Response> {
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&limit) {
         return Err(ApiError::new(ErrorCode::InvalidRequest, format!("limit is {limit}; expected 1 to {MAX_LIMIT}")));
     }
-    shared.read_records(Slot(query.from.unwrap_or(1).max(1)), limit).map(Json)
+    let from = Slot(query.from.unwrap_or(1).max(1));
+    let records = shared.read_records(from, limit)?;
+    let record_count = records.len() as u32;
+    if record_count <= BATCH_RECORD_COUNT {
+        return Ok(Json(records).into_response());
+    }
+    // That read gave the status and the length. The body reads the records again as its client accepts them.
+    let headers =
+        [(CONTENT_TYPE, "application/json".into()), (CONTENT_LENGTH, format_json(&records).len().to_string())];
+    let batches = (0..record_count).step_by(BATCH_RECORD_COUNT as usize).map(move |offset| {
+        let (slot, count) = (from + u64::from(offset), BATCH_RECORD_COUNT.min(record_count - offset));
+        let records = shared.read_records(slot, count).ok().filter(|records| records.len() == count as usize);
+        // An error closes the connection short of its Content-Length.
+        let texts: Vec<_> = records.ok_or("cannot read the records again")?.iter().map(format_json).collect();
+        Ok::<_, &str>([if offset == 0 { "[" } else { "," }, &texts.join(",")].concat())
+    });
+    Ok((headers, Body::from_stream(stream::iter(batches.chain([Ok("]".into())])))).into_response())
+}
+
+pub(crate) fn format_json(body: &impl Serialize) -> String {
+    serde_json::to_string(body).expect("the body is valid JSON")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ApiOptions, test_chain::*};
+    use futures_util::StreamExt;
+    use slotsim_types::{Config, NodeId};
+
+    #[tokio::test]
+    async fn range_response_holds_one_batch_at_a_time() {
+        let (config, directory) = (Arc::new(Config::new_uniform(4, 1)), tempfile::tempdir().unwrap());
+        let mut chain = vec![create_genesis(&config)];
+        for slot in 1..=200 {
+            chain.push(create_child(&config, chain.last().unwrap(), create_payload_id(Slot(slot), 10), true));
+        }
+        let mut store = slotsim_store::Store::open(directory.path(), config.clone(), NodeId(4)).unwrap().0;
+        store.append(create_commit(&config, &chain[1..])).unwrap();
+        let shared = Arc::new(Shared::new(ApiOptions {
+            backend: Arc::new(slotsim_backend::ModelledBackend::new(config.clone())),
+            config,
+            node: NodeId(4),
+            reader: store.get_reader(),
+            on_read_failure: |error| panic!("{error}"),
+            spill_directory: directory.path().into(),
+            get_public_keys: Box::new(|| unreachable!()),
+            get_time: Box::new(|| 0),
+            submit_input: Box::new(|_| false),
+            wake_node: Box::new(|| {}),
+        }));
+        shared.progress.send_modify(|progress| progress.status.saved_slot = Slot(199));
+        let response =
+            list_records(State(shared), Query(RangeQuery { from: None, limit: Some(1000) })).await.into_response();
+        let content_length = response.headers().get(CONTENT_LENGTH).cloned();
+        let lengths: Vec<_> = response.into_body().into_data_stream().map(|part| part.unwrap().len()).collect().await;
+        assert!(lengths.iter().all(|&length| length <= 16_384), "{lengths:?}");
+        assert_eq!(content_length, Some(lengths.iter().sum::<usize>().into()));
+    }
 }

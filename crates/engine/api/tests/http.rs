@@ -236,6 +236,31 @@ fn run_time_is_null_before_slot_1_of_the_run_whatever_the_clock_of_the_node() {
 }
 
 #[test]
+fn range_of_several_batches_has_every_record() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 150);
+    for (limit, last_slot) in [(32, 33), (33, 34), (64, 65), (1000, 150)] {
+        let records: Vec<Record> =
+            serde_json::from_value(node.get_json(&format!("/v1/slots?from=2&limit={limit}")).1).unwrap();
+        assert!(records.iter().map(|record| record.slot.0).eq(2..=last_slot), "limit {limit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the half-closed connection got no response")]
+fn client_that_half_closes_gets_its_payload() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 10);
+    let mut client = node.request_payload(&node.payload);
+    node.inputs.recv_timeout(TIMEOUT).unwrap();
+    client.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+    // The server cancels the retrieval once it has read the end of the stream.
+    let _ = node.inputs.recv_timeout(TIMEOUT);
+    node.api.complete_retrieval(node.payload.id, Some(node.payload.clone()));
+    assert!(!client.fill_buf().unwrap().is_empty(), "the half-closed connection got no response");
+}
+
+#[test]
 fn rejects_malformed_requests_with_their_cause() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 10);

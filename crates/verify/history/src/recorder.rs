@@ -195,3 +195,28 @@ async fn open_session(options: &RecordOptions) -> Result<(Rc<Session>, Checkpoin
         sleep(POLL_INTERVAL).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_continues_from_its_checkpoint_and_only_on_its_own_chain() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("history.jsonl");
+        let genesis = Verifier::new(include_bytes!("../fixtures/genesis.json")).unwrap().genesis;
+        assert_eq!(read_checkpoint(&path, genesis.chain_id).unwrap().slot, 0);
+        let mut state = State::new_genesis();
+        // Zeros encode a transfer of account 0, which gets a receipt.
+        assert_eq!(state.execute_payload(7, &[0; 108]).len(), 1);
+        let mut writer = HistoryWriter::open(&path, genesis.clone()).unwrap();
+        writer.append_entry(&Entry::Checkpoint { slot: 7, snapshot: state.encode_snapshot() }).unwrap();
+        writer.flush().unwrap();
+        let checkpoint = read_checkpoint(&path, genesis.chain_id).unwrap();
+        assert_eq!((checkpoint.slot, checkpoint.state.compute_root()), (7, state.compute_root()));
+        assert!(
+            read_checkpoint(&path, Digest::default())
+                .is_err_and(|error| error.to_string().contains("but the nodes serve"))
+        );
+    }
+}
