@@ -14,7 +14,7 @@ fn start_retrieval(get_delay: fn(u64, &Message) -> Option<Nanos>) -> (Cluster, P
     let mut cluster = create_cluster(10, 1);
     let config = cluster.protocol.config.clone();
     cluster.run_until_slot(REQUEST_SLOT);
-    let id = *cluster.hosts[0].disk.shards.keys().min_by_key(|id| id.slot).unwrap();
+    let id = *cluster.hosts[0].disk.shards.keys().find(|id| id.slot.0 == 2).unwrap();
     let request_count = Rc::new(Cell::new(0));
     let counter = request_count.clone();
     cluster.filter = Box::new(move |now, from, _, message| {
