@@ -11,7 +11,7 @@ Each POST follows a GET that checks the chain. Reading `/v1/genesis` again was t
 
 **Elsewhere.** `record` refuses to append to the history of another chain. Before, it made that file unreadable for `check`.
 
-**Test.** `address_of_another_chain_gets_no_transfer_and_no_further_request`. When the endpoints of a killed run were replaced by
+**Test.** `address_of_another_chain_gets_no_transfer_and_no_further_request`, which was not run without the fix. When the endpoints of a killed run were replaced by
 those of another, `record` exited with 3 after 2.1 s, and the other run executed no transfer.
 
 **Cost.** 84 bytes in each response, and one more request for each of the recorder's transfers.

@@ -10,6 +10,6 @@ reports an expiry that the node's later answers contradict.
 **Elsewhere.** A second session executed from slot 1, whose payload may have expired. With retention a session now ends by storing its state in
 the history, and the next one continues from it. If a payload expires before any session has executed it, validity stays incomplete, but the audit ends.
 
-**Test.** `accepts_an_expired_payload_only_beyond_the_retention`, which does not compile without the fix. With the finder's script the exit status is 0.
+**Test.** `accepts_an_expired_payload_only_beyond_the_retention`, which fails with the earlier check. With the finder's script the exit status is 0.
 
 **Cost.** The history has format version 2. With retention, each session adds 3 to 6 MB to it.

@@ -11,6 +11,6 @@ one, or a 404 for it, is a violation. If the node stops answering, the record st
 one, and `pending`, 404 or 409 for a transfer where the history shows that the builder knew of its execution.
 
 **Tests.** `record_is_certified_only_if_its_pages_lead_to_a_vote_certificate`, `rejects_a_proof_field_that_is_not_the_proof_of_the_successor` and
-`rejects_the_denial_of_an_executed_transfer`. With the finder's script the exit status is 1.
+`rejects_the_denial_of_an_executed_transfer`. Only the last was run without the fix, and failed. With the finder's script the exit status is 1.
 
 **Cost.** One more request for each page. A history of version 1 does not show which pages lacked a vote, and keeps its verdict.

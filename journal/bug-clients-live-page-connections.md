@@ -10,6 +10,6 @@ out. Each response closes its connection, so a viewer's is never old.
 
 **Elsewhere.** A node's API had a limit already. The services between hosts are [a bug of their own](bug-hosts-coordinator-open-files.md).
 
-**Test.** `server_keeps_at_most_32_idle_connections_and_still_serves_the_page`. With the finder's script the run exits with 0.
+**Test.** `server_keeps_at_most_32_idle_connections_and_still_serves_the_page`, which was not run without the fix. With the finder's script the run exits with 0.
 
 **Cost.** A page opens a connection for each poll. More than 32 new idle connections a second make polls fail, but do not affect the run.

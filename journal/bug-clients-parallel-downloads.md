@@ -31,4 +31,6 @@ held payload no longer waits behind blocked retrievals while the clock waits.
 
 ## Cost
 
-On the default links a node retrieves four payloads of 2 MB at a time instead of 32.
+On the default links a node retrieves four payloads of 2 MB at a time instead of 32. With 16 validators and 2 builders, 100 simultaneous fetches
+of 2 MB from one validator took 7.2, 7.3 and 8.4 s of the run's clock. On 0.4.0 they took 10.7, 8.1 and 4.8 s. Each version had one run of three rounds,
+on a loaded machine. The cost at 1,000 validators was not measured.

@@ -10,5 +10,6 @@ Seed 9047347 was not traced separately.
 the unreleased work after 0.4.0.
 
 **Tests.** `late_acknowledgement_stops_the_requests_to_further_rebuilders` fails under the mutant `late-acknowledgement`. Both seeds pass.
+Of 14,000 new seeds one failed: 31104630, a rollback that 0.4.0 has too.
 
 **Cost.** After a slow round trip, a stopped source is skipped after up to the delay bound instead of `relay_timeout`.
