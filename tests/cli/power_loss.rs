@@ -37,16 +37,17 @@ impl Disk<'_> {
         assert_output(&self.try_script(script), 0, "");
     }
 
-    /// Erases the last 8 bytes of a synced file from the device but not from the page cache, as a failed writeback does.
-    fn erase_written_suffix(&self, path: &Path) {
+    /// Erases the last full and unique page of a synced file from the device but not from the page cache, as a failed
+    /// writeback does.
+    fn erase_written_page(&self, path: &Path) {
         let (image_path, contents) = (self.0.get_path("image"), fs::read(path).unwrap());
-        let last_page = contents.chunks(4096).last().unwrap();
-        let block_index = fs::read(&image_path).unwrap().chunks(4096).position(|block| {
-            block.strip_prefix(last_page).is_some_and(|padding| padding.iter().all(|&byte| byte == 0))
-        });
-        let zeros = &[0; 8][..last_page.len().min(8)];
-        let offset = block_index.unwrap() * 4096 + last_page.len() - zeros.len();
-        File::options().write(true).open(image_path).unwrap().write_all_at(zeros, offset as u64).unwrap();
+        let image = fs::read(&image_path).unwrap();
+        let find_block = |page: &[u8; 4096]| {
+            let mut blocks = (0..).zip(image.chunks(4096)).filter(|(_, block)| block == page);
+            blocks.next().filter(|_| blocks.next().is_none()).map(|(index, _)| index)
+        };
+        let block_index: u64 = contents.as_chunks().0.iter().rev().find_map(find_block).unwrap();
+        File::options().write(true).open(image_path).unwrap().write_all_at(&[0; 4096], block_index * 4096).unwrap();
     }
 
     /// Discards every write that has not reached the device, kills `run`, and mounts the file system again.
@@ -114,7 +115,10 @@ fn power_loss_erases_no_checked_slot_from_the_evidence_and_no_record_of_a_disk_f
     let text = get_text(&run.wait_for_output());
     let directory = RunDirectory::open(&workspace.get_path("out")).unwrap();
     assert!(directory.read_rows().unwrap()[..row_count].iter().all(|row| !row.is_marked()), "{text}");
-    assert!(directory.read_summary().unwrap().promises.iter().all(|(_, promise)| promise.violation_count == 0), "{text}");
+    assert!(
+        directory.read_summary().unwrap().promises.iter().all(|(_, promise)| promise.violation_count == 0),
+        "{text}"
+    );
     assert!(!text.contains("a timely view of the proof were lost"), "{text}");
 }
 
@@ -124,11 +128,12 @@ fn failed_writeback_of_every_archive_loses_nothing_at_a_later_reboot() {
     let workspace = Workspace::new(1000, "");
     let disk = Disk::create(&workspace);
     let run = workspace.spawn(&format!("run small.toml --output disk/out {OPTIONS} --set validators.count=4"));
+    workspace.wait_for_saved_slot(1, 15);
     interrupt_run(&workspace, run);
     disk.execute_script("sync -f disk");
     for validator in 0..4 {
         for name in ["chain-0000000000", "shards-0000000000"] {
-            disk.erase_written_suffix(&workspace.get_path(&format!("out/nodes/validator-{validator}/data/{name}")));
+            disk.erase_written_page(&workspace.get_path(&format!("out/nodes/validator-{validator}/data/{name}")));
         }
     }
     // Each start overwrites one of the two log files.

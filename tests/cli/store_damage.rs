@@ -7,6 +7,7 @@ use nix::sys::signal::Signal;
 use slotsim_results::FailureKind;
 
 use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 
 pub const OPTIONS: &str = "--clock fast --set timing.slot=120ms --set prover.cost=1ms";
 
@@ -62,4 +63,24 @@ fn store_whose_changed_files_are_restored_counts_as_one_lost_disk_like_an_erased
     copies.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     interrupt_run(&workspace, workspace.spawn("resume out"));
     assert_eq!(read_disk_loss_counts(&workspace), [0, 1, 1, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn host_that_restarts_from_a_snapshot_of_its_file_system_counts_as_lost_disks() {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} {OPTIONS}"));
+    workspace.wait_for_saved_slot(4, 3);
+    // Writing the old contents in place keeps every inode and leaves no sign in the file times, like a snapshot.
+    let paths = ["../../time-bound.json", "events.flushed", "events.log", "data/log-0", "data/log-1"]
+        .map(|name| workspace.get_path("disks/host-4/nodes/validator-4").join(name));
+    let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
+    let slot = workspace.fetch_json(4, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    workspace.wait_for_saved_slot(4, slot + 15);
+    kill_process(host);
+    let identity = File::open(workspace.get_path("disks/host-4/nodes/validator-4/data/identity")).unwrap();
+    wait_until("validator 4 has closed its store", || identity.try_lock().is_ok());
+    identity.unlock().unwrap();
+    copies.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let _host = spawn_host(&workspace, 4);
+    interrupt_run(&workspace, run);
 }

@@ -21,10 +21,7 @@ pub struct StoreFingerprint {
 impl StoreFingerprint {
     /// Notes durably if the store was replaced. It must precede the opening of the store, which erases the signs of that.
     pub fn record_replacement(arguments: &NodeArguments) -> io::Result<()> {
-        match is_store_replaced(arguments)? {
-            true => replace_file(&get_fingerprint_path(arguments), b"replaced", Durability::Synced),
-            false => Ok(()),
-        }
+        if is_store_replaced(arguments)? { mark_store_replaced(arguments) } else { Ok(()) }
     }
 
     /// Reads the fingerprint of the open store, and keeps it if it is the first.
@@ -47,6 +44,11 @@ impl StoreFingerprint {
             false => Ok(()),
         }
     }
+}
+
+/// Makes the next start of a node that is down log that its store may be an older copy.
+pub fn mark_store_replaced(arguments: &NodeArguments) -> io::Result<()> {
+    replace_file(&get_fingerprint_path(arguments), b"replaced", Durability::Synced)
 }
 
 /// Returns whether the store of a node that is down is a copy, or lacks flushed writes. It changes no file.

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use slotsim_node::mark_store_replaced;
 use slotsim_switch::Epoch;
+use slotsim_types::Nanos;
 
 use super::{Agent, AgentEvent};
 use crate::host::clock::ProtocolClock;
@@ -56,6 +58,7 @@ impl Agent {
     }
 
     fn start_own_clock(&mut self, clock: &ProtocolClock, start: EpochStart) -> Result<()> {
+        self.detect_restored_directory(start.time)?;
         let (slot_duration, events) = (self.context.config.timing.slot_duration, self.event_sender.clone());
         let on_failure = move |error| _ = events.send(AgentEvent::Failed(error));
         self.disk_write_count =
@@ -65,6 +68,20 @@ impl Agent {
         clock.table.raise_watermark(start.time);
         if self.is_late {
             self.skip_actions(self.state.time.max(start.time - MAX_SKIPPED_SLOTS * slot_duration).min(start.time));
+        }
+        Ok(())
+    }
+
+    /// No clock has passed this host's bound, so one that is far before `start_time` comes from an older copy of the
+    /// directory. A restored snapshot of the file system leaves no other sign.
+    fn detect_restored_directory(&self, start_time: Nanos) -> Result<()> {
+        let (layout, config) = (&self.context.layout, &self.context.config);
+        if self.is_late && read_time_bound(layout)? + 1 < start_time - MAX_SKIPPED_SLOTS * config.timing.slot_duration {
+            let nodes = self.plan.list_host_nodes(config, self.context.host_index);
+            for id in nodes.into_iter().filter(|&id| !self.context.is_store_missing(id)) {
+                mark_store_replaced(&layout.get_node_arguments(config, id))
+                    .with_context(|| format!("cannot mark the store of node {id} as replaced"))?;
+            }
         }
         Ok(())
     }
