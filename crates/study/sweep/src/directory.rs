@@ -93,12 +93,11 @@ impl SweepDirectory {
         let path = self.get_run_path(run);
         let Some(directory) = ignore_removal(RunDirectory::open(&path))? else { return Ok(None) };
         let Some(manifest) = ignore_removal(directory.read_manifest())? else { return Ok(None) };
-        let is_same_build = self.manifest.build_id.is_none_or(|build_id| manifest.is_from_build(build_id));
-        let is_finished = manifest.state == RunState::Complete && is_same_build;
+        let is_finished = manifest.state == RunState::Complete && manifest.resume_build_ids.is_empty();
         // The scenario of an unfinished run is not read, because another process may be writing it.
         ensure!(
             manifest.engine == self.manifest.engine
-                && self.manifest.build_id.is_none_or(|build_id| manifest.build_id == Some(build_id))
+                && manifest.build_id == self.manifest.build_id
                 && (!is_finished || self.has_scenario_of(&directory, run)?),
             "{} holds a run with another scenario, seed, engine or build than this sweep's; move it elsewhere",
             path.display()

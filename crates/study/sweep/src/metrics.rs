@@ -22,7 +22,7 @@ enum Source {
     /// The percentage of rows that give `true`, among those that do not give `None`.
     Rows(fn(&SlotRow) -> Option<bool>),
     /// The percentage of slots in a set.
-    Slots(fn(&Summary) -> &SlotSet),
+    Slots(fn(&Summary) -> Option<&SlotSet>),
     /// A figure within a range; `None` if the run has no such value.
     Figure(fn(&Summary) -> Option<f64>, RangeInclusive<f64>),
     /// A total, divided by the number of unmarked rows. An interrupted run has fewer rows than its `slot_count`.
@@ -113,7 +113,7 @@ impl Metric {
     fn measure_unmarked_slots(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
         match self.source {
             Source::Rows(classify_row) => measure_rows(classify_row, rows),
-            Source::Slots(get_slots) => measure_slot_set(get_slots(summary), rows),
+            Source::Slots(get_slots) => measure_slot_set(get_slots(summary)?, rows),
             Source::Figure(compute_value, _) => {
                 Some(Measurement { sample: Sample::Figure(compute_value(summary)?), events: None })
             }
@@ -192,7 +192,11 @@ const fn define_row_rate(name: &'static str, title: &'static str, classify: fn(&
     Metric { name, title, unit: "% of slots", source: Source::Rows(classify) }
 }
 
-const fn define_set_rate(name: &'static str, title: &'static str, get_slots: fn(&Summary) -> &SlotSet) -> Metric {
+const fn define_set_rate(
+    name: &'static str,
+    title: &'static str,
+    get_slots: fn(&Summary) -> Option<&SlotSet>,
+) -> Metric {
     Metric { name, title, unit: "% of slots", source: Source::Slots(get_slots) }
 }
 
@@ -232,23 +236,28 @@ pub const METRICS: &[Metric] = &[
     define_metric("violation_count", "Promise violations", "count", |run| {
         Some(run.promises.iter().map(|(_, promise)| promise.violation_count as f64).sum())
     }),
-    define_metric("lost_payload_count", "Lost payloads", "count", |run| Some(run.lost_payload_count as f64)),
-    define_metric("missed_attack_count", "Attacks that missed their target", "count", |run| {
-        Some(run.attacks.values().map(|result| result.missed_slots.slot_count).sum::<u64>() as f64)
+    define_metric("lost_payload_count", "Lost payloads", "count", |run| {
+        (run.format_version >= 2).then_some(run.lost_payload_count as f64)
     }),
-    define_set_rate("stalled_percent", "Finality stalled", |run| &run.finality_stalls),
+    define_metric("missed_attack_count", "Attacks that missed their target", "count", |run| {
+        (run.format_version >= 3)
+            .then(|| run.attacks.values().map(|result| result.missed_slots.slot_count).sum::<u64>() as f64)
+    }),
+    define_set_rate("stalled_percent", "Finality stalled", |run| Some(&run.finality_stalls)),
     define_metric("longest_noop_run", "Longest no-op run", "blocks", |run| {
         Some(run.slots.noop_run_lengths.last().map_or(0, |entry| entry.length) as f64)
     }),
     define_set_rate("payload_over_bound_percent", "Payload delay above the bound", |run| {
-        &run.slots.delay_bound.payload.slots
+        Some(&run.slots.delay_bound.payload.slots)
     }),
     define_set_rate("proof_over_bound_percent", "Proof delay above the bound", |run| {
-        &run.slots.delay_bound.proof.slots
+        Some(&run.slots.delay_bound.proof.slots)
     }),
-    define_set_rate("vote_over_bound_percent", "Vote delay above the bound", |run| &run.slots.delay_bound.vote.slots),
+    define_set_rate("vote_over_bound_percent", "Vote delay above the bound", |run| {
+        Some(&run.slots.delay_bound.vote.slots)
+    }),
     define_set_rate("evidence_over_bound_percent", "Evidence delay above the bound", |run| {
-        &run.slots.delay_bound.evidence.slots
+        (run.format_version >= 2).then_some(&run.slots.delay_bound.evidence.slots)
     }),
     define_metric("block_p99_ms", "Block arrival, p99", "ms", |run| {
         Some(get_percentiles(&run.histograms.block_arrival_ms)?.p99)

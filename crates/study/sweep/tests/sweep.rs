@@ -407,3 +407,35 @@ fn disk_estimate_covers_repeated_disk_losses() {
     let total_bytes = result_bytes + slotsim_sweep::estimate_catch_up_bytes(&grid, run).unwrap();
     assert!((result_bytes..total_bytes).contains(&used_bytes), "{result_bytes} {used_bytes} {total_bytes}");
 }
+
+#[test]
+fn metric_that_an_earlier_version_did_not_measure_has_no_value() {
+    let output = tempfile::tempdir().unwrap();
+    let (_, run) = execute_interrupted_run(output.path(), &["faults=[]"]);
+    let (mut summary, rows) = (run.read_summary().unwrap(), run.read_rows().unwrap());
+    for (name, first_version) in
+        [("lost_payload_count", 2), ("evidence_over_bound_percent", 2), ("missed_attack_count", 3)]
+    {
+        for version in 1..=3 {
+            summary.format_version = version;
+            let sample = Metric::find_by_name(name).unwrap().sample_run(&summary, &rows);
+            assert_eq!(sample.is_some(), version >= first_version, "{name} in version {version}");
+        }
+    }
+}
+
+#[test]
+fn sweep_without_a_build_id_leaves_out_a_run_that_a_later_build_resumed() {
+    let output = tempfile::tempdir().unwrap();
+    execute_sweep(&create_grid(&[COSTS], &[], 1).unwrap(), output.path(), VirtualRunner::default());
+    for name in ["sweep.json", "runs/point-000-seed-5/manifest.json", "runs/point-001-seed-5/manifest.json"] {
+        let path = output.path().join(name);
+        let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        let build_id = manifest["build_id"].take();
+        if name.contains("point-001") {
+            manifest["resume_build_ids"] = serde_json::json!([build_id]);
+        }
+        fs::write(path, manifest.to_string()).unwrap();
+    }
+    assert_eq!(SweepResults::read(&SweepDirectory::open(output.path()).unwrap()).unwrap().unfinished_run_count, 1);
+}
