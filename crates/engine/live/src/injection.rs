@@ -133,7 +133,7 @@ pub fn serve_fault_changes(
             let delivery_time = if changed_plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
             let time = ((now + delivery_time).max(limit) + config.timing.bid_cutoff).max(config.timing.slot_duration);
             let command = FaultCommand { time, change };
-            let schedule = Arc::new(faults.load().apply_command(&command)?);
+            let schedule = Arc::new(faults.load().apply_new_command(&command)?);
             changed_plan.fault_commands.push(command);
             let Some(cluster_client) = &plan.cluster_client else { return Ok(()) };
             let byte_count = serde_json::to_vec(&changed_plan.fault_commands)?.len();

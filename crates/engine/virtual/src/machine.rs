@@ -26,6 +26,8 @@ pub struct Machine {
     pub incarnation: u32,
     pub is_paused: bool,
     pub is_disk_full: bool,
+    /// Whether the current `disk-full` fault has stopped the node.
+    pub has_failed_write: bool,
     pub is_crashed: bool,
     pub downlink: Downlink,
     /// Counts the node's events from a seeded start, and so orders simultaneous ones.
@@ -71,6 +73,7 @@ impl Machine {
             clock_offset: setup.scenario.get_clock_skew(id),
             is_paused: false,
             is_disk_full: false,
+            has_failed_write: false,
             is_crashed: false,
             fsync_duration: setup.fsync_duration,
             downlink: Downlink::new(id),

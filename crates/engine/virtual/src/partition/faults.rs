@@ -49,13 +49,10 @@ impl Partition<'_> {
             }
             NodeAction::Restart(disk_mode) => {
                 (machine.is_crashed, machine.crash_time) = (false, find_crash_time(machine));
-                // A node that restarts during a pause handles its start when the pause ends.
-                let mut simultaneous = machine.cold.pending_actions.iter().take_while(|action| action.time == self.now);
-                machine.is_paused = simultaneous.any(|action| action.action == NodeAction::Pause);
                 // The mode of overlapping crashes is known only now.
                 machine.disk.handle_stop(disk_mode == DiskMode::Keep, &self.chain);
                 self.damage_disk(node_index, disk_mode);
-                self.start_node(node_index, true);
+                self.restart_node(node_index);
             }
             NodeAction::Pause => machine.is_paused = true,
             NodeAction::Resume => self.resume_node(node_index),
@@ -66,12 +63,24 @@ impl Partition<'_> {
             }
             NodeAction::SetDiskFull(is_disk_full) => {
                 machine.is_disk_full = is_disk_full;
-                if !is_disk_full && !machine.is_crashed && machine.process.is_none() {
-                    self.start_node(node_index, true);
+                if !is_disk_full && std::mem::take(&mut machine.has_failed_write) {
+                    self.restart_node(node_index);
                 }
             }
             NodeAction::SetDiskDelay(delay) => machine.fsync_duration = self.setup.fsync_duration + delay,
         }
+    }
+
+    /// Starts a stopped node, unless a crash or a full disk still keeps it down.
+    fn restart_node(&mut self, node_index: u32) {
+        let machine = &mut self.machines[node_index as usize];
+        if machine.is_crashed || machine.has_failed_write {
+            return;
+        }
+        // A node that restarts during a pause handles its start when the pause ends.
+        let mut simultaneous = machine.cold.pending_actions.iter().take_while(|action| action.time == self.now);
+        machine.is_paused |= simultaneous.any(|action| action.action == NodeAction::Pause);
+        self.start_node(node_index, true);
     }
 
     #[cold]

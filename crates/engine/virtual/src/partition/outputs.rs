@@ -75,6 +75,7 @@ impl Partition<'_> {
                 Output::Write(_) | Output::Flush | Output::Background(BackgroundJob::StoreShards(_))
                     if machine.is_disk_full =>
                 {
+                    machine.has_failed_write = true;
                     machine.disk.handle_stop(true, &self.chain);
                     self.stop_node(node_index);
                     break;

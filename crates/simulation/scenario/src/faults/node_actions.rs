@@ -171,10 +171,11 @@ impl NodeCondition {
         let is_disk_full = self.disk_full_count > 0;
         [
             (!is_up && previous.crash_count == 0).then_some(NodeAction::Crash),
-            (is_up && previous.is_paused() && !self.is_paused()).then_some(NodeAction::Resume),
             (self.clock_offset != previous.clock_offset).then_some(NodeAction::SetClockOffset(self.clock_offset)),
             (is_disk_full != (previous.disk_full_count > 0)).then_some(NodeAction::SetDiskFull(is_disk_full)),
             (self.disk_delay != previous.disk_delay).then_some(NodeAction::SetDiskDelay(self.disk_delay)),
+            // The inputs that a pause has held see the new settings.
+            (is_up && previous.is_paused() && !self.is_paused()).then_some(NodeAction::Resume),
             self.disk_mode.take_if(|_| is_up).map(NodeAction::Restart),
             (self.is_paused() && !previous.is_paused()).then_some(NodeAction::Pause),
         ]

@@ -83,6 +83,21 @@ impl FaultSchedule {
         Ok(schedule)
     }
 
+    /// Like [`FaultSchedule::apply_command`], but also refuses a fault that would never apply. Stored commands are
+    /// replayed without this check.
+    pub fn apply_new_command(&self, command: &FaultCommand) -> Result<FaultSchedule, ScenarioError> {
+        let schedule = self.apply_command(command)?;
+        let slot = self.context.config.get_slot_at(command.time);
+        if let Some(fault) = schedule.faults.get(self.faults.len())
+            && fault.get_active_times(slot).is_none()
+            && !fault.timing.overlaps(&(slot.0 + 1..u64::MAX))
+        {
+            let message = format!("the fault would arrive during its last slot, {slot}, too late to apply");
+            return Err(SettingError::new("slots", message).locate_at("fault", None));
+        }
+        Ok(schedule)
+    }
+
     fn change_faults(&mut self, command: &FaultCommand) -> SettingResult {
         match &command.change {
             FaultChange::Add(settings) => {

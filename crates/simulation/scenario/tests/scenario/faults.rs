@@ -252,3 +252,19 @@ fn milder_builder_fault_of_the_same_kind_changes_nothing_in_either_order() {
         assert_eq!(resolve_faults(&[mild, severe]), resolve_faults(&[severe]), "{kind}");
     }
 }
+
+#[test]
+fn new_fault_that_arrives_too_late_in_its_last_slot_is_refused() {
+    let schedule = parse_faults("");
+    for (kind, options, is_accepted) in [
+        ("withhold-proof", &["slots=5"][..], false),
+        ("withhold-proof", &["slots=5-6"], true),
+        ("crash", &["slots=5", "validators=0"], true),
+    ] {
+        let options: Vec<String> = options.iter().map(|&option| option.into()).collect();
+        let command =
+            FaultCommand { time: 5500 * MILLISECOND, change: FaultChange::parse_add(kind, &options).unwrap() };
+        assert_eq!(schedule.apply_new_command(&command).is_ok(), is_accepted, "{kind} {options:?}");
+        schedule.apply_command(&command).unwrap();
+    }
+}
