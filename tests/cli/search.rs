@@ -58,3 +58,11 @@ fn rejects_invalid_options_before_it_creates_a_directory() {
     }
     assert!(!workspace.get_path("runs").exists());
 }
+
+#[test]
+fn value_at_which_no_slot_is_saved_fails_the_constraint() {
+    let output = Workspace::new(20, "")
+        .execute("search small.toml --minimize timing.prevote_deadline=1us,25% --subject-to noop_percent<30");
+    assert_output(&output, 0, "25% satisfies it, and 1us does not");
+    assert_output(&output, 0, "The first had timing.prevote_deadline=1us");
+}

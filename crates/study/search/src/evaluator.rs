@@ -1,10 +1,10 @@
 //! Runs trials on the virtual engine, and records each in `trials.csv`.
 
-use crate::{Evaluator, Trials, space::Space, trial::Point};
+use crate::{Evaluator, Goal, Trials, space::Space, trial::Point};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use slotsim_results::{PromiseStatus, escape_formula};
-use slotsim_sweep::{Metric, Sample};
+use slotsim_sweep::Sample;
 use slotsim_virtual::RunOptions;
 use std::{
     fs::File,
@@ -38,35 +38,53 @@ pub struct Violation {
     pub promises: String,
 }
 
+struct TrialResult {
+    sample: Option<Sample>,
+    /// Joined by `+`.
+    violated_promises: String,
+    is_complete: bool,
+}
+
 pub struct EngineEvaluator<'a> {
     space: &'a Space,
-    metric: &'static Metric,
+    goal: Goal,
     options: ExecutionOptions<'a>,
     pool: rayon::ThreadPool,
     table: csv::Writer<File>,
     pub run_count: usize,
     pub slot_count: u64,
     pub violations: Vec<Violation>,
+    /// The point of each run that did not save all of its slots.
+    pub incomplete_points: Vec<Point>,
 }
 
 impl<'a> EngineEvaluator<'a> {
     pub fn create(
         space: &'a Space,
-        metric: &'static Metric,
+        goal: Goal,
         output_directory: &Path,
         options: ExecutionOptions<'a>,
     ) -> Result<EngineEvaluator<'a>> {
         let path = output_directory.join(TRIALS_FILE);
         let mut table = csv::Writer::from_writer(File::create_new(&path).with_context(|| path.display().to_string())?);
         space.dimensions.iter().try_for_each(|dimension| table.write_field(&*escape_formula(&dimension.key)))?;
-        table.write_record(["phase", "slots", "seed", metric.name, "violated_promises"])?;
+        table.write_record(["phase", "slots", "seed", goal.get_metric().name, "violated_promises"])?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
-        Ok(EngineEvaluator { space, metric, options, pool, table, run_count: 0, slot_count: 0, violations: Vec::new() })
+        Ok(EngineEvaluator {
+            space,
+            goal,
+            options,
+            pool,
+            table,
+            run_count: 0,
+            slot_count: 0,
+            violations: Vec::new(),
+            incomplete_points: Vec::new(),
+        })
     }
 
-    /// Returns the sample, and the names of the violated promises joined by `+`. An interrupted run has no sample, and
-    /// is an error unless it has violated a promise.
-    fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<(Option<Sample>, String)> {
+    /// An interrupted run has no sample, and is an error unless it has violated a promise.
+    fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<TrialResult> {
         let ExecutionOptions { interrupt, on_progress, .. } = self.options;
         self.check_interrupt()?;
         let options = RunOptions {
@@ -80,11 +98,11 @@ impl<'a> EngineEvaluator<'a> {
         let violated = outcome.summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
         let names: Vec<&str> = violated.map(|(name, _)| name).collect();
         let sample = match self.check_interrupt() {
-            Ok(()) => self.metric.sample_run(&outcome.summary, &outcome.rows),
+            Ok(()) => self.goal.get_metric().sample_run(&outcome.summary, &outcome.rows),
             Err(error) if names.is_empty() => return Err(error),
             Err(_) => None,
         };
-        Ok((sample, names.join("+")))
+        Ok(TrialResult { sample, violated_promises: names.join("+"), is_complete: outcome.summary.complete })
     }
 
     fn check_interrupt(&self) -> Result<()> {
@@ -117,7 +135,7 @@ impl Evaluator for EngineEvaluator<'_> {
 
         let (mut samples, mut first_error) = (vec![Vec::new(); points.len()], None);
         for ((index, offset), result) in runs.into_iter().zip(results) {
-            let Ok((sample, promises)) = result else {
+            let Ok(TrialResult { sample, violated_promises: promises, is_complete }) = result else {
                 first_error = first_error.or(result.err());
                 continue;
             };
@@ -137,8 +155,15 @@ impl Evaluator for EngineEvaluator<'_> {
                 &promises,
             ])?;
             samples[index].extend(sample);
+            self.incomplete_points.extend((!is_complete).then(|| point.clone()));
             if !promises.is_empty() {
                 self.violations.push(Violation { point: point.clone(), slot_count, seed, promises });
+            }
+        }
+        // An unsaved slot does not count as a no-op, so a run that saves nothing would satisfy most constraints.
+        for (point, samples) in points.iter().zip(&mut samples) {
+            if matches!(self.goal, Goal::Limit(_)) && self.incomplete_points.contains(point) {
+                samples.clear();
             }
         }
         self.table.flush().context(TRIALS_FILE)?;

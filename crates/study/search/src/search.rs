@@ -28,6 +28,13 @@ pub enum Goal {
     Extreme { metric: &'static Metric, candidate_count: usize },
 }
 
+impl Goal {
+    pub(crate) fn get_metric(self) -> &'static Metric {
+        let (Goal::Limit(Constraint { metric, .. }) | Goal::Extreme { metric, .. }) = self;
+        metric
+    }
+}
+
 pub struct SearchOptions {
     /// A TOML file or a built-in name.
     pub scenario: String,
@@ -68,8 +75,8 @@ impl Search {
 
     /// Writes the files into `output_directory`, which is empty, and returns the result as text and the exit status.
     pub fn execute(&self, output_directory: &Path, options: ExecutionOptions) -> Result<(String, u8)> {
-        let (Goal::Limit(Constraint { metric, .. }) | Goal::Extreme { metric, .. }) = self.goal;
-        let mut evaluator = EngineEvaluator::create(&self.space, metric, output_directory, options)?;
+        let metric = self.goal.get_metric();
+        let mut evaluator = EngineEvaluator::create(&self.space, self.goal, output_directory, options)?;
         match self.write_answer(&mut evaluator, metric, output_directory) {
             Err(error) if !evaluator.violations.is_empty() => {
                 let violations = text::format_violations(&self.space, &evaluator.violations);
@@ -108,6 +115,7 @@ impl Search {
         });
         replace_file(&output_directory.join(RESULT_FILE), &serde_json::to_vec_pretty(&document)?)?;
         text += &text::format_violations(space, &evaluator.violations);
+        text += &text::format_incomplete_runs(space, &evaluator.incomplete_points, point.as_ref());
         text += &format!("\nruns      {}, with {} slots in all\n", evaluator.run_count, evaluator.slot_count);
         text += &format!("results   {}, {TRIALS_FILE}\n", output_directory.join(RESULT_FILE).display());
         if let Some(point) = &point {
@@ -117,8 +125,8 @@ impl Search {
         }
         let exit_status = match point {
             _ if !evaluator.violations.is_empty() => 1,
-            Some(_) => 0,
-            None => 3,
+            Some(point) if !evaluator.incomplete_points.contains(&point) => 0,
+            _ => 3,
         };
         Ok((text, exit_status))
     }

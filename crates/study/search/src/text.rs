@@ -2,6 +2,7 @@
 
 use crate::{
     Direction, ExtremePlan, LimitPlan, Verdict, evaluator::Violation, extreme::Extreme, limit::Limit, space::Space,
+    trial::Point,
 };
 use slotsim_sweep::align_columns;
 
@@ -81,6 +82,18 @@ pub fn format_violations(space: &Space, violations: &[Violation]) -> String {
             "\nRuns that VIOLATED a promise: {}. The first violated {promises} with {}, --slots {slot_count} --seed {seed}.\n",
             violations.len(),
             space.describe_point(point)
+        )
+    })
+}
+
+/// The text is empty if every run is complete.
+pub fn format_incomplete_runs(space: &Space, points: &[Point], answer: Option<&Point>) -> String {
+    points.first().map_or(String::new(), |first_point| {
+        format!(
+            "\nINCOMPLETE runs, which did not save every slot: {}, of which {} had the values that were found. The first had {}.\n",
+            points.len(),
+            points.iter().filter(|&point| Some(point) == answer).count(),
+            space.describe_point(first_point)
         )
     })
 }

@@ -152,9 +152,24 @@ fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64, burst_length
 /// Prints `mean [low, high]`, with at least two significant digits of the distance to the nearer limit.
 impl fmt::Display for Estimate {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Some((low, high)) = self.interval else { return write!(formatter, "{:.2}", self.mean) };
+        let get_precision = |magnitude: f64| (1.0 - magnitude.log10().floor()).clamp(2.0, 12.0) as usize;
+        let Some((low, high)) = self.interval else {
+            let precision = if self.mean == 0.0 { 2 } else { get_precision(self.mean.abs()) };
+            return write!(formatter, "{:.precision$}", self.mean);
+        };
         let distance = [self.mean - low, high - self.mean].into_iter().filter(|&value| value > 0.0).fold(1.0, f64::min);
-        let precision = (1.0 - distance.log10().floor()).clamp(2.0, 12.0) as usize;
+        let precision = get_precision(distance);
         write!(formatter, "{:.precision$} [{low:.precision$}, {high:.precision$}]", self.mean)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mean_without_an_interval_has_two_significant_digits() {
+        let texts = [0.0, 0.00123, 12.345].map(|mean| Estimate { mean, interval: None, run_count: 1 }.to_string());
+        assert_eq!(texts, ["0.00", "0.0012", "12.35"]);
     }
 }
