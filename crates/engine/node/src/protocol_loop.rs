@@ -129,20 +129,9 @@ impl ProtocolLoop {
                 driver.queue_completion(task(), driver.now)?;
             } else {
                 // Messages that precede the proof can reach the switch meanwhile, and the next grant brings them.
-                return Ok(self.wait_for_proof(driver)?);
+                return Ok(wait_for_proof(driver, || self.send_frame(FromNode::Blocked, &[]))?);
             }
         }
-    }
-
-    fn wait_for_proof(&mut self, driver: &mut Driver) -> Result<()> {
-        let (notifier, proof_count) = (driver.process.notifier.clone(), driver.jobs.proofs.len());
-        while driver.jobs.proofs.len() == proof_count {
-            self.send_frame(FromNode::Blocked, &[])?;
-            retry_on_intr(|| poll(&mut [PollFd::new(&*notifier, PollFlags::IN)], Some(&HEARTBEAT_INTERVAL)))?;
-            notifier.clear_readable();
-            driver.queue_finished_proofs();
-        }
-        Ok(())
     }
 
     /// Ends the grant.
@@ -187,6 +176,20 @@ impl ProtocolLoop {
     }
 }
 
+/// Blocks until a proof has finished, and calls `report_wait` at least once each [`HEARTBEAT_INTERVAL`].
+fn wait_for_proof(driver: &mut Driver, mut report_wait: impl FnMut() -> Result<()>) -> Result<()> {
+    let (notifier, proof_count) = (driver.process.notifier.clone(), driver.jobs.proofs.len());
+    while driver.jobs.proofs.len() == proof_count {
+        report_wait()?;
+        retry_on_intr(|| poll(&mut [PollFd::new(&*notifier, PollFlags::IN)], Some(&HEARTBEAT_INTERVAL)))?;
+        notifier.clear_readable();
+        driver.queue_finished_proofs();
+    }
+    // The API shares the notifier, and only a notification makes this loop ask for a grant for a client's input.
+    notifier.set_readable();
+    Ok(())
+}
+
 fn decode_packet(Packet { route, body }: &Packet) -> Result<Envelope> {
     let mut message: Message =
         borsh::from_slice(&body.encoding).with_context(|| format!("cannot decode a message of node {}", route.from))?;
@@ -195,3 +198,6 @@ fn decode_packet(Packet { route, body }: &Packet) -> Result<Envelope> {
     }
     Ok(Envelope { from: route.from, stamp: Stamp { arrival: route.arrival, host_delay: route.host_delay }, message })
 }
+
+#[cfg(test)]
+mod tests;

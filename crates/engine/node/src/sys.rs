@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
-use slotsim_types::{Nanos, SECOND};
+use slotsim_types::{MILLISECOND, Nanos, SECOND};
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::SocketAddr;
@@ -202,6 +202,18 @@ pub fn receive_stream(socket: &impl AsRawFd, buffers: [&mut [u8]; 2]) -> io::Res
     let (mut slices, mut control) = (buffers.map(IoSliceMut::new), cmsg_space!(TimeSpec));
     let message = recvmsg(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
     Ok((message.bytes, get_receipt_time(&message)))
+}
+
+/// Returns when a TCP socket last received data in order, as a Unix time that is exact to one kernel tick.
+pub fn get_in_order_receipt_time(socket: &impl AsRawFd) -> io::Result<Nanos> {
+    // SAFETY: `tcp_info` consists of integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (pointer, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: `pointer` is valid for writes of `length` bytes.
+    nix::Error::result(unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length)
+    })?;
+    Ok(get_unix_time() - Nanos::from(info.tcpi_last_data_recv) * MILLISECOND)
 }
 
 #[cfg(test)]

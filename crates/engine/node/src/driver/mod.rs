@@ -80,7 +80,7 @@ pub struct Driver<'process> {
     prover: Prover,
     /// The latest timestamp of a handled input.
     latest_due: Nanos,
-    node: Box<dyn Node>,
+    pub node: Box<dyn Node>,
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
     modelled_finish: Nanos,
@@ -96,9 +96,14 @@ pub struct Driver<'process> {
 
 impl<'process> Driver<'process> {
     pub fn new(process: &'process mut Process, clock: Clock, store: Store) -> Self {
-        // On the wall clock the duration of the burn is the proving time.
         let is_parallel = matches!(clock, Clock::Protocol(_)) && !process.config.is_validator(process.id);
-        let prover_thread_count = if is_parallel { thread::available_parallelism().map_or(1, usize::from) } else { 1 };
+        let get_core_count = || thread::available_parallelism().map_or(1, usize::from);
+        let prover_thread_count = match process.config.transport {
+            _ if is_parallel => get_core_count(),
+            // A proof waits for its modelled finish. With one thread, every preemption would make it late.
+            slotsim_types::TransportModel::Host => get_core_count().div_ceil(2),
+            _ => 1,
+        };
         Driver {
             prover: Prover::new(prover_thread_count, process.notifier.clone()),
             queue: TimeQueue::new(process.get_bulk_slack()),

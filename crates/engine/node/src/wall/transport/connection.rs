@@ -115,6 +115,8 @@ pub struct Inbound {
     pub is_closing: bool,
     /// When the connection was accepted, or last completed a frame.
     pub active_at: Nanos,
+    /// Whether the connection crosses a real network, which loses and reorders packets.
+    can_reorder: bool,
     /// The prefix of the frame whose body is being read.
     current_prefix: Option<[u8; PREFIX_BYTES]>,
     body: Vec<u8>,
@@ -125,12 +127,13 @@ pub struct Inbound {
 }
 
 impl Inbound {
-    pub fn new(stream: TcpStream, now: Nanos) -> Inbound {
+    pub fn new(stream: TcpStream, can_reorder: bool, now: Nanos) -> Inbound {
         Inbound {
             stream,
             is_authenticated: false,
             is_closing: false,
             active_at: now,
+            can_reorder,
             current_prefix: None,
             body: Vec::new(),
             body_offset: 0,
@@ -146,7 +149,7 @@ impl Inbound {
             let body_remainder = self.body.len() - self.body_offset;
             let overflow = &mut self.next_prefix[self.next_prefix_length..];
             let capacity = body_remainder + overflow.len();
-            let (byte_count, unix_time) =
+            let (byte_count, mut unix_time) =
                 match sys::receive_stream(&self.stream, [&mut self.body[self.body_offset..], overflow]) {
                     Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
@@ -156,6 +159,10 @@ impl Inbound {
             self.body_offset += byte_count.min(body_remainder);
             if let Some(prefix) = self.current_prefix.take_if(|_| self.body_offset == self.body.len()) {
                 self.body_offset = 0;
+                // A packet keeps its timestamp while it waits for the retransmission of an earlier one.
+                if self.can_reorder {
+                    unix_time = unix_time.max(sys::get_in_order_receipt_time(&self.stream)?);
+                }
                 let body = Bytes::from(mem::take(&mut self.body));
                 let envelope = codec.decode_frame(&prefix, &body, |range| body.slice(range));
                 received.push(Received {

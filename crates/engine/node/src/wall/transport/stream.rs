@@ -182,7 +182,7 @@ impl Streams {
     fn accept_connections(&mut self, codec: &Codec, now: Nanos, received: &mut Vec<Received>) {
         for _ in 0..=LISTEN_BACKLOG {
             let Ok((stream, _)) = self.listener.accept() else { return };
-            let mut connection = Inbound::new(stream, now);
+            let mut connection = Inbound::new(stream, self.congestion_control.is_some(), now);
             self.last_inbound_token.0 += 1;
             let token = self.last_inbound_token;
             if connection.read_frames(codec, now, received).is_ok()
