@@ -93,6 +93,9 @@ impl EventCollector {
                     let arrival = Arrival { is_for_view: true, ..create_arrival(view.block.slot, time) };
                     frame.add_arrival(ArrivalKey::from_block(view.block, kind), arrival);
                 }
+                if view.payload_received_at.is_none() {
+                    frame.viewers_without_payload.entry(view.block.slot).or_default().insert(node);
+                }
                 frame.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
                 frame.add_action(node, Action::ViewFrozen(report), 0);
             }

@@ -42,6 +42,8 @@ pub(crate) struct OpenFrame {
     /// By the payload's slot, the validators that repaired their shard.
     pub repairs: BTreeMap<Slot, Bitmap>,
     pub timely_views: Vec<(NodeId, FrozenView)>,
+    /// By the block's slot, the validators that froze a view without its payload.
+    pub viewers_without_payload: BTreeMap<Slot, Bitmap>,
     pub full_queue_nodes: Bitmap,
     pub failures: Vec<FailureReport>,
     /// When a node first reported the record of each slot.
@@ -107,6 +109,7 @@ impl OpenFrame {
         self.failed_retrievals.extend(other.failed_retrievals);
         merge_bitmaps(&mut self.repairs, other.repairs);
         self.timely_views.extend(other.timely_views);
+        merge_bitmaps(&mut self.viewers_without_payload, other.viewers_without_payload);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
         self.failures.extend(other.failures);
         merge_bitmaps(&mut self.holders_at_failure, other.holders_at_failure);
@@ -118,12 +121,13 @@ impl OpenFrame {
     }
 
     /// After a clock step back, a payload can have a time within the deadline although its validator has frozen a view
-    /// without it. Such an arrival takes its true time. `get_late_viewers` returns those validators.
+    /// without it. Such an arrival takes its true time. `get_late_viewers` returns those validators of earlier frames.
     pub fn correct_late_arrivals<'a>(&mut self, get_late_viewers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>) {
         for (key, arrivals) in &mut self.arrivals {
-            let Some(late_viewers) = get_late_viewers(key) else { continue };
+            let own_viewers = self.viewers_without_payload.get(&key.slot);
+            let late_viewers = [get_late_viewers(key), own_viewers.filter(|_| key.kind == SampleKind::PayloadArrival)];
             for arrival in arrivals {
-                if arrival.is_for_view && late_viewers.contains(arrival.validator) {
+                if arrival.is_for_view && late_viewers.iter().flatten().any(|it| it.contains(arrival.validator)) {
                     arrival.bin = arrival.bin.max(arrival.report_bin);
                 }
             }

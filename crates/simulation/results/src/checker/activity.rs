@@ -5,10 +5,12 @@ use crate::{
     FailureKind,
     arrivals::{ArrivalGroup, ArrivalKey, Arrivals},
     economics::SlotEconomics,
-    histogram::Histogram,
+    histogram::{BinScale, Histogram},
     recording::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
 };
-use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, StatementKind, View};
+use slotsim_types::{
+    Bitmap, BlockRef, Config, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, StatementKind, View,
+};
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
@@ -71,6 +73,17 @@ impl SlotActivity {
         let items = [Some(block.id), record.and_then(|record| record.payload_commitment).or(block.commitment)];
         for (&(kind, _), group) in self.arrivals.iter().filter(|((_, item), _)| items.contains(&Some(*item))) {
             self.samples[kind as usize].merge(&group.times);
+        }
+    }
+
+    /// Counts the viewers of the main block that reported its payload on time apart from their views. A validator can have
+    /// dropped it since, or have frozen its view on a clock that was ahead. Call after [`Self::select_arrivals`].
+    pub fn include_reported_payloads(&mut self, config: &Config, saved_id: Option<Digest>) {
+        let first_late_bin = BinScale::new(config.timing.slot_duration).get_bin(config.timing.observation_deadline + 1);
+        let on_time_count = self.samples[SampleKind::PayloadArrival as usize].count_up_to(first_late_bin - 1) as usize;
+        if let Some(block) = self.blocks.iter_mut().find(|block| Some(block.id) == saved_id) {
+            let viewer_count = (on_time_count + block.viewers.len()).saturating_sub(config.validator_count as usize);
+            block.payload_on_time_count = block.payload_on_time_count.max(viewer_count);
         }
     }
 

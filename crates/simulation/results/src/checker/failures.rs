@@ -95,7 +95,20 @@ impl Checker {
             }
             let pending_nodes = failure.pending_nodes.subtract(&hindered_nodes);
             failure.pending_nodes = pending_nodes.iter().filter(|&node| !self.has_recovered(node, failure)).collect();
-            !failure.pending_nodes.is_empty()
+            let has_ended = failure.pending_nodes.is_empty();
+            // A node that a fault holds down logs no start, and would count as a possible voter and viewer until it does.
+            if has_ended
+                && matches!(
+                    failure.first_report.kind,
+                    FailureKind::HostRestart | FailureKind::HostLost | FailureKind::Resume
+                )
+            {
+                for node in failure.nodes.iter().filter(|&node| crashed.contains(node)) {
+                    self.nodes[node.as_usize()].mark_observed(frame.slot);
+                }
+                self.update_unobserved_nodes();
+            }
+            !has_ended
         });
         self.failures.open = open;
     }

@@ -12,7 +12,7 @@ use std::ops::Range;
 pub(super) struct NodeState {
     /// The node's next record must be for the following slot.
     pub saved_slot: Slot,
-    /// The slot of the validator's latest vote, until it reports a block's record.
+    /// The slot of the validator's latest vote since its start.
     voted_slot: Option<Slot>,
     /// V5: the slots that the vote certificate of its latest vote decides, until it shows another flush.
     unflushed_slots: Range<Slot>,
@@ -58,10 +58,18 @@ impl NodeState {
         self.signing.apply_disk_loss(has_clock_offset);
     }
 
-    /// Follows which records a restart may lose. Only the first block record after a vote can precede its flush.
+    /// Notes that none of the node's events after `slot` are missing. Returns whether earlier ones may be.
+    pub fn mark_observed(&mut self, slot: Slot) -> bool {
+        if self.is_unobserved {
+            self.reobserved_slot = Some(slot);
+        }
+        std::mem::take(&mut self.is_unobserved)
+    }
+
+    /// Follows which records a restart may lose. Only those from the voted block's parent on can precede their flush.
     fn update_unflushed_slots(&mut self, record: &Record) {
         if record.outcome != Outcome::Empty || record.slot == Slot(1) {
-            self.unflushed_slots = self.voted_slot.take().map(|slot| record.slot..slot).unwrap_or_default();
+            self.unflushed_slots = self.voted_slot.map(|slot| record.slot..slot).unwrap_or_default();
         }
     }
 
@@ -149,8 +157,7 @@ impl Checker {
                         Action::Saved(record) if is_honest => {
                             record_count += 1;
                             // Its host has answered again without a restart, so neither it nor its disk was lost.
-                            if std::mem::take(&mut state.is_unobserved) {
-                                state.reobserved_slot = Some(frame.slot);
+                            if state.mark_observed(frame.slot) {
                                 (state.is_down, state.has_pending_disk_loss) = (false, false);
                             }
                             self.check_record_order(node, record.slot);
@@ -182,9 +189,13 @@ impl Checker {
                 }
             }
         }
-        self.unobserved = self.unobserved.iter().filter(|node| self.nodes[node.as_usize()].is_unobserved).collect();
+        self.update_unobserved_nodes();
         self.promises.order.add_examined("node_records", record_count);
         self.promises.agreement.add_examined("signed_statements", statement_count);
+    }
+
+    pub(super) fn update_unobserved_nodes(&mut self) {
+        self.unobserved = self.unobserved.iter().filter(|node| self.nodes[node.as_usize()].is_unobserved).collect();
     }
 
     #[inline]
@@ -220,7 +231,7 @@ impl Checker {
                 let reported_slot = std::mem::replace(&mut state.saved_slot, saved_slot);
                 // V5. `check_caught_up_slot` requires the node to have them again before it answers clients.
                 let unflushed_slots = std::mem::take(&mut state.unflushed_slots);
-                let is_unflushed = unflushed_slots.start == saved_slot + 1 && unflushed_slots.contains(&reported_slot);
+                let is_unflushed = unflushed_slots == (saved_slot + 1..reported_slot + 1);
                 state.voted_slot = None;
                 let has_lost_records = saved_slot < reported_slot && !is_unflushed;
                 if std::mem::take(&mut state.is_disk_replaced) && has_lost_records {
@@ -237,10 +248,8 @@ impl Checker {
                     );
                     self.promises.order.add_violation(saved_slot + 1, message);
                 }
-                if state.is_unobserved {
-                    state.reobserved_slot = Some(self.current_slot);
-                }
-                (state.is_down, state.is_unobserved) = (false, false);
+                state.mark_observed(self.current_slot);
+                state.is_down = false;
                 if is_restart {
                     state.restart_slot = Some(self.current_slot);
                     self.recovery_counts.interrupted_count += u64::from(state.is_catching_up);

@@ -43,6 +43,7 @@ impl Checker {
         let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
         let block_id = record.as_ref().and_then(|record| record.block_id);
         activity.select_arrivals(record.as_ref());
+        activity.include_reported_payloads(&self.config, block_id);
         let (activity, inactive_block) = (&activity, BlockActivity::default());
         let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
         let (outcome, reason) = match record.as_ref().map(|record| (record.outcome, record)) {

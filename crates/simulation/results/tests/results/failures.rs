@@ -150,3 +150,22 @@ fn promises_are_checked_in_marked_slots() {
     let summary = run.check().0;
     assert_eq!((summary.get_exit_status(), summary.promises.availability.violations[0].slot), (1, 6));
 }
+
+#[test]
+fn validator_that_a_fault_holds_down_across_a_resume_stands_in_for_no_later_vote_or_view() {
+    let mut run = create_run("{ kind = 'crash', validators = '9', slots = '3-20' }");
+    run.alter_events(|slot, node, event| {
+        if let (15, Event::ViewFrozen(frozen)) = (slot, &mut *event) {
+            frozen.view = View::Late;
+        }
+        let is_vote = matches!(event, Event::Attested(Statement { kind: StatementKind::Vote, .. }));
+        !(node == 9 && slot >= 3 || is_vote && slot == 12 && node >= 6)
+    });
+    run.add_measurement(get_time(3, 0), 9, Measurement::NodeDown(NodeId(9)));
+    run.add_measurement(get_time(6, 0), 9, Measurement::NodeUnobserved(NodeId(9)));
+    add_failure(&mut run, get_time(6, 0), Resume, 9, None);
+    add_restart(&mut run, 6, Resume, 3, None);
+    let promises = run.check().0.promises;
+    let slots = [promises.agreement, promises.validity].map(|promise| Some(promise.first_violation?.slot));
+    assert_eq!(slots, [Some(11), Some(15)]);
+}

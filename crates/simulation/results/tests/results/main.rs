@@ -7,3 +7,4 @@ mod promises;
 mod rollbacks;
 mod rows;
 mod support;
+mod unflushed_records;
