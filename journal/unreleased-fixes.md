@@ -19,14 +19,13 @@ The tables list each bug that 0.4.0 has too. "Replay" means that the named case 
 | All builders recover at once, the chain comes from one slow peer, and repair delays a slow sync | Replay: `builders-recover-at-once`, `builders-replay-at-once`, `chain-from-one-slow-peer`, `repair-delays-slow-sync` | [Builder recovery](bug-core-builder-recovery-exceeds-six-slots.md) |
 | A snapshot download's timeout omits the transfer time and never shrinks | Code | [Recovery](bug-fuzz-node-not-recovered.md) |
 | A certificate that one validator holds costs the next slot | A mutant | [Head certificate](bug-unreleased-head-certificate.md) |
-| A sync target that does not exist blocks all later ones | A mutant | [Sync target](bug-unreleased-endless-sync-target.md) |
 | A stall keeps a wrong cause | Fuzz seeds 9000883, 9002410 and 9097640 | [Labels](bug-fuzz-label-contradicts-row.md) |
 | The checker takes the unflushed record of V5 for a rollback | Code | [False rollback](bug-unreleased-earlier-record-after-vote.md) |
 | A validator that a fault holds down across a `resume` counts as a possible voter and viewer | Code | [Unobserved validator](bug-unreleased-down-validator-stays-unobserved.md) |
 | A builder that waits for its prover loses a client's notification | Code | [Notification](bug-unreleased-lost-client-notification.md) |
 | After a `resume` on several hosts, `wall_seconds` includes protocol time | Code | [Wall time](bug-unreleased-wall-seconds-after-resume.md) |
 | On a real network, a preempted prover and reordered packets invalidate the timing | Code | [Real network](bug-unreleased-real-network-timing.md) |
-| `search` accepts a value at which no slot is saved | Code | [Search](bug-unreleased-search-accepts-unsaved-runs.md) |
+| `search` accepts a value at which no slot is saved | Its binary | [Search](bug-unreleased-search-accepts-unsaved-runs.md) |
 | Two spellings of a region in a latency matrix become two regions | Code | [Latency matrix](bug-unreleased-latency-region-spellings.md) |
 | A small mean without an interval is printed as 0.00 | Code | [Means](bug-unreleased-small-mean-printed-as-zero.md) |
 | A hung checker holds the run for ever | Its script | `bug-known-checker-wait-no-timeout.md` |

@@ -138,3 +138,53 @@ fn split_of_a_large_proof_costs_no_slot_while_validators_are_down() {
     );
     assert_no_row(&rows, |row| row.outcome == RowOutcome::Empty && !row.proposer_down);
 }
+
+/// Restarted validators that cannot sign yet are a cost of R1.
+fn assert_no_lost_slot(seeds: &[u64], text: &str) {
+    for seed in seeds {
+        assert_no_row(&run_scenario(&format!("seed = {seed}\n{text}")), |row| {
+            row.outcome == RowOutcome::Empty && !row.proposer_down && row.reason != Reason::ValidatorsRecovering
+        });
+    }
+}
+
+/// O4 and O7. The relays stop while they forward a prevote certificate.
+#[test]
+fn crash_of_the_fastest_third_during_a_slot_costs_no_running_proposer_its_slot() {
+    assert_no_lost_slot(
+        &[1, 3],
+        "slots = 250\nvalidators.count = 64\nbuilders.count = 4
+         faults = [
+             { kind = 'delay', amount = '100ms' },
+             { kind = 'crash', validators = 'fastest:33%', slots = '10-12', offset = '315ms', every = 10 },
+         ]",
+    );
+}
+
+/// A5 and A6.
+#[test]
+fn withholding_builder_and_a_lying_third_cost_no_successor_under_sampling() {
+    assert_no_lost_slot(
+        &[18, 175],
+        "slots = 130\nvalidators.count = 10\npayload.size = '2MB'
+         protocol = { availability = 'sampling', sample_count = 1 }
+         faults = [
+             { kind = 'false-observation', validators = '7-9' },
+             { kind = 'delay', amount = '100ms' },
+             { kind = 'withhold-payload', recipients = 'random:4', slots = '3', every = 3 },
+         ]",
+    );
+}
+
+/// A6.
+#[test]
+fn late_large_proof_costs_no_successor_under_whole_gossip() {
+    for builder_count in [4, 40] {
+        let text = format!(
+            "slots = 30\nvalidators.count = 16\nbuilders.count = {builder_count}\npayload.size = '100kB'
+             network.gossip = 'whole'\nprover.proof_wire_size = '4MB'
+             faults = [{{ kind = 'withhold-proof', release_at = '970ms', slots = '3', every = 3 }}]"
+        );
+        assert_no_lost_slot(&[1, 2], &text);
+    }
+}

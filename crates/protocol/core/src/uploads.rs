@@ -1,10 +1,12 @@
 //! A6: paces the bulk data that would fill a validator's uplink when observations and the next block need it.
 //!
-//! Every builder may ask a few validators at once, and under `whole` gossip a late payload goes to a whole mesh. Written
+//! Every builder may ask a few validators at once, and under `whole` gossip a late payload or proof goes to a whole mesh. Written
 //! together, those messages would keep a home uplink busy for longer than the delay bound, and the samples, observations
 //! and blocks that share their queue would wait behind them.
 
-use slotsim_types::{Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, Priority, Timer};
+use slotsim_types::{
+    Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, Priority, Slot, Timer,
+};
 use std::collections::VecDeque;
 
 /// A message is written while the earlier ones need at most the delay bound divided by this: a tenth of one hop's share.
@@ -43,6 +45,13 @@ impl UploadQueue {
     fn send_or_enqueue(&mut self, context: &mut Context, peer: NodeId, message: Message, pacing_start: Nanos) {
         if self.update_burst_end(context) <= pacing_start {
             return self.send_message(context, peer, message);
+        }
+        // The bids for which the builders requested the previous slot's shards have passed.
+        if is_shard_of(&message, context.get_slot()) {
+            for (_, stale) in self.waiting.iter().filter(|(_, waiting)| is_shard_of(waiting, context.get_slot() - 1)) {
+                self.waiting_duration -= get_upload_time(context, stale);
+            }
+            self.waiting.retain(|(_, waiting)| !is_shard_of(waiting, context.get_slot() - 1));
         }
         let upload = (peer, message);
         if self.waiting_duration <= context.config.timing.slot_duration && !self.waiting.contains(&upload) {
@@ -96,7 +105,12 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
     {
         return Some(Nanos::MIN);
     }
-    let Message::Gossip(GossipMessage::Chunk(chunk)) = message else {
+    let gossip = match message {
+        Message::Gossip(gossip) => Some(gossip),
+        Message::ProofGossip(gossip) => Some(&gossip.message),
+        _ => None,
+    };
+    let Some(GossipMessage::Chunk(chunk)) = gossip else {
         // Samples are never held back, but the builders' data must leave room for them.
         return (config.has_builder_majority() && matches!(message, Message::Shard(_)) && *to != node)
             .then_some(Nanos::MAX);
@@ -106,6 +120,10 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
     (config.gossip.mode == GossipMode::Whole
         && config.get_upload_time(node, mesh_bytes) <= config.timing.observation_deadline)
         .then(|| config.get_observation_deadline(chunk.payload.slot) - config.get_delay_bound())
+}
+
+fn is_shard_of(message: &Message, slot: Slot) -> bool {
+    matches!(message, Message::Shard(shard) if shard.payload.slot == slot)
 }
 
 fn get_upload_time(context: &Context, message: &Message) -> Nanos {

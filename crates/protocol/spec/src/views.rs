@@ -83,7 +83,7 @@ pub fn needs_omitted_view_flush(config: &Config) -> bool {
     config.observation_mode != ObservationMode::OnDemandVolatile
 }
 
-/// O7: returns whether a validator sends the certificate of its head on, from the deadline of `slot`.
+/// O7: returns whether a node sends the certificate of its head on, from the deadline of `slot`.
 pub fn needs_head_certificate(slot: Slot, head_slot: Slot, tip_slot: Slot) -> bool {
     /// A longer stall sends no more certificates. So many Byzantine proposers in a row are rare.
     const MAX_HEAD_AGE_SLOTS: u64 = 8;

@@ -17,7 +17,9 @@ pub const MAX_SNAPSHOT_PAGE_COUNT: u32 = MAX_SNAPSHOT_BYTES.div_ceil(SNAPSHOT_PA
 pub const SNAPSHOT_DOWNLOADS_PER_SLOT: u32 = 32;
 
 /// The lower bound keeps snapshots to a small share of the traffic, and the upper one bounds a builder's replay.
-const SNAPSHOT_INTERVAL_RANGE: (u64, u64) = (16, 256);
+const SNAPSHOT_INTERVAL_RANGE: (u64, u64) = (16, 128);
+/// The most payload bytes in one interval, which shortens the interval for payloads above the default limit.
+const MAX_REPLAY_BYTES: u64 = 256 << 20;
 /// The downloads of a snapshot are spread over its interval divided by this.
 const DOWNLOAD_WINDOW_DIVISOR: u64 = 4;
 /// A download may take up to two to the power of this many intervals, and builders keep a state for each rank.
@@ -141,7 +143,9 @@ impl Config {
     /// At half the retention, the latest certified snapshot is recent enough for shards to be deleted as they expire.
     pub fn get_snapshot_interval(&self) -> u64 {
         let (min_interval, max_interval) = SNAPSHOT_INTERVAL_RANGE;
-        let interval = (self.custody_retention_slots.unwrap_or(u64::MAX) / 2).clamp(min_interval, max_interval);
+        let replay_interval = 1 << (MAX_REPLAY_BYTES / u64::from(self.max_payload_bytes.max(1))).max(1).ilog2();
+        let retention_interval = self.custody_retention_slots.unwrap_or(u64::MAX) / 2;
+        let interval = retention_interval.min(replay_interval).clamp(min_interval, max_interval);
         let min_window = self.validator_count.div_ceil(SNAPSHOT_DOWNLOADS_PER_SLOT * self.builder_count);
         interval.max(DOWNLOAD_WINDOW_DIVISOR * u64::from(min_window))
     }

@@ -58,7 +58,7 @@ pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<
         // Only the cases with `early_arrival_ms` have payloads that load the links.
         let exempt_slots = if requirement.early_arrival_ms.is_some() { &congested_slots[..] } else { &[] };
         check_progress(requirement, rows, summary.validator_count, exempt_slots)?;
-        check_honest_blocks(text, requirement, rows, exempt_slots)?;
+        check_honest_blocks(text, requirement, rows)?;
     }
     find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)
 }

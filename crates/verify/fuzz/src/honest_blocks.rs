@@ -8,12 +8,7 @@ use crate::generator::BLOCK_FAULT_KINDS;
 use crate::requirement::Requirement;
 use slotsim_results::{RowOutcome, SlotRow};
 
-pub fn check_honest_blocks(
-    text: &str,
-    requirement: &Requirement,
-    rows: &[SlotRow],
-    congested_slots: &[u64],
-) -> Result<(), Failure> {
+pub fn check_honest_blocks(text: &str, requirement: &Requirement, rows: &[SlotRow]) -> Result<(), Failure> {
     let Some(early_arrival_ms) = requirement.early_arrival_ms else { return Ok(()) };
     let blocks: Vec<_> = rows.iter().filter(|row| row.block_id.is_some()).collect();
     // The successor's proposer chooses the outcome, so it must be honest and within the bound too.
@@ -21,7 +16,6 @@ pub fn check_honest_blocks(
     let honest_noops: Vec<_> = (decided_blocks.map(|pair| pair[0]))
         .filter(|row| (requirement.first_slot..=requirement.last_slot).contains(&row.slot))
         .filter(|row| row.outcome == RowOutcome::Noop && Some(row.proposer) != requirement.slow_validator)
-        .filter(|row| !congested_slots.contains(&row.slot))
         .filter(|row| !row.fault.split('+').any(|kind| BLOCK_FAULT_KINDS.contains(&kind)))
         .collect();
     if honest_noops.is_empty() {
@@ -41,7 +35,7 @@ pub fn check_honest_blocks(
 }
 
 /// Returns the scenario of the control run.
-fn remove_attacks(text: &str) -> Result<String, Failure> {
+pub fn remove_attacks(text: &str) -> Result<String, Failure> {
     let mut scenario: toml::Table = text.parse().map_err(reject_case)?;
     if let Some(faults) = scenario.get_mut("faults").and_then(toml::Value::as_array_mut) {
         faults.retain(|fault| {

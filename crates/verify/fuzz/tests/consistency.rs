@@ -20,8 +20,9 @@ fn run_faults(slot_count: u64, faults: &str) -> (Summary, Vec<SlotRow>) {
 
 const OMITTED_PROOFS: &str = "{ kind = 'omit-proof', slots = '10-30' }";
 /// The higher latency makes the builders need several slots to execute the payloads again.
-const WIPED_BUILDERS: &str = "slots = 240\nnetwork.time_scale = 1\n\
-                              faults = [{ kind = 'crash', slots = '200', builders = 'all', disk = 'empty' }]";
+const WIPED_BUILDERS: &str = "slots = 290\nnetwork.time_scale = 1\n\
+                              payload.overrides = [{ slots = '128-254', size = '100kB' }]\n\
+                              faults = [{ kind = 'crash', slots = '255', builders = 'all', disk = 'empty' }]";
 
 #[test]
 fn refused_block_that_arrived_on_time_is_not_late() {

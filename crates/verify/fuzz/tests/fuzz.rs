@@ -34,6 +34,13 @@ fn regression_cases_pass() {
     );
 }
 
+/// See journal/bug-unreleased-no-evidence-forms.md.
+#[test]
+#[should_panic(expected = "Stall {")]
+fn split_views_beside_a_lying_third_and_a_slow_validator_cost_no_slot() {
+    check_case(include_str!("../known-failures/no-evidence-forms.toml")).unwrap();
+}
+
 /// Other seeds move the proposers and the nodes that each fault selects.
 #[test]
 fn recovery_completes_beside_uncertified_views_under_any_seed() {
@@ -142,25 +149,32 @@ fn slow_clocks_of_w_validators_may_cause_a_late_proof_and_nothing_else() {
 }
 
 #[test]
-fn lost_slot_is_exempt_only_under_whole_gossip_with_a_delay_above_the_bound() {
-    let check_lost_slot = |gossip, availability, delay, keys| {
+fn lost_slot_is_exempt_only_under_whole_gossip_that_exceeds_the_bound_without_attacks() {
+    let check_lost_slot = |gossip, availability, faults, keys| {
         check_case(&format!(
             "#fuzz {{ first_slot = 11, last_slot = 11, excluded = [], grace_slots = 0, has_faulty_builders = true{keys} }}
              network.gossip = '{gossip}'\nprotocol = {{ availability = '{availability}', sample_count = 1 }}
-             faults = [
-                 {{ kind = 'delay', slots = '10', offset = '5%', duration = '50%', amount = '{delay}' }},
-                 {{ kind = 'pause', builders = 'all', slots = '10-11', offset = '80%', duration = '60%' }},
-             ]\n{SMALL_CLUSTER}"
+             faults = [{faults}]\n{SMALL_CLUSTER}"
         ))
     };
     let loaded_keys = ", early_arrival_ms = 600";
-    check_lost_slot("whole", "full", "320ms", loaded_keys).unwrap();
-    assert!(matches!(check_lost_slot("whole", "full", "320ms", ""), Err(Failure::Stall { slot: 11, .. })));
-    for (gossip, availability, delay) in
-        [("whole", "full", "20ms"), ("whole", "sampling", "320ms"), ("segmented", "full", "320ms")]
-    {
-        let result = check_lost_slot(gossip, availability, delay, loaded_keys).map(drop);
-        assert!(matches!(result, Err(Failure::Stall { slot: 11, .. })), "{gossip}, {availability}: {result:?}");
+    let slow_network = "{ kind = 'delay', slots = '11', amount = '320ms' }";
+    let delay_attack = "{ kind = 'delay', slots = '11', amount = '320ms', groups = [{ validators = 'proposer' }] }";
+    let slow_payload_and_no_bid = "{ kind = 'delay', slots = '10', duration = '50%', amount = '320ms' },
+        { kind = 'pause', builders = 'all', slots = '10-11', offset = '80%', duration = '60%' }";
+    check_lost_slot("whole", "full", slow_network, loaded_keys).unwrap();
+    for (gossip, availability, faults, keys) in [
+        ("whole", "full", delay_attack, loaded_keys),
+        ("whole", "full", slow_payload_and_no_bid, loaded_keys),
+        ("whole", "full", slow_network, ""),
+        ("whole", "sampling", slow_network, loaded_keys),
+        ("segmented", "full", slow_network, loaded_keys),
+    ] {
+        let result = check_lost_slot(gossip, availability, faults, keys).map(drop);
+        assert!(
+            matches!(result, Err(Failure::Stall { slot: 11, .. })),
+            "{gossip}, {availability}, {faults}: {result:?}"
+        );
     }
 }
 

@@ -19,3 +19,10 @@ fn run_of_absent_proposers_is_skipped() {
 fn catch_up_finds_a_peer_when_half_of_the_signers_are_down() {
     assert_case_passes(2, "skip-absent");
 }
+
+/// See journal/bug-thirds-seed-4.md.
+#[test]
+#[should_panic(expected = "after slot 29, finality resumed in slot Some(36)")]
+fn finality_resumes_in_five_slots_although_the_scheduled_proposers_are_down() {
+    assert_case_passes(4, "scheduled");
+}

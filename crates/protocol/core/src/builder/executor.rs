@@ -22,7 +22,7 @@ const SNAPSHOT_INTERVAL_SLOTS: u64 = 64;
 const SNAPSHOT_SOURCE_COUNT: usize = 2;
 /// Payloads before a coded snapshot have probably expired, so they are requested only after it has had this many slots.
 const CODED_SNAPSHOT_TIMEOUT_SLOTS: u32 = 4;
-const REPLAY_READ_LIMIT: u32 = 64;
+const REPLAY_READ_LIMIT: u32 = 512;
 /// The number of payloads that a replay retrieves at a time. The upper bound leaves a few retrievals to clients.
 const REPLAY_WINDOW_RANGE: (usize, usize) = (3, 14);
 
@@ -361,15 +361,24 @@ impl Executor {
         }
     }
 
-    /// Requests the next payloads to replay, so that their retrievals overlap. The window grows only while a retrieval
-    /// takes less than two thirds of its timeout of one slot, so it does not congest slow links.
+    /// Requests the next payloads to replay, so that their retrievals overlap. The window starts at what a validator's
+    /// uplink sends in half a slot. It grows only while a retrieval takes less than two thirds of its timeout of one slot,
+    /// so it does not congest slow links. Up to a further window of payloads may wait behind one that is slow.
     fn request_next_payloads(&mut self, context: &mut Context, follower: &mut Follower) {
-        let payloads_per_slot = self.replayed_counts[0].max(self.replayed_counts[1]);
-        let window = (2 * payloads_per_slot / 3).clamp(REPLAY_WINDOW_RANGE.0, REPLAY_WINDOW_RANGE.1);
-        follower.payloads.reserve_cache_entries(REPLAY_WINDOW_RANGE.1);
+        let (min_window, max_window) = REPLAY_WINDOW_RANGE;
         let pairs = self.replay_blocks.iter().zip(self.replay_blocks.iter().skip(1));
         let proven = pairs.filter(|(_, child)| child.parent_proof.is_some()).map(|(block, _)| block.get_payload_id());
-        for payload in proven.take(window).collect::<Vec<_>>() {
+        let mut payloads: Vec<_> = proven.take(2 * max_window).collect();
+        let max_length = payloads.iter().map(|payload| payload.length).max().unwrap_or(0);
+        let payloads_per_slot = self.replayed_counts[0].max(self.replayed_counts[1]);
+        // Until one has arrived the payloads may have expired, and their retrievals would keep out those of a snapshot.
+        let transfer_slots = estimate_transfer_slots(context.config, max_length.into());
+        let initial_window = if payloads_per_slot > 0 { (1.0 / transfer_slots) as usize } else { 0 };
+        let window = (2 * payloads_per_slot / 3).max(initial_window).clamp(min_window, max_window);
+        follower.payloads.reserve_cache_entries(2 * max_window);
+        payloads.truncate(2 * window);
+        payloads.retain(|payload| follower.payloads.get_payload(payload).is_none());
+        for payload in payloads.into_iter().take(window) {
             self.request_payload(context, follower, payload, &[]);
         }
     }

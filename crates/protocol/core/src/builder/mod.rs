@@ -11,6 +11,7 @@ mod snapshots;
 use crate::Protocol;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
+use crate::validator::head_certificate;
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose, ReadResult,
     RepairMessage, SharedTransferPool, Snapshot, Status, Timer,
@@ -92,7 +93,7 @@ impl Builder {
         while let Some(change) = follower.poll_change(context) {
             let ChainChange::Imported { block, payload, builder } = change else { continue };
             if builder != context.node {
-                early_requests::schedule_early_requests(context, payload.slot);
+                early_requests::schedule_early_requests(context, &payload);
             } else if let Some(encoded) = self.bidder.find_payload(&payload) {
                 self.publisher.publish_block(context, follower, block, encoded);
             }
@@ -129,7 +130,8 @@ impl Node for Builder {
             Input::Timer(Timer::Bid(slot)) if !self.bidder.is_timer_pending(slot) => return,
             Input::Timer(Timer::Deadline(slot)) if !follower.is_deadline_pending(slot) => return,
             Input::Timer(Timer::Bid(_)) => self.bidder.handle_timer(context),
-            Input::Timer(Timer::Deadline(_)) => {
+            Input::Timer(Timer::Deadline(slot)) => {
+                head_certificate::send_to_candidates(context, &follower.chain, slot);
                 follower.handle_deadline(context);
                 self.publisher.handle_deadline(context);
                 self.executor.handle_deadline(context);

@@ -4,7 +4,7 @@
 
 use crate::chain::Chain;
 use slotsim_spec::{ProposerRules, views};
-use slotsim_types::{Announcement, BlockRef, Context, Message, NodeId, Slot};
+use slotsim_types::{Announcement, Bitmap, BlockRef, Context, Message, NodeId, Slot};
 
 /// Returns the head's certificate if O7 applies at the deadline of `slot`.
 pub fn find_announcement(chain: &Chain, slot: Slot) -> Option<Announcement> {
@@ -12,10 +12,14 @@ pub fn find_announcement(chain: &Chain, slot: Slot) -> Option<Announcement> {
         .then(|| Announcement::PrevoteCertificate(chain.tree.get_head_certificate().clone(), None))
 }
 
-/// Every candidate gets it, because the one that lacks this head may take itself for the proposer (S3).
+/// Every candidate gets it, because the one that lacks this head may take itself for the proposer (S3). So do
+/// those of the slot after, in case the next slot has no block.
 pub fn send_to_candidates(context: &mut Context, chain: &Chain, slot: Slot) {
     let (Some(announcement), node) = (find_announcement(chain, slot), context.node) else { return };
-    for candidate in context.config.iter_proposer_candidates(slot + 1).filter(|&candidate| candidate != node) {
+    let config = context.config;
+    let candidates: Bitmap =
+        [slot + 1, slot + 2].into_iter().flat_map(|slot| config.iter_proposer_candidates(slot)).collect();
+    for candidate in candidates.iter().filter(|&candidate| candidate != node) {
         context.send(candidate, Message::Announcement(announcement.clone()));
     }
 }

@@ -1,7 +1,7 @@
 //! The validator: routes each input to its parts, then lets them act on the new state.
 
 mod custody;
-mod head_certificate;
+pub mod head_certificate;
 mod outcome;
 mod proposer;
 mod recovery;

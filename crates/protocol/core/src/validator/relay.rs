@@ -40,6 +40,8 @@ impl Relay {
         let is_candidate = |slot| config.is_proposer_candidate(slot, origin);
         let is_entitled = match announcement {
             Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => is_candidate(block.slot),
+            // O7.
+            Announcement::PrevoteCertificate(..) if is_candidate(context.get_slot() + 1) => true,
             Announcement::PrevoteCertificate(certificate, _) | Announcement::VoteCertificate(certificate, _) => {
                 is_candidate(certificate.statement.slot)
             }
@@ -143,10 +145,13 @@ impl Relay {
         self.attestations[round.phase as usize] = Some(attestation);
         context.report(Event::Attested(statement));
         let mut is_sent = false;
-        for (_, relay) in self.solicitations.extract_if(.., |(solicited, _)| *solicited == round) {
+        // A request for observations also solicits the uncertified view that follows the observation (O4).
+        let phase = if round.phase.is_at_deadline() { Phase::Observation } else { round.phase };
+        for &(_, relay) in self.solicitations.iter().filter(|(solicited, _)| *solicited == Round { phase, ..round }) {
             context.send(relay, Message::Attestation(attestation));
             is_sent = true;
         }
+        self.solicitations.retain(|(solicited, _)| *solicited != round || phase == Phase::Observation);
         if !is_sent {
             let relay =
                 self.default_relay.filter(|&(slot, _)| slot == round.slot).map(|(_, relay)| relay).or_else(|| {

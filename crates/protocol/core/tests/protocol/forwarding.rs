@@ -163,17 +163,15 @@ fn proposer_that_cannot_supply_a_large_proof_in_time_prefers_noop() {
 }
 
 /// A2: the proposer of slot 4 gets neither the payload nor the proof before its slot ends, and `late_count` other
-/// validators get the proof after the deadline. The bids of builder 14 for which `is_dropped` holds do not arrive.
-fn run_with_slow_proposer(late_count: usize, is_dropped: fn(View) -> bool) -> String {
+/// validators get the proof after the deadline. The bids for whose builder and view `is_dropped` holds do not arrive.
+fn run_with_slow_proposer(late_count: usize, is_dropped: fn(u32, View) -> bool) -> String {
     let mut cluster = create_cluster_with_proof_size(12, LARGE_PROOF_BYTES);
     let config = cluster.protocol.config.clone();
     let (proposer, late) = (config.get_scheduled_proposer(Slot(4)), list_non_proposers(&cluster, 4..=4));
     let late: Vec<_> = late.into_iter().step_by(2).take(late_count).collect();
     cluster.filter = Box::new(move |now, from, to, message| {
         let is_lost = match message {
-            Message::Bid(bid) => {
-                from == NodeId(14) && bid.header.slot == Slot(4) && is_dropped(bid.header.get_claimed_view())
-            }
+            Message::Bid(bid) => bid.header.slot == Slot(4) && is_dropped(from.0, bid.header.get_claimed_view()),
             _ if to == proposer => {
                 config.get_slot_at(now) <= Slot(4) && (is_proof_of(message, 3) || is_payload_data_of(message, 3))
             }
@@ -188,12 +186,13 @@ fn run_with_slow_proposer(late_count: usize, is_dropped: fn(View) -> bool) -> St
 
 #[test]
 fn proposer_without_the_data_overrules_late_evidence_that_needs_its_own_view() {
-    assert_eq!(run_with_slow_proposer(4, |view| view == View::Timely), "PPPPP");
-    assert_eq!(run_with_slow_proposer(5, |view| view == View::Timely), "PPNPP");
+    assert_eq!(run_with_slow_proposer(4, |builder, view| builder == 14 && view == View::Timely), "PPPPP");
+    assert_eq!(run_with_slow_proposer(4, |builder, view| builder != 12 && view == View::Timely), "PPNPP");
+    assert_eq!(run_with_slow_proposer(5, |builder, view| builder == 14 && view == View::Timely), "PPNPP");
 }
 
 #[test]
 fn proposer_without_the_data_relies_on_half_of_the_validators_and_every_bidder() {
-    assert_eq!(run_with_slow_proposer(5, |_| true), "PPPPP");
-    assert_eq!(run_with_slow_proposer(6, |_| true), "PPNPP");
+    assert_eq!(run_with_slow_proposer(5, |builder, _| builder == 14), "PPPPP");
+    assert_eq!(run_with_slow_proposer(6, |builder, _| builder == 14), "PPNPP");
 }

@@ -74,19 +74,19 @@ fn expired_shards_and_old_snapshots_are_deleted() {
 }
 
 #[test]
-fn first_snapshot_without_retention_is_in_slot_256_and_deletes_nothing() {
+fn first_snapshot_without_retention_is_in_slot_128_and_deletes_nothing() {
     let mut cluster = create_cluster(7, 2);
     drop_messages(&mut cluster, |slot, _, _, message| {
-        assert!(slot >= 256 || !format!("{message:?}").starts_with("Snapshot"), "{message:?}");
+        assert!(slot >= 128 || !format!("{message:?}").starts_with("Snapshot"), "{message:?}");
         false
     });
     cluster.run_until_slot(30);
     cluster.crash_node(NodeId(0));
     cluster.restart_node(NodeId(0));
     assert_chain_continues(&mut cluster);
-    cluster.run_until_slot(270);
+    cluster.run_until_slot(142);
     for validator in 0..7 {
-        assert_eq!(get_certified_slot(&cluster, validator), 256);
+        assert_eq!(get_certified_slot(&cluster, validator), 128);
         assert_eq!(cluster.hosts[validator as usize].disk.shards.first_key_value().unwrap().0.slot, Slot(1));
     }
 }
@@ -207,7 +207,7 @@ fn lost_shard_of_a_replaced_snapshot_is_not_taken_for_that_of_a_payload() {
     cluster.deliver_input(validator, Input::ShardLost(lost_shard.payload));
     cluster.run_until_slot(700);
     let status = cluster.get_status(validator);
-    assert_eq!((status.is_ready, status.missing_shard_count, get_certified_slot(&cluster, 0)), (true, 0, 512));
+    assert_eq!((status.is_ready, status.missing_shard_count, get_certified_slot(&cluster, 0)), (true, 0, 641));
 }
 
 #[test]

@@ -16,6 +16,7 @@ use crate::{
 use slotsim_types::{
     Config, Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask, Timer, derive_index,
 };
+use smallvec::SmallVec;
 use std::{cmp::Reverse, ops::Range};
 
 const QUERIES_PER_ROUND: u32 = 4;
@@ -248,9 +249,12 @@ impl Repair {
     /// Requests each incomplete stripe that an idle peer has offered.
     fn request_offered(&mut self, context: &mut Context, forest: &Forest, assembly: &Assembly) {
         self.expire_requests(context, get_request_timeout(context.config, forest, &assembly.id));
-        for offset in 0..self.stripes.count {
-            // Nodes start with different stripes, so that they have something to offer each other.
-            let stripe = (offset + context.node.0) % self.stripes.count;
+        // Nodes start with different stripes, so that they have something to offer each other.
+        let mut stripes: SmallVec<[u32; 8]> =
+            (0..self.stripes.count).map(|offset| (offset + context.node.0) % self.stripes.count).collect();
+        // If the round trip exceeds the timeout, the answer to an expired request is still on its way.
+        stripes.sort_by_key(|&stripe| self.downloads[stripe as usize].request_count > 0);
+        for stripe in stripes {
             if !self.needs_request(context.now, assembly, stripe) {
                 continue;
             }

@@ -134,7 +134,7 @@ impl Schedule<'_> {
             let slot_count = self.random.draw_integer(8..=40);
             self.append_slots(slot_count);
         } else if self.random.fork("first snapshot").draw_boolean(10) {
-            // Without retention the first snapshot is that of slot 256.
+            // Without retention a snapshot is due in slot 256.
             let slot_count = self.random.draw_integer(230..=280);
             self.append_slots(slot_count);
         }

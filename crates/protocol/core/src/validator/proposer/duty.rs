@@ -6,6 +6,7 @@ use super::{
     proof_supply::ProofSupply,
     supply,
     support::{AuctionInputs, BidAssessment},
+    takeover,
 };
 use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
 use crate::follower::Follower;
@@ -36,6 +37,7 @@ pub struct Duty {
     broadcast_count: u64,
     responsive: Bitmap,
     are_timeouts_set: bool,
+    is_deferral_timer_set: bool,
 }
 
 impl Duty {
@@ -53,6 +55,7 @@ impl Duty {
             broadcast_count: 0,
             responsive: Bitmap::default(),
             are_timeouts_set: false,
+            is_deferral_timer_set: false,
         }
     }
 
@@ -120,6 +123,20 @@ impl Duty {
         true
     }
 
+    /// S3: returns whether to leave the slot, for now, to an earlier candidate that has sent a heartbeat because it lacked
+    /// this proposer's head. If Q validators lacked that head too, they prevote whichever block reaches them first.
+    pub fn defers_to_earlier_candidate(&mut self, context: &mut Context, follower: &Follower) -> bool {
+        let (config, tree) = (context.config, &follower.chain.tree);
+        if !self.observations.has_quorum(context, tree.get_head().reference.slot - 1) {
+            return false;
+        }
+        let end_time = config.get_slot_start(self.slot) + list_timeouts(config)[0];
+        if context.now < end_time && !std::mem::replace(&mut self.is_deferral_timer_set, true) {
+            context.set_timer(end_time, Timer::SlotStart(self.slot));
+        }
+        context.now < end_time || !tree.get_slot_entries(self.slot).is_empty()
+    }
+
     fn propose(&mut self, context: &mut Context, follower: &Follower, bid: &Bid, has_valid_evidence: bool) {
         let signature = context.sign(SigningDomain::Block, bid.header.get_digest());
         let block = Arc::new(Block { bid: bid.clone(), signature });
@@ -128,6 +145,7 @@ impl Duty {
         // The winner comes first, because its proof is on the critical path.
         context.send(block.builder, Message::Announcement(Announcement::Block(block.clone())));
         let parent = follower.chain.tree.find_entry(&block.get_parent()).expect("the bid was validated");
+        takeover::send_block(context, &block, &parent.block);
         let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
         let assessment = BidAssessment::new(inputs, &self.auction, parent, &bid.header, has_valid_evidence);
         let mut needed_proof = None;
@@ -173,6 +191,12 @@ impl Duty {
             {
                 context.report(Event::OmittedObservationsRequested(follower.chain.tree.get_tip().reference));
                 self.set_collection_timer(context, follower);
+            }
+            // O7: a validator that lacks this certificate would sign no view of the head, because O4 covers only one slot.
+            if follower.chain.tree.get_head().reference.slot < observed_slot
+                && let Some(certificate) = head_certificate::find_announcement(&follower.chain, observed_slot)
+            {
+                self.announce(context, follower, certificate);
             }
             self.announce(context, follower, Announcement::ObservationRequest(observed_slot));
         }

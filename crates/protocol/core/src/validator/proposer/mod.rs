@@ -145,6 +145,7 @@ impl Proposer {
             if duty.slot >= first_slot
                 && duty.slot > self.proposed_slot
                 && self.takeover.is_proposer(context, follower, duty.slot)
+                && !(self.takeover.has_heartbeat(duty.slot) && duty.defers_to_earlier_candidate(context, follower))
                 && duty.try_propose(context, follower)
             {
                 self.proposed_slot = duty.slot;

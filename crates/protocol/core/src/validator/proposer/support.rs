@@ -147,10 +147,10 @@ impl<'a> BidAssessment<'a> {
     /// Returns whether `proven` lacks only a bid, or this proposer's rebuild, to outrank `late` evidence.
     fn lacks_only_shard_source(&self, context: &Context) -> bool {
         let config = context.config;
-        // A sample from one slow validator can keep the proposer's own arrival from being early.
-        let has_samples = config.availability != Availability::Full && self.parent.view == View::Timely;
+        // A slow hop can keep the proposer's own arrival from being early, and a `noop` bid can overtake its `proven` one.
+        let is_timely = self.parent.view == View::Timely;
         self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
-            && (has_samples || is_payload_early(config, self.parent) || self.is_conclusive_with_own_view(context))
+            && (is_timely || is_payload_early(config, self.parent) || self.is_conclusive_with_own_view(context))
             && self.can_quorum_have_proof(config)
     }
 

@@ -2,7 +2,8 @@
 
 use crate::follower::Follower;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Context, Message, NodeId, Slot};
+use slotsim_types::{Announcement, Block, Context, Message, NodeId, Slot};
+use std::sync::Arc;
 
 #[derive(Default)]
 pub struct Takeover {
@@ -27,10 +28,13 @@ impl Takeover {
         proposers.any(|proposer| proposer == context.node) && !self.has_yielded(context, follower, slot)
     }
 
+    pub fn has_heartbeat(&self, slot: Slot) -> bool {
+        self.yielded_slots.contains(&slot)
+    }
+
     /// Returns whether S3 applies to `slot` and an earlier candidate is up.
     pub fn has_yielded(&self, context: &Context, follower: &Follower, slot: Slot) -> bool {
-        self.yielded_slots.contains(&slot)
-            && context.config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot))
+        self.has_heartbeat(slot) && context.config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot))
     }
 }
 
@@ -40,10 +44,21 @@ pub fn send_heartbeats(context: &mut Context, follower: &Follower, slot: Slot) {
     // R2 and R3: observations of slot r + 1 are the first that can end a recovery.
     let can_sign = follower.get_restart_slot().is_none_or(|restart_slot| slot >= restart_slot + 2);
     if can_sign && config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot)) {
-        let node = context.node;
-        let candidates = config.iter_proposer_candidates(slot).skip_while(|&candidate| candidate != node);
-        for candidate in candidates.filter(|&candidate| candidate != node) {
-            context.send(candidate, Message::Heartbeat(slot));
-        }
+        send_to_later_candidates(context, slot, Message::Heartbeat(slot));
+    }
+}
+
+/// Sends `block` to the later candidates in one hop if S3 applies, because one of them may have a higher head.
+pub fn send_block(context: &mut Context, block: &Arc<Block>, parent: &Block) {
+    if context.config.allows_takeover(block.slot, parent) {
+        send_to_later_candidates(context, block.slot, Message::Announcement(Announcement::Block(block.clone())));
+    }
+}
+
+fn send_to_later_candidates(context: &mut Context, slot: Slot, message: Message) {
+    let node = context.node;
+    let candidates = context.config.iter_proposer_candidates(slot).skip_while(|&candidate| candidate != node);
+    for candidate in candidates.filter(|&candidate| candidate != node) {
+        context.send(candidate, message.clone());
     }
 }

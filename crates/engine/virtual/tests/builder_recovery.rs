@@ -1,0 +1,52 @@
+//! C6: how long the chain stops after every builder has lost its disk.
+
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_virtual::{RunOptions, run_in_memory};
+
+/// The limit that docs/concepts/retention.md gives for the default links.
+const MAX_EMPTY_SLOT_COUNT: usize = 6;
+
+/// Returns the slots without a block, up to `limit`, after the builders restart at the end of a snapshot interval.
+fn count_empty_slots(validator_count: u32, builder_count: u32, settings: &str, limit: usize) -> usize {
+    let text = format!(
+        "slots = {}\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}\n{settings}
+         faults = [{{ kind = 'crash', slots = '510', builders = 'all', disk = 'empty' }}]",
+        511 + limit
+    );
+    let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+    let rows = run_in_memory(&scenario, RunOptions { thread_count: Some(1), ..RunOptions::default() }).unwrap().rows;
+    rows[510..].iter().take(limit).take_while(|row| row.block_id.is_none()).count()
+}
+
+fn assert_chain_continues(validator_count: u32, builder_count: u32, payload_size: &str) {
+    let settings = format!("payload = {{ size = '{payload_size}', max_size = '{payload_size}' }}");
+    let empty_count = count_empty_slots(validator_count, builder_count, &settings, 2 * MAX_EMPTY_SLOT_COUNT);
+    assert!(empty_count <= MAX_EMPTY_SLOT_COUNT, "at least {empty_count} slots have no block");
+}
+
+#[test]
+fn few_validators_supply_many_builders() {
+    assert_chain_continues(3, 40, "2MB");
+}
+
+#[test]
+fn slow_retrieval_does_not_hold_up_the_later_ones() {
+    assert_chain_continues(100, 4, "2MB");
+}
+
+#[test]
+fn large_payloads_shorten_the_snapshot_interval() {
+    assert_chain_continues(16, 2, "16MB");
+}
+
+/// See journal/bug-core-builder-recovery-exceeds-six-slots.md.
+#[test]
+#[should_panic(expected = "40 builders need at least")]
+fn many_builders_recover_as_fast_as_one_under_packet_loss() {
+    let settings = "payload.size = '2MB'\nnetwork.packet_loss = '0.1%'";
+    let [single_count, empty_count] = [1, 40].map(|builder_count| count_empty_slots(4, builder_count, settings, 100));
+    assert!(
+        empty_count <= 2 * single_count,
+        "40 builders need at least {empty_count} slots, and one needs {single_count}"
+    );
+}
