@@ -86,3 +86,17 @@ fn time_in_which_the_coordinator_is_stopped_does_not_end_a_run_on_the_wall_clock
     run.send_signal(Signal::SIGCONT);
     workspace.assert_promises_hold(&run.wait_for_output());
 }
+
+#[test]
+fn old_process_of_a_moved_node_reports_no_run_time() {
+    let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());
+    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --failover-timeout 5s"));
+    workspace.wait_for_saved_slot(4, 2);
+    let old_url = workspace.read_endpoints()[4].url.clone();
+    hosts[4].send_signal(Signal::SIGSTOP);
+    wait_until("validator 4 has moved", || workspace.read_endpoints()[4].url != old_url);
+    workspace.wait_for_saved_slot(4, 8);
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let status = agent.get(format!("{old_url}/v1/status")).call().unwrap().body_mut().read_to_string().unwrap();
+    assert!(status.contains(r#""run_time_ms":null"#), "{status}");
+}

@@ -35,6 +35,8 @@ pub struct ApiOptions {
     pub get_public_keys: Box<dyn Fn() -> PublicKeys + Send + Sync>,
     /// Returns the reading of the run's clock. It is called only after the node has published a status.
     pub get_time: Box<dyn Fn() -> Nanos + Send + Sync>,
+    /// Returns false if the run may have gone on without this node's host.
+    pub is_time_current: Box<dyn Fn() -> bool + Send + Sync>,
     /// Queues a client's input for the node without blocking. Returns false if the queue is full.
     pub submit_input: Box<dyn Fn(Input) -> bool + Send + Sync>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.

@@ -32,7 +32,7 @@ pub(crate) struct StatusBody {
     /// The slot of the node's clock.
     slot: u64,
     /// The run's clock, from the start of slot 0 and without this node's clock error. It need not keep pace with the wall
-    /// clock. Null before slot 1, and while the node's process waits for its start.
+    /// clock. Null before slot 1, while the node's process waits for its start, and once its host may have been failed over.
     run_time_ms: Option<u64>,
     /// The node serves every record up to this slot. It is the latest saved slot only if `is_caught_up` is true.
     saved_slot: u64,
@@ -145,7 +145,7 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
         ready: progress.status.is_ready,
         slot: progress.current_slot.0,
         run_time_ms: (progress.is_started.then(&shared.options.get_time))
-            .filter(|&time| time >= shared.options.config.get_slot_start(Slot(1)))
+            .filter(|&time| time >= shared.options.config.get_slot_start(Slot(1)) && (shared.options.is_time_current)())
             .map(|time| (time / MILLISECOND) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
@@ -241,6 +241,7 @@ mod tests {
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(|| unreachable!()),
             get_time: Box::new(|| 0),
+            is_time_current: Box::new(|| true),
             submit_input: Box::new(|_| false),
             wake_node: Box::new(|| {}),
         }));

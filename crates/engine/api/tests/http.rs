@@ -74,6 +74,7 @@ impl TestNode {
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(move || public_keys.clone()),
             get_time: Box::new(|| 7_500_000_000),
+            is_time_current: Box::new(|| true),
             submit_input: Box::new(move |input| sender.send(input).is_ok()),
             wake_node: Box::new(|| {}),
         };

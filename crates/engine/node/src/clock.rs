@@ -26,6 +26,14 @@ impl Clock {
         }
     }
 
+    /// Returns false if the run may have gone on without this node's host.
+    pub fn is_current(&self) -> bool {
+        match self {
+            Clock::Wall => true,
+            Clock::Protocol(table) => table.has_lease(get_monotonic_time()),
+        }
+    }
+
     /// Returns the wall time since the clock reached `slot`; `None` if that was too long ago.
     pub fn measure_wall_time_since(&self, config: &Config, slot: Slot) -> Option<Nanos> {
         match self {

@@ -56,6 +56,7 @@ impl Process {
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
         let (api_notifier, lookup_notifier, api_clock) = (notifier.clone(), notifier.clone(), clock.clone());
         let keys = genesis.keys;
+        let leased_clock = api_clock.clone();
         let options = ApiOptions {
             config: config.clone(),
             node: id,
@@ -65,6 +66,7 @@ impl Process {
             spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
             get_time: Box::new(move || api_clock.get_time()),
+            is_time_current: Box::new(move || leased_clock.is_current()),
             submit_input: Box::new(move |input| {
                 input_sender.try_send(input).inspect(|()| api_notifier.set_readable()).is_ok()
             }),

@@ -15,6 +15,7 @@ use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
+use super::exclusion::start_lease_renewal;
 use super::link_cuts::LinkMonitor;
 use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
@@ -107,6 +108,9 @@ impl DataService {
         // The audit never takes more than one core from the nodes.
         service.stores.set_parallel(false);
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
+        if let Some(mesh) = &mesh {
+            start_lease_renewal(service.clone(), mesh.clone(), host_index, service.plan.clone());
+        }
         serve_requests(listener, cluster.key, mesh.or(heartbeat_mesh), move |request| handler.handle_request(request));
         Ok(service)
     }

@@ -1,17 +1,22 @@
 //! Lets a host learn that its nodes have moved, from the coordinator or from any host that it can reach.
 
-use std::thread::sleep;
+use std::sync::Arc;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotsim_channel::Client;
+use slotsim_channel::{Client, Mesh};
+use slotsim_clock::get_monotonic_time;
+use slotsim_types::Nanos;
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
+use super::data_service::DataService;
 use super::messages::{Json, PlanResponse, Request};
 use crate::plan::Plan;
 
 pub const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Sends the plan to an excluded host until it answers. A coordinator on another machine has no plan service.
 pub fn announce_exclusion(cluster_client: &ClusterClient, client: &mut Client) {
@@ -31,10 +36,36 @@ pub fn poll_exclusion(cluster: &ClusterSettings, host_index: usize, peer_index: 
     }
 }
 
+/// Returns for how much longer the run cannot have gone on without host `host_index`. The coordinator would tell an
+/// excluded host, and its peers would stop answering it. `peer_silence` is the longest of any peer.
+fn compute_lease(plan: &Plan, host_index: usize, coordinator_silence: Duration, peer_silence: Duration) -> Duration {
+    let silence = if peer_silence <= EXCLUSION_POLL_INTERVAL { Duration::ZERO } else { coordinator_silence };
+    match plan.membership.lost_hosts.contains_key(&host_index) {
+        true => Duration::ZERO,
+        false => plan.failover_timeout.mul_f64(0.9).saturating_sub(silence),
+    }
+}
+
+/// Starts a thread that renews the lease of the protocol clock, without which the host's nodes do not report its reading.
+pub fn start_lease_renewal(service: Arc<DataService>, mesh: Arc<Mesh>, host_index: usize, plan: Arc<Mutex<Plan>>) {
+    thread::spawn(move || {
+        loop {
+            let (now, coordinator_silence) = (get_monotonic_time(), service.get_last_request_time().elapsed());
+            let peer_silence = mesh.list_max_silences().into_iter().map(|(_, silence)| silence).max();
+            let plan = plan.lock();
+            let lease = compute_lease(&plan, host_index, coordinator_silence, peer_silence.unwrap_or_default());
+            let lease_end = now.saturating_add(lease.as_nanos().try_into().unwrap_or(Nanos::MAX));
+            plan.clock_table.iter().for_each(|table| table.set_lease_end(lease_end));
+            drop(plan);
+            sleep(LEASE_RENEWAL_INTERVAL);
+        }
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::TcpListener;
-    use std::sync::{Arc, mpsc};
+    use std::sync::mpsc;
 
     use slotsim_channel::{ServiceKey, serve_requests};
 
@@ -82,5 +113,16 @@ mod tests {
         let plan = Mutex::default();
         poll_exclusion(&cluster, 0, 1, &plan);
         assert_eq!(plan.into_inner(), create_plan_without_host_0());
+    }
+
+    #[test]
+    fn lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard() {
+        let plan = Plan { failover_timeout: Duration::from_secs(30), ..create_plan_without_host_0() };
+        for (host_index, seconds) in
+            [(1, [0, 99, 27]), (1, [99, 0, 27]), (1, [20, 20, 7]), (1, [30, 2, 0]), (0, [0, 0, 0])]
+        {
+            let [coordinator_silence, peer_silence, expected] = seconds.map(Duration::from_secs);
+            assert_eq!(compute_lease(&plan, host_index, coordinator_silence, peer_silence), expected, "{seconds:?}");
+        }
     }
 }

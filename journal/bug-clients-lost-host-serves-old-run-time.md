@@ -1,0 +1,22 @@
+# The old process of a moved node reported an old run time
+
+**Found by.** An independent test of clients, by a model.
+
+**Symptom.** While a host's agent was stopped beyond `--failover-timeout`, its nodes still answered, with a `run_time_ms` 71 slots old.
+
+**Cause.** The API read its host's clock, however long ago that host had last heard from the run.
+
+**Fix.** The clock has a lease of 90% of `--failover-timeout`, and `run_time_ms` is null without it. The agent renews the lease while it
+hears the coordinator, which would tell it of an exclusion, or all its peers, which would stop answering it. It ends the lease when it
+learns of its exclusion. `is_caught_up` and `ready` are unchanged, as for any node that is cut off.
+
+**Where else.** A host that is cut off from the whole run loses its lease in the same way. By the code, one case remains: a host that is
+cut off from the coordinator alone notices the silence of its peers about a second after they have accepted its exclusion, and a fast run
+could advance by more than a slot in that second. That case was not run.
+
+**Test.** `host_failures::old_process_of_a_moved_node_reports_no_run_time`, which fails with the binary of 0.4.0, and
+`lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard`.
+
+**Script.** The unchanged script passed in 5 of 5 runs.
+
+**Cost.** `run_time_ms` is also null during such a stop if the failover is then refused.
