@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod buffers;
+mod descriptors;
 mod error;
 mod events;
 mod handle;
@@ -23,6 +24,7 @@ mod spill;
 #[cfg(test)]
 #[path = "../../store/tests/common/mod.rs"]
 mod test_chain;
+mod throttle;
 mod timeout;
 mod transactions;
 

@@ -59,7 +59,7 @@ pub(crate) struct PayloadCache {
 
 impl PayloadCache {
     pub fn new(spill_directory: PathBuf, config: &Config) -> PayloadCache {
-        let max_file_count = spill::get_max_file_count(config.max_payload_bytes);
+        let max_file_count = spill::get_max_file_count(config);
         let window_bytes = compute_window_bytes(config);
         PayloadCache {
             retrievals: Mutex::default(),

@@ -4,11 +4,14 @@ use crate::{
     error::{ApiError, ErrorCode},
     events,
     handle::Shared,
-    metrics, payloads, proofs, records, transactions,
+    metrics, payloads, proofs, records,
+    throttle::{Throttle, throttle_request},
+    transactions,
 };
 use axum::{
     Router,
     http::{Method, Uri, header},
+    middleware::from_fn_with_state,
     routing::get,
 };
 use bytes::Bytes;
@@ -26,8 +29,10 @@ struct Description;
 
 pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
-        .routes(routes!(records::get_status))
         .routes(routes!(records::list_records))
+        // The layer applies only to the route above it.
+        .route_layer(from_fn_with_state(Throttle::default(), throttle_request))
+        .routes(routes!(records::get_status))
         .routes(routes!(records::get_latest_record))
         .routes(routes!(records::get_record))
         .routes(routes!(events::stream_records))

@@ -1,6 +1,7 @@
 //! Accepts connections and bounds what each can hold.
 
 use crate::{
+    descriptors::count_spare_descriptors,
     error::{ApiError, ErrorCode},
     events,
     handle::{ApiHandle, ApiOptions, Shared},
@@ -12,7 +13,6 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use std::{
     cell::LazyCell,
@@ -26,7 +26,7 @@ use tokio::{
     sync::{Semaphore, oneshot},
 };
 
-/// Clients get at most half of the descriptor limit, so that they cannot make the node's disk or transport fail.
+/// Clients get at most half of the spare descriptors, so that they cannot make the node's disk or transport fail.
 const MAX_CONNECTIONS: u64 = 1280;
 /// Connections over the limit that are being answered with an error. Further ones wait in the listen backlog.
 const MAX_REJECTED_CONNECTIONS: usize = 32;
@@ -70,8 +70,7 @@ pub fn start_server(listener: std::net::TcpListener, options: ApiOptions) -> io:
 }
 
 async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let connection_limit = MAX_CONNECTIONS.min(descriptor_limit / 2) as usize;
+    let connection_limit = MAX_CONNECTIONS.min(count_spare_descriptors(&shared.options.config) / 2) as usize;
     let socket_permits = Arc::new(Semaphore::new(connection_limit + MAX_REJECTED_CONNECTIONS));
     // Most nodes never have a client, and so never build the router.
     let router = LazyCell::new(|| add_chain_header(create_router(shared.clone()), &shared));

@@ -1,7 +1,8 @@
 //! Temporary files for the payloads of downloads that do not fit in memory.
 
+use crate::descriptors::count_spare_descriptors;
 use bytes::Bytes;
-use rustix::process::{Resource, getrlimit};
+use slotsim_types::Config;
 use std::{fs::File, io::Write, os::unix::fs::FileExt, path::Path};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,10 +13,10 @@ const MAX_TOTAL_BYTES: u64 = 1 << 30;
 /// No file is written to a disk with less free space, so that clients cannot make the node's store fail.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
 
-/// Returns how many files may exist at a time. They get at most an eighth of the descriptor limit.
-pub(crate) fn get_max_file_count(max_payload_bytes: u32) -> usize {
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    MAX_FILES.min(MAX_TOTAL_BYTES / u64::from(max_payload_bytes)).min(descriptor_limit / 8) as usize
+/// Returns how many files may exist at a time. They get at most an eighth of the spare descriptors.
+pub(crate) fn get_max_file_count(config: &Config) -> usize {
+    MAX_FILES.min(MAX_TOTAL_BYTES / u64::from(config.max_payload_bytes)).min(count_spare_descriptors(config) / 8)
+        as usize
 }
 
 /// It has no name and is never synced. The kernel frees it when it is dropped or the process ends.
