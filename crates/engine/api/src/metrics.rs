@@ -23,6 +23,11 @@ pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoR
         ("missing_shards", "Shards of proven blocks that await repair", progress.status.missing_shard_count as i64),
         ("buffered_items", "Blocks, payloads and requests in memory", progress.status.buffered_item_count as i64),
         ("http_connections", "Open client connections", shared.connection_count.load(Ordering::Relaxed) as i64),
+        (
+            "http_queued_retrievals",
+            "Payload retrievals that wait for others",
+            shared.payloads.count_queued_retrievals() as i64,
+        ),
         ("http_memory_payloads", "Payloads in memory for clients", memory_buffer_count as i64),
         ("http_spilled_payloads", "Payloads in temporary files for clients", file_buffer_count as i64),
     ] {

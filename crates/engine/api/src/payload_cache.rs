@@ -128,6 +128,11 @@ impl PayloadCache {
         retrieval
     }
 
+    pub fn count_queued_retrievals(&self) -> usize {
+        let is_queued = |retrieval: &Arc<Retrieval>| matches!(*retrieval.state.borrow(), RetrievalState::Queued);
+        self.retrievals.lock().values().filter_map(Weak::upgrade).filter(is_queued).count()
+    }
+
     pub fn mark_used(&self, retrieval: &Arc<Retrieval>) {
         let mut cached = self.cached.lock();
         cached.retain(|other| !Arc::ptr_eq(other, retrieval));

@@ -468,6 +468,7 @@ fn retrievals_wait_for_the_window_of_the_uplinks_unless_the_node_holds_the_paylo
     node.api.answer_lookups(|id| (*id == held.id).then(|| held.clone()));
     node.assert_download(held_client, held);
     assert!(node.inputs.try_recv().is_err(), "a third retrieval started");
+    assert_eq!(node.read_metric("http_queued_retrievals"), 1);
     node.api.complete_retrieval(first.id, Some(first.clone()));
     node.answer_retrieval(Some(queued.clone()));
     node.assert_download(queued_client, queued);
