@@ -136,13 +136,16 @@ fn failed_writeback_of_every_archive_loses_nothing_at_a_later_reboot() {
             disk.erase_written_page(&workspace.get_path(&format!("out/nodes/validator-{validator}/data/{name}")));
         }
     }
+    disk.erase_written_page(&workspace.get_path("out/evidence.bin"));
     // Each start overwrites one of the two log files.
     interrupt_run(&workspace, workspace.spawn("resume disk/out"));
     let run = workspace.spawn("resume disk/out");
     workspace.wait_for_saved_slot(1, 20);
     let records = workspace.fetch_json(1, "/v1/slots?limit=20").unwrap();
     interrupt_run(&workspace, run);
+    let evidence = fs::read(workspace.get_path("out/evidence.bin")).unwrap();
     disk.inject_power_loss(None);
+    assert!(fs::read(workspace.get_path("out/evidence.bin")).unwrap() == evidence);
     let run = workspace.spawn("resume disk/out");
     workspace.wait_for_saved_slot(1, 1);
     assert_eq!(workspace.fetch_json(1, "/v1/slots?limit=20"), Some(records));

@@ -4,10 +4,11 @@ use crate::{
     archive::{Archive, Finding, delete_expired_shards, sync_archive},
     error::{IoContext, Result, StoreError, allow_missing},
     flusher::Flusher,
-    layout::Layout,
+    layout::{Layout, sync_path},
     log::{Generation, read_log_file},
     loss::read_flush_position,
     state::State,
+    table::{TableKind, rewrite_unsynced_values},
 };
 use slotsim_types::{Slot, WorkingSet};
 use std::{fs, sync::Arc};
@@ -33,10 +34,7 @@ impl Recovery {
     /// Replays both generations of the log, since the archive may lack what the older one put there, then verifies
     /// the recent part of the archive.
     pub fn run(layout: &Arc<Layout>) -> Result<Recovery> {
-        // The replay skips each value that it can read, so it must not see one that only the page cache has.
-        for path in layout.list_files()? {
-            slotsim_files::sync_and_evict_file(&path).add_context("sync", &path)?;
-        }
+        rewrite_unsynced_files(layout)?;
         let decode =
             |file_index| Ok((file_index, Generation::decode(layout.seed, &read_log_file(layout, file_index)?)));
         let mut generations = [decode(0)?, decode(1)?];
@@ -150,6 +148,21 @@ impl Recovery {
         }
         Ok(())
     }
+}
+
+/// Makes whatever recovery can read durable, also if the previous process ended after a failed writeback.
+fn rewrite_unsynced_files(layout: &Layout) -> Result<()> {
+    for path in layout.list_files()? {
+        if let Some(kind) = TableKind::ALL.into_iter().find(|kind| kind.parse_first_slot(&path).is_some()) {
+            rewrite_unsynced_values(&path, kind.get_slots_per_file(&layout.config))?;
+            continue;
+        }
+        if (0..2).any(|file_index| path == layout.get_log_path(file_index)) {
+            slotsim_files::rewrite_pages(&path, 0..u64::MAX).add_context("rewrite", &path)?;
+        }
+        sync_path(&path)?;
+    }
+    Ok(())
 }
 
 /// Tells the next recovery to verify the whole chain. If the hint is lost, the scrub finds the hole again.

@@ -106,7 +106,7 @@ impl Table {
     }
 
     /// Writes the value of `slot` and its index entry again in place. A sync alone would skip the pages whose writeback
-    /// failed under a previous process, and the kernel does not evict one that another process is reading.
+    /// failed, and the file's synced length can include them if another sync has taken the error.
     pub fn rewrite_value(&mut self, slot: Slot) -> Result<()> {
         self.schedule_sync(slot);
         let index_offset = self.get_index_offset(slot);
@@ -218,6 +218,24 @@ pub(crate) fn sync_table_file(path: &Path) -> Result<()> {
         file.write_all_at(&length.to_le_bytes(), 0)
     };
     allow_missing(sync()).add_context("sync", path).map(drop)
+}
+
+/// Writes the index of a table file and the values beyond its synced length again, and syncs them.
+pub(crate) fn rewrite_unsynced_values(path: &Path, slots_per_file: u64) -> Result<()> {
+    let read_lengths = |file: File| {
+        let (length, mut header) = (file.metadata()?.len(), [0; HEADER_BYTES as usize]);
+        read_range(&file, &mut header[..length.min(HEADER_BYTES) as usize], 0)?;
+        Ok((length, u64::from_le_bytes(header)))
+    };
+    let (length, synced_length) = File::open(path).and_then(read_lengths).add_context("read", path)?;
+    if synced_length == length {
+        return Ok(());
+    }
+    let values_start = if synced_length < length { synced_length } else { 0 };
+    for offsets in [0..HEADER_BYTES + slots_per_file * INDEX_ENTRY_BYTES, values_start..length] {
+        slotsim_files::rewrite_pages(path, offsets).add_context("rewrite", path)?;
+    }
+    sync_table_file(path)
 }
 
 /// Truncates a table file to its length at its last sync.

@@ -38,6 +38,12 @@ impl RunFiles {
             recording.append(&Entry::Seal([(MANIFEST_FILE.into(), SealedFile::Digest(Default::default()))].into()))?;
             recording.sync()?;
         }
+        // A resumed run must not append to bytes that only the page cache has.
+        for path in [RECORDING_FILE, TRACE_FILE].map(|name| directory.get_path().join(name)) {
+            if path.exists() {
+                slotsim_files::rewrite_pages(&path, 0..u64::MAX).with_path(&path)?;
+            }
+        }
         directory.set_state(RunState::Incomplete)?;
         recording.append(&Entry::Seal(create_seal(directory, [MANIFEST_FILE])?))?;
         recording.sync()?;

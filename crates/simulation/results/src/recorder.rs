@@ -104,8 +104,6 @@ impl Recorder {
     /// [`Recorder::get_watermark`] on, and no earlier ones. No file changes before [`Recorder::advance`] or [`Recorder::finish`].
     pub fn resume(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
         let path = directory.get_path().join(RECORDING_FILE);
-        // The recording must not continue after entries that only the page cache has.
-        slotsim_files::sync_and_evict_file(&path).with_path(&path)?;
         let (mut reader, header) = RecordingReader::open(&path)?;
         if header.config != *options.config || header.slot_count != options.slot_count {
             return Err(Error::ConfigMismatch(path));

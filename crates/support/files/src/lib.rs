@@ -2,10 +2,12 @@
 
 #![forbid(unsafe_code)]
 
+use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::num::NonZeroU64;
-use std::os::unix::fs::OpenOptionsExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 /// The permissions of a file that holds no secret, before the umask.
@@ -59,13 +61,22 @@ pub fn sync_directory_files(directory: &Path) -> io::Result<()> {
     sync_path(directory)
 }
 
-/// Syncs a file that an earlier process wrote and evicts it from the page cache, so that whatever a read returns is durable.
+/// Writes the pages of a file that overlap `offsets` again, so that a sync makes whatever they return durable. It skips
+/// those that fail with `EIO`.
 ///
 /// After a failed writeback Linux keeps the unwritten pages readable, marks them clean, and lets later syncs succeed.
-pub fn sync_and_evict_file(path: &Path) -> io::Result<()> {
-    let file = File::open(path)?;
-    file.sync_data()?;
-    evict_pages(&file, 0, None)
+pub fn rewrite_pages(path: &Path, offsets: Range<u64>) -> io::Result<()> {
+    const PAGE_BYTES: usize = 4096;
+    let (file, mut buffer) = (File::options().read(true).write(true).open(path)?, [0; PAGE_BYTES]);
+    let (start, length) = (offsets.start - offsets.start % PAGE_BYTES as u64, file.metadata()?.len());
+    for offset in (start..offsets.end.min(length)).step_by(PAGE_BYTES) {
+        let page = &mut buffer[..(length - offset).min(PAGE_BYTES as u64) as usize];
+        match file.read_exact_at(page, offset) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
+            result => result.and_then(|()| file.write_all_at(page, offset))?,
+        }
+    }
+    Ok(())
 }
 
 /// Evicts the clean pages of `length` bytes at `offset` from the page cache. `None` means up to the end of the file.

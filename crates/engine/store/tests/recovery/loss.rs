@@ -98,6 +98,9 @@ fn recovery_writes_logged_shards_again_although_it_can_read_them() {
     write_durably(&mut disk.open_store().0, writes);
     let (contents, previous_count) = (fs::read(disk.get_path("shards-0000000000")).unwrap(), count_written_bytes());
     drop(disk.open_store());
-    assert!(count_written_bytes() - previous_count > 15 * u64::from(disk.config.get_shard_length(2_000_000)));
+    let log_bytes = 2 * fs::metadata(disk.get_path("log-0")).unwrap().len();
+    assert!(
+        count_written_bytes() - previous_count > log_bytes + 15 * u64::from(disk.config.get_shard_length(2_000_000))
+    );
     assert!(fs::read(disk.get_path("shards-0000000000")).unwrap()[8..] == contents[8..]);
 }
