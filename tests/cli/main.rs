@@ -22,6 +22,7 @@ mod inspect;
 mod interruption;
 mod locking;
 mod repair;
+mod resume;
 mod retention;
 mod run;
 mod search;

@@ -9,9 +9,9 @@ use slotsim_results::PromiseStatus;
 use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 
-const SHORT_SLOTS: &str = "--set timing.slot=120ms --set prover.cost=1ms";
+pub const SHORT_SLOTS: &str = "--set timing.slot=120ms --set prover.cost=1ms";
 
-fn copy_directory(workspace: &Workspace, source: &str, target: &str) {
+pub fn copy_directory(workspace: &Workspace, source: &str, target: &str) {
     let [source, target] = [source, target].map(|name| workspace.get_path(name));
     if target.exists() {
         fs::remove_dir_all(&target).unwrap();
@@ -25,7 +25,7 @@ fn copy_run_directory(workspace: &Workspace, run: &Process) {
     run.send_signal(Signal::SIGCONT);
 }
 
-fn interrupt_run(workspace: &Workspace, run: Process, slot: u64) {
+pub fn interrupt_run(workspace: &Workspace, run: Process, slot: u64) {
     workspace.wait_for_saved_slot(0, slot);
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");

@@ -157,7 +157,11 @@ impl Coordinator<'_> {
             return Ok(false);
         }
         lower_thread_priority();
-        let has_ended = has_started && self.follow_slots(shared_plan, hosts)?;
+        let (plan, config) = (shared_plan.get_copy(), &self.genesis.config);
+        // An earlier coordinator has then checked the last slot, and was lost during the final check.
+        let is_last_slot_checked = (plan.is_stop_requested && !plan.is_interrupted)
+            || config.get_slot_start(self.check.get_open_slot()) >= plan.get_end_time(config, &self.scenario);
+        let has_ended = has_started && (is_last_slot_checked || self.follow_slots(shared_plan, hosts)?);
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
         shared_plan.update(|plan| {

@@ -92,6 +92,10 @@ impl Layout {
         self.get_node_directory(config, node).join("stderr.log")
     }
 
+    pub fn get_disk_fault_path(&self, config: &Config, node: NodeId) -> PathBuf {
+        self.get_node_directory(config, node).join("disk-fault.json")
+    }
+
     pub fn get_node_arguments(&self, config: &Config, node: NodeId) -> NodeArguments {
         let directory = self.get_node_directory(config, node);
         NodeArguments {

@@ -276,7 +276,7 @@ pub struct HostState {
     pub phase: HostPhase,
     /// The latest time on the slot clock at which the host ran.
     pub time: Nanos,
-    /// On the wall clock, which runs on during a stop: the time at which the host's last node had exited.
+    /// On the wall clock, which runs on during a stop: the time by which the nodes of a stopped host had exited.
     pub exit_time: Nanos,
     /// The time from the start of the host's process until all of its nodes listened.
     pub startup_seconds: f64,
@@ -347,5 +347,20 @@ impl HostState {
 
     pub fn get_phase(&self, plan: &Plan) -> HostPhase {
         if self.attempt == plan.attempt { self.phase } else { HostPhase::Starting }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_with_a_lower_epoch_ends_only_a_host_whose_clock_has_not_started() {
+        for (genesis_unix_nanos, expected) in [(None, true), (Some(1), false)] {
+            let membership = Membership { epoch: 2, ..Membership::default() };
+            let mut plan = Plan { membership, genesis_unix_nanos, ..Plan::default() };
+            plan.adopt_plan(Plan { is_released: true, ..Plan::default() });
+            assert_eq!(plan.is_stop_requested, expected);
+        }
     }
 }

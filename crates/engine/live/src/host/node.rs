@@ -8,10 +8,10 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS};
-use slotsim_scenario::{DiskMode, NodeAction, count_stale_slots};
+use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction, count_stale_slots, derive_disk_seed};
 use slotsim_store::DiskFault;
 use slotsim_switch::Switch;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Config, Nanos, NodeId};
 
 use super::jobs::{CommandChannel, NodeProcess, Outage};
 use crate::plan::Plan;
@@ -91,6 +91,8 @@ pub struct HostedNode {
     /// An exit that is not in the event log yet.
     pub outage: Option<Outage>,
     pub pending_disk_faults: Vec<DiskFault>,
+    /// The time of the last restart whose disk mode is among those.
+    pub disk_fault_time: Option<Nanos>,
     pub restart_blocker: Option<RestartBlocker>,
     /// Whether the next start is a restart (R1).
     pub has_run: bool,
@@ -110,6 +112,7 @@ impl HostedNode {
             is_kill_due: false,
             outage: None,
             pending_disk_faults: Vec::new(),
+            disk_fault_time: None,
             restart_blocker: None,
             has_run,
             start_count: 0,
@@ -119,20 +122,26 @@ impl HostedNode {
         }
     }
 
-    /// Takes `action`. `seed` decides the damage to the disk.
-    pub fn apply_action(&mut self, action: NodeAction, seed: u64) {
+    /// Queues the damage to the disk, if `action` is a restart with a disk mode.
+    pub fn add_disk_fault(&mut self, config: &Config, TimedNodeAction { time, action, .. }: TimedNodeAction) {
+        let NodeAction::Restart(disk_mode) = action else { return };
+        let seed = derive_disk_seed(config, self.id, time);
+        self.pending_disk_faults.push(match disk_mode {
+            DiskMode::Keep => return,
+            DiskMode::DropUnsynced => DiskFault::DropUnsynced,
+            DiskMode::Stale => DiskFault::Stale { slot_count: count_stale_slots(seed) },
+            DiskMode::Corrupt => DiskFault::Corrupt { seed },
+            DiskMode::Empty => DiskFault::Empty,
+        });
+        self.disk_fault_time = Some(time);
+    }
+
+    pub fn apply_action(&mut self, action: NodeAction) {
         self.faults.apply_action(action);
         match action {
             NodeAction::Crash => self.is_kill_due = true,
-            NodeAction::Restart(disk_mode) => {
+            NodeAction::Restart(_) => {
                 self.restart_blocker.take_if(|blocker| *blocker == RestartBlocker::UnexpectedExit);
-                self.pending_disk_faults.extend(match disk_mode {
-                    DiskMode::Keep => None,
-                    DiskMode::DropUnsynced => Some(DiskFault::DropUnsynced),
-                    DiskMode::Stale => Some(DiskFault::Stale { slot_count: count_stale_slots(seed) }),
-                    DiskMode::Corrupt => Some(DiskFault::Corrupt { seed }),
-                    DiskMode::Empty => Some(DiskFault::Empty),
-                });
             }
             NodeAction::SetDiskFull(false) => {
                 self.restart_blocker.take_if(|blocker| *blocker == RestartBlocker::DiskFull);
@@ -393,7 +402,7 @@ mod tests {
         switch.update_scheduler(|scheduler| scheduler.wake_node(id));
         while !matches!(reader.read_frame(&socket).unwrap(), (ToNode::Grant(_), _)) {}
 
-        node.apply_action(NodeAction::Pause, 0);
+        node.apply_action(NodeAction::Pause);
         let state_during_grant = update_node(&mut node);
         switch.update_scheduler(|scheduler| scheduler.finish_grant(id, NodeTimes::NONE));
         let state_after_grant = update_node(&mut node);

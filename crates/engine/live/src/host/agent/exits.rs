@@ -7,7 +7,7 @@ use slotsim_node::CORRUPT_CHAIN_EXIT_STATUS;
 use slotsim_results::FailureKind;
 use slotsim_types::{Nanos, NodeId};
 
-use super::Agent;
+use super::{Agent, STARTUP_TIMEOUT};
 use crate::host::jobs::Outage;
 use crate::host::node::{ExitCause, NodeState, RestartBlocker};
 use crate::layout::get_role_and_index;
@@ -28,7 +28,7 @@ impl Agent {
             (running.is_killed, running.has_timed_out, running.process.stderr_offset);
         let (context, is_stopping) = (&*self.context, self.stop_requested_at.is_some());
         (node.state, self.is_report_due) = (NodeState::Down, true);
-        let mut time = self.plan.get_time().unwrap_or(0);
+        let mut time = self.plan.get_time().max(self.plan.interrupted_at).unwrap_or(0);
         if let Some(clock) = &context.clock {
             if clock.switch.disconnect_node(id).is_some_and(|report| report.is_caught_up) {
                 node.failure_count = 0;
@@ -57,7 +57,8 @@ impl Agent {
             stderr if stderr.is_empty() => format!("{role} {index} ended unexpectedly in slot {slot} ({status})"),
             stderr => format!("{role} {index} ended unexpectedly in slot {slot} ({status}): {stderr}"),
         };
-        if self.state.phase < HostPhase::Running {
+        let is_start_retried = cause == ExitCause::ExternalSignal && node.failure_count + 1 < MAX_FAILURE_COUNT;
+        if self.state.phase < HostPhase::Running && !is_start_retried {
             bail!("start-up failed: {description}");
         }
         let failure = if has_timed_out {
@@ -69,6 +70,11 @@ impl Agent {
         // Only a restart repairs a corrupt chain.
         let stays_down = context.clock.is_none() && status.code() != Some(CORRUPT_CHAIN_EXIT_STATUS.into());
         node.restart_blocker = stays_down.then_some(RestartBlocker::UnexpectedExit);
+        if self.plan.genesis_unix_nanos.is_none() && !is_stopping {
+            // The node has not taken part yet, so its exit changes no slot.
+            (node.outage, node.restart_blocker, self.state.phase) = (None, None, HostPhase::Starting);
+            self.startup_deadline = self.stopwatch.read_time() + STARTUP_TIMEOUT;
+        }
         node.earliest_start = Instant::now() + RESTART_DELAY_STEP * node.failure_count;
         node.failure_count += 1;
         if node.failure_count >= MAX_FAILURE_COUNT && !stays_down {

@@ -1,5 +1,6 @@
 //! The host agent's event loop. It repeatedly brings each node's process into the state that the faults require.
 
+mod disk_faults;
 mod epochs;
 mod exits;
 mod reports;
@@ -16,15 +17,18 @@ use std::{fs, mem};
 use anyhow::{Context, Result, ensure};
 use nix::unistd::Pid;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use slotsim_clock::ClockTable;
 use slotsim_node::may_store_lack_data;
 use slotsim_results::FailureKind;
-use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction, derive_disk_seed};
+use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction};
 use slotsim_store::DiskFault;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
+use self::disk_faults::record_disk_fault_time;
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
 use super::reporter::Report;
+use super::time_bound::start_bound_writer;
 use super::timeline::Timeline;
 use super::watchdog::Watchdog;
 use crate::plan::{HostPhase, HostState, Plan};
@@ -67,6 +71,10 @@ pub struct Agent {
     nodes: BTreeMap<NodeId, HostedNode>,
     /// The faults of every node of the run, since any can move here.
     active_faults: Vec<ActiveFaults>,
+    /// The skipped restarts whose disk mode is not applied, until their node is added.
+    missed_restarts: BTreeMap<NodeId, Vec<TimedNodeAction>>,
+    /// On the wall clock: the latest reading, which the writer of the time bound follows.
+    wall_clock_reading: Option<Arc<ClockTable>>,
     /// Indexed by node. Empty in a run on one machine.
     api_addresses: Vec<SocketAddr>,
     /// Whether the attempt's clock had started before this process did.
@@ -76,6 +84,8 @@ pub struct Agent {
     watchdog: Watchdog,
     disk_write_count: Arc<AtomicU64>,
     stopwatch: Stopwatch,
+    /// The reading of `stopwatch` by which every node must listen.
+    startup_deadline: Duration,
     state: HostState,
     cpu_measurement: Option<CpuMeasurement>,
     started_at: Instant,
@@ -113,12 +123,15 @@ impl Agent {
             timeline: Timeline::new(&scenario, &plan)?,
             nodes: BTreeMap::new(),
             active_faults: vec![ActiveFaults::default(); scenario.get_topology().get_node_count()],
+            missed_restarts: BTreeMap::new(),
+            wall_clock_reading: None,
             api_addresses: Vec::new(),
             is_late: plan.genesis_unix_nanos.is_some(),
             epoch_number: None,
             watchdog: Watchdog::default(),
             disk_write_count: Arc::default(),
             stopwatch: Stopwatch::start(),
+            startup_deadline: STARTUP_TIMEOUT,
             scenario,
             state,
             plan,
@@ -134,7 +147,19 @@ impl Agent {
             agent.add_initial_nodes();
         }
         agent.find_lost_stores();
+        if agent.context.clock.is_none() {
+            let reading = Arc::new(ClockTable::create().context("cannot create the clock")?);
+            agent.start_bound_writer(reading.clone(), 0)?;
+            agent.wall_clock_reading = Some(reading);
+        }
         Ok(agent)
+    }
+
+    fn start_bound_writer(&mut self, table: Arc<ClockTable>, start_time: Nanos) -> Result<()> {
+        let (slot_duration, events) = (self.context.config.timing.slot_duration, self.event_sender.clone());
+        let on_failure = move |error| _ = events.send(AgentEvent::Failed(error));
+        self.disk_write_count = start_bound_writer(&self.context.layout, table, start_time, slot_duration, on_failure)?;
+        Ok(())
     }
 
     /// Counts the nodes as unrepaired whose stores were erased or replaced while they were down. The coordinator needs that
@@ -163,6 +188,9 @@ impl Agent {
         let mut node = HostedNode::new(id, has_run, self.active_faults[id.as_usize()]);
         let is_lost =
             restart.map(|(time, _)| time).or(self.plan.interrupted_at) > Some(0) && self.context.is_store_missing(id);
+        for restart in self.missed_restarts.remove(&id).unwrap_or_default() {
+            node.add_disk_fault(&self.context.config, restart);
+        }
         node.pending_disk_faults.extend(is_lost.then_some(DiskFault::Empty));
         let kind = if is_lost { FailureKind::HostLost } else { FailureKind::HostRestart };
         node.outage = restart.map(|(time, wall_time_lost)| {
@@ -170,13 +198,6 @@ impl Agent {
             Outage { time, failure: Some((kind, wall_time_lost)), previous_host }
         });
         self.nodes.insert(id, node);
-    }
-
-    /// Notes the faults that are in force after the actions up to `time`, which an earlier process has applied.
-    fn skip_actions(&mut self, time: Nanos) {
-        self.timeline
-            .take_due_actions(time)
-            .for_each(|past| self.active_faults[past.node.as_usize()].apply_action(past.action));
     }
 
     /// Returns the time from the start of this process's clock until its stop.
@@ -202,6 +223,7 @@ impl Agent {
                 epoch.into_iter().for_each(|epoch| clock.switch.begin_epoch(epoch));
                 self.watch_nodes(clock);
             }
+            self.record_wall_clock();
             self.detect_suspension();
             self.send_report()?;
 
@@ -250,10 +272,12 @@ impl Agent {
     fn apply_actions(&mut self, actions: &[TimedNodeAction]) {
         let config = &self.context.config;
         let start_time = config.get_slot_start(self.plan.get_start_slot(config));
-        for &TimedNodeAction { time, node, action } in actions {
+        for &timed_action in actions {
+            let TimedNodeAction { time, node, action } = timed_action;
             self.active_faults[node.as_usize()].apply_action(action);
             let Some(node) = self.nodes.get_mut(&node) else { continue };
-            node.apply_action(action, derive_disk_seed(config, node.id, time));
+            node.apply_action(action);
+            node.add_disk_fault(config, timed_action);
             // An operator can erase the disk of a node that is down.
             if matches!(action, NodeAction::Restart(_)) && self.context.is_store_missing(node.id) {
                 node.pending_disk_faults.push(DiskFault::Empty);
@@ -283,10 +307,13 @@ impl Agent {
                         self.state.unrepaired_nodes.insert(id);
                     }
                     let (context, events) = (context.clone(), events.clone());
+                    let disk_fault_time = node.disk_fault_time.take();
                     node.state = NodeState::Recording;
                     self.pool.spawn_fifo(move || {
                         let result =
                             context.record_outage(id, outage.map_or(now, |outage| outage.time), outage, &disk_faults);
+                        let record_time = |time| record_disk_fault_time(&context, id, time);
+                        let result = result.and_then(|()| disk_fault_time.map_or(Ok(()), record_time));
                         let _ = events.send(AgentEvent::OutageRecorded(id, result));
                     });
                 }
@@ -347,7 +374,7 @@ impl Agent {
             let starting_count =
                 self.nodes.values().filter(|node| !node.faults.is_crashed && !node.is_listening()).count();
             ensure!(
-                self.stopwatch.read_time() < STARTUP_TIMEOUT,
+                self.stopwatch.read_time() < self.startup_deadline,
                 "{starting_count} nodes did not listen within {STARTUP_TIMEOUT:?}"
             );
             if starting_count == 0 {

@@ -48,6 +48,14 @@ impl Agent {
         counters
     }
 
+    /// Records the reading of the wall clock for as long as any node can read it too, which includes the stop.
+    pub(super) fn record_wall_clock(&mut self) {
+        if let Some((reading, now)) = self.wall_clock_reading.as_ref().zip(self.plan.get_time()) {
+            reading.raise_time(now);
+            self.state.exit_time = now;
+        }
+    }
+
     pub(super) fn detect_suspension(&mut self) {
         let now = self.get_running_time().filter(|_| self.context.clock.is_none());
         if let Some((start, end)) = std::mem::replace(&mut self.active_at, now).zip(now)

@@ -1,0 +1,226 @@
+//! What `resume` refuses, and what it carries over from the interrupted attempt.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nix::sys::signal::{Signal, kill};
+use nix::sys::stat::Mode;
+use nix::unistd::{Pid, mkfifo};
+use serde_json::Value;
+
+use crate::cluster::{Workspace, assert_output, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
+
+fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| read_files(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.to_owned(), fs::read(path).unwrap_or_default())].into(),
+    }
+}
+
+fn read_json(workspace: &Workspace, name: &str) -> Value {
+    fs::read(workspace.get_path(name)).map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
+}
+
+/// Asserts that `resume`, after the shell command `prelude`, exits with 2 and changes no file. Then restores `backup`.
+#[track_caller]
+fn assert_refusal(workspace: &Workspace, prelude: &str, expected_text: &str) {
+    let expected_files = read_files(&workspace.get_path("out"));
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("{prelude}\nexec \"$0\" resume out"), env!("CARGO_BIN_EXE_slotsim")]);
+    assert_output(&command.current_dir(workspace.get_path("")).output().unwrap(), 2, expected_text);
+    assert!(read_files(&workspace.get_path("out")) == expected_files, "{expected_text}");
+    copy_directory(workspace, "backup", "out");
+}
+
+#[test]
+fn refusal_names_its_cause_and_changes_no_file() {
+    let workspace = Workspace::new(1000, "");
+    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
+    copy_directory(&workspace, "out", "old");
+    let old_row_count = workspace.open_run().read_rows().unwrap().len() as u64;
+    interrupt_run(&workspace, workspace.spawn("resume out"), old_row_count + 15);
+    copy_directory(&workspace, "out", "backup");
+
+    assert_refusal(&workspace, "ulimit -n 64", "open files per process");
+    for name in ["plan.json", "genesis.json", "evidence.bin", "nodes/builder-1/secrets.json"] {
+        fs::remove_file(workspace.get_path("out").join(name)).unwrap();
+        assert_refusal(&workspace, "", name);
+    }
+    let secrets_path = workspace.get_path("out/nodes/validator-3/secrets.json");
+    fs::set_permissions(secrets_path, fs::Permissions::from_mode(0o640)).unwrap();
+    assert_refusal(&workspace, "", "has mode 640");
+    copy_directory(&workspace, "out/nodes/validator-0/data", "out/nodes/validator-1/data");
+    assert_refusal(&workspace, "", "belongs to node 0");
+
+    let status = Command::new("cp").args(["-a", "old/.", "out"]).current_dir(workspace.get_path("")).status();
+    assert!(status.unwrap().success());
+    assert_refusal(&workspace, "", "has files of a later start");
+
+    // A copy of a running run has its top-level files, or some of its nodes, from an earlier time.
+    fs::copy(workspace.get_path("old/time-bound.json"), workspace.get_path("out/time-bound.json")).unwrap();
+    assert_refusal(&workspace, "", "its clock ends in slot");
+    for name in (0..5).map(|index| format!("nodes/validator-{index}")) {
+        copy_directory(&workspace, &format!("old/{name}"), &format!("out/{name}"));
+    }
+    assert_refusal(&workspace, "", "of 7 validators show that");
+}
+
+#[test]
+fn old_host_data_is_refused_before_the_results_are_removed() {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    interrupt_run(&workspace, run, 10);
+    hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+    let read_results = || {
+        ["evidence.bin", "summary.json", "slots.csv", "slots.parquet", "nodes.csv"]
+            .map(|name| fs::read(workspace.get_path("out").join(name)).unwrap())
+    };
+    let expected_results = read_results();
+    fs::write(workspace.get_path("disks/host-2/time-bound.json"), "239999999").unwrap();
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    assert_output(&workspace.execute("resume out"), 2, "host-2 is an old copy: its clock ends in slot 1,");
+    assert!(read_results() == expected_results);
+}
+
+#[test]
+fn run_that_is_killed_while_it_writes_its_keys_keeps_its_settings() {
+    let workspace = Workspace::new(3, "");
+    workspace.execute("run small.toml --output out --clock fast --failover-timeout 77s");
+    // This leaves what exists before the first key is written.
+    let (mut manifest, mut plan) = (read_json(&workspace, "out/manifest.json"), read_json(&workspace, "out/plan.json"));
+    let scenario_text = workspace.open_run().read_scenario_text().unwrap();
+    fs::remove_dir_all(workspace.get_path("out")).unwrap();
+    fs::create_dir(workspace.get_path("out")).unwrap();
+    (manifest["state"], plan["is_setup_pending"]) = ("incomplete".into(), true.into());
+    for (name, text) in
+        [("manifest.json", manifest.to_string()), ("plan.json", plan.to_string()), ("scenario.toml", scenario_text)]
+    {
+        fs::write(workspace.get_path("out").join(name), text).unwrap();
+    }
+    workspace.assert_promises_hold(&workspace.execute("resume out --host-timeout 99s"));
+    assert_eq!(workspace.open_run().read_summary().unwrap().clock.as_deref(), Some("fast"));
+    let plan = read_json(&workspace, "out/plan.json");
+    assert_eq!([&plan["failover_timeout"]["secs"], &plan["host_timeout"]["secs"]], [77, 99]);
+}
+
+#[test]
+fn disk_mode_of_a_crash_that_ends_in_the_skipped_time_is_applied_once() {
+    let fault = r#"faults = [{ kind = "crash", validators = "6", slots = "2-299", disk = "empty" }]"#;
+    let workspace = Workspace::new(330, fault);
+    let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 3);
+    kill_process(run);
+    // The clock continues with slot 301.
+    fs::write(workspace.get_path("out/time-bound.json"), (301 * 120_000_000_i64 - 1).to_string()).unwrap();
+    // Opening a FIFO that has no reader blocks, so this attempt erases the disk and never starts its clock.
+    let fifo_path = workspace.get_path("out/nodes/builder-0/stderr.log");
+    fs::remove_file(&fifo_path).unwrap();
+    mkfifo(&fifo_path, Mode::S_IRWXU).unwrap();
+    let run = workspace.spawn("resume out");
+    wait_until("the disk is erased", || workspace.get_path("out/nodes/validator-6/disk-fault.json").exists());
+    kill_process(run);
+    fs::remove_file(fifo_path).unwrap();
+
+    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+    let table = fs::read_to_string(workspace.get_path("out/nodes.csv")).unwrap();
+    let rows: Vec<Vec<_>> = table.lines().map(|line| line.split(',').collect()).collect();
+    assert_eq!(rows[7][rows[0].iter().position(|name| *name == "disk_loss_count").unwrap()], "1");
+}
+
+#[test]
+fn node_that_is_killed_before_the_clock_starts_is_started_again() {
+    let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_host_options());
+    let run = workspace.spawn(&format!("run small.toml --output out --clock fast {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    // Host 4 has validator 4 alone, and the clock waits for the other hosts.
+    let _first_host = spawn_host(&workspace, 4);
+    wait_until("host 4 listens", || read_json(&workspace, "disks/host-4/hosts/4/state.json")["phase"] == "Listening");
+    let data_path = workspace.get_path("disks/host-4/nodes/validator-4/data").canonicalize().unwrap();
+    let mut pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let is_node = |pid: &i32| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|text| text.contains(data_path.to_str().unwrap()))
+    };
+    kill(Pid::from_raw(pids.find(is_node).unwrap()), Signal::SIGKILL).unwrap();
+    wait_until("host 4 reports the exit", || {
+        !read_json(&workspace, "disks/host-4/hosts/4/state.json")["unexpected_exits"][0].is_null()
+    });
+
+    let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
+    let output = run.wait_for_output();
+    assert_output(&output, 0, "validator 4 ended unexpectedly");
+    workspace.assert_promises_hold(&output);
+}
+
+#[test]
+fn coordinator_that_is_lost_during_the_final_check_is_replaced_without_a_restart() {
+    let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_host_options());
+    let run = workspace.spawn(&format!("run small.toml --output out --set timing.slot=2s {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    // The coordinator cannot write this file, and exits without releasing the hosts.
+    fs::create_dir(workspace.get_path("out/summary.json.tmp")).unwrap();
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    assert_output(&run.wait_for_output(), 3, "summary.json");
+    fs::remove_dir(workspace.get_path("out/summary.json.tmp")).unwrap();
+    workspace.assert_promises_hold(&workspace.execute("resume out"));
+}
+
+#[test]
+fn copy_that_predates_a_failover_needs_no_data_of_the_lost_host() {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (run, [hosts @ .., last_host]) =
+        spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --failover-timeout 5s"));
+    workspace.wait_for_saved_slot(0, 3);
+    let old_plan = fs::read(workspace.get_path("out/plan.json")).unwrap();
+    kill_process(last_host);
+    wait_until("validator 4 has moved", || {
+        !read_json(&workspace, "out/plan.json")["membership"]["lost_hosts"]["4"].is_null()
+    });
+    let count_rows = || workspace.open_run().read_rows().unwrap().len() as u64;
+    interrupt_run(&workspace, run, count_rows() + 15);
+    hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+    fs::remove_dir_all(workspace.get_path("disks/host-4")).unwrap();
+    fs::write(workspace.get_path("out/plan.json"), old_plan).unwrap();
+    assert_output(&workspace.execute("host out/bundle.json --index 0 --directory disks --linger 1s"), 2, "--linger");
+
+    let (slot, run) = (count_rows() + 10, workspace.spawn("resume out"));
+    assert_output(&spawn_host(&workspace, 4).wait_for_output(), 2, "the host's data is absent");
+    let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
+    interrupt_run(&workspace, run, slot);
+}
+
+#[test]
+fn files_that_hold_keys_are_synced_before_they_are_replaced() {
+    let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_host_options());
+    let run = workspace.spawn(&format!("run small.toml --output out {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    kill_process(run);
+    for path in ["out/genesis.json", "out/bundle.json"].map(|name| workspace.get_path(name)) {
+        // Like a failing disk, this device accepts a write, loses it and fails the sync.
+        std::os::unix::fs::symlink("/dev/null", path.with_added_extension("tmp")).unwrap();
+        let expected = fs::read(&path).unwrap();
+        assert_output(&workspace.execute("resume out"), 3, path.file_name().unwrap().to_str().unwrap());
+        assert!(fs::read(&path).unwrap() == expected, "{}", path.display());
+    }
+}
+
+#[test]
+fn wall_clock_records_the_time_until_its_last_node_exits() {
+    let (_lock, workspace) = (crate::cluster::lock_machine(), Workspace::new(1000, ""));
+    let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
+    let read_bound = || {
+        let text = fs::read_to_string(workspace.get_path("out/time-bound.json")).unwrap_or_default();
+        text.trim().parse::<i64>().unwrap_or(0)
+    };
+    wait_until("the bound follows the clock", || read_bound() > 1_000_000_000 && workspace.read_pid(0).is_some());
+    // The agent waits 10 s for this node, and then kills it.
+    kill(Pid::from_raw(workspace.read_pid(0).unwrap()), Signal::SIGSTOP).unwrap();
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    let state = read_json(&workspace, "out/hosts/0/state.json");
+    assert!(state["exit_time"].as_i64().unwrap() - state["time"].as_i64().unwrap() >= 9_000_000_000, "{state}");
+}
