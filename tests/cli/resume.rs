@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use serde_json::Value;
 
-use crate::cluster::{Workspace, assert_output, wait_until};
-use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
 
 fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -51,6 +51,9 @@ fn refusal_names_its_cause_and_changes_no_file() {
         fs::remove_file(workspace.get_path("out").join(name)).unwrap();
         assert_refusal(&workspace, "", name);
     }
+    let scenario_text = workspace.open_run().read_scenario_text().unwrap().replace("\"40%\"", "\"41%\"");
+    fs::write(workspace.get_path("out/scenario.toml"), scenario_text).unwrap();
+    assert_refusal(&workspace, "", "scenario.toml was changed");
     let secrets_path = workspace.get_path("out/nodes/validator-3/secrets.json");
     fs::set_permissions(secrets_path, fs::Permissions::from_mode(0o640)).unwrap();
     assert_refusal(&workspace, "", "has mode 640");
@@ -223,4 +226,46 @@ fn wall_clock_records_the_time_until_its_last_node_exits() {
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
     let state = read_json(&workspace, "out/hosts/0/state.json");
     assert!(state["exit_time"].as_i64().unwrap() - state["time"].as_i64().unwrap() >= 9_000_000_000, "{state}");
+}
+
+#[test]
+fn launcher_keeps_its_working_directory_and_an_old_copy_finds_the_hosts_at_their_new_addresses() {
+    let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
+    write_launcher(&workspace, "");
+    let options = format!("{options} {SHORT_SLOTS} --launcher ./launch --host-directory disks");
+    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {options}")), 3);
+    copy_directory(&workspace, "out", "copy");
+    let (slot, hosts) = (
+        workspace.open_run().read_rows().unwrap().len() as u64 + 12,
+        "--hosts 127.0.0.6,127.0.0.7,127.0.0.8,127.0.0.9,127.0.0.10",
+    );
+    let mut command = workspace.create_command(&format!("resume ../out {hosts}"));
+    command.current_dir(workspace.get_path("copy")).stdout(Stdio::null()).stderr(Stdio::null());
+    let run = Process::from(command.spawn().unwrap());
+    workspace.wait_for_saved_slot(0, slot);
+    let pid = workspace.read_pid(0).unwrap();
+    kill_process(run);
+
+    copy_directory(&workspace, "copy", "out");
+    let run = workspace.spawn(&format!("resume out --no-launcher {hosts}"));
+    wait_until("the coordinator finds the running node", || workspace.read_pid(0) == Some(pid));
+    interrupt_run(&workspace, run, slot + 12);
+}
+
+#[test]
+fn resume_waits_for_stalled_hosts_instead_of_beginning_an_attempt() {
+    let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 3);
+    kill_process(run);
+    let slot = workspace.open_run().read_rows().unwrap().len() as u64 + 12;
+    hosts.iter().for_each(|host| host.send_signal(Signal::SIGSTOP));
+    let log_path = workspace.get_path("resume.log");
+    let mut command = workspace.create_command("resume out");
+    command.stdout(Stdio::null()).stderr(fs::File::create(&log_path).unwrap());
+    let _run = Process::from(command.spawn().unwrap());
+    wait_until("the hosts are silent", || fs::read_to_string(&log_path).unwrap().contains("no host answers"));
+    hosts.iter().for_each(|host| host.send_signal(Signal::SIGCONT));
+    workspace.wait_for_saved_slot(0, slot);
+    assert_eq!(read_json(&workspace, "out/plan.json")["attempt"], 0);
 }

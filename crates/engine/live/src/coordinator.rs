@@ -20,7 +20,7 @@ use crate::hosts::{Hosts, LocalHost};
 use crate::injection::{SharedPlan, serve_fault_changes};
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
-use crate::preflight::raise_soft_limits;
+use crate::preflight::{check_shared_disks, raise_soft_limits};
 use crate::process::lower_thread_priority;
 use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
 use crate::stopwatch::Stopwatch;
@@ -210,6 +210,10 @@ impl Coordinator<'_> {
             plan = shared_plan.get_copy();
             sleep(POLL_INTERVAL);
             hosts.read_states(self.options.on_notification)?;
+        }
+        if let Some(client) = &self.cluster_client {
+            let reports = plan.iter_remaining_hosts().map(|index| (index, client.get_contact(index).report.clone()));
+            check_shared_disks(&Vec::from_iter(reports)).map_err(StartError::from)?;
         }
         let config = &self.genesis.config;
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.

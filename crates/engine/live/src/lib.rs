@@ -213,7 +213,8 @@ impl PreparedRun {
 
     /// Returns the estimated bytes of the nodes' data on this machine.
     pub fn get_disk_bytes(&self) -> u64 {
-        self.local.as_ref().map_or(0, |(preflight, _)| preflight.get_disk_bytes())
+        let total_bytes = self.local.as_ref().map_or(0, |(preflight, _)| preflight.get_disk_bytes());
+        total_bytes.saturating_sub(slotsim_results::estimate_result_bytes(&self.scenario))
     }
 
     /// Returns the estimated wall time of the run. For several hosts it comes with [`Notification::Listening`].
@@ -227,7 +228,7 @@ impl PreparedRun {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
         let (plan, Deployment { launcher, host_directory, .. }) = (deployment.create_plan(), deployment);
         let layout = Layout::new(directory.get_path())?;
-        let launcher = launcher.map(|command| Launcher { command, host_directory });
+        let launcher = launcher.map(|command| Launcher::new(command, host_directory));
         match &local {
             Some((preflight, _)) => {
                 Plan { is_setup_pending: true, ..plan.clone() }.write(&layout)?;

@@ -2,6 +2,7 @@
 
 mod advice;
 mod memory;
+mod shared_disk;
 mod usage;
 
 use std::fmt;
@@ -12,10 +13,10 @@ use bytesize::ByteSize;
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::statvfs::statvfs;
-use nix::unistd::Pid;
+use nix::unistd::{Pid, Uid};
 use procfs::sys::{fs as kernel_files, kernel};
 use procfs::{Current, LoadAverage};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_scenario::Scenario;
 use slotsim_types::{NodeId, Slot};
@@ -24,6 +25,7 @@ use sysinfo::System;
 use self::advice::list_fitting_options;
 use self::memory::get_address_space_limit;
 pub use self::memory::limit_allocator_arenas;
+pub use self::shared_disk::check_shared_disks;
 use self::usage::HostWorkload;
 use crate::cgroup::{CgroupQuotas, RemainingQuota};
 use crate::duration::SlotWork;
@@ -35,7 +37,7 @@ pub const FILE_NAME: &str = "preflight.json";
 /// A message shows up to this many decimals to distinguish what is needed from what is available.
 const MAX_DECIMAL_COUNT: usize = 12;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
     Cores,
@@ -48,7 +50,7 @@ pub enum Limit {
     AddressSpaceBytes,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Requirement {
     pub limit: Limit,
     pub needed: f64,
@@ -231,7 +233,14 @@ fn get_available_disk_bytes(directory: &Path) -> Result<u64> {
 fn get_available_thread_count() -> Result<u64> {
     let system_limit = u64::min(kernel::pid_max()? as u64, kernel::threads_max()?.into());
     let unused_count = system_limit.saturating_sub(LoadAverage::current()?.max.into());
-    Ok(unused_count.min(getrlimit(Resource::RLIMIT_NPROC)?.0))
+    Ok(unused_count.min(subtract_user_threads(getrlimit(Resource::RLIMIT_NPROC)?.0)?))
+}
+
+/// Returns what the user's processes, this one included, leave of `limit`.
+fn subtract_user_threads(limit: u64) -> Result<u64> {
+    let statuses = procfs::process::all_processes()?.filter_map(|process| process.ok()?.status().ok());
+    let own_statuses = statuses.filter(|status| status.ruid == Uid::current().as_raw());
+    Ok(limit.saturating_sub(own_statuses.map(|status| status.threads).sum()))
 }
 
 #[cfg(test)]
@@ -259,6 +268,24 @@ mod tests {
         slotsim_files::sync_path(&path).unwrap();
         // Only the chain and the event log grow, by under 1 kB a slot.
         assert!((50_000..120_000).contains(&estimate_bytes(900)), "{} bytes", estimate_bytes(900));
+    }
+
+    #[test]
+    fn disk_estimate_includes_the_trace() {
+        let [untraced_bytes, traced_bytes] =
+            ["", "trace = { validators = \"all\", builders = \"all\" }"].map(|trace| {
+                let scenario =
+                    parse_scenario(&format!("slots = 300\nvalidators.count = 7\nbuilders.count = 3\n{trace}")).unwrap();
+                let nodes: Vec<_> = (0..10).map(NodeId).collect();
+                let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
+                workload.estimate_usage(&scenario).get_amount(Limit::DiskBytes)
+            });
+        assert!(traced_bytes - untraced_bytes > 15.7e6, "the measured trace of such a run has 15.7 MB");
+    }
+
+    #[test]
+    fn threads_that_the_user_already_has_count_toward_the_limit() {
+        assert!(subtract_user_threads(1 << 40).unwrap() < 1 << 40);
     }
 
     #[test]

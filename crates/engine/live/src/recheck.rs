@@ -9,7 +9,8 @@ use slotsim_results::{Audit, CheckSources, RunDirectory, Summary};
 
 use crate::audit::{LocalStores, StoreAudit};
 use crate::checking::create_backend;
-use crate::layout::{Layout, get_host_root};
+use crate::host::Endpoint;
+use crate::layout::{Layout, get_host_root, read_json};
 use crate::plan::{HostState, Plan};
 
 /// Checks the five promises again from the recording, and rebuilds and executes every proven payload from the
@@ -50,5 +51,42 @@ fn find_host_layout(layout: &Layout, genesis: &Genesis, index: usize) -> Result<
     if Plan::read(&host_layout)?.attempt < HostState::read(layout, index).unwrap_or_default().attempt {
         return Ok(Err(format!("{} predates the last `resume`", root.display())));
     }
+    if has_continued_elsewhere(layout, &host_layout, index) {
+        return Ok(Err(format!("host {index} continued in another directory than {}", root.display())));
+    }
     Ok(Ok(host_layout))
+}
+
+/// Returns whether the run has recorded other directories for the nodes of host `index`, and a later time than `host_layout`
+/// has. That happens if the run directory is a copy, or if the host restarted elsewhere.
+fn has_continued_elsewhere(layout: &Layout, host_layout: &Layout, index: usize) -> bool {
+    let Ok(Some(endpoints)) = read_json::<Vec<Endpoint>>(&layout.get_endpoints_path()) else { return false };
+    let read_time = |layout| HostState::read(layout, index).unwrap_or_default().time;
+    !endpoints.iter().any(|endpoint| endpoint.data_directory.starts_with(host_layout.get_root()))
+        && (1..read_time(layout)).contains(&read_time(host_layout))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Durability, write_json};
+
+    #[test]
+    fn host_data_is_skipped_only_if_it_is_older_and_the_run_recorded_another_directory() {
+        let directories = [0, 1].map(|_| tempfile::tempdir().unwrap());
+        let [layout, host_layout] = directories.each_ref().map(|directory| Layout::new(directory.path()).unwrap());
+        for (recorded_layout, host_time, expected) in
+            [(&layout, 5, true), (&layout, 9, false), (&host_layout, 5, false)]
+        {
+            for (layout, time) in [(&layout, 9), (&host_layout, host_time)] {
+                std::fs::create_dir_all(layout.get_host_directory(0)).unwrap();
+                let state = HostState { time, ..HostState::default() };
+                write_json(&layout.get_host_state_path(0), &state, Durability::Unsynced).unwrap();
+            }
+            let data_directory = recorded_layout.get_nodes_directory();
+            let endpoint = Endpoint { role: String::new(), index: 0, url: String::new(), pid: None, data_directory };
+            write_json(&layout.get_endpoints_path(), &[endpoint], Durability::Unsynced).unwrap();
+            assert_eq!(has_continued_elsewhere(&layout, &host_layout, 0), expected);
+        }
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -18,13 +20,17 @@ use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes};
 use crate::migration::restore_builder_states;
 use crate::plan::{HostState, Plan, Restart};
-use crate::remote::{Bundle, ClusterClient, Launcher, find_running_plan, release_hosts};
+use crate::remote::{
+    Bundle, ClusterClient, Launcher, are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts,
+};
 use crate::setup::{parse_scenario, reserve_loopback_ports};
 use crate::stored_data::HostData;
 use crate::{
     DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
     check_local_host,
 };
+
+const HOST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What differs from the previous attempt when the nodes start again. The default changes nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -86,9 +92,19 @@ pub fn resume(directory: &RunDirectory, changes: DeploymentChanges, options: Run
         return prepare_again(directory, &plan).map_err(StartError::from)?.run(directory, options);
     }
     let genesis = Genesis::read_file(&layout.get_genesis_path()).map_err(StartError::from)?;
-    let scenario = parse_scenario(&genesis.scenario).map_err(StartError::from)?;
+    check_scenario_file(directory, &genesis).map_err(StartError::from)?;
+    let scenario = parse_scenario(&genesis.get_effective_scenario()).map_err(StartError::from)?;
     let run = InterruptedRun { directory, layout, scenario, genesis, plan, options, started_at };
     if run.plan.hosts.is_empty() { run.resume_locally() } else { run.resume_on_hosts(&changes) }
+}
+
+/// The nodes run the scenario in `genesis`, and the report describes `scenario.toml`.
+fn check_scenario_file(directory: &RunDirectory, genesis: &Genesis) -> Result<()> {
+    ensure!(
+        parse_scenario(&directory.read_scenario_text()?)?.to_toml() == parse_scenario(&genesis.scenario)?.to_toml(),
+        "scenario.toml was changed, and the settings of a run cannot change; undo the edit, which `slotsim check` names"
+    );
+    Ok(())
 }
 
 /// Prepares a run on one machine that ended before it started a node.
@@ -188,6 +204,8 @@ impl InterruptedRun<'_, '_> {
     fn resume_on_hosts(mut self, changes: &DeploymentChanges) -> Result<Summary> {
         let mut bundle = Bundle::read_file(&self.layout.get_bundle_path()).map_err(StartError::from)?;
         let launcher = Launcher::select(&self.layout, changes);
+        self.follow_relocated_hosts(&mut bundle, changes)?;
+        self.wait_for_silent_hosts(&bundle);
         if let Some(running_plan) = find_running_plan(&bundle.cluster) {
             // The run directory may be a copy that is older than the hosts' plan.
             if running_plan.get_precedence() > self.plan.get_precedence() {
@@ -214,6 +232,7 @@ impl InterruptedRun<'_, '_> {
             release_hosts(&bundle.cluster)?;
         }
 
+        ensure!(!self.options.interrupt.load(Ordering::Relaxed), "interrupted before the hosts were started");
         let launcher = launcher.map_err(StartError::from)?;
         let has_started = self.plan.has_started();
         self.plan.begin_attempt();
@@ -246,6 +265,40 @@ impl InterruptedRun<'_, '_> {
         self.run_plan(faults, check, Some(cluster_client), launcher.as_ref())
     }
 
+    /// Takes the addresses of `changes` if the hosts already run there, after a `resume` that this run directory predates.
+    fn follow_relocated_hosts(&mut self, bundle: &mut Bundle, changes: &DeploymentChanges) -> Result<()> {
+        let mut relocated = Bundle::read_file(&self.layout.get_bundle_path())?;
+        let hosts = changes.hosts.as_ref().unwrap_or(&self.plan.hosts);
+        if changes.has_host_options()
+            && hosts.len() == self.plan.hosts.len()
+            && relocated.relocate(hosts, changes.first_port).is_ok()
+            && relocated.cluster.host_addresses != bundle.cluster.host_addresses
+            && find_running_plan(&relocated.cluster)
+                .is_some_and(|plan| plan.host_addresses == relocated.cluster.host_addresses)
+        {
+            *bundle = relocated;
+            self.genesis.addresses.clone_from(&bundle.genesis.addresses);
+            self.write_genesis()?;
+            bundle.write_file(&self.layout)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for hosts that may only be stalled or cut off, because a new attempt would make them exit.
+    fn wait_for_silent_hosts(&mut self, bundle: &Bundle) {
+        let (started_at, timeout) = (Instant::now(), self.plan.host_timeout);
+        if self.plan.is_interrupted || self.plan.is_released || !are_hosts_silent(&bundle.cluster, &self.plan) {
+            return;
+        }
+        self.warn(&format!("no host answers; they count as ended after --host-timeout ({timeout:?})"));
+        while started_at.elapsed() < timeout
+            && !self.options.interrupt.load(Ordering::Relaxed)
+            && are_hosts_silent(&bundle.cluster, &self.plan)
+        {
+            sleep(HOST_POLL_INTERVAL);
+        }
+    }
+
     /// Assigns the addresses again, because the coordinator may be on another machine even if the hosts are not.
     fn relocate_hosts(&mut self, bundle: &mut Bundle, changes: &DeploymentChanges) -> Result<()> {
         let (hosts, host_count) = (changes.hosts.as_ref().unwrap_or(&self.plan.hosts), self.plan.hosts.len());
@@ -253,7 +306,7 @@ impl InterruptedRun<'_, '_> {
         for index in &changes.lost_hosts {
             ensure!(*index < host_count, "--lost-hosts names host {index}, and the run has 0 to {}", host_count - 1);
         }
-        ensure!(!(0..host_count).all(|index| changes.lost_hosts.contains(&index)), "--lost-hosts names every host");
+        check_lost_hosts(&self.plan, &self.genesis.config, &changes.lost_hosts)?;
         bundle.relocate(hosts, changes.first_port)?;
         (self.plan.hosts, self.plan.host_addresses) = (hosts.clone(), bundle.cluster.host_addresses.clone());
         self.genesis.addresses.clone_from(&bundle.genesis.addresses);

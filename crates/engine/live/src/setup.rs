@@ -56,3 +56,18 @@ pub fn write_node_files<'a>(
     }
     genesis.write_file(&layout.get_genesis_path())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_run_that_recorded_no_economics_keeps_naive_builders() {
+        let old_text = "format_version = 2\n[validators]\ncount = 4\n[builders]\ncount = 2\n[timing]\nslot = \"1s\"\n";
+        let genesis = create_genesis(&parse_scenario(old_text).unwrap(), Vec::new()).unwrap().0;
+        assert_eq!(genesis.get_effective_scenario(), genesis.scenario);
+        let old_genesis = Genesis { scenario: old_text.into(), ..genesis };
+        let text = parse_scenario(&old_genesis.get_effective_scenario()).unwrap().to_toml();
+        assert!(text.contains("strategy = \"naive\"") && text.contains("value_volatility = \"0%\""), "{text}");
+    }
+}

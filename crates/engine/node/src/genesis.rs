@@ -13,6 +13,18 @@ use std::{path::Path, sync::Arc};
 
 const FORMAT_VERSION: u32 = 2;
 
+/// The economics of a resolved scenario without that table.
+const UNRECORDED_ECONOMICS: &str = r#"
+[economics]
+value_volatility = "0%"
+size_weight = "0%"
+cost_weight = "0%"
+
+[[builders.strategies]]
+builders = "all"
+strategy = "naive"
+"#;
+
 /// Everything that the nodes of a run share. The start time is not part of it, because it is chosen once they all
 /// listen: see [`crate::Command::Start`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,6 +55,12 @@ struct Versioned<T> {
 }
 
 impl Genesis {
+    /// Returns the scenario that the nodes run. A run from before version 0.4.0 keeps the bids and values that it began with.
+    pub fn get_effective_scenario(&self) -> String {
+        let has_economics = self.scenario.lines().any(|line| line == "[economics]");
+        [self.scenario.as_str(), if has_economics { "" } else { UNRECORDED_ECONOMICS }].concat()
+    }
+
     /// Creates or replaces the file at `path`.
     pub fn write_file(&self, path: &Path) -> Result<()> {
         write_versioned(path, self, 0o644)

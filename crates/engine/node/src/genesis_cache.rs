@@ -40,7 +40,7 @@ struct Header {
 
 impl DecodedGenesis {
     pub fn decode(genesis: Genesis) -> Result<DecodedGenesis> {
-        let Genesis { config, scenario, public_keys, addresses } = genesis;
+        let (scenario, Genesis { config, public_keys, addresses, .. }) = (genesis.get_effective_scenario(), genesis);
         Ok(DecodedGenesis {
             keys: KeyTable::compute(&config, &public_keys)?,
             config,
@@ -119,7 +119,7 @@ mod tests {
         let addresses = (0..12).map(|port| NodeAddress { peer: get_address(port), api: get_address(100 + port) });
         let genesis = Genesis {
             config: config.into(),
-            scenario: "slots = 3\n[workload.table]\n".into(),
+            scenario: "slots = 3\n[economics]\n[workload.table]\n".into(),
             public_keys,
             addresses: addresses.collect(),
         };
@@ -134,7 +134,7 @@ mod tests {
         assert_eq!(cached.config, genesis.config);
         assert_eq!(
             [0, 11].map(|node| cached.get_scenario_text(NodeId(node)).unwrap()),
-            ["slots = 3\n", &genesis.scenario]
+            ["slots = 3\n[economics]\n", &genesis.scenario]
         );
         assert_eq!(cached.addresses, genesis.addresses);
         RealBackend::from_key_table(cached.config, cached.keys, [(NodeId(11), secret_keys[11].clone())]).unwrap();

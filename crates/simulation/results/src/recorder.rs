@@ -119,6 +119,9 @@ impl Recorder {
             }
             length = reader.offset;
         }
+        if reader.offset == length {
+            reader.check_torn_tail()?;
+        }
         if let Some(checkpoint) = directory.read_audited_state()? {
             recorder.auditor.restore_checkpoint(checkpoint);
         }

@@ -63,6 +63,17 @@ impl RecordingWriter {
     }
 }
 
+fn is_intact(body: &[u8], checksum: u32) -> bool {
+    !body.is_empty() && crc32fast::hash(body) == checksum
+}
+
+/// Returns the intact entry at the start of `bytes`, and the bytes after it.
+fn split_entry(mut bytes: &[u8]) -> Option<(Entry, &[u8])> {
+    let (length, checksum): (u32, u32) = borsh::BorshDeserialize::deserialize(&mut bytes).ok()?;
+    let (body, rest) = bytes.split_at_checked(length as usize).filter(|(body, _)| is_intact(body, checksum))?;
+    Some((borsh::from_slice(&snap::raw::Decoder::new().decompress_vec(body).ok()?).ok()?, rest))
+}
+
 pub(crate) struct RecordingReader {
     path: PathBuf,
     file: BufReader<File>,
@@ -107,11 +118,35 @@ impl RecordingReader {
         self.read_item()?.map(|bytes| borsh::from_slice(&bytes).with_path(&self.path)).transpose()
     }
 
+    /// Fails if the item at which reading has ended was durable, which a seal or two frames after it show. A power loss can
+    /// tear only what follows the last sync.
+    pub fn check_torn_tail(&mut self) -> Result<()> {
+        self.seek(self.offset)?;
+        let bytes = self.read_at_most(u64::MAX)?;
+        let (mut remainder, mut frame_count) = (&bytes[..], 0);
+        while !remainder.is_empty() {
+            let Some((entry, rest)) = split_entry(remainder) else {
+                remainder = &remainder[1..];
+                continue;
+            };
+            (remainder, frame_count) = (rest, frame_count + usize::from(matches!(entry, Entry::Frame(_))));
+            if frame_count == 2 || matches!(entry, Entry::Seal(_)) {
+                let offset = self.offset;
+                let message = format!(
+                    "the entry at byte {offset} is corrupt, and intact ones follow; restore the file, or truncate it to \
+                     {offset} bytes to continue without the marks and findings after that point"
+                );
+                return Err(message).with_path(&self.path);
+            }
+        }
+        Ok(())
+    }
+
     fn read_item(&mut self) -> Result<Option<Vec<u8>>> {
         let prefix = self.read_at_most(8)?;
         let Ok((length, checksum)) = borsh::from_slice::<(u32, u32)>(&prefix) else { return Ok(None) };
         let body = self.read_at_most(length.into())?;
-        if length == 0 || body.len() != length as usize || crc32fast::hash(&body) != checksum {
+        if body.len() != length as usize || !is_intact(&body, checksum) {
             return Ok(None);
         }
         self.offset += (prefix.len() + body.len()) as u64;

@@ -109,7 +109,8 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     );
     directory.check_data(&plan)?;
 
-    let (scenario, nodes) = (parse_scenario(&bundle.genesis.scenario)?, plan.list_host_nodes(config, host_index));
+    let (scenario, nodes) =
+        (parse_scenario(&bundle.genesis.get_effective_scenario())?, plan.list_host_nodes(config, host_index));
     let first_time = match plan.get_pending_restart() {
         Some(restart) => directory.read_stored_time()?.max(restart.watermark),
         None => plan.get_time().map_or_else(|| directory.read_stored_time(), |time| Ok(time.max(0)))?,

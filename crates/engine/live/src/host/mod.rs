@@ -82,7 +82,7 @@ impl Host {
         let genesis = Arc::new(genesis);
         let (event_sender, events) = mpsc::channel();
         let ready_pipe = forward_ready_lines(event_sender.clone())?;
-        let (config, scenario) = (genesis.config.clone(), parse_scenario(&genesis.scenario)?);
+        let (config, scenario) = (genesis.config.clone(), parse_scenario(&genesis.get_effective_scenario())?);
         let state = HostState {
             attempt: plan.attempt,
             process_id: u64::from_le_bytes(generate_random_bytes()?),

@@ -15,6 +15,8 @@ const SUPERVISOR_BASE_BYTES: f64 = 180e6;
 const VALIDATOR_PAYLOAD_COUNT: f64 = 1.0;
 const BUILDER_PAYLOAD_COUNT: f64 = 12.0;
 const SUPERVISOR_PAYLOAD_COUNT: f64 = 10.0;
+/// The proofs that a node holds while it receives and forwards them. `whole` gossip counts those in its link queues instead.
+const BUFFERED_PROOF_COUNT: f64 = 3.0;
 /// Of all validators together under `sampling`, in which only a few rebuild a payload at a time.
 const SAMPLING_TOTAL_PAYLOAD_COUNT: f64 = 100.0;
 /// What a validator adds when it rebuilds the payloads that it missed in an outage.
@@ -62,14 +64,18 @@ impl MemoryEstimate {
                 FaultKind::Crash | FaultKind::Pause | FaultKind::Partition | FaultKind::Delay | FaultKind::Loss
             )
         });
+        let proof_count = if config.gossip.mode == GossipMode::Whole { 0.0 } else { BUFFERED_PROOF_COUNT };
+        let proof_bytes = proof_count * f64::from(config.proof_wire_bytes);
         let scenario_text = scenario.to_toml();
         MemoryEstimate {
             validator_bytes: VALIDATOR_BASE_BYTES
+                + proof_bytes
                 + validator_payload_bytes
                 + if has_outages { REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 }
                 + if scenario.get_final_slot().0 < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_BYTES }
                 + remove_workload_tables(&scenario_text).len() as f64 * BYTES_PER_SCENARIO_BYTE,
             builder_bytes: BUILDER_BASE_BYTES
+                + proof_bytes
                 + gossip_bytes
                 + BUILDER_PAYLOAD_COUNT * payload_bytes
                 + scenario_text.len() as f64 * BYTES_PER_SCENARIO_BYTE,
@@ -191,6 +197,15 @@ mod tests {
             let expected_bytes = peak_gigabytes * 1e9..f64::max(2.5 * peak_gigabytes, 1.0) * 1e9;
             assert!(expected_bytes.contains(&bytes), "{run:?}: {bytes}");
         }
+    }
+
+    #[test]
+    fn estimate_covers_the_measured_peak_with_large_proofs() {
+        let text = "slots = 30\nvalidators.count = 100\nbuilders.count = 3\nprover.proof_wire_size = \"4MB\"\n\
+                    payload = { size = \"100kB\", max_size = \"100kB\" }";
+        let scenario = crate::setup::parse_scenario(text).unwrap();
+        let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_total_bytes(100.0, 3.0);
+        assert!((1.4e9..2.1 * 1.4e9).contains(&bytes), "{bytes}");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::io;
 
 use slotsim_clock::ClockMode;
+use slotsim_results::estimate_result_bytes;
 use slotsim_scenario::Scenario;
 use slotsim_switch::{MAX_MEMORY_FILE_COUNT, count_workers};
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
@@ -101,6 +102,10 @@ impl HostWorkload {
         };
         // Nodes fetch what they lack of the earlier slots, and what they store beyond its estimate frees nothing later.
         let existing_bytes = estimate_disk_bytes(first_slot.min(scenario.get_final_slot())).min(stored_bytes);
+        // A host with every node writes into the run directory. The margin of the trace covers its entries in the event logs.
+        let remaining_share = (scenario.get_final_slot() - first_slot.0).0 as f64 / scenario.get_final_slot().0 as f64;
+        let has_results = node_count == config.get_node_count() as f64;
+        let result_bytes = if has_results { remaining_share * estimate_result_bytes(scenario) as f64 } else { 0.0 };
         let (threads_per_node, descriptors_per_node) = match clock {
             ClockMode::Wall => (WALL_CLOCK_THREADS_PER_NODE, WALL_CLOCK_DESCRIPTORS_PER_NODE),
             _ => (THREADS_PER_NODE, DESCRIPTORS_PER_NODE),
@@ -117,7 +122,7 @@ impl HostWorkload {
             memory_bytes: memory.get_total_bytes(validator_count, builder_count),
             address_space_bytes: memory
                 .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
-            disk_bytes: estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes,
+            disk_bytes: estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes + result_bytes,
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
             descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
             thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,

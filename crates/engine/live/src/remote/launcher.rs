@@ -20,6 +20,8 @@ pub struct Launcher {
     pub command: String,
     /// The default is in the run directory.
     pub host_directory: Option<PathBuf>,
+    /// Where the command first ran, which gives relative paths their meaning. `None` before version 0.5.0.
+    working_directory: Option<PathBuf>,
 }
 
 /// `launcher.json`, which holds `null` if the user starts the hosts.
@@ -49,6 +51,18 @@ impl RecordedLauncher {
 }
 
 impl Launcher {
+    pub fn new(command: String, host_directory: Option<PathBuf>) -> Launcher {
+        // JSON cannot hold other paths.
+        let working_directory = std::env::current_dir().ok().filter(|path| path.to_str().is_some());
+        Launcher { command, host_directory, working_directory }
+    }
+
+    /// Returns the host directory for a command that runs elsewhere. One that is not found here may be relative to a remote shell.
+    fn resolve_host_directory(self) -> Option<PathBuf> {
+        let path = self.host_directory?;
+        Some(self.working_directory.map(|base| base.join(&path)).filter(|path| path.exists()).unwrap_or(path))
+    }
+
     pub fn record(launcher: Option<&Launcher>, layout: &Layout) -> Result<()> {
         let run_directory_inode = fs::metadata(layout.get_root())?.ino();
         let recorded = launcher.cloned().map(|launcher| RecordedLauncher { launcher, run_directory_inode });
@@ -66,18 +80,24 @@ impl Launcher {
             (None, None) => None,
             (None, Some(recorded)) => {
                 recorded.check_origin(layout, Uid::effective())?;
+                if changes.host_directory.is_none() {
+                    return Ok(Some(recorded.launcher.clone()));
+                }
                 Some(recorded.launcher.command.clone())
             }
         };
         ensure!(command.is_some() || changes.host_directory.is_none(), "--host-directory needs --launcher");
         let host_directory =
-            changes.host_directory.clone().or(recorded.and_then(|found| found.launcher.host_directory));
-        Ok(command.map(|command| Launcher { command, host_directory }))
+            changes.host_directory.clone().or(recorded.and_then(|found| found.launcher.resolve_host_directory()));
+        Ok(command.map(|command| Launcher::new(command, host_directory)))
     }
 
     /// Runs `slotsim host` through the command, with the bundle as its standard input.
     pub fn spawn_hosts(&self, layout: &Layout) -> Result<Child> {
         let mut command = Command::new("sh");
+        if let Some(path) = self.working_directory.as_ref().filter(|path| path.is_dir()) {
+            command.current_dir(path);
+        }
         // It shares the coordinator's standard streams, and must outlive their reader.
         let script = format!("trap '' PIPE; exec {} \"$@\"", self.command);
         command.arg("-c").arg(script).arg("sh").arg(std::env::current_exe()?);
@@ -97,7 +117,7 @@ mod tests {
     fn command_that_another_user_recorded_is_not_run() {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout::new(directory.path()).unwrap();
-        Launcher::record(Some(&Launcher { command: "srun".into(), host_directory: None }), &layout).unwrap();
+        Launcher::record(Some(&Launcher::new("srun".into(), None)), &layout).unwrap();
         let recorded: RecordedLauncher = read_json(&layout.get_launcher_path()).unwrap().unwrap();
         recorded.check_origin(&layout, Uid::effective()).unwrap();
         let error = recorded.check_origin(&layout, Uid::from_raw(Uid::effective().as_raw() + 1)).unwrap_err();

@@ -32,5 +32,5 @@ pub use exclusion::{EXCLUSION_POLL_INTERVAL, poll_exclusion};
 pub use launcher::Launcher;
 pub use messages::HostReport;
 pub use plan_client::{ClockFigures, PlanClient, report_failure};
-pub use restart::{find_running_plan, release_hosts};
+pub use restart::{are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts};
 pub use survey_client::SurveyClient;

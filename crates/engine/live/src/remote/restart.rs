@@ -5,6 +5,7 @@
 //! 3. The coordinator compares the reports with each other and with its evidence, and publishes the latest time. The hosts
 //!    then start their nodes, and the slot clock continues with the next slot.
 
+use std::io::{self, ErrorKind};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -22,14 +23,11 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Sends `request` to all hosts at once, and returns the responses in the order of the hosts.
-fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Option<Plan>> {
+fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Result<Plan>> {
     let request_plan = |address| {
-        let response: PlanResponse = Client::new(address, cluster.key).send_request(request).ok()?;
+        let response: PlanResponse = Client::new(address, cluster.key).send_request(request)?;
         let clock_offset = get_unix_nanos() - response.unix_nanos;
-        Some(Plan {
-            genesis_unix_nanos: response.genesis_unix_nanos.map(|time| time + clock_offset),
-            ..response.plan.0
-        })
+        Ok(Plan { genesis_unix_nanos: response.genesis_unix_nanos.map(|time| time + clock_offset), ..response.plan.0 })
     };
     thread::scope(|scope| {
         let threads: Vec<_> =
@@ -43,10 +41,27 @@ pub fn find_running_plan(cluster: &ClusterSettings) -> Option<Plan> {
     request_plans(cluster, &Request::Plan).into_iter().flatten().max_by_key(Plan::get_precedence)
 }
 
+/// Returns whether every remaining host of `plan` neither answers nor refuses a connection, so that all may still be running.
+pub fn are_hosts_silent(cluster: &ClusterSettings, plan: &Plan) -> bool {
+    let responses = request_plans(cluster, &Request::Plan);
+    plan.iter_remaining_hosts().all(|index| {
+        let kind = responses[index].as_ref().err().and_then(|error| error.downcast_ref()).map(io::Error::kind);
+        matches!(
+            kind,
+            Some(
+                ErrorKind::TimedOut
+                    | ErrorKind::WouldBlock
+                    | ErrorKind::HostUnreachable
+                    | ErrorKind::NetworkUnreachable
+            )
+        )
+    })
+}
+
 /// Makes the hosts that still run exit, and waits until none answers.
 pub fn release_hosts(cluster: &ClusterSettings) -> Result<()> {
     let started_at = Instant::now();
-    while let Some(index) = request_plans(cluster, &Request::Plan).iter().position(Option::is_some) {
+    while let Some(index) = request_plans(cluster, &Request::Plan).iter().position(Result::is_ok) {
         ensure!(
             started_at.elapsed() < RELEASE_TIMEOUT,
             "host {index} of the previous attempt has not exited within {RELEASE_TIMEOUT:?}; end its `slotsim host`"
@@ -54,6 +69,22 @@ pub fn release_hosts(cluster: &ClusterSettings) -> Result<()> {
         request_plans(cluster, &Request::Release);
         sleep(POLL_INTERVAL);
     }
+    Ok(())
+}
+
+/// Fails if the validators of `lost_hosts` could save another chain from their empty disks.
+pub fn check_lost_hosts(plan: &Plan, config: &Config, lost_hosts: &[usize]) -> Result<()> {
+    ensure!(
+        !plan.iter_remaining_hosts().all(|index| lost_hosts.contains(&index)),
+        "--lost-hosts names every host that has nodes"
+    );
+    let node_hosts = plan.list_node_hosts(config);
+    let lost_count = config.iter_validators().filter(|node| lost_hosts.contains(&node_hosts[node.as_usize()])).count();
+    ensure!(
+        lost_count < config.get_quorum(),
+        "--lost-hosts names the hosts of {lost_count} of {} validators, a quorum that could save another chain",
+        config.validator_count
+    );
     Ok(())
 }
 
@@ -66,6 +97,7 @@ pub fn find_interruption_time(
     known_times: &[Nanos],
 ) -> Result<Option<Nanos>> {
     let plan = cluster_client.get_plan();
+    check_lost_hosts(&plan, config, &restart.lost_hosts)?;
     let contacts: Vec<_> =
         plan.iter_remaining_hosts().map(|index| (index, cluster_client.get_contact(index).clone())).collect();
     let mut hosts = Vec::new();
@@ -84,4 +116,24 @@ pub fn find_interruption_time(
         );
     }
     Ok(Some(hosts.iter().map(|host| host.data.end_time.max(host.reported_time)).fold(restart.watermark, Nanos::max)))
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_types::NodeId;
+
+    use super::*;
+    use crate::membership::NodeMove;
+
+    #[test]
+    fn lost_hosts_may_not_hold_a_quorum_after_a_failover() {
+        let (config, mut plan) = (Config::new_uniform(6, 1), Plan { hosts: vec![String::new(); 6], ..Plan::default() });
+        check_lost_hosts(&plan, &config, &[0, 1, 2]).unwrap();
+        plan.membership.lost_hosts.insert(5, Some(0));
+        plan.membership.moves.push(NodeMove { node: NodeId(5), from_host: 5, to_host: 0 });
+        for (lost_hosts, expected) in [(&[0, 1, 2][..], "4 of 6 validators"), (&[0, 1, 2, 3, 4], "every host")] {
+            let error = check_lost_hosts(&plan, &config, lost_hosts).unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
+    }
 }

@@ -127,6 +127,22 @@ fn upgrade_that_is_killed_before_it_seals_its_manifest_leaves_no_violation() {
     assert_eq!(check_directory(&directory).unwrap().get_exit_status(), 3);
 }
 
+#[test]
+fn recording_with_a_corrupt_durable_entry_is_not_continued() {
+    let (mut run, (_parent, directory)) = (create_run(), create_directory());
+    run.feed(&mut Recorder::create(&directory, run.options.clone()).unwrap(), 1, 20);
+    let recording = read_file(&directory, RECORDING_FILE);
+    let middle = recording.len() / 2;
+    for offset in (middle..middle + 1000).step_by(37).chain([recording.len() - 1]) {
+        let mut bytes = recording.clone();
+        bytes[offset] ^= 1;
+        fs::write(directory.get_path().join(RECORDING_FILE), bytes).unwrap();
+        let error = Recorder::resume(&directory, run.options.clone()).err();
+        let expected = (offset < recording.len() - 1).then_some(true);
+        assert_eq!(error.map(|error| error.to_string().contains("is corrupt")), expected, "byte {offset}");
+    }
+}
+
 /// Returns the cells of the `_count` columns of `nodes.csv`.
 fn read_node_counts(directory: &RunDirectory) -> Vec<(String, String)> {
     let reader = csv::Reader::from_path(directory.get_path().join(NODES_CSV_FILE)).unwrap();
