@@ -8,10 +8,10 @@ use slotsim_node::mark_store_replaced;
 use slotsim_switch::Epoch;
 use slotsim_types::Nanos;
 
-use super::{Agent, AgentEvent};
+use super::Agent;
 use crate::host::clock::ProtocolClock;
 use crate::host::node::HostedNode;
-use crate::host::time_bound::{read_time_bound, start_bound_writer};
+use crate::host::time_bound::read_time_bound;
 use crate::layout::sync_path;
 use crate::membership::{Acceptance, EpochStart};
 use crate::plan::HostPhase;
@@ -59,15 +59,12 @@ impl Agent {
 
     fn start_own_clock(&mut self, clock: &ProtocolClock, start: EpochStart) -> Result<()> {
         self.detect_restored_directory(start.time)?;
-        let (slot_duration, events) = (self.context.config.timing.slot_duration, self.event_sender.clone());
-        let on_failure = move |error| _ = events.send(AgentEvent::Failed(error));
-        self.disk_write_count =
-            start_bound_writer(&self.context.layout, clock.table.clone(), start.time, slot_duration, on_failure)?;
+        self.start_bound_writer(clock.table.clone(), start.time)?;
         clock.table.raise_time(start.time);
         // The checker needs the earlier events of this host before its limit lets another round end.
         clock.table.raise_watermark(start.time);
         if self.is_late {
-            self.skip_actions(self.state.time.max(start.time - MAX_SKIPPED_SLOTS * slot_duration).min(start.time));
+            self.skip_actions(start.time);
         }
         Ok(())
     }
