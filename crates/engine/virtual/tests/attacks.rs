@@ -96,3 +96,26 @@ fn fault_of_one_builder_labels_its_slots_also_if_the_proposers_clock_is_ahead() 
     assert_eq!(outcome.rows.iter().map(|row| &*row.fault).collect::<Vec<_>>(), ["withhold-proof"; 6]);
     assert_eq!(outcome.summary.slots.fault_free.slot_count, 0);
 }
+
+fn assert_split_view_through_mesh(profile: &str) {
+    for gossip in ["whole", "announced"] {
+        let outcome = run_scenario(&format!(
+            "slots = 6\nvalidators.count = 100\npayload.size = '100kB'\nprover.proof_wire_size = '300kB'\n\
+             network = {{ gossip = '{gossip}', profile = '{profile}' }}\n\
+             faults = [{{ kind = 'split-view', slots = '3,6', recipients = 20 }}]"
+        ));
+        assert_eq!([2, 5].map(|index| outcome.rows[index].timely_count), [20, 20], "the attack missed under {gossip}");
+    }
+}
+
+#[test]
+fn split_view_does_not_leak_through_a_mesh() {
+    assert_split_view_through_mesh("global");
+}
+
+/// Open: journal/bug-results-split-view-leaks-through-mesh.md
+#[test]
+#[should_panic(expected = "the attack missed")]
+fn split_view_does_not_leak_through_a_mesh_that_is_faster_than_the_clock_skew() {
+    assert_split_view_through_mesh("lan");
+}

@@ -22,6 +22,7 @@ pub mod testing;
 mod uploads;
 mod validator;
 
+pub use aggregation::Tally;
 pub use protocol::Protocol;
 pub use slotsim_spec::voting;
 

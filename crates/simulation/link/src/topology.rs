@@ -304,6 +304,11 @@ impl Topology {
         mix_bits(self.message_key ^ (u64::from(from.0) << 40) ^ message_count)
     }
 
+    /// Returns the one-way latency of a pair with the highest jitter.
+    pub fn get_max_latency(&self, from: NodeId, to: NodeId) -> Nanos {
+        self.draw_latency(from, to, u64::MAX)
+    }
+
     /// Returns the one-way latency of a pair with the jitter of one message.
     #[inline]
     pub(crate) fn draw_latency(&self, from: NodeId, to: NodeId, random_bits: u64) -> Nanos {

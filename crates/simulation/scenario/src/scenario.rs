@@ -65,16 +65,23 @@ impl Scenario {
             network::resolve_topology(&settings, &config).map_err(|error| error.prefix_key("network"))?;
         config.placements = topology.get_placements().to_vec();
         config.gossip.round_trip_time = topology.estimate_round_trip_time();
-        let config = Arc::new(config);
+        let (config, topology) = (Arc::new(config), Arc::new(topology));
         let scope = SelectionScope { config: &config, labels: &labels, slot: None };
         let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, scope, settings.slots));
         Ok(Scenario {
             trace_filter: trace_filter.transpose().map_err(|error| error.prefix_key("trace"))?,
             economics: Arc::new(Economics::new(&settings, scope)?),
-            faults: Arc::new(FaultSchedule::new(&settings, config.clone(), labels, distributions.median_cost)?),
+            faults: Arc::new(FaultSchedule::new(
+                &settings,
+                config.clone(),
+                labels,
+                distributions.median_cost,
+                topology.clone(),
+                max_clock_skew,
+            )?),
             settings: Arc::new(settings),
             config,
-            topology: Arc::new(topology),
+            topology,
             distributions,
             max_clock_skew,
         })
@@ -140,10 +147,7 @@ impl Scenario {
 
     /// Returns the constant by which the clock of `node` is ahead of true time. `clock-offset` faults add to it.
     pub fn get_clock_skew(&self, node: NodeId) -> Nanos {
-        let tick = self.config.timing.get_tick();
-        let max_tick_count = self.max_clock_skew / tick;
-        let index = derive_index(self.config.seed, "clock-skew", &[node.0.into()], 2 * max_tick_count as usize + 1);
-        (index as Nanos - max_tick_count) * tick
+        draw_clock_skew(&self.config, self.max_clock_skew, node)
     }
 
     /// Returns `None` unless the scenario has a `[trace]` table.
@@ -155,6 +159,13 @@ impl Scenario {
     pub fn with_trace_filter(&self, filter: TraceFilter) -> Scenario {
         Scenario { trace_filter: Some(filter), ..self.clone() }
     }
+}
+
+pub(crate) fn draw_clock_skew(config: &Config, max_clock_skew: Nanos, node: NodeId) -> Nanos {
+    let tick = config.timing.get_tick();
+    let max_tick_count = max_clock_skew / tick;
+    let index = derive_index(config.seed, "clock-skew", &[node.0.into()], 2 * max_tick_count as usize + 1);
+    (index as Nanos - max_tick_count) * tick
 }
 
 impl TraceFilter {

@@ -14,6 +14,7 @@ pub use batcher::Batcher;
 pub use broadcast::{Broadcast, RELAY_GROWTH_FACTOR};
 pub use collector::Collector;
 pub use groups::Groups;
+pub use tally::Tally;
 
 use slotsim_types::{Announcement, Slot, Statement, StatementKind};
 

@@ -135,7 +135,8 @@ impl BuilderWrapper {
             context.outputs.push(Output::Prove { block, cpu_time });
         }
         let payload_release = PayloadRelease::new(context.config, block.slot, &faults);
-        let proof_release = ProofRelease::new(context, block.slot, &faults, self.earlier_proof.clone());
+        let proof_release =
+            ProofRelease::new(context, &self.schedule.load(), block.slot, &faults, self.earlier_proof.clone());
         if payload_release.is_some() || proof_release.is_some() {
             let payloads = self.bid_payloads.clone();
             self.faulty_blocks.insert(block.slot, FaultyBlock { payloads, payload_release, proof_release });

@@ -2,17 +2,22 @@
 
 use super::false_proof::ProofForgery;
 use crate::delay::DelayedOutputs;
-use slotsim_scenario::{BuilderFaults, NodeSet};
+use slotsim_scenario::{BuilderFaults, FaultSchedule, NodeSet};
 use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, Slot};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The data of one TCP segment. `split-view` sends a larger proof in two parts.
 const MAX_UNDIVIDED_PROOF_BYTES: u32 = 1448;
+
+/// A copy that is timed for its recipient allows for queueing and processing of one slot divided by this.
+const SLACK_DIVISOR: Nanos = 2000;
 
 pub struct ProofRelease {
     /// The validators that get the proof directly. Relays would pass it to their whole group.
     recipients: NodeSet,
     recipients_release_at: Nanos,
+    /// When the copies that are timed for their recipients are completed.
+    completion_times: BTreeMap<NodeId, Nanos>,
     /// Whether the recipients get all but the last bytes as soon as the proof is computed. Whole copies would arrive
     /// over a longer time than the first recipients need to forward theirs to everybody.
     sends_prefix: bool,
@@ -28,12 +33,13 @@ impl ProofRelease {
     /// Returns `None` if `faults` do not affect the proof. `withhold-proof` takes precedence over `split-view`.
     pub fn new(
         context: &Context,
+        schedule: &FaultSchedule,
         slot: Slot,
         faults: &BuilderFaults,
         earlier_proof: Option<Arc<Proof>>,
     ) -> Option<ProofRelease> {
         let forgery = ProofForgery::new(faults, earlier_proof);
-        let mut sends_prefix = false;
+        let (mut sends_prefix, mut completion_times) = (false, BTreeMap::new());
         let (recipients, recipients_offset, offset) = match (&faults.withhold_proof, &faults.split_view) {
             (Some(withholding), _) => (withholding.recipients.clone(), 0, withholding.release_at),
             (None, Some(split)) => {
@@ -44,7 +50,16 @@ impl ProofRelease {
                 };
                 // The last byte of the direct copies leaves the uplink at `early_release_at`.
                 let byte_count = split.recipients.len() * final_message_bytes;
-                let early_offset = split.early_release_at - context.config.get_upload_time(context.node, byte_count);
+                let (config, builder) = (context.config, context.node);
+                let upload_time = config.get_upload_time(builder, byte_count);
+                let early_offset = split.early_release_at - upload_time;
+                if split.is_timed_per_recipient {
+                    let slack = config.timing.round_to_tick(config.timing.slot_duration / SLACK_DIVISOR);
+                    let time =
+                        config.get_observation_deadline(slot) - config.proof_verification_time - upload_time - slack;
+                    completion_times
+                        .extend(split.recipients.iter().map(|to| (to, time - schedule.get_lead_time(builder, to))));
+                }
                 (split.recipients.clone(), early_offset, Some(split.late_release_at))
             }
             (None, None) if forgery.is_some() => (NodeSet::default(), 0, Some(0)),
@@ -54,6 +69,7 @@ impl ProofRelease {
         Some(ProofRelease {
             recipients,
             recipients_release_at: slot_start + recipients_offset,
+            completion_times,
             sends_prefix,
             release_at: offset.map(|offset| slot_start.saturating_add(offset)),
             forgery,
@@ -121,7 +137,8 @@ impl ProofRelease {
             } else {
                 Message::Announcement(Announcement::Proof(proof.clone()))
             };
-            delayed_outputs.emit_at(context, release_at, Output::Send { to, message });
+            let time = self.completion_times.get(&to).map_or(release_at, |&time| time.max(release_at));
+            delayed_outputs.emit_at(context, time, Output::Send { to, message });
         }
     }
 }

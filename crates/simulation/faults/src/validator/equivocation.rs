@@ -5,6 +5,7 @@
 
 use super::attestations::{is_observation, sign_attestation};
 use crate::{delay::DelayedOutputs, forgery::invert_view};
+use slotsim_core::Tally;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, Output, SigningDomain,
@@ -22,8 +23,8 @@ pub struct Equivocation {
     bids: Vec<Arc<Bid>>,
     signed_statements: Vec<Statement>,
     second_block: Option<Arc<Block>>,
-    /// The prevote or vote that is being collected for each block, with the sum of its parts so far.
-    collections: Vec<(Statement, Option<Aggregate>)>,
+    /// The prevote or vote that is being collected for each block.
+    collections: Vec<Tally>,
 }
 
 /// Validators with an odd index get the second block first.
@@ -41,7 +42,7 @@ impl Equivocation {
         }
     }
 
-    pub fn handle_message(&mut self, context: &mut Context, message: &Message) {
+    pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: &Message) {
         match (message, message.get_announcement()) {
             (_, Some(Announcement::Block(block) | Announcement::BlockWithEvidence(block, _))) => {
                 self.attest_statement(context, Statement::new_prevote(block.get_ref()))
@@ -49,7 +50,7 @@ impl Equivocation {
             (_, Some(Announcement::PrevoteCertificate(certificate, _))) => {
                 self.attest_statement(context, Statement::new_vote(certificate.statement.block))
             }
-            (Message::Aggregate(aggregate), _) => _ = self.collect_aggregate(context, aggregate),
+            (Message::Aggregate(aggregate), _) => _ = self.collect_aggregate(context, from, aggregate),
             _ => {}
         }
     }
@@ -70,23 +71,20 @@ impl Equivocation {
     }
 
     /// Adds `part` to the collection for its block, and announces a certificate that it completes.
-    fn collect_aggregate(&mut self, context: &mut Context, part: &Aggregate) -> Option<()> {
-        let (statement, sum) = self.collections.iter_mut().find(|(statement, _)| *statement == part.statement)?;
-        let mut merged = part.clone();
-        if let Some(sum) = sum.as_ref() {
-            (sum.signers.count_common(&part.signers) == 0).then_some(())?;
-            merged.signers.union_with(&sum.signers);
-            merged.signature = context.combine_signatures(&[sum.signature, part.signature])?;
-        }
-        context.verify_aggregate(&merged).then_some(())?;
-        *sum = Some(merged);
-        let certificate = Arc::new(sum.take_if(|sum| sum.signers.len() >= context.config.get_quorum())?);
+    fn collect_aggregate(&mut self, context: &mut Context, from: NodeId, part: &Arc<Aggregate>) -> Option<()> {
+        let statement = part.statement;
+        let tally = self.collections.iter_mut().find(|tally| tally.merged.statement == statement)?;
+        context.verify_aggregate(part).then_some(())?;
+        // An equivocating voter's direct copy overlaps its relay's aggregate, and either may arrive first.
+        tally.add_part(from, None, part.clone());
+        (tally.merged.signers.len() >= context.config.get_quorum()).then_some(())?;
+        let certificate = Arc::new(tally.build_aggregate(context)?);
         context.report(Event::CertificateFormed(certificate.clone()));
         let announcement = if statement.kind == StatementKind::Prevote {
-            *statement = Statement::new_vote(statement.block);
+            *tally = Tally::new(Statement::new_vote(statement.block));
             Announcement::PrevoteCertificate(certificate, None)
         } else {
-            self.collections.retain(|(statement, _)| *statement != certificate.statement);
+            self.collections.retain(|tally| tally.merged.statement != statement);
             Announcement::VoteCertificate(certificate, None)
         };
         for node in context.config.iter_validators().chain(context.config.iter_builders()) {
@@ -136,6 +134,8 @@ impl Equivocation {
                 header.get_parent() != block.get_parent(),
                 header.pre_state != block.pre_state,
                 header.builder != block.builder,
+                // A tie must not depend on the order of arrival.
+                header.builder,
             )
         };
         let Some(bid) = candidates.max_by_key(rank_conflict) else { return };
@@ -150,7 +150,8 @@ impl Equivocation {
             let message = Message::Announcement(Announcement::Block(lacked_block.clone()));
             delayed_outputs.emit_at(context, context.now + config.timing.relay_timeout, Output::Send { to, message });
         }
-        self.collections = [block, &second_block].map(|block| (Statement::new_prevote(block.get_ref()), None)).into();
+        self.collections =
+            [block, &second_block].map(|block| Tally::new(Statement::new_prevote(block.get_ref()))).into();
         self.second_block = Some(second_block);
     }
 }

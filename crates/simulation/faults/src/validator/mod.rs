@@ -58,11 +58,11 @@ impl ValidatorWrapper {
         let start = context.outputs.len();
         let is_proof_request =
             matches!(input, Input::Message { message: Message::ProofRequest(_) | Message::ProofQuery(_), .. });
-        if let Input::Message { message, .. } = &input {
+        if let Input::Message { from, message, .. } = &input {
             state.equivocation.record_bid(context, message);
             state.false_sync.record_block(message);
             if faults.equivocate {
-                state.equivocation.handle_message(context, message);
+                state.equivocation.handle_message(context, *from, message);
             }
         }
         let honest_start = context.outputs.len();

@@ -198,3 +198,18 @@ fn injected_fault_applies_from_the_next_slot_until_it_is_ended() {
         |&slot: &u64| list_attested_statements(&fixture, 0, slot) != list_attested_statements(&fixture, 9, slot);
     assert_eq!((1..8).filter(is_false).collect::<Vec<_>>(), [4, 5]);
 }
+
+#[test]
+fn outcomes_under_equivocation_do_not_depend_on_the_order_of_overlapping_aggregates() {
+    let [direct_copies_first, direct_copies_last] = [false, true].map(|is_direct_copy_delayed| {
+        let mut fixture = create_fixture("equivocate", false);
+        fixture.cluster.filter = Box::new(move |_, _, _, message| match message {
+            Message::Aggregate(part) if (part.signers.len() == 1) == is_direct_copy_delayed => {
+                Some(slotsim_types::MILLISECOND)
+            }
+            _ => Some(0),
+        });
+        fixture.run_slots(60)
+    });
+    assert_eq!(direct_copies_first, direct_copies_last);
+}

@@ -52,6 +52,8 @@ pub struct SplitView {
     pub early_release_at: Nanos,
     /// When the proof is sent to the other nodes, as an offset from the start of the slot.
     pub late_release_at: Nanos,
+    /// Whether each recipient's copy is held back beyond `early_release_at`, so that it arrives just before the deadline.
+    pub is_timed_per_recipient: bool,
 }
 
 impl Withholding {
@@ -66,6 +68,7 @@ impl SplitView {
         self.recipients.intersect_with(&other.recipients);
         self.early_release_at = self.early_release_at.max(other.early_release_at);
         self.late_release_at = self.late_release_at.max(other.late_release_at);
+        self.is_timed_per_recipient |= other.is_timed_per_recipient;
     }
 }
 

@@ -8,7 +8,7 @@ use crate::selection::{NodeLabels, SelectionScope};
 use crate::units::{Amount, Duration, Share, SlotTime};
 use crate::workload::COST_RANGE;
 use crate::{NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
-use slotsim_link::{NetworkEffect, NetworkRule};
+use slotsim_link::{NetworkEffect, NetworkRule, Topology};
 use slotsim_types::{Config, Nanos, Slot, derive_random};
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
@@ -31,6 +31,8 @@ pub(super) struct FaultContext {
     pub labels: Arc<NodeLabels>,
     pub slot_count: u64,
     pub median_cost: f64,
+    pub topology: Arc<Topology>,
+    pub max_clock_skew: Nanos,
 }
 
 /// A validated entry. Its size does not depend on the number of nodes or occurrences.
@@ -274,6 +276,8 @@ impl<'a> Resolver<'a> {
             recipients: self.select_recipients(Share::from_percent(50))?,
             early_release_at: (deadline - margin).max(0),
             late_release_at: deadline + margin,
+            // A recipient passes such a proof to its mesh at once (F6), so no common margin suits every latency.
+            is_timed_per_recipient: self.settings.margin.is_none() && self.config.has_gossiped_proofs(),
         })
     }
 

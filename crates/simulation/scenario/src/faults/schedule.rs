@@ -9,9 +9,10 @@ use super::{
 };
 use crate::distribution::convert_to_uniform;
 use crate::error::{SettingError, SettingResult};
+use crate::scenario::draw_clock_skew;
 use crate::selection::NodeLabels;
 use crate::{IndexRanges, NodeSet, ScenarioError, Settings};
-use slotsim_link::{NetworkConditions, NetworkRule};
+use slotsim_link::{NetworkConditions, NetworkRule, Topology};
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
 use std::collections::{BTreeSet, HashMap};
 use std::{iter, ops::Range, sync::Arc};
@@ -35,10 +36,19 @@ impl FaultSchedule {
         config: Arc<Config>,
         labels: NodeLabels,
         median_cost: f64,
+        topology: Arc<Topology>,
+        max_clock_skew: Nanos,
     ) -> SettingResult<FaultSchedule> {
         check_fault_count(settings.faults.len())?;
         let mut schedule = FaultSchedule {
-            context: FaultContext { config, labels: Arc::new(labels), slot_count: settings.slots, median_cost },
+            context: FaultContext {
+                config,
+                labels: Arc::new(labels),
+                slot_count: settings.slots,
+                median_cost,
+                topology,
+                max_clock_skew,
+            },
             faults: Vec::with_capacity(settings.faults.len()),
             byzantine_validators: Bitmap::default(),
             cache: SlotCache::default(),
@@ -162,6 +172,12 @@ impl FaultSchedule {
             }
         }
         result
+    }
+
+    /// Returns how long before a time on the clock of `to` a small message must leave by the clock of `from`, without faults.
+    pub fn get_lead_time(&self, from: NodeId, to: NodeId) -> Nanos {
+        let get_skew = |node| draw_clock_skew(&self.context.config, self.context.max_clock_skew, node);
+        self.context.topology.get_max_latency(from, to) + get_skew(to) - get_skew(from)
     }
 
     pub fn get_validator_faults(&self, slot: Slot, validator: NodeId) -> ValidatorFaults {
