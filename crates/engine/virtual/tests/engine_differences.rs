@@ -1,16 +1,18 @@
 //! Outcomes must not depend on what differs between the two engines.
 
-use slotsim_results::RowOutcome;
+use slotsim_results::{RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
 
 fn list_outcomes(text: &str) -> Vec<RowOutcome> {
-    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
-    slotsim_virtual::run_in_memory(&scenario, Default::default()).unwrap().rows.iter().map(|row| row.outcome).collect()
+    list_rows(text).iter().map(|row| row.outcome).collect()
 }
 
-/// Open: journal/bug-history-builder-restart-outcomes-differ.md
+fn list_rows(text: &str) -> Vec<SlotRow> {
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+    slotsim_virtual::run_in_memory(&scenario, Default::default()).unwrap().rows
+}
+
 #[test]
-#[should_panic(expected = "the outcomes depend on the CPU time")]
 fn slot_after_the_restart_of_the_only_builder_does_not_depend_on_cpu_time() {
     let [modelled, slower] = [0.1, 0.2].map(|factor| {
         list_outcomes(&format!(
@@ -20,4 +22,26 @@ fn slot_after_the_restart_of_the_only_builder_does_not_depend_on_cpu_time() {
         ))
     });
     assert!(modelled == slower, "the outcomes depend on the CPU time");
+}
+
+/// Only the virtual engine delivers the timer of a finished broadcast, so that timer must not end the collection.
+#[test]
+fn proposer_collects_prevotes_after_its_broadcast_has_ended() {
+    let rows = list_rows(
+        "slots = 20\nvalidators.count = 7\nfaults = [{ kind = 'slow-disk', validators = 'all', amount = '700ms' }]",
+    );
+    assert!(rows.iter().any(|row| row.prevote_certificate_ms > Some(1200.0)));
+}
+
+/// Open: journal/bug-core-late-votes-differ-between-engines.md
+#[test]
+#[should_panic(expected = "the outcomes depend on the fsync time")]
+fn outcomes_on_slow_disks_do_not_depend_on_microseconds_of_fsync_time() {
+    let outcomes = ["699.8ms", "699.9ms", "700ms", "700.1ms", "700.2ms"].map(|amount| {
+        list_outcomes(&format!(
+            "slots = 120\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\nprover.cost = '1ms'\n\
+             faults = [{{ kind = 'slow-disk', validators = 'all', amount = '{amount}' }}]"
+        ))
+    });
+    assert!(outcomes.iter().all(|other| *other == outcomes[0]), "the outcomes depend on the fsync time");
 }

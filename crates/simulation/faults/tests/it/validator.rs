@@ -200,16 +200,27 @@ fn injected_fault_applies_from_the_next_slot_until_it_is_ended() {
 }
 
 #[test]
-fn outcomes_under_equivocation_do_not_depend_on_the_order_of_overlapping_aggregates() {
-    let [direct_copies_first, direct_copies_last] = [false, true].map(|is_direct_copy_delayed| {
-        let mut fixture = create_fixture("equivocate", false);
-        fixture.cluster.filter = Box::new(move |_, _, _, message| match message {
-            Message::Aggregate(part) if (part.signers.len() == 1) == is_direct_copy_delayed => {
-                Some(slotsim_types::MILLISECOND)
-            }
-            _ => Some(0),
-        });
-        fixture.run_slots(60)
-    });
-    assert_eq!(direct_copies_first, direct_copies_last);
+fn equivocating_proposer_takes_an_aggregate_that_overlaps_a_direct_copy() {
+    let mut fixture = create_fixture("equivocate", false);
+    let slot = find_faulty_proposer_slot(&fixture);
+    let config = fixture.cluster.protocol.config.clone();
+    let (proposer, start) = (config.get_scheduled_proposer(Slot(slot)), config.get_slot_start(Slot(slot)));
+    fixture.cluster.run_until(start - 1);
+    fixture.cluster.filter = Box::new(|_, _, _, message| (!matches!(message, Message::Aggregate(_))).then_some(0));
+    let received_at = start + config.timing.prevote_deadline;
+    fixture.cluster.run_until(received_at);
+    assert!(list_certified_blocks(&fixture, slot, StatementKind::Prevote).is_empty());
+    let statements = list_attested_statements(&fixture, 9, slot);
+    let statement = statements.into_iter().find(|statement| statement.kind == StatementKind::Prevote).unwrap();
+    for signer_count in [1, config.get_quorum() as u32] {
+        let signers = (0..signer_count).map(NodeId);
+        let signatures: Vec<_> =
+            signers.clone().map(|signer| fixture.backend.sign_statement(signer, &statement)).collect();
+        let signature = fixture.backend.combine_signatures(&signatures).unwrap();
+        let message = Message::Aggregate(Aggregate { statement, signers: signers.collect(), signature }.into());
+        fixture
+            .cluster
+            .deliver_input(proposer, Input::Message { from: NodeId(signer_count - 1), received_at, message });
+    }
+    assert_eq!(list_certified_blocks(&fixture, slot, StatementKind::Prevote), HashSet::from([statement]));
 }

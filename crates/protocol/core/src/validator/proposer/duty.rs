@@ -33,6 +33,7 @@ pub struct Duty {
     block_without_evidence: Option<Arc<Block>>,
     /// The prevote or vote that is being collected for the proposed block.
     collection: Option<(Statement, Collector)>,
+    /// Ended ones remain, so that their relays' late aggregates count as solicited.
     broadcasts: Vec<Broadcast>,
     broadcast_count: u64,
     responsive: Bitmap,
@@ -319,6 +320,10 @@ impl Duty {
 
     pub fn handle_broadcast_timer(&mut self, context: &mut Context, follower: &Follower, id: BroadcastId) {
         let Some(index) = self.broadcasts.iter().position(|broadcast| broadcast.id == id) else { return };
+        // An engine need not deliver such a timer.
+        if self.is_broadcast_finished(id) {
+            return;
+        }
         // O6: the quorum may need validators that were paused or cut off when they should have sent a demand.
         if self.block_without_evidence.is_some() {
             self.observations.add_demand(true);
@@ -339,9 +344,7 @@ impl Duty {
         {
             self.broadcasts[index].limit_relay_count();
         }
-        if !self.broadcasts[index].handle_timer(context, &follower.protocol.groups, attested.as_ref()) {
-            self.broadcasts.remove(index);
-        }
+        self.broadcasts[index].handle_timer(context, &follower.protocol.groups, attested.as_ref());
     }
 }
 
