@@ -10,6 +10,6 @@ direct copy or its relay's aggregate came first decided the certificate.
 **Fix.** It uses the honest proposer's `Tally`, which chooses among overlapping parts. A tie between conflicting bids goes by the builder,
 not by the order of arrival.
 
-**Tests.** `outcomes_under_equivocation_do_not_depend_on_the_order_of_overlapping_aggregates`. The finder's script passes five times.
+**Tests.** `equivocating_proposer_takes_an_aggregate_that_overlaps_a_direct_copy`. The finder's script passes five times.
 
 **Cost.** None.
