@@ -21,4 +21,7 @@ to a moment that the evidence has not passed, nothing that survives shows it. Th
 **Test.** The unit tests of `consistency.rs`, and `resume::old_host_data_is_refused_before_the_results_are_removed`, which does not end
 within 150 s with the program of 0.4.0. The script passes.
 
+On one machine, with clock offsets and stale disks, 22 rounds of SIGKILL and `resume` on the fast clock and 22 on the wall clock gave no
+false refusal.
+
 **Cost.** `resume` reads each write-ahead log once more.

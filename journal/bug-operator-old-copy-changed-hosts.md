@@ -11,4 +11,6 @@ Found by an independent test of the operator's tools, by a model.
 **Test.** `resume::launcher_keeps_its_working_directory_and_an_old_copy_finds_the_hosts_at_their_new_addresses`. Without the fixes it fails
 before it reaches this case.
 
+**Script.** It passed once. An earlier run, at a load average of 440, exceeded its timeout of 40 s.
+
 **Cost.** None.

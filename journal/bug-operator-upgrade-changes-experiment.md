@@ -14,4 +14,6 @@ on.
 
 **Test.** `only_a_run_that_recorded_no_economics_keeps_naive_builders`. It does not compile without the fix, so it was not seen to fail.
 
+**Script.** It passes: no unmarked outcome differs from a run of 0.3.0, and both have 18 no-ops.
+
 **Cost.** None.
