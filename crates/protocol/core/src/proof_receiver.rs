@@ -6,12 +6,15 @@ use crate::{Protocol, proofs};
 use slotsim_gossip::ProofGossip;
 use slotsim_spec::blocks;
 use slotsim_types::{
-    Blob, Context, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
+    Blob, Block, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer, Slot,
+    Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
 /// The copies of a proof from one peer that may be in verification. Further ones are dropped.
 const MAX_PENDING_COPY_COUNT: usize = 4;
+/// The blocks whose late proofs are still reported. A slot's row is final three slots after its save.
+const MAX_UNPROVEN_BLOCK_COUNT: usize = 4;
 
 pub enum ProofInput {
     /// The builder asks this node to relay the proof (F1).
@@ -27,12 +30,35 @@ pub struct ProofReceiver {
     pub gossip: Option<Box<ProofGossip>>,
     /// The sender and the end of the verification of each input. Each has one timer, and they fire in this order.
     pending_inputs: VecDeque<(NodeId, Nanos, ProofInput)>,
+    /// The latest blocks that lacked a proof at this validator's observation deadline.
+    unproven_blocks: VecDeque<Arc<Block>>,
 }
 
 impl ProofReceiver {
     pub fn new(protocol: &Protocol, node: NodeId) -> ProofReceiver {
         let gossip = protocol.proof_overlay.as_ref().map(|overlay| Box::new(ProofGossip::new(overlay, node)));
-        ProofReceiver { gossip, pending_inputs: VecDeque::new() }
+        ProofReceiver { gossip, pending_inputs: VecDeque::new(), unproven_blocks: VecDeque::new() }
+    }
+
+    /// At the observation deadline of `slot`, remembers its blocks that lack a proof.
+    pub fn add_unproven_blocks(&mut self, chain: &Chain, slot: Slot) {
+        for entry in chain.tree.get_slot_entries(slot).iter().filter(|entry| entry.proof.is_none()) {
+            self.unproven_blocks.truncate(MAX_UNPROVEN_BLOCK_COUNT - 1);
+            self.unproven_blocks.push_front(entry.block.clone());
+        }
+    }
+
+    /// Reports the first valid proof of a block that has left the tree. The protocol has no use for that proof.
+    fn report_pruned_proof(&mut self, context: &mut Context, chain: &Chain, proof: &Proof, received_at: Nanos) {
+        let block = proof.claim.block;
+        if block.slot < chain.get_tip_slot()
+            && received_at > context.config.get_observation_deadline(block.slot)
+            && let Some(index) = self.unproven_blocks.iter().position(|unproven| unproven.get_ref() == block)
+            && blocks::validate_proof(context, proof, &self.unproven_blocks[index]).is_ok()
+        {
+            self.unproven_blocks.remove(index);
+            context.report(Event::LateProofReceived { block, received_at });
+        }
     }
 
     pub fn receive_input(
@@ -91,6 +117,9 @@ impl ProofReceiver {
         (from, received_at): (NodeId, Nanos),
         input: ProofInput,
     ) {
+        if let ProofInput::Published(proof) | ProofInput::Assembled(proof) | ProofInput::Forwarded(proof) = &input {
+            self.report_pruned_proof(context, chain, proof, received_at);
+        }
         match input {
             ProofInput::Published(proof) => proofs::relay_published_proof(context, groups, chain, proof, received_at),
             ProofInput::Assembled(proof) => proofs::receive_proof(context, groups, chain, from, proof, received_at),

@@ -169,6 +169,7 @@ impl Validator {
         if context.now >= context.config.get_observation_deadline(slot) {
             self.voter.observe_slot(context, &mut self.follower, &mut self.custody, slot);
             head_certificate::send_to_candidates(context, &self.follower.chain, slot);
+            self.follower.proof_receiver.add_unproven_blocks(&self.follower.chain, slot);
             proofs::schedule_query(context, &self.follower.chain);
             proofs::query_large_proof(context, &self.follower.protocol.groups, &self.follower.chain, slot);
             self.custody.request_missing_shards(context, &self.follower, slot);
