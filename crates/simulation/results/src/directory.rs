@@ -159,6 +159,20 @@ impl RunDirectory {
         csv::Reader::from_reader(&bytes[..length]).deserialize().collect::<Result<_, _>>().with_path(&path)
     }
 
+    /// Returns the summary and the rows of a run that has ended. Fails if `slots.csv` lacks rows that the summary counts.
+    pub fn read_results(&self) -> Result<(Summary, Vec<SlotRow>)> {
+        // A run writes these files in the reverse order.
+        let (state, summary, rows) = (self.read_manifest()?.state, self.read_summary()?, self.read_rows()?);
+        let outcomes = summary.slots.outcomes;
+        let saved_count = outcomes.proven + outcomes.noop + outcomes.empty;
+        let expected_count = if state == RunState::Complete { summary.slot_count } else { saved_count };
+        if (rows.len() as u64) < expected_count {
+            let message = format!("the file is truncated: it has {} rows; expected {expected_count}", rows.len());
+            return Err(message).with_path(&self.path.join(SLOTS_CSV_FILE));
+        }
+        Ok((summary, rows))
+    }
+
     /// Sets the state of a run whose results this build is writing.
     pub(crate) fn set_state(&self, state: RunState) -> Result<()> {
         let mut manifest = Manifest { format_version: FORMAT_VERSION, state, ..self.read_manifest()? };

@@ -52,6 +52,11 @@ impl FrameReader {
         &self.fault_labels
     }
 
+    /// Returns the last slot whose block a node has saved, or 0.
+    pub fn get_last_saved_slot(&self) -> u64 {
+        self.save_times.last_key_value().map_or(0, |(&slot, _)| slot)
+    }
+
     pub fn get_save_times(&self, slot: u64) -> Option<SaveTimes> {
         let bins = self.iter_bins(self.save_times.get(&slot)?).map(|(time, count)| (time, u64::from(count)));
         let next_slot_bins = bins.clone().filter(|&(time, _)| time <= to_milliseconds(self.slot_duration));

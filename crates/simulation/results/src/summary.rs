@@ -184,6 +184,11 @@ impl SlotSet {
 
     /// Adds `slot` if it is above every member.
     pub(crate) fn push(&mut self, slot: u64) {
+        self.push_with_limit(slot, Self::MAX_RANGE_COUNT);
+    }
+
+    /// Like [`SlotSet::push`], for a set that lists `max_range_count` ranges.
+    pub(crate) fn push_with_limit(&mut self, slot: u64, max_range_count: usize) {
         let range = match self.last_range {
             Some((_, last)) if slot <= last => return,
             Some((first, last)) if slot == last + 1 => (first, slot),
@@ -195,7 +200,7 @@ impl SlotSet {
         self.slot_count += 1;
         self.longest_range_slots = self.longest_range_slots.max(range.1 - range.0 + 1);
         self.last_range = Some(range);
-        if self.range_count <= Self::MAX_RANGE_COUNT as u64 {
+        if self.range_count <= max_range_count as u64 {
             self.ranges.truncate(self.range_count as usize - 1);
             self.ranges.push(range);
         }

@@ -52,7 +52,7 @@ pub struct PromiseResult {
     pub violation_count: u64,
     /// The violation with the lowest slot.
     pub first_violation: Option<Finding>,
-    /// The first violation of each violated slot, for the lowest [`PromiseResult::MAX_LISTED_SLOT_COUNT`] slots.
+    /// The first violation of each violated slot, in slot order.
     #[serde(default)]
     pub violations: Vec<Finding>,
     pub first_missing_data: Option<Finding>,
@@ -65,8 +65,6 @@ pub struct Finding {
 }
 
 impl PromiseResult {
-    pub const MAX_LISTED_SLOT_COUNT: usize = 1000;
-
     pub(crate) fn add_examined(&mut self, kind: &str, count: u64) {
         match self.examined.get_mut(kind) {
             Some(total) => *total += count,
@@ -79,7 +77,6 @@ impl PromiseResult {
         self.violation_count += 1;
         if let Err(index) = self.violations.binary_search_by_key(&slot.0, |finding| finding.slot) {
             self.violations.insert(index, Finding { slot: slot.0, message });
-            self.violations.truncate(Self::MAX_LISTED_SLOT_COUNT);
             self.first_violation = self.violations.first().cloned();
         }
     }
@@ -97,6 +94,7 @@ pub struct ModelExcess {
     pub first_slot: u64,
     /// Names the validators that were faulty in `first_slot`, and their faults.
     pub message: String,
+    /// Lists every range.
     pub slots: SlotSet,
 }
 

@@ -1,7 +1,7 @@
 //! `diff`: the settings, metrics and slots in which two runs differ.
 
 use crate::text::format_outcome;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use slotsim_results::{RunDirectory, SUMMARY_FILE, SlotRow, SlotSet, Summary};
 use slotsim_sweep::{METRICS, Sample, align_columns};
@@ -66,12 +66,13 @@ impl Run {
         let manifest = directory.read_manifest()?;
         let mut settings =
             BTreeMap::from([("(engine)".into(), manifest.engine), ("(version)".into(), manifest.program_version)]);
-        let summary = directory.read_summary()?;
+        let (summary, rows) = directory.read_results()?;
         settings.extend(manifest.build_id.map(|id| ("(build)".into(), format!("{:.8}", id.to_string()))));
         settings.extend(summary.clock.clone().map(|clock| ("(clock)".into(), clock)));
         // Parsing adds the defaults that an earlier version did not write.
         flatten_value("", &json!(slotsim_virtual::read_scenario(&directory)?.get_settings()), &mut settings);
-        Ok(Run { settings, summary, rows: directory.read_rows()? })
+        flatten_value("(fault commands)", &read_fault_commands(path)?, &mut settings);
+        Ok(Run { settings, summary, rows })
     }
 
     fn list_verdicts(&self) -> BTreeMap<String, String> {
@@ -82,6 +83,14 @@ impl Run {
             .for_each(|(name, result)| flatten_value(name, &json!(result.status), &mut verdicts));
         verdicts
     }
+}
+
+/// Returns what `slotsim fault` changed in the run in `directory`. It needs no live engine in the build.
+fn read_fault_commands(directory: &Path) -> Result<Value> {
+    let path = directory.join("plan.json");
+    let read_plan = || -> Result<Value> { Ok(serde_json::from_slice(&std::fs::read(&path)?)?) };
+    let plan = path.exists().then(read_plan).transpose().with_context(|| path.display().to_string())?;
+    Ok(plan.map_or(Value::Null, |plan| plan["fault_commands"].clone()))
 }
 
 fn flatten_value(key: &str, value: &Value, entries: &mut BTreeMap<String, String>) {

@@ -38,10 +38,11 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
                 row.payload_p50_ms.zip(row.payload_p99_ms),
             ),
         );
-        add_line(
-            "proof",
-            format_delivery(row.proof_release_ms, row.proof_received_count, row.proof_p50_ms.zip(row.proof_p99_ms)),
-        );
+        let proof_delivery = match (row.proof_release_ms, row.proof_received_count) {
+            (Some(time), 0) => format!("released at {time:.1} ms; no validator obtained a valid proof"),
+            (time, count) => format_delivery(time, count, row.proof_p50_ms.zip(row.proof_p99_ms)),
+        };
+        add_line("proof", proof_delivery);
         let SlotRow { timely_count, prevote_count, vote_count, .. } = row;
         let quorum = format!("a quorum is {} of {}", config.get_quorum(), config.validator_count);
         add_line(

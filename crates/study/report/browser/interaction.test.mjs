@@ -11,6 +11,7 @@ import {
   getReportUrl,
   getSlotPosition,
   inspectPage,
+  listIllegibleTexts,
   runSlotsim,
   writeScenario,
 } from "./support.mjs";
@@ -36,24 +37,6 @@ function prepareSweepReport() {
 function prepareRunReport() {
   writeScenario("rare.toml", "slots = 3000", 'faults = [{ kind = "withhold-proof", slots = "1234,2500" }]');
   return prepareReport("rare", "run rare.toml --engine virtual");
-}
-
-/** Returns the texts in the SVG of `locator` that overlap each other or leave the image. */
-function listIllegibleTexts(locator) {
-  return locator.evaluate((svg) => {
-    const frame = svg.getBoundingClientRect();
-    const texts = [...svg.querySelectorAll("text")].filter((text) => text.textContent);
-    const boxes = texts.map((text) => text.getBoundingClientRect());
-    const isIllegible = ({ left, right, top, bottom }, index) =>
-      left < frame.left - 1 ||
-      right > frame.right + 1 ||
-      top < frame.top - 1 ||
-      bottom > frame.bottom + 1 ||
-      boxes
-        .slice(index + 1)
-        .some((box) => left < box.right && box.left < right && top + 1 < box.bottom && box.top + 1 < bottom);
-    return texts.filter((_, index) => isIllegible(boxes[index], index)).map((text) => text.textContent);
-  });
 }
 
 test("no label overlaps with four rules and ten deadlines in any role", async () => {

@@ -13,12 +13,20 @@ import { pathToFileURL } from "node:url";
 import { chromium } from "playwright-core";
 
 const TIMEOUT_MS = 120_000;
+const CHROMIUM_FLAGS = [
+  "--disable-gpu",
+  "--disable-quic",
+  "--no-first-run",
+  "--disable-background-networking",
+  "--disable-component-update",
+  "--disable-sync",
+];
 export const MARKUP = "<img src=x onerror=alert`1`>";
 export const directory = mkdtempSync(join(tmpdir(), "slotsim-report-"));
 let browser;
 
 before(async () => {
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: CHROMIUM_FLAGS });
 });
 
 after(async () => {
@@ -31,6 +39,7 @@ export function runSlotsim(expectedStatus, command, ...moreArguments) {
   const options = { cwd: directory, encoding: "utf8" };
   const result = spawnSync(process.env.SLOTSIM, [...command.split(" "), ...moreArguments], options);
   assert.equal(result.status, expectedStatus, result.stdout + result.stderr);
+  return result;
 }
 
 export function writeScenario(name, ...lines) {
@@ -119,4 +128,22 @@ export function getSlotPosition(page, slot, lane = "proven") {
     },
     [slot, lane],
   );
+}
+
+/** Returns the texts in the SVG of `locator` that overlap each other or leave the image. */
+export function listIllegibleTexts(locator) {
+  return locator.evaluate((svg) => {
+    const frame = svg.getBoundingClientRect();
+    const texts = [...svg.querySelectorAll("text")].filter((text) => text.textContent);
+    const boxes = texts.map((text) => text.getBoundingClientRect());
+    const isIllegible = ({ left, right, top, bottom }, index) =>
+      left < frame.left - 1 ||
+      right > frame.right + 1 ||
+      top < frame.top - 1 ||
+      bottom > frame.bottom + 1 ||
+      boxes
+        .slice(index + 1)
+        .some((box) => left < box.right && box.left < right && top + 1 < box.bottom && box.top + 1 < bottom);
+    return texts.filter((_, index) => isIllegible(boxes[index], index)).map((text) => text.textContent);
+  });
 }

@@ -27,10 +27,16 @@ function describeBlock(row) {
 function describeDelivery(row, kind) {
   const [releaseTime, count] = [row[`${kind}_release_ms`], row[`${kind}_received_count`]];
   const release = releaseTime === null ? "" : ` was released at ${formatMilliseconds(releaseTime)} and`;
-  const subject = kind === "proof" && count === 0 && releaseTime === null ? "A valid proof" : `The ${kind}`;
+  // The count leaves out the validators that received an invalid proof.
+  if (kind === "proof" && count === 0) {
+    const sentence = "No validator obtained a valid proof.";
+    return releaseTime === null ? sentence : `A proof was released at ${formatMilliseconds(releaseTime)}. ${sentence}`;
+  }
+  const subject = `The ${kind}`;
   if (count === 0) return `${subject}${release} reached no validator.`;
-  const [median, tail] = [row[`${kind}_p50_ms`], row[`${kind}_p99_ms`]].map(formatMilliseconds);
-  return `${subject}${release} reached ${formatCount(count, "validator")}: half by ${median}, and 99% by ${tail}.`;
+  const describeShare = (share, time) => (time === null ? [] : [`${share} by ${formatMilliseconds(time)}`]);
+  const times = [...describeShare("half", row[`${kind}_p50_ms`]), ...describeShare("99%", row[`${kind}_p99_ms`])];
+  return `${subject}${release} reached ${formatCount(count, "validator")}${times.length > 0 ? ": " : ""}${times.join(", and ")}.`;
 }
 
 function describeVotes(row, { validator_count, quorum, observation_deadline_ms }) {

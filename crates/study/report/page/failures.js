@@ -3,16 +3,21 @@
 const MARKED_LANE = "marked: unplanned failure";
 
 /** Returns the verdict's sentences on unplanned failures, and on a host whose delay invalidates the timing. */
-function describeFailures({ summary, findings: { unplanned_failures }, statistics: { marked_slots } }) {
+function describeFailures({
+  summary,
+  findings: { unplanned_failures, pendingMarkCount },
+  statistics: { marked_slots },
+}) {
   const counts = d3.rollups(
     unplanned_failures,
     (group) => group.length,
     ({ kind }) => kind,
   );
   const overloadedCount = summary?.timing_valid === false ? summary.host_overloaded_slots.slot_count : 0;
+  const markedCount = marked_slots.slot_count + pendingMarkCount;
   const marks =
-    marked_slots.slot_count > 0
-      ? `They marked ${formatCount(marked_slots.slot_count, "slot")}, which shares, reasons and percentiles leave out.`
+    markedCount > 0
+      ? `They marked ${formatCount(markedCount, "slot")}, which shares, reasons and percentiles leave out.`
       : "They marked no slot.";
   return [
     counts.length > 0 &&
@@ -22,6 +27,17 @@ function describeFailures({ summary, findings: { unplanned_failures }, statistic
         ? `The host's added delay distorted ${formatCount(overloadedCount, "other slot")}.`
         : `${summary.complete ? "Timing is invalid: the" : "The"} host was overloaded in ${formatCount(overloadedCount, "slot")}.`),
   ];
+}
+
+/** Maps each marked slot after `rowCount`, which has no row, to the value that its `unplanned_failure` column will have. */
+function collectPendingMarks(failures, rowCount) {
+  const marks = failures.flatMap(({ kind, marked_slots }) =>
+    marked_slots.ranges.flatMap(([first, last]) =>
+      d3.range(Math.max(first, rowCount + 1), last + 1).map((slot) => ({ slot, kind })),
+    ),
+  );
+  const joinKinds = (group) => [...new Set(group.map(({ kind }) => kind))].join("+");
+  return d3.rollup(marks, joinKinds, ({ slot }) => slot);
 }
 
 function describeMarks(kinds) {

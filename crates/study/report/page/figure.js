@@ -166,16 +166,40 @@ function createFigure(options, getPlotOptions) {
   ]);
 }
 
-/** Returns the marks of a labelled dashed line at `value` on `axis`, which is "x" or "y". */
-function createThresholdMarks(axis, value, label) {
+/** Returns the marks of a labelled dashed line at `value` on `axis`, which is "x" or "y". `dx` and `dy` move the label. */
+function createThresholdMarks(axis, value, label, { dx = 0, dy = 0 } = {}) {
   const style = { stroke: COLORS.black, strokeDasharray: "4 3" };
-  const text = { [axis]: (datum) => datum, text: () => label, lineAnchor: "bottom", dy: -4, fontSize: 12 };
+  const text = {
+    [axis]: (datum) => datum,
+    text: () => label,
+    lineAnchor: "bottom",
+    dx,
+    dy: dy - 4,
+    fontSize: 12,
+  };
   return axis === "x"
     ? [Plot.ruleX([value], style), Plot.text([value], { ...text, frameAnchor: "top" })]
     : [
         Plot.ruleY([value], style),
         Plot.text([value], { ...text, frameAnchor: "right", stroke: "white", fill: COLORS.black }),
       ];
+}
+
+/**
+ * Returns the `marks` of `thresholds`, which are pairs of a value on the horizontal axis and a label, in increasing order,
+ * and the `marginTop` that they need. Each label takes the lowest line on which it overlaps no other, and stays to the right
+ * of the vertical axis. `getOffset` converts a value to pixels from that axis.
+ */
+function layOutThresholds(thresholds, getOffset) {
+  const lineEnds = [];
+  const marks = thresholds.map(([value, label]) => {
+    const halfWidth = measureText(label) / 2;
+    const center = Math.max(getOffset(value), halfWidth);
+    const lineIndex = [...lineEnds, -Infinity].findIndex((end) => end < center - halfWidth);
+    lineEnds[lineIndex] = center + halfWidth;
+    return createThresholdMarks("x", value, label, { dx: center - getOffset(value), dy: -lineIndex * LINE_HEIGHT });
+  });
+  return { marks, marginTop: 4 + Math.max(1, lineEnds.length) * LINE_HEIGHT };
 }
 
 /** Gives each of `labels` a colour and a dash pattern. */

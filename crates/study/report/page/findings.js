@@ -51,8 +51,31 @@ function listFindings({ promises, stalls, finality_stalls, fault_model_excesses,
   };
 }
 
+/** Versions up to 0.4.0 listed this many violated slots of a promise. */
+const OLD_VIOLATION_LIMIT = 1000;
+
+/** Returns each list that an earlier version truncated, with its `lastSlot` and a `message` that says so. */
+function listTruncations({ promises = {}, fault_model_excesses = [] }, { program_version }) {
+  const createTruncation = (subject, lastSlot) => ({
+    lastSlot,
+    message: `Version ${program_version} did not list ${subject} after slot ${formatNumber(lastSlot)}, so a later slot may have one.`,
+  });
+  const isTruncated = ({ violations, violation_count }) =>
+    /^0\.[0-4]\./.test(program_version) &&
+    violations.length === OLD_VIOLATION_LIMIT &&
+    violation_count > violations.length;
+  return [
+    ...Object.entries(promises)
+      .filter(([, result]) => isTruncated(result))
+      .map(([name, { violations }]) => createTruncation(`violations of ${name}`, violations.at(-1).slot)),
+    ...fault_model_excesses
+      .filter(({ slots }) => slots.range_count > slots.ranges.length)
+      .map(({ slots }) => createTruncation("excesses of the fault model", slots.ranges.at(-1)[1])),
+  ];
+}
+
 /** Returns what the checker has found, from the summary or during a live run, with the lanes of each slot. */
-function collectFindings({ summary, findings, columns, parameters }) {
+function collectFindings({ summary, findings, columns, parameters, manifest, omitted_row_count }) {
   const source = summary ?? findings;
   const lists = source ? listFindings(source) : { violations: [], stalls: [], excesses: [] };
   const slotLanes = new Map();
@@ -68,8 +91,20 @@ function collectFindings({ summary, findings, columns, parameters }) {
   );
   lists.stalls.forEach((stall) => addRange(STALL_LANE, stall.first_slot, stall.last_slot));
   lists.excesses.flatMap(({ slots }) => slots.ranges).forEach((range) => addRange(EXCESS_LANE, ...range));
-  columns.unplanned_failure.forEach((kinds, index) => kinds && addRange(MARKED_LANE, index + 1));
-  return { promises: {}, unplanned_failures: [], ...source, ...lists, slotLanes, marks: columns.unplanned_failure };
+  const marks = [...columns.unplanned_failure];
+  const pendingMarks = collectPendingMarks(source?.unplanned_failures ?? [], marks.length + omitted_row_count);
+  pendingMarks.forEach((kinds, slot) => (marks[slot - 1] = kinds));
+  marks.forEach((kinds, index) => kinds && addRange(MARKED_LANE, index + 1));
+  return {
+    promises: {},
+    unplanned_failures: [],
+    ...source,
+    ...lists,
+    slotLanes,
+    marks,
+    pendingMarkCount: pendingMarks.size,
+    truncations: listTruncations(source ?? {}, manifest),
+  };
 }
 
 function createSlotLink(slot, showSlot, lastSlot = slot) {
@@ -97,7 +132,7 @@ function describeStalls({ findings: { finality_stalls: totals, stalls }, state, 
 
 /** Returns the verdict's paragraphs on lost payloads, the fault model and stalls. */
 function describeFindings(run, showSlot) {
-  const { lost_payload_count, excesses } = run.findings;
+  const { lost_payload_count, excesses, truncations } = run.findings;
   return [
     lost_payload_count > 0 &&
       `Lost: ${formatCount(lost_payload_count, "proven payload")}, which the remaining shards could not rebuild.`,
@@ -105,16 +140,18 @@ function describeFindings(run, showSlot) {
       `The fault model was exceeded: ${message}. `,
       createSlotLink(first_slot, showSlot),
     ]),
+    ...truncations.map(({ message }) => message),
     ...describeStalls(run, showSlot),
   ];
 }
 
-function describeSlotFindings({ violations, stalls, excesses, marks }, slot) {
+function describeSlotFindings({ violations, stalls, excesses, marks, truncations }, slot) {
   const isInRange = ([first, last]) => slot >= first && slot <= last;
   const describeStall = ({ first_slot, last_slot, message }) =>
     `Finality stalled from slot ${formatNumber(first_slot)} to ${formatNumber(last_slot)}: ${message}.`;
   return [
     ...describeMarks(marks[slot - 1]),
+    ...truncations.filter(({ lastSlot }) => slot > lastSlot).map(({ message }) => message),
     ...violations
       .filter((found) => found.slot === slot)
       .map(({ promise, message }) => `Violation of ${promise}: ${message}.`),
@@ -136,7 +173,7 @@ function createFindingSections({ findings, parameters }, showSlot) {
     {
       id: "violations",
       title: "Violations",
-      caption: `${formatCount(violationCount, "violation")} in total. The table has the first of each slot, for up to 1,000 slots of each promise.`,
+      caption: `${formatCount(violationCount, "violation")} in total. The table has the first of each promise in each slot.`,
       rows: violations,
       columns: [
         { title: "Slot", getValue: ({ slot }) => createSlotLink(slot, showSlot), getSortValue: ({ slot }) => slot },

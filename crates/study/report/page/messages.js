@@ -29,16 +29,30 @@ function createMessageFigure({ slot_ms, prevote_deadline_ms, observation_deadlin
   const [y, color] = [(_, index) => index, (step) => getStepStyle(step).color];
   const getMedian = (step) => step.median_ms ?? step.start_ms;
   const describeStep = (step) => `${getStepLabel(step)}\n${step.count} × ${step.from}${step.to && ` → ${step.to}`}`;
+  const marginLeft = d3.max(steps, (step) => measureText(getStepLabel(step))) + 16;
+  const [start, end] = d3.extent([
+    0,
+    slot_ms,
+    ...steps.flatMap((step) => [step.start_ms, step.median_ms, step.end_ms]),
+  ]);
+  const thresholds = [
+    [0, "start"],
+    [prevote_deadline_ms, "prevote"],
+    [observation_deadline_ms, "observation"],
+    [slot_ms, "end"],
+  ];
+  const thresholdLayout = layOutThresholds(
+    thresholds,
+    d3.scaleLinear([start, end], [0, WIDE_FIGURE_WIDTH - marginLeft - MARGIN_RIGHT]),
+  );
   return createFigure(options, () => ({
-    height: 70 + steps.length * STEP_ROW_HEIGHT,
-    marginLeft: d3.max(steps, (step) => measureText(getStepLabel(step))) + 16,
+    height: 50 + thresholdLayout.marginTop + steps.length * STEP_ROW_HEIGHT,
+    marginTop: thresholdLayout.marginTop,
+    marginLeft,
     x: { label: `Time from the start of slot ${formatNumber(slot)} (ms)`, inset: 8 },
     y: { type: "point", label: null, tickFormat: (index) => getStepLabel(steps[index]) },
     marks: [
-      createThresholdMarks("x", 0, "start"),
-      createThresholdMarks("x", prevote_deadline_ms, "prevote"),
-      createThresholdMarks("x", observation_deadline_ms, "observation"),
-      createThresholdMarks("x", slot_ms, "end"),
+      thresholdLayout.marks,
       Plot.ruleY(steps, {
         y,
         x1: (step) => step.start_ms ?? step.median_ms,

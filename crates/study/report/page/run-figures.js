@@ -53,14 +53,15 @@ function createCdfFigure(run, { histograms, axisLabel, thresholds, ...options })
         const style = { curve: "step-after", stroke: color, strokeDasharray: dash, strokeWidth: 2 };
         return Plot.line(steps, { x: "time_ms", y: "cumulative_share", ...style });
       };
+      const thresholdLayout = layOutThresholds(
+        thresholds,
+        d3.scaleLinear([0, end], [0, FIGURE_WIDTH - MARGIN_LEFT - MARGIN_RIGHT]),
+      );
       return {
+        marginTop: thresholdLayout.marginTop,
         x: { label: axisLabel, domain: [0, end], ticks: 6 },
         y: { label: "Cumulative share (%)", domain: [0, 100], percent: true, ticks: 5 },
-        marks: [
-          Plot.ruleY([0]),
-          thresholds.map((threshold) => createThresholdMarks("x", ...threshold)),
-          legend.map(createLine),
-        ],
+        marks: [Plot.ruleY([0]), thresholdLayout.marks, legend.map(createLine)],
       };
     },
   );
@@ -248,7 +249,7 @@ function createBuilderFigures({ statistics }) {
   const defineEthColumn = (title, key) => ({
     title: `${title} (ETH)`,
     getValue: (row) => d3.format(",.3f")(row[key] / GWEI_PER_ETH),
-    getSortValue: (row) => row[key],
+    getSortValue: (row) => row[key] / GWEI_PER_ETH,
     isNumeric: true,
   });
   const listCsvRows = (row) => [{ ...row, currency_unit: "gwei" }];

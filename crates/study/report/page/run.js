@@ -5,6 +5,8 @@ function judgeRun({ state, summary, findings }) {
   const listPromises = (isListed) => Object.keys(PROMISES).filter((name) => isListed(findings.promises[name] ?? {}));
   const violated = listPromises(({ status }) => status === "violated");
   if (violated.length > 0) return ["violated", `Violated: ${violated.join(", ")}.`];
+  if (state === "live" && !findings.open_slot)
+    return ["incomplete", "The run is in progress, and its checker has not reported yet."];
   if (state === "live") return ["incomplete", "The run is in progress, and no violation has been found."];
   if (state === "disconnected") return ["incomplete", "The run does not answer, so its result is unknown."];
   if (!summary?.complete || listPromises(({ status }) => status === "incomplete").length > 0) {
@@ -17,19 +19,36 @@ function judgeRun({ state, summary, findings }) {
 }
 
 /** Returns sentences on how far a run that is not complete has come. */
-function describeProgress({ state, summary, parameters, row_count, ended_slot, saved_slot, pending_faults }) {
+function describeProgress({
+  state,
+  summary,
+  parameters,
+  row_count,
+  ended_slot,
+  saved_slot,
+  findings,
+  statistics,
+  pending_faults,
+}) {
   if (summary?.complete) return [];
-  const faults = pending_faults.at(-1)?.replaceAll("+", ", ");
+  const lastSave = `Last saved slot: ${formatNumber(saved_slot)}.`;
   const position = ended_slot === null ? "No slot has ended." : `Slot ${formatNumber(ended_slot)} has ended.`;
   const sentences = {
-    live: `Current slot: ${formatNumber((ended_slot ?? -1) + 1)}. Last saved slot: ${formatNumber(saved_slot)}. Injected faults: ${faults || "none"}.`,
+    live: findings.open_slot
+      ? `Current slot: ${formatNumber(findings.open_slot)}. ${lastSave} Injected faults: ${pending_faults.at(-1)?.replaceAll("+", ", ") || "none"}.`
+      : `The nodes are starting. ${lastSave}`,
     disconnected: `This page shows the last update that arrived. ${position} For the result, run: slotsim report DIR`,
     replayed: `The run was killed, or is still running. This page shows its evidence so far. ${position}`,
     ended: "The run was interrupted, a node failed, or a slot was never saved.",
     "not-started": "The run has recorded nothing.",
   };
   const total = formatCount(parameters.slot_count, "slot");
-  return [`${formatNumber(row_count)} of ${total} have results, and every share is of those.`, sentences[state]];
+  const unsavedCount = statistics.outcomes.unsaved;
+  const shares =
+    unsavedCount > 0
+      ? `. Shares also count the ${formatCount(unsavedCount, "unsaved slot")}`
+      : ", and every share is of those";
+  return [`${formatNumber(row_count - unsavedCount)} of ${total} have results${shares}.`, sentences[state]];
 }
 
 function createRunVerdict(run, showSlot) {
@@ -128,13 +147,17 @@ function createTimeBaseNote({ manifest, clock }) {
 }
 
 function createRunHeader({ manifest, parameters, clock, recorded_slot_ms }) {
+  const scaledLength =
+    parameters.slot_ms === recorded_slot_ms
+      ? ""
+      : ` (${formatMilliseconds(parameters.slot_ms)} in ${REAL_TERMS_LABEL})`;
   return createPageHeader(
     manifest.scenario,
     [
       `${manifest.engine} engine${clock ? `, ${clock} clock` : ""}`,
       formatCount(parameters.validator_count, "validator"),
       formatCount(parameters.builder_count, "builder"),
-      `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(recorded_slot_ms)}`,
+      `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(recorded_slot_ms)}${scaledLength}`,
       parameters.voting_rule,
       `seed ${parameters.seed}`,
     ],

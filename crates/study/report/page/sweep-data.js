@@ -8,7 +8,6 @@ function scalePointTimes({ metrics, results: { axis_types } }, point, factor) {
       ...estimate,
       mean: scaleValue(estimate.mean, index),
       interval: estimate.interval?.map((limit) => scaleValue(limit, index)),
-      all_seeds_interval: estimate.all_seeds_interval?.map((limit) => scaleValue(limit, index)),
     };
   const getKeyFactor = (index) => (axis_types[index].has_protocol_times ? factor : 1);
   return {
@@ -18,7 +17,12 @@ function scalePointTimes({ metrics, results: { axis_types } }, point, factor) {
     ),
     runs: point.runs.map((run) => ({ ...run, values: run.values.map(scaleValue) })),
     estimates: point.estimates.map(scaleEstimate),
-    differences: point.differences.map((differences) => differences?.map(scaleEstimate)),
+    // The baseline may have another slot length, so no factor scales a difference.
+    differences: point.differences.map((differences, axisIndex) =>
+      differences?.map(
+        (difference, index) => (isInRealTerms && point.scaled_differences[axisIndex][index]) || difference,
+      ),
+    ),
   };
 }
 

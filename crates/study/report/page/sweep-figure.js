@@ -29,7 +29,10 @@ function createMetricFigure(sweep, metricIndex, view) {
     .filter(({ row }) => row?.run_count > 0);
   const title = compared ? `${metric.title}: difference from ${compared.labels[0]}` : metric.title;
   if (entries.length === 0)
-    return createFigureFrame({ id: metric.name, title, placeholder: "No run has a value." }, null);
+    return createFigureFrame(
+      { id: metric.name, title, placeholder: compared ? "No pair of runs has a value." : "No run has a value." },
+      null,
+    );
 
   const points = entries.map(({ point }) => point);
   const axis = x.unit === null ? createCategoryAxis(x, points) : createQuantityAxis(x, points);

@@ -3,6 +3,7 @@
 const defineLabelColumns = (axes) =>
   axes.map(({ key, index, unit }) => ({
     title: key,
+    unit,
     getValue: (row) => row.labels[index],
     getSortValue: (row) => (unit === null ? row.labels : row.quantities)[index],
     isKey: true,
@@ -73,8 +74,8 @@ function createViolationSections({ axes }, runs) {
     title: "First violation of each promise in each run",
     isWide: true,
     rows,
-    listCsvRows: ({ labels, seed, name, promise, slot, message }) => [
-      { ...describeLabels(axes, labels), seed, run: name, promise, slot, message },
+    listCsvRows: ({ labels, seed, name, promise, slot, message, fault_model_exceeded_in_slot }) => [
+      { ...describeLabels(axes, labels), seed, run: name, promise, slot, message, fault_model_exceeded_in_slot },
     ],
     columns: [
       ...defineLabelColumns(axes),
@@ -82,6 +83,7 @@ function createViolationSections({ axes }, runs) {
       { title: "Report", getValue: createRunLink, getSortValue: (run) => run.name },
       defineTextColumn("Promise", "promise"),
       defineNumberColumn("Slot", "slot"),
+      defineNumberColumn("Fault model exceeded in slot", "fault_model_exceeded_in_slot"),
       defineTextColumn("Finding", "message"),
     ],
   });

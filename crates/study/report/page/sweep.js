@@ -17,8 +17,12 @@ function readAxisSelection({ axes }) {
     const defaultIndex = role === "x" || !parameters.has(role) ? (freeIndices[0] ?? -1) : -1;
     roles[role] = freeIndices.includes(findAxis(role)) ? findAxis(role) : defaultIndex;
   }
-  const fixedIndices = axes.map(({ key, labels }) => Math.max(0, labels.indexOf(parameters.get(`fixed.${key}`))));
-  return { roles, fixedIndices, comparedIndex: findAxis("compare") };
+  const comparedIndex = axes[findAxis("compare")]?.labels.length > 1 ? findAxis("compare") : -1;
+  // The first value of the compared key is the baseline, which has no difference.
+  const fixedIndices = axes.map(({ key, labels }, index) =>
+    Math.max(index === comparedIndex ? 1 : 0, labels.indexOf(parameters.get(`fixed.${key}`))),
+  );
+  return { roles, fixedIndices, comparedIndex };
 }
 
 /** States which runs the means rest on. In an unfinished sweep, points may have finished different seeds. */
@@ -59,7 +63,7 @@ function createAxisControls({ axes, manifest }, { roles, fixedIndices, comparedI
     });
   };
   const createValueSelect = ({ key, index, labels }) =>
-    createSelect(key, [...labels.entries()], fixedIndices[index], (valueIndex) =>
+    createSelect(key, [...labels.entries()].slice(index === comparedIndex ? 1 : 0), fixedIndices[index], (valueIndex) =>
       updateView({ [`fixed.${key}`]: manifest.axes[index].labels[valueIndex] }),
     );
   const comparisons = listComparableAxes(axes).map((axis) => [axis.index, describeComparison(axis)]);
@@ -111,6 +115,22 @@ function describeRunResult({ exit_status, is_complete, promises }) {
   return ["incomplete", hasMissingData ? "? incomplete" : "? invalid timing"];
 }
 
+const hasExceededFaultModel = (run) => run.fault_model_exceeded_in_slot !== null;
+
+/** Returns sentences on the faults that `--slots` dropped, and on the runs that exceeded the fault model. */
+function describeSweepFaults(runs) {
+  const describeShare = (count) => `${formatNumber(count)} of ${formatCount(runs.length, "finished run")}`;
+  const droppedFaults = d3.groups(
+    runs.flatMap((run) => [...new Set(run.dropped_faults)]),
+    (fault) => fault,
+  );
+  const exceededCount = runs.filter(hasExceededFaultModel).length;
+  return [
+    ...droppedFaults.map(([fault, { length }]) => `Dropped by --slots in ${describeShare(length)}: ${fault}.`),
+    exceededCount > 0 && `The fault model was exceeded in ${describeShare(exceededCount)}.`,
+  ];
+}
+
 function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs) {
   const counts = d3.rollup(
     runs,
@@ -127,6 +147,8 @@ function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs)
     createRunLink(run),
     ` (${describePoint(axes, run.labels)}, seed ${run.seed}) violates `,
     `${run.violations.map(({ promise, slot }) => `${promise} in slot ${formatNumber(slot)}`).join(" and ")}.`,
+    hasExceededFaultModel(run) &&
+      ` It exceeded the fault model in slot ${formatNumber(run.fault_model_exceeded_in_slot)}.`,
   ];
   const namedRuns = runs.filter(({ violations }) => violations.length > 0).slice(0, MAX_VERDICT_RUN_COUNT);
   if (counts.has("violated"))
@@ -134,9 +156,13 @@ function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs)
       ...namedRuns.map(describeViolatedRun),
       counts.get("violated") > namedRuns.length && "The table below has the others.",
       ...details,
+      ...describeSweepFaults(runs),
     ]);
   if (details.some(Boolean))
-    return createVerdict("incomplete", "No violation was found, but some results are incomplete.", details);
+    return createVerdict("incomplete", "No violation was found, but some results are incomplete.", [
+      ...details,
+      ...describeSweepFaults(runs),
+    ]);
   const describeUnexercised = (name) => {
     const count = runs.filter((run) => run.unexercised_promises.includes(name)).length;
     return count > 0 && `${capitalizeText(name)} was not exercised in ${formatNumber(count)} of them.`;
@@ -145,7 +171,7 @@ function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs)
   return createVerdict(
     "holds",
     `All five promises hold in ${total}${notes.some(Boolean) ? ", as far as tested" : ""}.`,
-    notes,
+    [...notes, ...describeSweepFaults(runs)],
   );
 }
 
@@ -157,6 +183,7 @@ function drawSweepPage(main, metricContainer, recordedSweep) {
     `${manifest.engine} engine`,
     ...manifest.axes.map(({ key, labels }) => `${formatCount(labels.length, "value")} of ${key}`),
     ...sweep.fixedSettings,
+    ...(runs.some((run) => run.dropped_faults.length > 0) ? ["--slots dropped faults"] : []),
     formatCount(manifest.seed_count, "seed"),
     describeBuild(manifest),
   ];

@@ -14,11 +14,18 @@ const tableStates = new Map();
 const defineTextColumn = (title, key) => ({ title, getValue: (row) => row[key] });
 const defineNumberColumn = (title, key) => ({ ...defineTextColumn(title, key), isNumeric: true });
 const getSortValue = (column, row) => (column.getSortValue ?? column.getValue)(row);
+const formatCell = (value) => (typeof value === "number" || value === null ? formatNumber(value) : value);
+const normalizeText = (text) => text.toLowerCase().replaceAll("−", "-");
 
 function getCellText(column, row) {
-  const value = column.getValue(row);
-  return String(value?.textContent ?? value ?? "").toLowerCase();
+  const value = formatCell(column.getValue(row));
+  return normalizeText(String(value?.textContent ?? value ?? ""));
 }
+
+/** Returns the first word of the column's `unit`, or of the parentheses that end its title. */
+const getColumnUnit = ({ unit, title }) => (unit ?? /\((.*)\)$/.exec(title)?.[1] ?? "").split(/[, ]/)[0];
+
+class FilterError extends Error {}
 
 /** Returns a predicate for one term of a filter, which is in lower case. */
 function parseFilterTerm(term, { rows, columns }) {
@@ -26,10 +33,15 @@ function parseFilterTerm(term, { rows, columns }) {
   const hasName = (column) => [column.title, column.name].some((text) => text?.toLowerCase().includes(name));
   const column = name && columns.find(hasName);
   if (column) {
-    // An operand that is a cell's text, such as `1s`, stands for that cell's value.
-    const equalRow = rows.find((row) => getCellText(column, row) === operand);
-    const limit = equalRow ? getSortValue(column, equalRow) : Number(operand.replace(/,|(%|ms)$/g, ""));
+    // An operand that is a cell's text, such as `1s`, stands for that cell's value, unless the cell is a rounded number.
+    const hasOperand = (row) => getCellText(column, row) === operand;
+    const [equalRow, quantity] = [rows.find(hasOperand), parseQuantity(operand, getColumnUnit(column))];
+    const isCellValue = equalRow && (!column.isNumeric || Number.isNaN(quantity));
+    const limit = isCellValue ? getSortValue(column, equalRow) : quantity;
+    if (Number.isNaN(limit))
+      throw new FilterError(`"${operand}" is neither a cell of "${column.title}" nor a number in its unit.`);
     return (row) => {
+      if (operator === "=" && hasOperand(row)) return true;
       const order = d3.ascending(getSortValue(column, row), limit);
       return !Number.isNaN(order) && operator.includes("<=>"[order + 1]);
     };
@@ -44,9 +56,9 @@ function parseFilterTerm(term, { rows, columns }) {
 /** Returns the rows that match `filter`, in order. Rows without a value are last in either direction. */
 function selectRows(table, { filter, sortIndex, isDescending }) {
   const terms =
-    filter
-      .toLowerCase()
+    normalizeText(filter)
       .replace(/\s*([<>=]+)\s*/g, "$1")
+      .replace(/(?<=\d)\s+(\S+)/g, (text, word) => (isUnitSuffix(word) ? word : text))
       .match(/\S+/g) ?? [];
   const predicates = terms.map((term) => parseFilterTerm(term, table));
   const rows = table.rows.filter((row) => predicates.every((matchesRow) => matchesRow(row)));
@@ -89,7 +101,7 @@ const insertWordBreaks = (text) => text.split(/(?<=[._])/).flatMap((part) => [pa
  * Creates a table of `options.rows`. `options.listCsvRows` maps a row to those of the CSV file.
  *
  * A column has a `title`, and `getValue`, which returns a number, text or an element. Optionally it has `getSortValue`,
- * a second `name` for filters, `isNumeric`, and `isKey`, which keeps it in view. Key columns come first.
+ * a second `name` and a `unit` for filters, `isNumeric`, and `isKey`, which keeps it in view. Key columns come first.
  */
 function createTable(options) {
   const { id, title, rows, columns, listCsvRows = (row) => [row] } = options;
@@ -116,16 +128,23 @@ function createTable(options) {
   const csvButton = createCsvButton(id, () => selectRows(options, state).flatMap(listCsvRows));
 
   function drawRows() {
-    const formatCell = (value) => (typeof value === "number" || value === null ? formatNumber(value) : value);
     const createRow = (row) => createTableRow("td", columns, (column) => formatCell(column.getValue(row)));
-    const matches = selectRows(options, state);
+    let [matches, filterError] = [[], null];
+    try {
+      matches = selectRows(options, state);
+    } catch (error) {
+      if (!(error instanceof FilterError)) throw error;
+      filterError = error;
+    }
     body.replaceChildren(...matches.slice(0, state.rowLimit).map(createRow));
     const direction = state.isDescending ? "descending" : "ascending";
     for (const cell of header.cells) cell.ariaSort = cell.cellIndex === state.sortIndex ? direction : null;
     moreRowsButton.hidden = matches.length <= state.rowLimit;
     csvButton.disabled = matches.length === 0;
     const notes = [
+      filterError && `The filter is invalid: ${filterError.message}`,
       state.filter &&
+        !filterError &&
         `The filter "${state.filter}" matches ${formatNumber(matches.length)} of ${formatCount(rows.length, "row")}.`,
       matches.length > state.rowLimit &&
         `These are the first ${formatCount(state.rowLimit, "row")}; the CSV file has all ${formatNumber(matches.length)}.`,

@@ -306,9 +306,12 @@ class Timeline {
     this.#showRange((first + last) / 2 + share * (last - first + 1), last - first + 1);
   }
 
+  /** Searches from the selected slot if it is visible, and otherwise from the near end of the visible range. */
   #selectUnprovenSlot(step) {
     const { outcome } = this.#run.columns;
-    let slot = (this.#selectedSlot ?? 0) + step;
+    const [first, last] = this.#getRange();
+    const isSelectionVisible = this.#selectedSlot >= first && this.#selectedSlot <= last;
+    let slot = isSelectionVisible ? this.#selectedSlot + step : step > 0 ? first : last;
     while (outcome[slot - 1] === "proven") slot += step;
     if (outcome[slot - 1] !== undefined) this.selectSlot(slot);
   }

@@ -4,8 +4,8 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
 use slotsim_results::{
-    Findings, FrameReader, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
-    SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
+    Findings, FrameReader, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE,
+    SLOTS_CSV_FILE, SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Digest, MILLISECOND, Nanos, Slot};
@@ -93,7 +93,7 @@ impl RunData {
         let config = scenario.create_config(Digest::default());
         // A run creates its table once the header of its recording is whole.
         let has_table = path.join(SLOTS_CSV_FILE).exists();
-        let (verdict, rows) = match progress {
+        let (mut verdict, rows) = match progress {
             Some(mut progress) => {
                 let mut rows = if has_table { directory.read_rows()? } else { Vec::new() };
                 for row in std::mem::take(&mut progress.findings.pending_rows) {
@@ -102,9 +102,9 @@ impl RunData {
                 }
                 (Verdict::Live(progress), rows)
             }
-            // The summary is read first, because the rows are whole once it exists.
             None if path.join(SUMMARY_FILE).exists() => {
-                (Verdict::Ended { summary: directory.read_summary()? }, directory.read_rows()?)
+                let (summary, rows) = directory.read_results()?;
+                (Verdict::Ended { summary }, rows)
             }
             None if has_table => {
                 let (summary, rows) = replay_recording(directory)?;
@@ -115,11 +115,17 @@ impl RunData {
         if has_table && path.join(RECORDING_FILE).exists() {
             frame_reader.read_frames(directory)?;
         }
+        // A resumed run has saved slots before its checker first reports.
+        if let Verdict::Live(progress) = &mut verdict
+            && progress.saved_slot == Slot::GENESIS
+        {
+            progress.saved_slot = Slot(frame_reader.get_last_saved_slot());
+        }
         let fault_labels = frame_reader.get_fault_labels();
         let pending_faults = fault_labels.iter().take(MAX_ROW_COUNT.min(scenario.get_slot_count() as usize) + 1);
         let mut columns = transpose_rows(&rows[..rows.len().min(MAX_ROW_COUNT)])?;
         if !fault_labels.is_empty() {
-            replace_save_times(&mut columns, frame_reader);
+            replace_save_times(&mut columns, &rows, frame_reader);
         }
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
@@ -165,8 +171,10 @@ fn replay_recording(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)>
 }
 
 /// The recording also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.
-fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, frame_reader: &FrameReader) {
-    let save_times: Vec<_> = (1..=columns["slot"].len() as u64).map(|slot| frame_reader.get_save_times(slot)).collect();
+fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, rows: &[SlotRow], frame_reader: &FrameReader) {
+    let get_save_times =
+        |row: &SlotRow| frame_reader.get_save_times(row.slot).filter(|_| row.outcome != RowOutcome::Unsaved);
+    let save_times: Vec<_> = rows.iter().take(MAX_ROW_COUNT).map(get_save_times).collect();
     let mut set_column = |name, get_value: fn(SaveTimes) -> Value| {
         columns.insert(name, save_times.iter().map(|times| times.map_or(Value::Null, get_value)).collect());
     };

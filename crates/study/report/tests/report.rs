@@ -83,3 +83,32 @@ fn server_follows_the_run_and_refuses_other_host_names() {
     assert_eq!((&data["state"], &data["findings"]["lost_payload_count"]), (&json!("live"), &json!(3)));
     assert_eq!((&data["columns"]["slot"][21], &data["columns"]["save_count"][0]), (&json!(22), &json!(11)));
 }
+
+#[test]
+fn truncated_table_is_an_error_and_keeps_the_earlier_report() {
+    let output = tempfile::tempdir().unwrap();
+    let (scenario, directory) = create_directory(output.path());
+    slotsim_virtual::run(&scenario, &directory, Default::default()).unwrap();
+    let (report_path, csv_path) = (write_report(output.path()).unwrap(), output.path().join(SLOTS_CSV_FILE));
+    let (page, table) = (fs::read(&report_path).unwrap(), fs::read(&csv_path).unwrap());
+    for (length, row_count) in [(table.len() - 9, 21), (0, 0)] {
+        fs::write(&csv_path, &table[..length]).unwrap();
+        let error = format!("{:#}", write_report(output.path()).unwrap_err());
+        assert!(
+            error.contains(SLOTS_CSV_FILE) && error.contains(&format!("has {row_count} rows; expected 22")),
+            "{error}"
+        );
+        assert!(fs::read(&report_path).unwrap() == page);
+    }
+}
+
+#[test]
+fn server_has_the_recorded_saved_slot_before_the_first_progress() {
+    let output = tempfile::tempdir().unwrap();
+    let (scenario, directory) = create_directory(output.path());
+    slotsim_virtual::run(&scenario, &directory, Default::default()).unwrap();
+    let server = LiveServer::start(&directory).unwrap();
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let text = agent.get(server.get_url() + "data").call().unwrap().body_mut().read_to_string().unwrap();
+    assert_eq!(decode_data(&text)["saved_slot"], 22);
+}

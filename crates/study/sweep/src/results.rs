@@ -9,6 +9,8 @@ use slotsim_types::Digest;
 
 pub(crate) const EXIT_VIOLATED: u8 = 1;
 pub(crate) const EXIT_INCOMPLETE: u8 = 3;
+/// The slot length to which the report's "12 s terms" scale protocol times.
+const REAL_SLOT_MS: f64 = 12_000.0;
 
 #[derive(Debug, Serialize)]
 pub struct SweepResults {
@@ -32,6 +34,9 @@ pub struct PointResult {
     /// For each varied key, the difference in each of [`METRICS`] from the point with that key's first value; `None` if
     /// this point has the first value.
     pub differences: Vec<Option<Vec<Option<Difference>>>>,
+    /// Like `differences`, in 12 s terms, and `None` for a metric that is not a time. Each run is scaled by its own slot
+    /// length before the subtraction.
+    pub scaled_differences: Vec<Option<Vec<Option<Difference>>>>,
 }
 
 /// The first violation of one promise in a run.
@@ -54,6 +59,8 @@ struct Comparison {
     baseline_index: usize,
     /// For each of [`METRICS`], a sample of each seed at which both points have a value.
     samples: Vec<Vec<PairSample>>,
+    /// The same in 12 s terms; empty for a metric that is not a time.
+    scaled_samples: Vec<Vec<f64>>,
 }
 
 impl Comparison {
@@ -63,6 +70,17 @@ impl Comparison {
                 samples.push(measurement.subtract_baseline(baseline));
             }
         }
+    }
+
+    fn add_scaled_seed(&mut self, run: &RunResult, baseline: &RunResult) {
+        for (index, samples) in self.scaled_samples.iter_mut().enumerate() {
+            let times = run.get_scaled_time(index).zip(baseline.get_scaled_time(index));
+            samples.extend(times.map(|(time, baseline_time)| time - baseline_time));
+        }
+    }
+
+    fn estimate_scaled_differences(&self) -> Vec<Option<Difference>> {
+        self.scaled_samples.iter().map(|samples| Difference::from_values(samples)).collect()
     }
 
     fn estimate_differences(self) -> Vec<Option<Difference>> {
@@ -82,6 +100,9 @@ pub struct RunResult {
     pub promises: Vec<(&'static str, PromiseStatus)>,
     pub unexercised_promises: Vec<&'static str>,
     pub violations: Vec<Violation>,
+    pub fault_model_exceeded_in_slot: Option<u64>,
+    /// The faults that `--slots` dropped or shortened.
+    pub dropped_faults: Vec<String>,
     /// For each of [`METRICS`].
     pub values: Vec<Option<f64>>,
     pub digest: Digest,
@@ -99,7 +120,11 @@ impl SweepResults {
         let point_count = manifest.get_point_count();
         let create_comparison = |point_index, axis_index| {
             let baseline_index = manifest.get_baseline_index(point_index, axis_index)?;
-            Some(Comparison { baseline_index, samples: vec![Vec::new(); METRICS.len()] })
+            Some(Comparison {
+                baseline_index,
+                samples: vec![Vec::new(); METRICS.len()],
+                scaled_samples: vec![Vec::new(); METRICS.len()],
+            })
         };
         let list_comparisons =
             |point_index| (0..manifest.axes.len()).map(|index| create_comparison(point_index, index)).collect();
@@ -109,15 +134,21 @@ impl SweepResults {
         for seed_runs in manifest.list_runs().chunks(point_count) {
             // By point, and empty for an unfinished run. Only one seed's events are in memory at a time.
             let mut seed_measurements: Vec<Vec<Option<Measurement>>> = Vec::new();
-            for (&run, (runs, comparisons)) in seed_runs.iter().zip(&mut points) {
+            for &run in seed_runs {
                 let Some(directory) = directory.open_finished_run(run)? else {
                     unfinished_run_count += 1;
                     seed_measurements.push(Vec::new());
                     continue;
                 };
                 let (result, measurements) = RunResult::read(run, &directory)?;
+                let (earlier_points, later_points) = points.split_at_mut(run.point_index);
+                let (runs, comparisons) = &mut later_points[0];
                 for comparison in comparisons.iter_mut().flatten() {
                     comparison.add_seed(&measurements, &seed_measurements[comparison.baseline_index]);
+                    let (baseline_runs, _) = &earlier_points[comparison.baseline_index];
+                    if let Some(baseline) = baseline_runs.last().filter(|baseline| baseline.seed == run.seed) {
+                        comparison.add_scaled_seed(&result, baseline);
+                    }
                 }
                 runs.push(result);
                 seed_measurements.push(measurements);
@@ -136,6 +167,10 @@ impl SweepResults {
                         metric.estimate_mean(&runs.iter().filter_map(|run| run.samples[index]).collect::<Vec<_>>())
                     })
                     .collect(),
+                scaled_differences: comparisons
+                    .iter()
+                    .map(|entry| entry.as_ref().map(Comparison::estimate_scaled_differences))
+                    .collect(),
                 differences: comparisons.into_iter().map(|entry| entry.map(Comparison::estimate_differences)).collect(),
                 runs,
             }
@@ -151,6 +186,12 @@ pub fn combine_exit_statuses(statuses: impl IntoIterator<Item = Option<u8>>) -> 
 }
 
 impl RunResult {
+    /// Returns the metric at `metric_index` in 12 s terms, rounded to a microsecond as in the report, if it is a time.
+    fn get_scaled_time(&self, metric_index: usize) -> Option<f64> {
+        let time = self.values[metric_index].filter(|_| METRICS[metric_index].unit == "ms")?;
+        Some((time * (REAL_SLOT_MS / self.slot_ms) * 1000.0).round() / 1000.0)
+    }
+
     fn read(run: Run, directory: &RunDirectory) -> Result<(RunResult, Vec<Option<Measurement>>)> {
         let (summary, rows) = (directory.read_summary()?, directory.read_rows()?);
         anyhow::ensure!(
@@ -175,6 +216,8 @@ impl RunResult {
             violations: list_violations(&summary),
             values: samples.iter().map(|sample| sample.map(Sample::get_value)).collect(),
             digest: summary.digest,
+            fault_model_exceeded_in_slot: summary.fault_model_exceeded_in_slot,
+            dropped_faults: summary.dropped_faults,
             samples,
         };
         Ok((result, measurements))

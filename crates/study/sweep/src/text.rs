@@ -3,6 +3,8 @@
 use crate::results::{EXIT_INCOMPLETE, list_violations};
 use crate::{Difference, METRICS, Manifest, Run, RunResult, SweepDirectory, SweepResults, combine_exit_statuses};
 use anyhow::Result;
+use slotsim_results::ModelExcess;
+use std::collections::BTreeMap;
 
 /// The first metrics, which are printed for each point.
 const PRINTED_METRIC_COUNT: usize = 5;
@@ -35,7 +37,22 @@ pub fn format_results(manifest: &Manifest, results: &SweepResults) -> String {
         text += "\n*  The 95% interval excludes zero. It holds for the networks that these seeds drew.\n\
             ** So does the interval for all seeds, which is in differences.csv and may need more --seeds.\n";
     }
-    text
+    text + &format_dropped_faults(manifest, results)
+}
+
+/// Returns a line for each distinct list of faults that `--slots` dropped, with the points that lack them.
+fn format_dropped_faults(manifest: &Manifest, results: &SweepResults) -> String {
+    let mut points_by_faults: BTreeMap<String, Vec<String>> = BTreeMap::new();
+    for (index, point) in results.points.iter().enumerate() {
+        if let Some(run) = point.runs.iter().find(|run| !run.dropped_faults.is_empty()) {
+            points_by_faults.entry(run.dropped_faults.join("; ")).or_default().push(manifest.describe_point(index));
+        }
+    }
+    let format_line = |(faults, points): (String, Vec<String>)| {
+        let scope = if points.len() == results.points.len() { "every point".into() } else { points.join("; ") };
+        format!("\nNot injected: --slots dropped {faults} ({scope})\n")
+    };
+    points_by_faults.into_iter().map(format_line).collect()
 }
 
 /// Appends an asterisk for each interval that excludes zero.
@@ -62,10 +79,14 @@ fn describe_promises(runs: &[RunResult]) -> String {
     let mut names = runs.first().map_or(Vec::new(), |run| run.unexercised_promises.clone());
     names.retain(|name| runs.iter().all(|run| run.unexercised_promises.contains(name)));
     let matching_count = runs.iter().filter(|run| run.exit_status == status).count();
-    match status {
+    let verdict = match status {
         0 if names.is_empty() => "hold".into(),
         0 => format!("hold; not exercised: {}", names.join(", ")),
         _ => format!("{} in {matching_count} of {}", describe_exit_status(status), runs.len()),
+    };
+    match runs.iter().filter(|run| run.fault_model_exceeded_in_slot.is_some()).count() {
+        0 => verdict,
+        count => format!("{verdict}; fault model exceeded in {count} of {}", runs.len()),
     }
 }
 
@@ -84,9 +105,13 @@ pub fn format_violations(directory: &SweepDirectory, runs: &[Run]) -> Result<Str
     let mut entries = Vec::new();
     for &run in runs {
         let Some(summary) = directory.read_conclusive_summary(run)? else { continue };
+        let format_excess = |excess: &ModelExcess| {
+            format!("  fault model exceeded in slot {}: {}\n", excess.first_slot, excess.message)
+        };
+        let excesses: String = summary.fault_model_excesses.iter().map(format_excess).collect();
         for violation in list_violations(&summary) {
             entries.push(format!(
-                "Violation of {} with {}, seed {}\n  slot {}: {}\n  run  {}\n",
+                "Violation of {} with {}, seed {}\n  slot {}: {}\n{excesses}  run  {}\n",
                 violation.promise,
                 directory.get_manifest().describe_point(run.point_index),
                 run.seed,

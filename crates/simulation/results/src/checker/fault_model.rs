@@ -34,7 +34,7 @@ impl Checker {
     fn add_excess(&mut self, cause: ExcessCause, faulty_count: usize, groups: &[(&Bitmap, &str)]) {
         let slot = self.current_slot.0;
         if let Some(excess) = self.excesses.iter_mut().find(|excess| excess.cause == cause) {
-            return excess.slots.push(slot);
+            return excess.slots.push_with_limit(slot, usize::MAX);
         }
         let groups = groups.iter().filter(|(validators, _)| !validators.is_empty());
         let groups: Vec<_> = groups.map(|(validators, fault)| describe_validators(validators, fault)).collect();

@@ -13,6 +13,8 @@ pub struct Findings {
     pub finality_stalls: SlotSet,
     pub stalls: Vec<Stall>,
     pub unplanned_failures: Vec<UnplannedFailure>,
+    /// The first slot that is not checked.
+    pub open_slot: u64,
     /// The rows that follow those of `slots.csv`, and wait for nodes to save their slots.
     #[serde(skip)]
     pub pending_rows: Vec<SlotRow>,
@@ -21,6 +23,7 @@ pub struct Findings {
 impl Checker {
     pub fn get_findings(&self) -> Findings {
         Findings {
+            open_slot: self.next_frame_slot.0,
             pending_rows: self.list_pending_rows(),
             promises: self.promises.clone(),
             fault_model_excesses: self.excesses.clone(),

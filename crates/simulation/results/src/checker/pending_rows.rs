@@ -2,7 +2,7 @@
 
 use super::{Checker, activity::SlotActivity};
 use crate::{
-    SlotRow,
+    RowOutcome, SlotRow,
     histogram::{BinScale, Histogram, get_percentile_rank, to_milliseconds},
     recording::{Frame, SampleKind},
 };
@@ -65,6 +65,10 @@ impl Checker {
 
     /// The `missing_count` saves rank last, so a percentile that falls among them is unknown.
     fn complete_row(&self, pending: &PendingRow, missing_count: u64) -> SlotRow {
+        // Any saves of such a slot belong to a chain that conflicts with the committed one.
+        if pending.row.outcome == RowOutcome::Unsaved {
+            return pending.row.clone();
+        }
         let scale = BinScale::new(self.config.timing.slot_duration);
         let get_milliseconds = |times: &Histogram, percent| {
             let bin = times.get_bin_at_rank(get_percentile_rank(times.get_count() + missing_count, percent))?;

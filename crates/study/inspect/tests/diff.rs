@@ -1,0 +1,39 @@
+//! What `diff` reads beyond the scenario and the summary.
+
+use serde_json::json;
+use slotsim_inspect::compare_runs;
+use slotsim_results::{RunDirectory, SLOTS_CSV_FILE};
+use slotsim_scenario::{FaultChange, FaultCommand, Overrides, Scenario};
+use std::fs;
+use tempfile::TempDir;
+
+fn create_run() -> TempDir {
+    let output = tempfile::tempdir().unwrap();
+    let scenario = Scenario::load("quickstart", &Overrides::default(), &["view-merge"]).unwrap();
+    let directory = RunDirectory::create(Some(output.path()), "quickstart", "virtual", &scenario.to_toml()).unwrap();
+    slotsim_virtual::run(&scenario, &directory, Default::default()).unwrap();
+    output
+}
+
+#[test]
+fn fault_commands_are_settings() {
+    let (baseline, run) = (create_run(), create_run());
+    let compare_with_commands = |commands: &[FaultCommand]| {
+        fs::write(run.path().join("plan.json"), json!({ "fault_commands": commands }).to_string()).unwrap();
+        compare_runs([baseline.path(), run.path()]).unwrap()
+    };
+    assert!(compare_with_commands(&[]).contains("The settings are equal."));
+    let change = FaultChange::parse_add("withhold-proof", &[]).unwrap();
+    let text = compare_with_commands(&[FaultCommand { time: 5, change }]);
+    assert!(
+        text.lines().any(|line| line.starts_with("(fault commands).0") && line.ends_with("withhold-proof")),
+        "{text}"
+    );
+}
+
+#[test]
+fn truncated_table_is_an_error() {
+    let run = create_run();
+    fs::write(run.path().join(SLOTS_CSV_FILE), "").unwrap();
+    assert!(format!("{:#}", compare_runs([run.path(); 2]).unwrap_err()).contains("has 0 rows; expected 22"));
+}

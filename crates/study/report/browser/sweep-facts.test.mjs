@@ -1,0 +1,102 @@
+// A sweep's page has true differences, and names what its runs lacked or exceeded.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { downloadLines, getReportUrl, inspectPage, runSlotsim, writeScenario } from "./support.mjs";
+
+async function downloadRows(page, figureId) {
+  const [header, ...rows] = (await downloadLines(page, figureId)).map((line) => line.split(","));
+  return rows.map((cells) => Object.fromEntries(header.map((name, index) => [name, cells[index]])));
+}
+
+test("in 12 s terms a difference between slot lengths is that of the scaled runs", async () => {
+  writeScenario("plain.toml", "slots = 10");
+  runSlotsim(0, "sweep plain.toml --vary timing.slot=1.2s,2.4s,12s --seeds 2 --output lengths");
+  await inspectPage(`${getReportUrl("lengths")}#terms=12s&compare=timing.slot`, async (page) => {
+    const runs = await downloadRows(page, "runs");
+    const rows = [...(await downloadRows(page, "differences-0")), ...(await downloadRows(page, "proof_p99_ms"))];
+    const timeRows = rows.filter(({ metric }) => metric.endsWith("_ms"));
+    assert.equal(timeRows.length, 16);
+    for (const row of timeRows) {
+      const listValues = (label) => runs.filter((run) => run["timing.slot"] === label).map((run) => run[row.metric]);
+      const differences = listValues(row["timing.slot"]).map((value, index) => value - listValues("1.2s")[index]);
+      const mean = (differences[0] + differences[1]) / 2;
+      // Student's quantile for one degree of freedom.
+      const margin = (12.7062047 * Math.abs(differences[0] - differences[1])) / 2;
+      assert.ok(
+        Math.abs(row.mean - mean) < 0.01 && Math.abs((row.ci_high || mean) - mean - margin) < 0.01,
+        JSON.stringify(row),
+      );
+      assert.equal(Number(row.higher_count), differences.filter((difference) => difference > 0).length);
+    }
+  });
+});
+
+test("a filter converts the unit of its value, and names a value that it cannot read", async () => {
+  writeScenario("plain.toml", "slots = 10");
+  const keys =
+    "--vary payload.size=500kB,1MB,2MB --vary timing.observation_deadline=900ms,1s --vary network.packet_loss=0.001,0.01";
+  runSlotsim(0, `sweep plain.toml ${keys} --seeds 1 --output units`);
+  await inspectPage(getReportUrl("units"), async (page) => {
+    for (const [filter, expected] of [
+      ["size>750kB", 8],
+      ["size > 1.5 MB", 4],
+      ["size=0.5MB", 4],
+      ["size<1MiB", 8],
+      ["deadline<0.95s", 6],
+      ["deadline<=0.9s", 6],
+      ["packet_loss>0.005", 6],
+      ["packet_loss>0.5%", 6],
+      ["time_to_save_p50<1s", 12],
+      ["size>1s", 0],
+    ]) {
+      await page.locator("#runs").getByRole("searchbox").fill(filter);
+      assert.equal(await page.locator("#runs tbody tr").count(), expected, filter);
+    }
+    assert.match(await page.innerText("#runs"), /The filter is invalid: "1s" is neither a cell of "payload.size"/);
+  });
+});
+
+test("a compared key without a role is fixed at a value that has a difference", async () => {
+  writeScenario("plain.toml", "slots = 10");
+  runSlotsim(0, "sweep plain.toml --vary payload.size=1kB,2kB --vary prover.cost=1ms,2ms --seeds 1 --output fixed");
+  await inspectPage(
+    `${getReportUrl("fixed")}#series=&panels=&compare=prover.cost&fixed.prover.cost=1ms`,
+    async (page) => {
+      assert.match(await page.textContent("#noop_percent"), /difference from 1ms.*prover.cost = 2ms/s);
+      assert.deepEqual(await page.getByRole("combobox", { name: "prover.cost" }).locator("option").allInnerTexts(), [
+        "2ms",
+      ]);
+    },
+  );
+});
+
+test("a sweep names the faults that --slots dropped", async () => {
+  writeScenario("dropped.toml", "slots = 100", 'faults = [{ kind = "withhold-proof", slots = "50" }]');
+  const command = "sweep dropped.toml --vary faults.0.kind=withhold-proof,invalid-proof --slots 20 --seeds 1";
+  const { stdout } = runSlotsim(0, `${command} --output dropped`);
+  assert.match(stdout, /--slots dropped invalid-proof in slots 50 \(faults.0.kind=invalid-proof\)/);
+  await inspectPage(getReportUrl("dropped"), async (page) =>
+    assert.match(
+      await page.innerText(".verdict"),
+      /Dropped by --slots in 1 of 2 finished runs: withhold-proof in slots 50/,
+    ),
+  );
+});
+
+test("a sweep says that a run with a violation exceeded the fault model", async () => {
+  writeScenario(
+    "excess.toml",
+    "slots = 30",
+    'faults = [{ kind = "crash", validators = "0", slots = "10", disk = "empty" }]',
+  );
+  const { stdout } = runSlotsim(1, "sweep excess.toml --vary faults.0.validators=0-1,0-6 --seeds 1 --output excess");
+  assert.match(
+    stdout,
+    /VIOLATED in 1 of 1; fault model exceeded in 1 of 1.*Violation of.*fault model exceeded in slot 11: 7/s,
+  );
+  await inspectPage(getReportUrl("excess"), async (page) => {
+    assert.match(await page.innerText(".verdict"), /It exceeded the fault model in slot 11\..*exceeded in 1 of 2/s);
+    assert.match((await downloadLines(page, "violations")).join("\n"), /,fault_model_exceeded_in_slot\n.*,11$/m);
+  });
+});
