@@ -1,8 +1,8 @@
 //! Validates the `[network]` table and resolves it to a [`Topology`].
 
-use crate::error::{SettingError, SettingResult, check_range, find_name};
+use crate::error::{SettingError, SettingResult, check_range};
 use crate::latency_matrix::resolve_matrix;
-use crate::selection::{NodeLabels, SelectionScope};
+use crate::selection::{LabelKind, NodeLabels, SelectionScope};
 use crate::settings::{ClassSettings, GossipName, NodeOverride, ProfileName, Settings};
 use crate::units::{Bandwidth, Duration, Proportion, Share};
 use crate::{NodeGroup, NodeSet};
@@ -172,13 +172,8 @@ fn list_placements(assignments: &[NodeAssignment], profile: &Profile) -> Vec<Pla
 }
 
 fn apply_override(labels: &mut NodeLabels, node_override: &NodeOverride, config: &Config, seed: u64) -> SettingResult {
-    let region = node_override
-        .region
-        .as_ref()
-        .map(|name| find_name("region", "region", name, &labels.region_names))
-        .transpose()?;
-    let class =
-        node_override.class.as_ref().map(|name| find_name("class", "class", name, &labels.class_names)).transpose()?;
+    let region = node_override.region.as_ref().map(|name| labels.find_label(LabelKind::Region, name)).transpose()?;
+    let class = node_override.class.as_ref().map(|name| labels.find_label(LabelKind::Class, name)).transpose()?;
     let group = NodeGroup::new(&node_override.validators, &node_override.builders);
     let scope = SelectionScope { config, labels, slot: None };
     group.check_rounding(scope)?;

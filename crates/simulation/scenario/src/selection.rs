@@ -335,13 +335,23 @@ impl NodeSelection {
 }
 
 impl NodeLabels {
+    /// Returns the index of the region or class `name`. A region may differ in case, as it may in a latency file.
+    pub fn find_label(&self, kind: LabelKind, name: &str) -> SettingResult<usize> {
+        match kind {
+            LabelKind::Region => find_name("region", "region", name, &self.region_names).or_else(|error| {
+                self.region_names.iter().position(|known| known.to_lowercase() == name.to_lowercase()).ok_or(error)
+            }),
+            LabelKind::Class => find_name("class", "class", name, &self.class_names),
+        }
+    }
+
     /// Returns those of `node_ids` whose region or class is `name`.
     fn list_nodes(&self, kind: LabelKind, name: &str, node_ids: Range<u32>) -> Result<Vec<NodeId>, String> {
-        let (names, get_index): (_, fn(NodeAssignment) -> usize) = match kind {
-            LabelKind::Region => (&self.region_names, |assignment| assignment.region),
-            LabelKind::Class => (&self.class_names, |assignment| assignment.class),
+        let get_index = |assignment: NodeAssignment| match kind {
+            LabelKind::Region => assignment.region,
+            LabelKind::Class => assignment.class,
         };
-        let index = find_name("", &kind.to_string(), name, names).map_err(|error| error.message)?;
+        let index = self.find_label(kind, name).map_err(|error| error.message)?;
         Ok(node_ids.map(NodeId).filter(|node| get_index(self.assignments[node.as_usize()]) == index).collect())
     }
 }

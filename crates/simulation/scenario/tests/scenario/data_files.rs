@@ -155,6 +155,14 @@ fn listed_regions_select_from_the_file_and_latencies_are_scaled() {
 }
 
 #[test]
+fn overrides_and_selections_ignore_the_case_of_a_region() {
+    let overrides = "[{ validators = 'region:LIMA', builders = 'region:lima', region = 'oslo' }]";
+    let text = format!("{LATENCY}network.overrides = {overrides}");
+    let scenario = load_with_file(&text, ",Oslo,Lima\nOslo,2,200\nLima,200,3", &[]).unwrap();
+    assert!(create_config(&scenario).placements.iter().all(|placement| placement.region == 1));
+}
+
+#[test]
 fn file_with_the_regions_of_the_profile_keeps_their_shares() {
     let names = ["na-east", "na-west", "europe", "east-asia", "australia", "southeast-asia", "south-america"];
     let rows: String = names.iter().map(|name| format!("{name}{}\n", ",50".repeat(7))).collect();
