@@ -102,6 +102,7 @@ impl Coordinator<'_> {
         // A power loss can leave a report empty.
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default().into_totals();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
+        let initial_states = states.clone();
         let mut hosts =
             ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states, stop_cause: None };
 
@@ -125,7 +126,8 @@ impl Coordinator<'_> {
                 if plan.clock == ClockMode::Wall { state.time } else { state.measured_wall_duration }
             };
             let clock_seconds = hosts.states.iter().map(get_duration).max().unwrap_or(0) as f64 / SECOND as f64;
-            let wall_seconds = self.started_at.elapsed().as_secs_f64() + shared_plan.get_copy().previous_wall_seconds;
+            let wall_seconds = self.started_at.elapsed().as_secs_f64()
+                + shared_plan.get_copy().get_previous_wall_seconds(&initial_states);
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
             report.failures.extend(hosts.stop_cause.clone());
             let host_indices = shared_plan.get_copy().list_node_hosts(&self.genesis.config);

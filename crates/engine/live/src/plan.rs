@@ -173,6 +173,16 @@ impl Plan {
         *self.interrupted_at.insert(time.max(previous_time))
     }
 
+    /// Returns the wall time of the run before this coordinator, at whose start the hosts' stored reports were `states`.
+    pub fn get_previous_wall_seconds(&self, states: &[HostState]) -> f64 {
+        let measured_duration = states.iter().map(|state| state.measured_wall_duration).max().unwrap_or(0);
+        if self.clock == ClockMode::Wall {
+            self.previous_wall_seconds
+        } else {
+            measured_duration as f64 / SECOND as f64
+        }
+    }
+
     /// Makes the hosts stop their nodes and exit.
     pub fn release_hosts(&mut self) {
         self.is_interrupted |= !self.is_stop_requested;
@@ -361,6 +371,16 @@ mod tests {
             let mut plan = Plan { membership, genesis_unix_nanos, ..Plan::default() };
             plan.adopt_plan(Plan { is_released: true, ..Plan::default() });
             assert_eq!(plan.is_stop_requested, expected);
+        }
+    }
+
+    #[test]
+    fn protocol_time_of_an_earlier_attempt_is_not_wall_time() {
+        let states = [7, 9].map(|seconds| HostState { measured_wall_duration: seconds * SECOND, ..Default::default() });
+        for (clock, expected_seconds) in [(ClockMode::Fast, 9.0), (ClockMode::Wall, 100.0)] {
+            let mut plan = Plan { clock, ..Plan::default() };
+            plan.set_interruption_time(100 * SECOND);
+            assert_eq!(plan.get_previous_wall_seconds(&states), expected_seconds);
         }
     }
 }

@@ -7,11 +7,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation, Secrets};
 use slotsim_results::{FailureKind, Measurement, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::SECOND;
 
 use crate::checking::{StreamingCheck, create_recorder_options};
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
@@ -183,9 +181,6 @@ impl InterruptedRun<'_, '_> {
         let state = HostState::read(&self.layout, 0)?;
         let time = check.drain_logs()?.max(state.time);
         self.plan.set_interruption_time(time.max(data.end_time));
-        if self.plan.clock != ClockMode::Wall {
-            self.plan.previous_wall_seconds = state.measured_wall_duration as f64 / SECOND as f64;
-        }
         let wall_time_lost = HostState::measure_age(&self.layout, 0);
         for node in iter_nodes(&config) {
             let failure = Measurement::UnplannedFailure {

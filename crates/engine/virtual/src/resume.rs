@@ -81,8 +81,11 @@ fn replay_and_compare(directory: &RunDirectory, replay: &RunDirectory, options: 
             read_final_row_count(replay).unwrap_or(rows.len()),
         ]
     };
+    // An interrupt explains a difference in an unfinished row only if the build is the same.
+    let is_same_build = directory.read_manifest()?.is_from_build(get_build_id()?);
     let is_reproduced = |&(index, (earlier_row, row)): &(usize, (&SlotRow, &SlotRow))| {
-        earlier_row == row || (index >= earlier_final_count.min(final_count) && have_equal_records(earlier_row, row))
+        earlier_row == row
+            || (is_same_build && index >= earlier_final_count.min(final_count) && have_equal_records(earlier_row, row))
     };
     let equal_count = earlier_rows.iter().zip(&rows).enumerate().take_while(is_reproduced).count();
     let mut earlier_results = None;
@@ -92,7 +95,7 @@ fn replay_and_compare(directory: &RunDirectory, replay: &RunDirectory, options: 
         }
     } else if equal_count < rows.len() || is_complete {
         let slot = equal_count as u64 + 1;
-        if directory.read_manifest()?.is_from_build(get_build_id()?) {
+        if is_same_build {
             return Err(Error::ReplayMismatch { path: path.to_owned(), slot });
         }
         if is_complete {

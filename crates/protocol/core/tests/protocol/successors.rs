@@ -9,7 +9,7 @@ use slotsim_types::{
     Announcement, Availability, Backend, Bid, Block, Config, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos,
     NodeId, SigningDomain, Slot, Statement, StatementKind, View,
 };
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 /// Q = 8 and W = 4, and five `late` observations are evidence.
 const VALIDATOR_COUNT: u32 = 12;
@@ -185,6 +185,61 @@ fn builders_obtain_a_proof_that_only_validators_were_sent() {
 #[test]
 fn builders_rebuild_a_payload_of_which_only_shards_were_sent() {
     assert_eq!(run_with_unserved_builders(SAMPLING, is_payload_data_of), "PPPPP");
+}
+
+/// A6.
+#[test]
+fn builders_request_shards_earlier_from_slow_uplinks() {
+    let get_request_time = |uplink_bits_per_second| {
+        let mut config = Config { availability: SAMPLING, ..Config::new_uniform(VALIDATOR_COUNT, 3) };
+        for placement in &mut config.placements[..VALIDATOR_COUNT as usize] {
+            placement.uplink_bits_per_second = uplink_bits_per_second;
+        }
+        let mut cluster = create_configured_cluster(config);
+        let (sender, request_times) = mpsc::channel();
+        cluster.filter = Box::new(move |now, from, to, message| {
+            if from == SLOT_4_BUILDER && matches!(message, Message::ShardRequest(payload) if payload.slot == Slot(3)) {
+                sender.send(now).unwrap();
+            }
+            (to != SLOT_4_BUILDER || !is_payload_data_of(message, 3)).then_some(0)
+        });
+        cluster.run_until(SLOT_3_DEADLINE);
+        request_times.try_recv().unwrap()
+    };
+    assert!(get_request_time(100_000) + 50 * MILLISECOND < get_request_time(1_000_000_000));
+}
+
+/// A6: validator 0 needs 100 ms to send a shard.
+#[test]
+fn shard_of_this_slot_evicts_queued_shards_of_the_previous_slot() {
+    let run_into_slot_4 = |config| {
+        let mut cluster = create_configured_cluster(config);
+        let (sender, shards) = mpsc::channel();
+        drop_messages(&mut cluster, move |_, from, to, message| {
+            if let Message::Shard(shard) = message {
+                sender.send((from, to, shard.clone())).unwrap();
+            }
+            false
+        });
+        cluster.run_until(SLOT_4_START + 300 * MILLISECOND);
+        (cluster, shards)
+    };
+    let mut config = Config { availability: SAMPLING, ..Config::new_uniform(VALIDATOR_COUNT, 3) };
+    let shards: Vec<_> = run_into_slot_4(config.clone()).1.try_iter().map(|(_, _, shard)| shard).collect();
+    let get_shard = |slot| shards.iter().find(|shard| shard.payload.slot == Slot(slot)).unwrap();
+    let shard_bytes = Message::Shard(get_shard(3).clone()).get_wire_size(&config);
+    config.placements[0].uplink_bits_per_second = 80 * shard_bytes as u64;
+
+    let (mut cluster, sent_shards) = run_into_slot_4(config);
+    sent_shards.try_iter().for_each(drop);
+    for (builder, slot) in [(12, 3), (13, 3), (14, 3), (14, 4)] {
+        let message = Message::ShardRequest(get_shard(slot).payload);
+        cluster.deliver_input(NodeId(0), Input::Message { from: NodeId(builder), received_at: cluster.now, message });
+        cluster.run_until(cluster.now + 10 * MILLISECOND);
+    }
+    cluster.run_until(cluster.now + 500 * MILLISECOND);
+    let answers = sent_shards.try_iter().filter(|(from, to, _)| *from == NodeId(0) && to.0 >= VALIDATOR_COUNT);
+    assert_eq!(answers.map(|(_, _, shard)| shard.payload.slot.0).collect::<Vec<_>>(), [3, 4]);
 }
 
 /// A5: seven validators are served, three are not and two are down, so only `proven` has evidence and it needs one
