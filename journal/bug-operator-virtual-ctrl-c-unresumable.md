@@ -16,3 +16,6 @@ rows of an interrupted run and does not help existing directories.
 not run without the fix. Both scripts pass.
 
 **Cost.** In this case `resume` reads both recordings once more.
+
+**Later.** The tolerance for rows that an interrupt cut short also applied to runs of another build, and replaced a row of 0.4.0 without a copy.
+It now applies within one build only. `interrupted_virtual_run_finishes_and_loses_no_row` failed without that.
