@@ -167,7 +167,10 @@ impl Recorder {
     }
 
     pub fn get_findings(&self) -> Findings {
-        self.checker.get_findings()
+        let slot = self.checker.next_frame_slot;
+        let open_slot_faults =
+            self.options.faults.load().get_slot_label(slot, self.checker.find_proposed_builder(slot));
+        Findings { open_slot_faults, ..self.checker.get_findings() }
     }
 
     /// Empties `collectors`, and checks every slot that ended by `watermark`.

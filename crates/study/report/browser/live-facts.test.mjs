@@ -15,6 +15,26 @@ async function followUpdates(page, inspectText) {
   }
 }
 
+test("a live page names the faults of its current slot, and two pages get the verdict", async () => {
+  writeScenario("odd.toml", ...SETTINGS, 'faults = [{ kind = "withhold-proof", slots = "1", every = 2 }]');
+  await inspectProcess("run odd.toml --allow-overload --output odd", async (child) => {
+    const url = await readLiveUrl(child);
+    await inspectPage(url, async (page) => {
+      const seenFaults = new Set();
+      await followUpdates(page, (text) => {
+        const [, slot, faults] = /Current slot: (\d+)\..*Injected faults: (.*)\./.exec(text) ?? [];
+        if (!slot) return false;
+        assert.equal(faults, slot % 2 === 1 ? "withhold-proof" : "none", `slot ${slot}`);
+        return seenFaults.add(faults).size === 2;
+      });
+      await inspectPage(url, async (secondPage) => {
+        child.kill("SIGINT");
+        await Promise.all([page, secondPage].map((viewer) => waitForVerdict(viewer, /^The result is incomplete/)));
+      });
+    });
+  });
+});
+
 test("the page of a resumed run starts at its saved slot, and counts marks before their rows exist", async () => {
   writeScenario("resumed.toml", ...SETTINGS);
   await stopRun("resumed.toml --allow-overload", "resumed", "SIGKILL", 3);

@@ -19,23 +19,13 @@ function judgeRun({ state, summary, findings }) {
 }
 
 /** Returns sentences on how far a run that is not complete has come. */
-function describeProgress({
-  state,
-  summary,
-  parameters,
-  row_count,
-  ended_slot,
-  saved_slot,
-  findings,
-  statistics,
-  pending_faults,
-}) {
+function describeProgress({ state, summary, parameters, row_count, ended_slot, saved_slot, findings, statistics }) {
   if (summary?.complete) return [];
   const lastSave = `Last saved slot: ${formatNumber(saved_slot)}.`;
   const position = ended_slot === null ? "No slot has ended." : `Slot ${formatNumber(ended_slot)} has ended.`;
   const sentences = {
     live: findings.open_slot
-      ? `Current slot: ${formatNumber(findings.open_slot)}. ${lastSave} Injected faults: ${pending_faults.at(-1)?.replaceAll("+", ", ") || "none"}.`
+      ? `Current slot: ${formatNumber(findings.open_slot)}. ${lastSave} Injected faults: ${findings.open_slot_faults.replaceAll("+", ", ") || "none"}.`
       : `The nodes are starting. ${lastSave}`,
     disconnected: `This page shows the last update that arrived. ${position} For the result, run: slotsim report DIR`,
     replayed: `The run was killed, or is still running. This page shows its evidence so far. ${position}`,

@@ -15,6 +15,8 @@ pub struct Findings {
     pub unplanned_failures: Vec<UnplannedFailure>,
     /// The first slot that is not checked.
     pub open_slot: u64,
+    /// The `fault` column of `open_slot`, as far as it is known. [`crate::Recorder`] fills it in.
+    pub open_slot_faults: String,
     /// The rows that follow those of `slots.csv`, and wait for nodes to save their slots.
     #[serde(skip)]
     pub pending_rows: Vec<SlotRow>,
@@ -24,6 +26,7 @@ impl Checker {
     pub fn get_findings(&self) -> Findings {
         Findings {
             open_slot: self.next_frame_slot.0,
+            open_slot_faults: String::new(),
             pending_rows: self.list_pending_rows(),
             promises: self.promises.clone(),
             fault_model_excesses: self.excesses.clone(),
