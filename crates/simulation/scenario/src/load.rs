@@ -2,6 +2,7 @@
 
 use crate::data_files::embed_data_files;
 use crate::error::{SettingError, SettingResult, describe_unknown_name};
+use crate::protocol::check_removed_settings;
 use crate::{BUILTIN_SCENARIOS, FileCache, IndexRanges, Scenario, ScenarioError, Settings, find_builtin_scenario};
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
@@ -54,8 +55,14 @@ impl Scenario {
     ) -> Result<Scenario, ScenarioError> {
         let path = name_or_path.as_ref();
         let name = path.to_string_lossy();
+        // `parse` also reads the scenarios of existing runs, so only this function refuses a removed setting.
+        let parse_text = |name: &str, text: &str| {
+            let scenario = Scenario::parse_with_cache(name, text, overrides, voting_rules, files)?;
+            check_removed_settings(scenario.get_settings()).map_err(|error| error.locate_at(name, None))?;
+            Ok(scenario)
+        };
         if let Ok(builtin) = find_builtin_scenario(&name) {
-            return Scenario::parse_with_cache(builtin.name, builtin.text, overrides, voting_rules, files);
+            return parse_text(builtin.name, builtin.text);
         }
         match files.read_file(path, u64::MAX) {
             Ok(bytes) => {
@@ -64,7 +71,7 @@ impl Scenario {
                 if toml::from_str::<Table>(&text).is_ok_and(|table| table.iter().all(is_empty_table)) {
                     return Err(ScenarioError::Empty(path.into()));
                 }
-                Scenario::parse_with_cache(&name, &text, overrides, voting_rules, files)
+                parse_text(&name, &text)
             }
             Err(cause) if cause.kind() == io::ErrorKind::NotFound && path.extension().is_none() => {
                 let names = BUILTIN_SCENARIOS.map(|builtin| builtin.name);

@@ -89,6 +89,22 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     Ok(config)
 }
 
+/// Fails for a value that an existing run may have, and a new one may not.
+pub(crate) fn check_removed_settings(settings: &Settings) -> SettingResult {
+    if settings.protocol.observations == Some(ObservationModeName::OnDemandVolatile) {
+        let message = "`on-demand-volatile` is no longer supported, because a crash could drop a timely proof; \
+                       set `on-demand`";
+        return Err(SettingError::new("protocol.observations", message));
+    }
+    // Retries repeat at this interval, so the events of a slot grow with its reciprocal.
+    let (slot, timeout) = (settings.timing.slot, settings.timing.relay_timeout.to_duration(settings.timing.slot.0));
+    if timeout.0 < slot.0 / 1000 {
+        let message = format!("{timeout} must be at least 0.1% of the slot of {slot}");
+        return Err(SettingError::new("timing.relay_timeout", message));
+    }
+    Ok(())
+}
+
 fn apply_timing(timing: &mut Timing, settings: &TimingSettings) -> SettingResult {
     let slot = check_range("slot", settings.slot, Duration(10 * MILLISECOND)..=Duration(120 * SECOND))?;
     let describe_time = |time: SlotTime| match time {

@@ -368,12 +368,13 @@ pub enum ProposerSelectionName {
     SkipAbsent,
 }
 
-/// `on-demand` omits the observations of a slot in which every node has everything early; `on-demand-volatile` also
-/// omits the flush of those views, so that a crash can erase them; `always` omits nothing.
+/// `on-demand` omits the observations of a slot in which every node has everything early; `always` omits nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum ObservationModeName {
     OnDemand,
+    // Only the scenarios of existing runs may have this value.
+    #[schemars(skip)]
     OnDemandVolatile,
     Always,
 }

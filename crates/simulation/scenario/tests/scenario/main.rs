@@ -6,6 +6,7 @@ mod economics;
 mod faults;
 mod large_schedules;
 mod loading;
+mod removed_settings;
 mod selectors;
 mod spellings;
 mod workload;
