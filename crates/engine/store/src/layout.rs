@@ -16,8 +16,8 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Version 2 adds compact chain entries. Every file of version 1 is valid in it.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 adds compact chain entries, and version 3 `Write::Discard`. Every file of an earlier version is valid.
+const FORMAT_VERSION: u32 = 3;
 /// The lowest version whose files are valid. It enters every checksum.
 const MIN_FORMAT_VERSION: u32 = 1;
 pub(crate) const PAGE_BYTES: u64 = 4096;

@@ -24,6 +24,8 @@ pub struct Follower {
     restart_slot: Option<Slot>,
     /// The end of the lease (V7) on disk at the restart, which is the lower bound of r.
     stored_lease_slot: Slot,
+    /// R3: the visible tip that ends the catch-up, once the tip is above r.
+    required_tip_slot: Option<Slot>,
     /// The slot of the pending deadline timer.
     deadline_slot: Slot,
     pub requested_observations: RequestedSlots,
@@ -39,6 +41,7 @@ impl Follower {
             certified_snapshot_slot: Slot::GENESIS,
             restart_slot: None,
             stored_lease_slot: Slot::GENESIS,
+            required_tip_slot: None,
             deadline_slot: Slot::GENESIS,
             requested_observations: RequestedSlots::default(),
         }
@@ -82,8 +85,13 @@ impl Follower {
     }
 
     pub fn update_readiness(&mut self) {
-        self.restart_slot
-            .take_if(|restart_slot| recovery::is_caught_up(*restart_slot, self.chain.get_visible_tip_slot()));
+        let Some(restart_slot) = self.restart_slot else { return };
+        let tip_slot = self.chain.get_visible_tip_slot();
+        let required_slot = recovery::find_required_tip_slot(restart_slot, tip_slot, self.chain.get_fetched_slot());
+        self.required_tip_slot = self.required_tip_slot.or(required_slot);
+        if self.required_tip_slot.is_some_and(|slot| tip_slot >= slot) {
+            self.restart_slot = None;
+        }
     }
 
     /// Does the work of every observation deadline that does not depend on the role.
@@ -92,6 +100,7 @@ impl Follower {
         self.restart_slot = self.restart_slot.map(|slot| slot.min(self.compute_restart_slot(context)));
         let slot = context.get_slot();
         self.chain.prune(slot);
+        self.chain.discard_stale_blocks(context);
         if let Some(gossip) = &mut self.proof_receiver.gossip {
             gossip.prune(context, slot - 1);
         }

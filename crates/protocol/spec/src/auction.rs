@@ -1,15 +1,13 @@
 //! A2 to A4: whether a proposer proposes, which bid it takes, and how long it waits for a better one.
 
-use crate::voting::VotingRule;
+use crate::{stalls, voting::VotingRule};
 use slotsim_types::{Config, Header, Nanos, Slot, View};
-
-/// After this many slots without a certified block, a proposer waits until a quorum of validators is reachable.
-/// Otherwise every slot of a partition would add a block, a view and a shard that no node may drop (P3).
-const MAX_SLOTS_WITHOUT_QUORUM: u64 = 16;
 
 /// How sure a proposer is that a quorum will prevote an outcome, in increasing order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Support {
+    /// `proven`, but nobody is known to supply the data, and the voting rule may accept `noop` without evidence.
+    NoDataSource,
     /// No evidence, and the proposer's own view differs.
     None,
     /// No evidence, but the proposer's own view agrees, or the voting rule has no evidence.
@@ -33,6 +31,10 @@ pub struct OutcomeStatus {
     pub has_late_evidence: bool,
     /// Whether no validator has demanded evidence (O6).
     pub is_presumed_timely: bool,
+    /// Whether the proposer has received the payload or, under `sampling`, its shard and samples.
+    pub has_payload: bool,
+    /// The result of `has_noop_fallback` of the voting rule.
+    pub has_noop_fallback: bool,
 }
 
 /// A2: the proposer takes the bid with the highest rank.
@@ -41,13 +43,18 @@ pub fn get_rank(header: &Header, support: Support) -> impl Ord + Copy + use<> {
 }
 
 /// A2. `has_data` estimates whether a quorum can have the shards and the proof by the prevote deadline.
+/// `has_data_source` returns whether honest nodes are known to hold both.
 pub fn get_support(
     config: &Config,
     rule: &'static dyn VotingRule,
     status: OutcomeStatus,
     has_data: impl FnOnce() -> bool,
+    has_data_source: impl FnOnce() -> bool,
 ) -> Support {
+    // No `late` evidence needs to form in these cases, so a withholder's bid could otherwise win in every slot.
+    let needs_data_source = status.has_noop_fallback || !(status.has_payload || rule.has_evidence(config));
     match status.claimed_view {
+        View::Timely if needs_data_source && !has_data_source() => Support::NoDataSource,
         _ if !rule.has_evidence(config) => Support::OwnView,
         View::Timely if status.is_presumed_timely => Support::EvidenceWithData,
         View::Timely if status.has_bid_evidence || status.has_timely_evidence => {
@@ -75,7 +82,7 @@ pub fn may_propose(
     has_quorum: impl FnOnce() -> bool,
 ) -> bool {
     (config.get_slot_start(slot)..config.get_prevote_deadline(slot)).contains(&now)
-        && (slot <= head_slot + MAX_SLOTS_WITHOUT_QUORUM || has_quorum())
+        && (!stalls::is_long_stall(head_slot, slot) || has_quorum())
 }
 
 /// A4: returns how long a proposer waits for evidence, and for a bid that agrees with its evidence. After the first, a

@@ -2,10 +2,11 @@
 
 use crate::views::Arrivals;
 use crate::voting::{Ballot, VotingRule};
-use slotsim_types::{Config, View};
+use slotsim_types::{Config, Slot, View};
 
 /// What a builder knows about its head.
 pub struct HeadStatus {
+    pub bid_slot: Slot,
     pub arrivals: Arrivals,
     /// Whether it has the proof and the proof's post-state.
     pub can_extend_proof: bool,
@@ -31,17 +32,15 @@ pub fn choose_outcomes(config: &Config, rule: &'static dyn VotingRule, head: &He
                 Ballot { config, arrivals, claimed_view: View::Timely, own_view: View::Late, is_next_slot: true };
             rule.is_timely(config, arrivals) || rule.accepts_outcome(ballot)
         }
-        (true, false) => true,
         // `timely` evidence can follow `late` evidence if the proof was on time.
-        (false, true) => {
-            head.has_payload
-                && arrivals.proof.is_some_and(|time| time <= config.get_observation_deadline(arrivals.slot))
-        }
-        // A2 reads this bid as an offer of shards, and the post-state can be known without the payload.
-        _ => head.has_payload,
+        (false, true) => arrivals.proof.is_some_and(|time| time <= config.get_observation_deadline(arrivals.slot)),
+        _ => true,
     };
     // The evidence may reach the proposer too late for a bid to answer it, so an open outcome gets both bids.
     let is_open = rule.has_evidence(config) && (!head.is_conclusive || head.has_late_evidence);
-    let bids_proven = head.can_extend_proof && may_prove;
-    BidOutcomes { bids_proven, bids_noop: is_open || !bids_proven }
+    // A2 reads this bid as an offer of shards, and the post-state can be known without the payload.
+    let bids_proven = head.can_extend_proof && head.has_payload && may_prove;
+    // The validators may have refused `proven` for lack of the shards or the proof (V3, V6).
+    let needs_fallback = rule.has_noop_fallback(config, arrivals, head.bid_slot);
+    BidOutcomes { bids_proven, bids_noop: is_open || needs_fallback || !bids_proven }
 }

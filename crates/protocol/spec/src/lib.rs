@@ -11,6 +11,7 @@ pub mod blocks;
 mod proposers;
 pub mod recovery;
 pub mod signing;
+pub mod stalls;
 pub mod views;
 pub mod voting;
 

@@ -38,6 +38,13 @@ pub fn is_caught_up(restart_slot: Slot, visible_tip_slot: Slot) -> bool {
     visible_tip_slot > restart_slot
 }
 
+/// R3: returns the tip that a node must also show before it is caught up. `fetched_slot` is the slot of the highest
+/// certificate whose block it had to fetch. Unlike r, that bounds what the node has reported even if its clock is
+/// behind. The result is fixed once the tip is above r, so that a slow node does not follow a moving bound.
+pub fn find_required_tip_slot(restart_slot: Slot, visible_tip_slot: Slot, fetched_slot: Slot) -> Option<Slot> {
+    is_caught_up(restart_slot, visible_tip_slot).then_some(fetched_slot)
+}
+
 /// R4: returns the view of a block that was stored as `timely`, together with its proof.
 pub fn restore_view(has_shard: bool) -> View {
     if has_shard { View::Timely } else { View::Late }

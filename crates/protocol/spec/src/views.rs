@@ -1,7 +1,7 @@
 //! O1, O2, O4, O5 and O7: frozen views, and the statements that report them. Evidence (O3) is in [`crate::voting`].
 
 use crate::{signing::SigningState, voting::VotingRule};
-use slotsim_types::{BlockRef, Config, Nanos, NodeId, ObservationMode, Slot, Statement, StatementKind, View};
+use slotsim_types::{BlockRef, Config, Nanos, NodeId, Slot, Statement, StatementKind, View};
 
 /// When the parts of the block of `slot` reached a node, on its clock. What it loaded from disk has `Nanos::MAX`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,11 +76,6 @@ pub fn needs_uncertified_view(
 /// O5: returns whether `observation` may wait for a demand, because it is a `timely` view of a block of its own slot.
 pub fn is_omissible(observation: &Statement) -> bool {
     observation.block.slot == observation.slot && observation.kind == StatementKind::Observation(View::Timely)
-}
-
-/// O1, O5: returns whether a view is flushed even if its observation is omitted.
-pub fn needs_omitted_view_flush(config: &Config) -> bool {
-    config.observation_mode != ObservationMode::OnDemandVolatile
 }
 
 /// O7: returns whether a node sends the certificate of its head on, from the deadline of `slot`.

@@ -109,8 +109,8 @@ impl ProposerSelection {
 pub enum ObservationMode {
     #[default]
     OnDemand,
-    /// Also omits the flush of an unsigned view, which leaves one flush a slot of two. It is off because a crash of more
-    /// than a third of the validators then drops a timely proof. Use it for runs without one (journal/flushes.md).
+    /// Only the genesis files of 0.4.0 name it, and it acts as `OnDemand`. It omitted the flush of an unsigned view, so
+    /// a crash could drop a timely proof (journal/flushes.md).
     OnDemandVolatile,
     /// Puts evidence in every block, for comparison. It costs each validator a signature and a message in every slot
     /// (journal/observations.md).

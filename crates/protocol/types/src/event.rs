@@ -31,7 +31,7 @@ pub enum Event {
     },
     /// A proposer formed a prevote or vote certificate.
     CertificateFormed(Arc<Aggregate>),
-    /// A validator froze its view of a block that it knew at the deadline. The view is durable, except under `on-demand-volatile`.
+    /// A validator froze its view of a block that it knew at the deadline. The view is durable.
     ViewFrozen(FrozenView),
     /// A validator obtained a valid proof after the observation deadline, at `received_at` on its clock.
     LateProofReceived {

@@ -35,6 +35,8 @@ pub enum Write {
     /// Appends blocks to the committed chain. The first is a child of the tip, and `vote_certificate` is the last's.
     Commit(ChainSegment),
     Snapshot(SnapshotWrite),
+    /// A9: removes the uncertified blocks that name this payload, and its shard.
+    Discard(PayloadId),
 }
 
 /// A builder's state after every slot below `slot`, which is the slot of a committed block.
@@ -97,6 +99,10 @@ impl WorkingSet {
             Write::Safety(safety) => self.safety = safety,
             Write::Commit(segment) => self.apply_commit(segment, on_custody_change),
             Write::Snapshot(_) => {}
+            Write::Discard(payload) => {
+                self.blocks.retain(|block| block.get_payload_id() != payload);
+                self.shards.retain(|shard| shard.payload != payload);
+            }
         }
     }
 

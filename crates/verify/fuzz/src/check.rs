@@ -4,6 +4,7 @@ use crate::congestion::list_congested_slots;
 use crate::consistency::find_contradiction;
 use crate::honest_blocks::check_honest_blocks;
 use crate::requirement::Requirement;
+use crate::weaker_rules::check_weaker_rule;
 use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::Status;
@@ -38,6 +39,8 @@ pub enum Failure {
     Contradiction(String),
     #[error("the checks are incomplete: {0}")]
     Incomplete(String),
+    #[error("with {rule}: {cause}")]
+    WeakerRule { rule: String, cause: Box<Failure> },
 }
 
 /// Runs the scenario in `text` on the calling thread, and returns the first check that fails.
@@ -46,6 +49,7 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
     check_results(text, &outcome.summary, &outcome.rows)?;
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
     check_completeness(&outcome.summary)?;
+    check_weaker_rule(text)?;
     Ok(outcome.summary)
 }
 
@@ -97,7 +101,7 @@ fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding)
         && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }
 
-fn check_progress(
+pub fn check_progress(
     requirement: &Requirement,
     rows: &[SlotRow],
     validator_count: u32,
@@ -130,7 +134,7 @@ fn check_progress(
     }
 }
 
-fn check_statuses(statuses: &[Option<Status>], final_slot: u64) -> Result<(), Failure> {
+pub fn check_statuses(statuses: &[Option<Status>], final_slot: u64) -> Result<(), Failure> {
     let has_recovered = |status: &Status| {
         status.is_ready
             && status.saved_slot.0 + SAVE_DELAY_SLOTS >= final_slot

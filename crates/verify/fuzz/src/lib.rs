@@ -12,6 +12,7 @@ mod generator;
 mod honest_blocks;
 mod requirement;
 mod shrink;
+mod weaker_rules;
 
 pub use check::{Failure, check_case, check_completeness, check_results};
 pub use consistency::find_contradiction;

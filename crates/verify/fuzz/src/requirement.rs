@@ -21,6 +21,8 @@ pub struct Requirement {
     pub early_arrival_ms: Option<u64>,
     /// An excluded validator that is outside the delay bound. The blocks that it proposes may be no-ops.
     pub slow_validator: Option<u32>,
+    /// Keys of `protocol` that select a weaker voting rule, under which a second run must also make progress.
+    pub weaker_rule: Option<toml::Table>,
 }
 
 impl Requirement {

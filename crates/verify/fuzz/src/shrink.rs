@@ -46,6 +46,9 @@ pub fn shrink_case(text: &str) -> Result<Option<String>, Failure> {
 fn is_same_check(first: &Failure, second: &Failure) -> bool {
     match (first, second) {
         (Failure::Violation { promise: first, .. }, Failure::Violation { promise: second, .. }) => first == second,
+        (Failure::WeakerRule { cause: first, .. }, Failure::WeakerRule { cause: second, .. }) => {
+            is_same_check(first, second)
+        }
         _ => std::mem::discriminant(first) == std::mem::discriminant(second),
     }
 }

@@ -156,11 +156,13 @@ impl Bidder {
         let (config, parent) = (context.config, head.reference);
         let [timely, late] = [View::Timely, View::Late].map(|view| self.find_evidence(&parent, view).cloned());
         let status = HeadStatus {
+            bid_slot: self.bid_slot,
             arrivals: head.get_arrivals(),
             can_extend_proof: head
                 .get_proof()
                 .is_some_and(|proof| executor.find_state(&proof.claim.post_state).is_some()),
             has_payload: head.payload_received_at.is_some()
+                || executor.find_post_state(&head.block).is_some()
                 || follower.payloads.get_payload(&head.block.get_payload_id()).is_some(),
             has_timely_evidence: timely.is_some(),
             has_late_evidence: late.is_some(),

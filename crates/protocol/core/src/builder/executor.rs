@@ -278,19 +278,16 @@ impl Executor {
             }
             return None;
         }
-        let path: Vec<_> =
-            follower.chain.tree.get_path(&head.reference).iter().map(|entry| entry.block.clone()).collect();
-        let Some(index) = path.iter().rposition(|block| self.find_state(&block.pre_state).is_some()) else {
+        let iter_blocks = || follower.chain.tree.iter_ancestors(&head.reference).map(|entry| &entry.block);
+        let Some(depth) = iter_blocks().position(|block| self.find_state(&block.pre_state).is_some()) else {
             return self.saved.as_ref().map(|saved| saved.slot);
         };
+        let mut path: Vec<_> = iter_blocks().take(depth + 1).cloned().collect();
+        path.reverse();
         // The child's pre-state differs, so this block is proven.
-        match self.execute_or_fetch(context, follower, &path[index], &[path[index + 1].builder]) {
-            Some(state) if state.get_root() == path[index + 1].pre_state => {
-                self.execute_unsaved_blocks(context, follower)
-            }
-            _ => {
-                path[index + 1..].iter().any(|block| context.config.is_snapshot_block(block)).then(|| path[index].slot)
-            }
+        match self.execute_or_fetch(context, follower, &path[0], &[path[1].builder]) {
+            Some(state) if state.get_root() == path[1].pre_state => self.execute_unsaved_blocks(context, follower),
+            _ => path[1..].iter().any(|block| context.config.is_snapshot_block(block)).then(|| path[0].slot),
         }
     }
 

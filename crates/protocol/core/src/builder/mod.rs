@@ -100,6 +100,7 @@ impl Builder {
         }
         // Each part looks for the payloads that it needs, and requests them again at a later input if they are absent.
         follower.payloads.results.clear();
+        self.publisher.publish_deferred_proofs(context, follower, &mut self.executor);
         self.shard_supply.advance(context, follower);
         self.executor.advance(context, follower);
         self.mempool.update_state(self.executor.get_saved_state());

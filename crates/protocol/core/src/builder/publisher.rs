@@ -4,6 +4,7 @@ use super::executor::Executor;
 use crate::aggregation::Broadcast;
 use crate::follower::Follower;
 use crate::shard_relay;
+use slotsim_spec::stalls;
 use slotsim_types::{
     Announcement, BlockRef, BroadcastId, Context, EncodedPayload, Event, Hashed, Message, NodeId, Output, Proof,
     ProofClaim, SigningDomain, Slot, Timer,
@@ -13,8 +14,10 @@ use std::sync::Arc;
 #[derive(Default)]
 pub struct Publisher {
     unsent_shards: Vec<(BlockRef, Arc<dyn EncodedPayload>)>,
-    /// The blocks that the prover works on, until the next observation deadline.
+    /// The blocks whose proofs are not published, until the next observation deadline.
     unproven_blocks: Vec<BlockRef>,
+    /// A8: the blocks of the latest slot whose proofs wait for a certificate.
+    deferred_blocks: Vec<BlockRef>,
     /// One for each proven block of the latest slot.
     proof_broadcasts: Vec<(Slot, Broadcast)>,
     proof_count: u64,
@@ -59,6 +62,14 @@ impl Publisher {
         }
     }
 
+    /// A8: publishes the proofs whose blocks have been certified.
+    pub fn publish_deferred_proofs(&mut self, context: &mut Context, follower: &mut Follower, executor: &mut Executor) {
+        while let Some(index) = self.deferred_blocks.iter().position(|block| follower.chain.tree.is_certified(block)) {
+            let block = self.deferred_blocks.swap_remove(index);
+            self.publish_proof(context, follower, executor, &block);
+        }
+    }
+
     pub fn publish_proof(
         &mut self,
         context: &mut Context,
@@ -66,6 +77,12 @@ impl Publisher {
         executor: &mut Executor,
         reference: &BlockRef,
     ) {
+        if let Some(entry) = follower.chain.tree.find_entry(reference)
+            && !stalls::may_publish_proof(entry.block.get_parent().slot, reference.slot, entry.certificate.is_some())
+        {
+            self.deferred_blocks.retain(|block| block.slot == reference.slot);
+            return self.deferred_blocks.push(*reference);
+        }
         self.unproven_blocks.retain(|block| block != reference);
         let Some(block) = follower.chain.tree.find_entry(reference).map(|entry| entry.block.clone()) else { return };
         let Some(post_state) = executor.execute_block(context, follower, &block) else { return };

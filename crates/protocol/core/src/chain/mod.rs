@@ -36,7 +36,7 @@ pub enum ChainChange {
     },
     /// The block of this payload is saved as `proven`.
     Proven(PayloadId),
-    /// Every block of this payload is saved as `noop` or is off the committed chain.
+    /// Every block of this payload is saved as `noop`, is off the committed chain, or was dropped under A9.
     Discarded(PayloadId),
 }
 
@@ -238,6 +238,16 @@ impl Chain {
             self.flush(context, [FlushAction::Save(blocks)]);
         } else {
             self.save_records(context, blocks);
+        }
+    }
+
+    /// A9: drops old uncertified blocks from memory and disk. A builder has written none of them.
+    pub fn discard_stale_blocks(&mut self, context: &mut Context) {
+        while let Some(payload) = self.tree.pop_stale_payload(context.get_slot()) {
+            self.changes.push_back(ChainChange::Discarded(payload));
+            if context.config.is_validator(context.node) {
+                context.write(Write::Discard(payload));
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
 use crate::proofs::Forwarding;
-use slotsim_spec::views::Arrivals;
+use slotsim_spec::{stalls, views::Arrivals};
 use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
 use std::sync::Arc;
 
@@ -134,6 +134,12 @@ impl BlockTree {
         &parent.unwrap_or(self.get_tip()).block
     }
 
+    /// Returns whether a block below `slot` carries the proof of `parent`.
+    pub fn has_proving_child(&self, parent: BlockRef, slot: Slot) -> bool {
+        let mut blocks = self.entries.iter().map(|entry| &entry.block);
+        blocks.any(|block| block.slot < slot && block.get_parent() == parent && block.parent_proof.is_some())
+    }
+
     /// Returns the number of blocks of `slot` that `proposer` may have signed.
     pub fn count_proposed_blocks(&self, slot: Slot, proposer: NodeId) -> usize {
         self.get_slot_entries(slot)
@@ -159,11 +165,14 @@ impl BlockTree {
         }
     }
 
+    /// Iterates from `block` back to the tip. A stall of the votes makes that arbitrarily long, so callers stop early.
+    pub fn iter_ancestors(&self, block: &BlockRef) -> impl Iterator<Item = &Entry> + use<'_> {
+        std::iter::successors(self.find_entry(block), |entry| self.find_entry(&entry.block.get_parent()))
+    }
+
     /// Returns the entries from the tip to `block`, both included; none if `block` is unknown.
     pub fn get_path(&self, block: &BlockRef) -> Vec<&Entry> {
-        let ancestors =
-            std::iter::successors(self.find_entry(block), |entry| self.find_entry(&entry.block.get_parent()));
-        let mut path: Vec<_> = ancestors.collect();
+        let mut path: Vec<_> = self.iter_ancestors(block).collect();
         path.reverse();
         path
     }
@@ -185,6 +194,23 @@ impl BlockTree {
         }
         self.entries.truncate(retained_count);
         (self.entries[0].is_block_written, self.entries[0].is_certificate_written) = (true, true);
+    }
+
+    /// A9: removes the blocks of one payload of which every block may be discarded in `slot`, and returns that payload.
+    pub fn pop_stale_payload(&mut self, slot: Slot) -> Option<PayloadId> {
+        // The clock alone could be ahead, and then age the current block.
+        let latest_slot = self.entries.last()?.reference.slot.min(slot);
+        let is_stale = |entry: &Entry| {
+            stalls::may_discard_block(entry.reference.slot, latest_slot, entry.certificate.is_some(), entry.view)
+        };
+        let mut payloads =
+            self.entries.iter().filter(|entry| is_stale(entry)).map(|entry| entry.block.get_payload_id());
+        let payload = payloads.find(|payload| {
+            let mut siblings = self.get_slot_entries(payload.slot).iter();
+            siblings.all(|entry| is_stale(entry) || entry.block.get_payload_id() != *payload)
+        })?;
+        self.entries.retain(|entry| entry.block.get_payload_id() != payload);
+        Some(payload)
     }
 
     /// Writes the blocks and certificates that the disk lacks, parents first.

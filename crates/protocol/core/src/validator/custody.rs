@@ -123,6 +123,9 @@ impl Custody {
 
     /// Answers the requests that preceded their shard.
     pub fn serve_waiting_peers(&mut self, context: &mut Context) {
+        if self.waiting_peers.is_empty() {
+            return;
+        }
         for HeldShard { shard, .. } in &self.shards {
             for (_, peer) in self.waiting_peers.extract_if(.., |(payload, _)| *payload == shard.payload) {
                 context.send(peer, Message::Shard(shard.clone()));
@@ -161,8 +164,8 @@ impl Custody {
 
     /// V3, A1 and A2: asks the builder and the proposer of `block` for this validator's shard of the parent's payload.
     pub fn request_parent_shard(&self, context: &mut Context, follower: &mut Follower, block: &BlockRef) {
-        let path = follower.chain.tree.get_path(block);
-        let [.., parent, child] = path[..] else { return };
+        let entries: Vec<_> = follower.chain.tree.iter_ancestors(block).take(2).collect();
+        let [child, parent] = entries[..] else { return };
         let proposer = child.proposer.unwrap_or_else(|| context.config.get_scheduled_proposer(block.slot));
         let mut sources = [child.block.builder, proposer];
         // After a slot without a certified block the proposer is known to hold the payload.

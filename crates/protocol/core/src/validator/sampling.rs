@@ -101,6 +101,7 @@ impl Sampler {
     pub fn handle_timer(&mut self, context: &mut Context, slot: Slot) {
         let is_incomplete =
             |sampling: &&mut Sampling| sampling.payload.slot == slot && !sampling.outstanding.is_empty();
+        let mut next_time = Nanos::MAX;
         for sampling in self.samplings.iter_mut().filter(is_incomplete) {
             if std::mem::take(&mut sampling.is_waiting_for_relay) {
                 sampling.request_from_builder(context, context.node);
@@ -110,13 +111,14 @@ impl Sampler {
             if is_due {
                 (sampling.requested_at, sampling.timeout) = (context.now, 2 * sampling.timeout);
             }
-            let due_time = sampling.get_due_time(context);
+            next_time = next_time.min(sampling.get_due_time(context));
             for &validator in sampling.outstanding.iter().filter(|_| is_due) {
                 sampling.request_from_builder(context, validator);
             }
-            if due_time < context.config.get_observation_deadline(slot) {
-                context.set_timer(due_time, Timer::Sampling(slot));
-            }
+        }
+        // The samplings of a slot share the timer's key, so a timer for each would multiply at every expiry.
+        if next_time < context.config.get_observation_deadline(slot) {
+            context.set_timer(next_time, Timer::Sampling(slot));
         }
     }
 

@@ -167,9 +167,6 @@ impl Voter {
         let observation = self.state.observe_head(slot, tree.get_head().reference, get_view);
         let is_omitted = views::is_omissible(&observation) && follower.can_omit_observations(config, slot);
         self.omitted_observation = is_omitted.then_some(observation);
-        if is_omitted && !views::needs_omitted_view_flush(config) && !follower.chain.is_flushing() {
-            return frozen_views.into_iter().for_each(|view| context.report(Event::ViewFrozen(view)));
-        }
         let mut actions: Vec<_> = frozen_views.into_iter().map(FlushAction::ReportView).collect();
         let tip_slot = follower.chain.get_tip_slot();
         if !is_omitted && views::is_observation_needed(config, rule, context.node, &observation, tip_slot) {

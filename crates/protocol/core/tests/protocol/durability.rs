@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use slotsim_core::testing::{Cluster, LATENCY};
-use slotsim_types::{Config, Input, MILLISECOND, Message, NodeId, ObservationMode, Slot, StatementKind};
+use slotsim_types::{Input, MILLISECOND, Message, NodeId, Slot, StatementKind};
 use std::{cell::RefCell, rc::Rc};
 
 fn list_prevoted_slots(cluster: &Cluster, node: NodeId) -> Vec<u64> {
@@ -10,14 +10,15 @@ fn list_prevoted_slots(cluster: &Cluster, node: NodeId) -> Vec<u64> {
     prevotes.map(|statement| statement.slot.0).collect()
 }
 
-/// V3: the shards of slot 3 arrive after the flush of the vote, and the deadline has none.
+/// V3: one validator gets the payload and its shard of slot 3 after the flush of the deadline.
 #[test]
 fn shard_is_durable_before_a_proven_prevote() {
-    let observation_mode = ObservationMode::OnDemandVolatile;
-    let mut cluster = create_configured_cluster(Config { observation_mode, ..Config::new_uniform(4, 2) });
-    cluster.filter = Box::new(|_, _, _, message| {
-        let is_delayed = matches!(message, Message::Shard(_)) && is_payload_data_of(message, 3);
-        Some(if is_delayed { 150 * MILLISECOND } else { 0 })
+    let mut cluster = create_cluster(4, 2);
+    let late_node = list_non_proposers(&cluster, 4..=4)[0];
+    let release_time = cluster.protocol.config.get_observation_deadline(Slot(3)) + 150 * MILLISECOND;
+    cluster.filter = Box::new(move |now, _, to, message| {
+        let is_delayed = to == late_node && is_payload_data_of(message, 3);
+        Some(if is_delayed { (release_time - now).max(0) } else { 0 })
     });
     cluster.run_until(cluster.protocol.config.get_slot_start(Slot(4)) + 3 * LATENCY);
     assert!(find_proposed_block(&cluster, 4).parent_proof.is_some());

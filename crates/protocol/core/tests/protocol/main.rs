@@ -16,6 +16,7 @@ mod retention;
 mod retrievals;
 mod shard_relays;
 mod slow_disk;
+mod stalls;
 mod successors;
 mod support;
 mod transfers;

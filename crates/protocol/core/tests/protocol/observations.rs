@@ -27,7 +27,7 @@ fn slot_without_faults_costs_the_documented_signatures_and_flushes() {
     for (name, observation_mode, expected) in [
         ("view-merge", ObservationMode::Always, [3, 2]),
         ("view-merge", ObservationMode::OnDemand, [2, 2]),
-        ("view-merge", ObservationMode::OnDemandVolatile, [2, 1]),
+        ("view-merge", ObservationMode::OnDemandVolatile, [2, 2]),
         ("frozen-only", ObservationMode::OnDemand, [2, 2]),
         ("committee", ObservationMode::OnDemand, [3, 2]),
     ] {

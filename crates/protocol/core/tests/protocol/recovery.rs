@@ -102,3 +102,23 @@ fn wiped_builders_recover_their_state_from_a_peer_or_by_replay() {
         assert_eq!(cluster.get_node(NodeId(4)).get_saved_state().unwrap().state.get_root(), records[15].post_state);
     }
 }
+
+/// R3: the first response of 128 blocks ends above r, and below the slots that the node has reported.
+#[test]
+fn wiped_node_with_a_slow_clock_is_not_caught_up_below_its_reported_slot() {
+    for node in [NodeId(3), NodeId(7)] {
+        let mut cluster = create_cluster(7, 2);
+        cluster.run_until_slot(150);
+        let (config, reported_slot) = (cluster.protocol.config.clone(), cluster.get_status(node).saved_slot);
+        cluster.crash_node(node);
+        cluster.hosts[node.as_usize()].disk = Disk::default();
+        cluster.hosts[node.as_usize()].clock_offset = -50 * config.timing.slot_duration;
+        cluster.restart_node(node);
+        while !cluster.get_status(node).is_caught_up {
+            assert!(cluster.now < config.get_slot_start(Slot(160)), "node {node} has not caught up");
+            cluster.run_until(cluster.now + slotsim_types::MILLISECOND);
+        }
+        let saved_slot = cluster.get_status(node).saved_slot;
+        assert!(saved_slot >= reported_slot, "node {node} is caught up at slot {saved_slot} after {reported_slot}");
+    }
+}

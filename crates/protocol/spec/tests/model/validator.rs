@@ -234,9 +234,7 @@ impl Model for Validator {
             Action::Observe => state.sign_observation(&self.config)?,
             Action::FreezeView => {
                 state.memory.has_timely_view = true;
-                if views::needs_omitted_view_flush(&self.config) {
-                    state.flush_disk();
-                }
+                state.flush_disk();
             }
             Action::Commit { tip_slot } => state.commit_block(tip_slot),
             Action::Restart { has_shard } => state.restart_process(has_shard),

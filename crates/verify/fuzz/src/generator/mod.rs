@@ -15,7 +15,7 @@ use settings::Settings;
 use std::ops::RangeInclusive;
 
 /// After the faults end, this many slots of available proposers may still be lost.
-const GRACE_SLOTS: u64 = 5;
+pub(crate) const GRACE_SLOTS: u64 = 5;
 /// Slots that must be proven at the end of a fault-free interval. Shard repair (P4) has to finish in them too.
 const PROVEN_SLOTS: u64 = 7;
 
@@ -77,6 +77,7 @@ impl Schedule<'_> {
             excluded,
             grace_slots,
             has_faulty_builders,
+            weaker_rule: self.settings.weaker_rule.clone(),
             ..Requirement::default()
         }
         .format_comment();

@@ -4,6 +4,7 @@ use super::random::Random;
 
 const STANDARD_SLOT_MS: u64 = 1200;
 const RELAY_TIMEOUT_PERCENT: u64 = 5;
+const WEAKER_RULE_PERCENT: u64 = 50;
 
 pub struct Settings {
     pub validators: Vec<u32>,
@@ -12,6 +13,8 @@ pub struct Settings {
     pub prevote_percent: u64,
     pub observation_percent: u64,
     pub has_retention: bool,
+    /// The keys of `protocol` for a second run of the case.
+    pub weaker_rule: Option<toml::Table>,
     /// The TOML tables of these and all other settings.
     pub tables: String,
 }
@@ -126,7 +129,17 @@ work_time_factor = {work_time_factor:?}
         );
         let list_indices = |count| (0..count as u32).collect();
         let (validators, builders) = (list_indices(validator_count), list_indices(builder_count));
-        Settings { validators, builders, slot_ms, prevote_percent, observation_percent, has_retention, tables }
+        let weaker_rule = draw_weaker_rule(&mut random.fork("weaker rule"), validator_count);
+        Settings {
+            validators,
+            builders,
+            slot_ms,
+            prevote_percent,
+            observation_percent,
+            has_retention,
+            weaker_rule,
+            tables,
+        }
     }
 
     /// Returns W - 1, the most validators that may be Byzantine or have lost their disks.
@@ -154,4 +167,16 @@ work_time_factor = {work_time_factor:?}
     pub fn format_time(&self, permille: i64) -> String {
         format!("\"{}us\"", permille * self.slot_ms as i64)
     }
+}
+
+fn draw_weaker_rule(random: &mut Random, validator_count: u64) -> Option<toml::Table> {
+    let name = random.choose_item(&["view-merge-unsigned", "frozen-only", "committee"]);
+    let mut keys = toml::Table::from_iter([("voting_rule".into(), name.into())]);
+    if name == "committee" {
+        let size = random.draw_integer(1..=validator_count);
+        let thresholds = [size / 2 + 1, random.draw_integer(1..=size)];
+        keys.insert("committee_size".into(), (size as i64).into());
+        keys.insert("committee_threshold".into(), (random.choose_item(&thresholds) as i64).into());
+    }
+    random.draw_boolean(WEAKER_RULE_PERCENT).then_some(keys)
 }

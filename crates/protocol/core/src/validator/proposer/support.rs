@@ -63,11 +63,32 @@ impl<'a> BidAssessment<'a> {
             has_timely_evidence: self.observations.find_evidence(parent, View::Timely).is_some(),
             has_late_evidence: self.has_late_evidence(),
             is_presumed_timely: self.is_presumed_timely(config),
+            has_payload: self.parent.payload_received_at.is_some() || self.parent.view == View::Timely,
+            has_noop_fallback: self.has_noop_fallback(config),
         };
-        auction::get_support(config, self.follower.protocol.voting_rule, status, || {
+        let has_data = || {
             (self.is_conclusive(config) && !status.has_late_evidence)
                 || (self.can_quorum_have_shards(context) && self.can_quorum_have_proof(config))
+        };
+        auction::get_support(config, self.follower.protocol.voting_rule, status, has_data, || {
+            self.has_data_source(context)
         })
+    }
+
+    fn has_noop_fallback(&self, config: &Config) -> bool {
+        self.follower.protocol.voting_rule.has_noop_fallback(config, self.parent.get_arrivals(), self.slot)
+    }
+
+    /// Returns whether honest nodes hold the parent's payload and proof. A committee's evidence does not show that,
+    /// because all of its signers may lie. Q `timely` observers include W honest ones. The proposer's own view
+    /// counts only until a `proven` block has failed, because samples can pass without enough shards.
+    fn has_data_source(&self, context: &Context) -> bool {
+        let (config, payload) = (context.config, self.parent.block.get_payload_id());
+        self.get_viewers(View::Timely).len() >= config.get_quorum()
+            || (self.parent.view == View::Timely
+                && !self.follower.chain.tree.has_proving_child(self.parent.reference, self.slot))
+            || ((config.has_small_proofs() || self.parent.proof.is_some())
+                && (self.follower.payloads.get_payload(&payload).is_some() || self.can_quorum_have_shards(context)))
     }
 
     pub fn is_presumed_timely(&self, config: &Config) -> bool {
@@ -222,6 +243,7 @@ impl<'a> BidAssessment<'a> {
         match support {
             // V1: the validators may have locked the head.
             _ if parent.slot < head.slot && !observations.has_quorum(context, parent.slot) => bid_timeout,
+            Support::NoDataSource if self.has_noop_fallback(config) => bid_timeout,
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
             Support::LateEvidence if self.lacks_only_shard_source(context) => evidence_timeout,
             Support::LateEvidence if self.expects_timely_observations(config) => evidence_timeout,
@@ -232,6 +254,8 @@ impl<'a> BidAssessment<'a> {
                     self.can_quorum_have_shards(context) || !self.get_other_bidders(View::Timely).is_empty();
                 if has_source || config.builder_count == 1 { 0 } else { evidence_timeout }
             }
+            // No bid that the evidence favours may come, and a block after `bid_timeout` can miss the prevote deadline.
+            _ if self.has_noop_fallback(config) => evidence_timeout,
             _ if observations.has_evidence(parent) || self.is_presumed_timely(config) => bid_timeout,
             _ => evidence_timeout,
         }

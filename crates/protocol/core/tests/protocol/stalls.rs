@@ -1,0 +1,167 @@
+//! Progress after a slot without a block under every voting rule (A1, A2), and resources in a long stall (A8, A9).
+
+use crate::support::*;
+use slotsim_backend::{ModelledBackend, RealBackend};
+use slotsim_core::testing::Cluster;
+use slotsim_core::{Protocol, create_node, voting::list_rule_names};
+use slotsim_spec::ProposerRules;
+use slotsim_types::{
+    Availability, Backend, BidPlan, Config, Event, MILLISECOND, Message, Nanos, NodeId, ProposerSelection, Slot,
+    StatementKind, Workload,
+};
+use std::sync::Arc;
+
+/// The last builder wins every slot, with a payload of this length.
+struct SoleWinnerWorkload(u32);
+
+impl Workload for SoleWinnerWorkload {
+    fn get_bid_plan(&self, _slot: Slot, builder: NodeId) -> BidPlan {
+        BidPlan { value: builder.0.into(), payload_bytes: self.0, proving_cost: 172 * MILLISECOND }
+    }
+
+    fn get_proving_time(&self, _builder: NodeId, proving_cost: Nanos) -> Nanos {
+        proving_cost
+    }
+}
+
+/// Only the real backend leaves the state of an empty payload unchanged.
+fn create_rule_cluster(rule_name: &str, mut config: Config, payload_bytes: u32) -> Cluster {
+    config.voting_rule.name = rule_name.into();
+    let config = Arc::new(config);
+    let backend: Arc<dyn Backend> = match payload_bytes {
+        0 => Arc::new(RealBackend::from_seed(config.clone()).unwrap()),
+        _ => Arc::new(ModelledBackend::new(config.clone())),
+    };
+    let protocol = Protocol::new(config, &*backend, Arc::new(SoleWinnerWorkload(payload_bytes))).unwrap();
+    Cluster::with_nodes(protocol, backend, Box::new(create_node))
+}
+
+fn run_with_withheld_payload(rule_name: &str, builder_count: u32, payload_bytes: u32) -> String {
+    let mut cluster = create_rule_cluster(rule_name, Config::new_uniform(4, builder_count), payload_bytes);
+    drop_messages(&mut cluster, |_, _, _, message| is_payload_data_of(message, 3));
+    cluster.run_until_slot(9);
+    let records = cluster.get_records(NodeId(0));
+    records.iter().map(|record| format!("{:?}", record.outcome).remove(0)).collect()
+}
+
+#[test]
+fn withheld_payload_of_the_highest_bidder_costs_no_later_slot() {
+    for rule_name in list_rule_names() {
+        assert_eq!(run_with_withheld_payload(rule_name, 3, 100_000), "PPNPPPP", "{rule_name}");
+    }
+}
+
+#[test]
+fn withheld_empty_payload_costs_no_later_slot() {
+    for rule_name in list_rule_names() {
+        assert_eq!(run_with_withheld_payload(rule_name, 3, 0), "PPNPPPP", "{rule_name}");
+    }
+}
+
+#[test]
+fn withheld_payload_of_the_only_builder_costs_at_most_one_later_slot() {
+    for rule_name in list_rule_names() {
+        let outcomes = run_with_withheld_payload(rule_name, 1, 100_000);
+        assert!(["PPNPPPP", "PPNEPPP"].contains(&outcomes.as_str()), "{rule_name}: {outcomes}");
+    }
+}
+
+#[test]
+fn large_proof_that_only_builders_have_costs_at_most_one_later_slot() {
+    for rule_name in list_rule_names() {
+        let config = Config { proof_wire_bytes: 300_000, ..Config::new_uniform(4, 3) };
+        let mut cluster = create_rule_cluster(rule_name, config, 100_000);
+        drop_messages(&mut cluster, |_, _, to, message| to.0 < 4 && is_proof_of(message, 3));
+        cluster.run_until_slot(9);
+        let outcomes = assert_agreement(&cluster, &list_nodes(&cluster), 7);
+        assert!(["PPNPPPP", "PPN-PPP"].contains(&outcomes.as_str()), "{rule_name}: {outcomes}");
+    }
+}
+
+/// Returns the items in the memory of all nodes, and those in their working sets.
+fn count_items(cluster: &Cluster) -> (usize, usize) {
+    let statuses = list_nodes(cluster).into_iter().map(|node| cluster.get_status(node));
+    let working_sets = cluster.hosts.iter().map(|host| &host.disk.working_set);
+    (
+        statuses.map(|status| status.buffered_item_count).sum(),
+        working_sets.map(|set| set.blocks.len() + set.shards.len() + set.timely_views.len()).sum(),
+    )
+}
+
+#[test]
+fn memory_and_disk_stay_bounded_through_2000_uncertified_blocks() {
+    let mut cluster = create_cluster(4, 2);
+    drop_messages(&mut cluster, |slot, _, _, message| {
+        (3..2003).contains(&slot)
+            && matches!(message, Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Prevote)
+    });
+    cluster.run_until_slot(100);
+    let expected_counts = count_items(&cluster);
+    for slot in [200, 2000] {
+        cluster.run_until_slot(slot);
+        assert_eq!(find_proposed_block(&cluster, slot - 1).get_parent().slot, Slot(2));
+        assert_eq!(count_items(&cluster), expected_counts, "slot {slot}");
+    }
+    cluster.run_until_slot(2006);
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 2004), format!("PP{}PP", "-".repeat(2000)));
+}
+
+/// Known issue: each of these blocks is saved later, and a node holds it and its shard in memory until then.
+#[test]
+#[should_panic(expected = "buffered items grew")]
+fn memory_stays_bounded_while_blocks_are_certified_and_votes_are_lost() {
+    let mut cluster = create_cluster(4, 2);
+    drop_messages(
+        &mut cluster,
+        |_, _, _, message| matches!(message, Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Vote),
+    );
+    let [first_count, last_count] = [100, 200].map(|slot| {
+        cluster.run_until_slot(slot);
+        count_items(&cluster).0
+    });
+    assert!(last_count <= first_count, "buffered items grew from {first_count} to {last_count}");
+}
+
+/// A9: only its proposer has the certificate of block 3 until slot 40, and nobody hears that proposer.
+#[test]
+fn timely_block_is_proven_if_its_certificate_appears_after_a_long_stall() {
+    let mut cluster = create_cluster(7, 2);
+    let proposer = cluster.protocol.config.get_scheduled_proposer(Slot(3));
+    let certificate_time = cluster.protocol.config.get_slot_start(Slot(3)) + 10 * MILLISECOND;
+    let end_time = cluster.protocol.config.get_slot_start(Slot(40));
+    cluster.filter = Box::new(move |now, from, _, message| {
+        let is_lost_prevote = matches!(message, Message::Aggregate(aggregate)
+            if aggregate.statement.kind == StatementKind::Prevote && (4..43).contains(&aggregate.statement.slot.0));
+        (!is_lost_prevote && (from != proposer || !(certificate_time..end_time).contains(&now))).then_some(0)
+    });
+    cluster.run_until_slot(48);
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 45), format!("PPP{}PPP", "-".repeat(39)));
+}
+
+/// Without heartbeats every candidate of S3 proposes, so each validator samples several blocks that have no shards.
+#[test]
+fn sampling_timers_of_several_blocks_in_a_slot_do_not_multiply() {
+    let mut cluster = create_configured_cluster(Config {
+        availability: Availability::Sampling { sample_count: 2 },
+        proposer_selection: ProposerSelection::SkipAbsent,
+        shard_message_limit: Some(6),
+        ..Config::new_uniform(9, 2)
+    });
+    drop_messages(&mut cluster, |slot, from, to, message| {
+        let is_hidden_bid = matches!(message, Message::Bid(_)) && from.0 % 2 == to.0 % 2;
+        let is_aggregate = matches!(message, Message::Aggregate(it) if it.statement.kind == StatementKind::Prevote);
+        is_hidden_bid
+            || (slot == 2 && is_aggregate)
+            || matches!(message, Message::Heartbeat(_))
+            || is_payload_data_of(message, 3)
+    });
+    cluster.run_until_slot(3);
+    let (config, initial_count) = (cluster.protocol.config.clone(), cluster.hosts[0].timer_count);
+    while cluster.now < config.get_observation_deadline(Slot(3)) {
+        cluster.run_until(cluster.now + config.timing.relay_timeout);
+        let timer_count = cluster.hosts[0].timer_count - initial_count;
+        assert!(timer_count < 200, "validator 0 had {timer_count} timers in slot 3");
+    }
+    let is_publication = |event: &Event| matches!(event, Event::PayloadPublished(block) if block.slot == Slot(3));
+    assert!(cluster.hosts[9..].iter().all(|builder| builder.events.iter().any(is_publication)));
+}
