@@ -96,7 +96,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
             if live::is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
         }
     };
-    if is_resumable && directory.read_manifest()?.state == RunState::Incomplete {
+    if is_resumable && !directory.read_manifest().is_ok_and(|manifest| manifest.state == RunState::Complete) {
         eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
     }
     Ok(exit_status.into())

@@ -1,10 +1,14 @@
 //! Gives the checker read access to the nodes' stores.
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use backon::{BlockingRetryable, ConstantBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use slotsim_results::{Audit, DiskTime, find_chain_end};
@@ -13,6 +17,16 @@ use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, Paylo
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_json};
 
+/// A failed read of a store or an event log is repeated for 3 s.
+pub const READ_RETRIES: ConstantBuilder =
+    ConstantBuilder::new().with_delay(Duration::from_millis(50)).with_max_times(60);
+
+/// Fails if the directory at `path` was moved or unmounted, which makes every file in it appear absent.
+pub fn check_directory(path: &Path) -> io::Result<()> {
+    let result = path.metadata().map(drop);
+    result.map_err(|error| io::Error::other(format!("cannot access {}: {error}", path.display())))
+}
+
 /// Where a store is searched for a shard.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum ShardSearch {
@@ -20,7 +34,8 @@ pub enum ShardSearch {
     ArchiveAndLog,
 }
 
-/// Reads the stores of a run, whether their nodes are up or down. Data that cannot be read counts as absent.
+/// Reads the stores of a run, whether their nodes are up or down. Corrupt data counts as absent. So does data that
+/// cannot be read, after which [`Stores::check_access`] fails.
 pub trait Stores: Send + Sync {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment>;
 
@@ -33,7 +48,7 @@ pub trait Stores: Send + Sync {
     fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId>;
 
     /// See [`Audit::release_shards`].
-    fn release_shards(&self, audited_slot: Slot) -> std::io::Result<()>;
+    fn release_shards(&self, audited_slot: Slot) -> io::Result<()>;
 
     /// See [`Audit::get_released_slot`].
     fn get_released_slot(&self) -> Slot;
@@ -42,16 +57,16 @@ pub trait Stores: Send + Sync {
     fn set_parallel(&self, is_parallel: bool);
 
     /// Fails once a read was abandoned, so that its result says nothing about the stores.
-    fn check_access(&self) -> std::io::Result<()> {
-        Ok(())
-    }
+    fn check_access(&self) -> io::Result<()>;
 }
 
 /// Stores in this machine's file system.
 pub struct LocalStores {
-    readers: Vec<Reader>,
+    readers: Arc<[Reader]>,
     audited_slot_paths: BTreeSet<PathBuf>,
     is_parallel: AtomicBool,
+    /// The error of the first read that was abandoned.
+    failure: OnceLock<String>,
 }
 
 impl LocalStores {
@@ -64,15 +79,32 @@ impl LocalStores {
             readers: iter_nodes(config).map(open_reader).collect(),
             audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
             is_parallel: AtomicBool::new(true),
+            failure: OnceLock::new(),
         }
     }
 
-    fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
-        let reader = self.readers.get(validator.as_usize())?;
-        match (reader.read_shard(payload).ok().flatten(), search) {
-            (None, ShardSearch::ArchiveAndLog) => reader.read_logged_shard(payload).ok().flatten(),
-            (shard, _) => shard,
+    /// Returns a handle of the same stores, whose [`Stores::check_access`] covers only its own reads.
+    pub fn create_handle(&self) -> LocalStores {
+        LocalStores {
+            readers: self.readers.clone(),
+            audited_slot_paths: self.audited_slot_paths.clone(),
+            is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
+            failure: OnceLock::new(),
         }
+    }
+
+    /// Repeats `read` on the store of `node` while it fails, and records its last error.
+    fn read_store<T, E: Display>(&self, node: NodeId, read: impl Fn(&Reader) -> Result<Option<T>, E>) -> Option<T> {
+        let reader = self.readers.get(node.as_usize())?;
+        let result = (|| read(reader)).retry(READ_RETRIES).when(|_| self.failure.get().is_none()).call();
+        result.inspect_err(|error| _ = self.failure.set(error.to_string())).ok()?
+    }
+
+    fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
+        self.read_store(validator, |reader| match (reader.read_shard(payload)?, search) {
+            (None, ShardSearch::ArchiveAndLog) => reader.read_logged_shard(payload),
+            (shard, _) => Ok(shard),
+        })
     }
 
     fn map_validators<T: Send>(&self, validators: &Bitmap, read: impl Fn(NodeId) -> Option<T> + Send + Sync) -> Vec<T> {
@@ -85,7 +117,7 @@ impl LocalStores {
 
 impl Stores for LocalStores {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
-        self.readers.get(node.as_usize())?.read_chain(after_slot, limit).ok().flatten()
+        self.read_store(node, |reader| reader.read_chain(after_slot, limit))
     }
 
     fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
@@ -100,17 +132,14 @@ impl Stores for LocalStores {
 
     fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId> {
         self.map_validators(validators, |node| {
-            Some(self.readers.get(node.as_usize())?.read_snapshot_custody().ok()?.certificate?.snapshot)
+            Some(self.read_store(node, |reader| reader.read_snapshot_custody().map(Some))?.certificate?.snapshot)
         })
     }
 
-    fn release_shards(&self, audited_slot: Slot) -> std::io::Result<()> {
+    fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
         let slot = audited_slot.max(self.get_released_slot());
         let write_file = |path: &PathBuf| write_json(path, &slot.0, Durability::Unsynced);
-        self.audited_slot_paths
-            .iter()
-            .try_for_each(write_file)
-            .map_err(|error| std::io::Error::other(format!("{error:#}")))
+        self.audited_slot_paths.iter().try_for_each(write_file).map_err(|error| io::Error::other(format!("{error:#}")))
     }
 
     fn get_released_slot(&self) -> Slot {
@@ -119,6 +148,11 @@ impl Stores for LocalStores {
 
     fn set_parallel(&self, is_parallel: bool) {
         self.is_parallel.store(is_parallel, Ordering::Relaxed);
+    }
+
+    fn check_access(&self) -> io::Result<()> {
+        self.audited_slot_paths.iter().filter_map(|path| path.parent()).try_for_each(check_directory)?;
+        self.failure.get().map_or(Ok(()), |failure| Err(io::Error::other(failure.clone())))
     }
 }
 
@@ -197,11 +231,11 @@ impl Audit for StoreAudit {
         starts.par_iter().map(find_end).collect()
     }
 
-    fn check_access(&self) -> std::io::Result<()> {
+    fn check_access(&self) -> io::Result<()> {
         self.stores.check_access()
     }
 
-    fn release_shards(&mut self, audited_slot: Slot) -> std::io::Result<()> {
+    fn release_shards(&mut self, audited_slot: Slot) -> io::Result<()> {
         self.stores.release_shards(audited_slot)
     }
 
@@ -225,5 +259,34 @@ impl Audit for StoreAudit {
             self.shards = self.stores.read_shards(&validators, payload).into_iter().collect();
         }
         self.shards.remove(&validator)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn only_data_that_a_successful_read_lacks_is_absent() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        let result = Cell::new(Err("transient error"));
+        assert_eq!(stores.read_store(NodeId(0), |_| result.replace(Ok(Some(7)))), Some(7));
+        let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
+        assert!(stores.find_shard(NodeId(0), payload, ShardSearch::ArchiveAndLog).is_none());
+        stores.check_access().unwrap();
+
+        // Every read below a regular file fails with `ENOTDIR`.
+        std::fs::write(layout.get_nodes_directory(), "").unwrap();
+        assert!(stores.find_shard(NodeId(0), payload, ShardSearch::Archive).is_none());
+        assert!(stores.check_access().unwrap_err().to_string().contains("validator-0"));
+
+        let stores = stores.create_handle();
+        stores.check_access().unwrap();
+        drop(directory);
+        stores.check_access().unwrap_err();
     }
 }

@@ -166,9 +166,10 @@ impl StreamingCheck {
         self.collector.record_measurement(time.max(self.recorder.get_watermark()), measurement);
     }
 
-    pub fn finish(mut self, report: EngineReport) -> Result<Summary> {
+    pub fn finish(mut self, mut report: EngineReport) -> Result<Summary> {
         match self.recorder.finish([&mut self.collector], &mut self.audit, report.clone()) {
-            Err(_) if self.audit.stores.check_access().is_err() => {
+            Err(error) if self.audit.stores.check_access().is_err() => {
+                report.failures.push(error.to_string());
                 finish_recording(&self.directory, self.options, &mut self.audit, report)
             }
             result => Ok(result?),

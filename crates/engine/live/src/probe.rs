@@ -1,21 +1,25 @@
 //! A client that fetches proven payloads from running nodes over HTTP, and compares them with the stored shards.
 
+use std::io::Read;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
-use slotsim_types::{Backend, Nanos, NodeId, PayloadId, Slot, derive_index};
+use slotsim_types::{Backend, MILLISECOND, Nanos, NodeId, PayloadId, Slot, derive_index};
 
 use crate::audit::StoreAudit;
 use crate::injection::SharedPlan;
+use crate::plan::Plan;
 
 /// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
 const REQUEST_TIMEOUT_SLOTS: u32 = 9;
 /// The least wall time of a repeated request, in which the node must be able to send a payload that it has.
 const MIN_REPEAT_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A paused node holds a client until that timeout, so several are needed to keep sampling.
 const CLIENT_COUNT: usize = 8;
 /// Nodes that are drawn for one retrieval, until one is up and has the record.
@@ -23,8 +27,11 @@ const ATTEMPT_COUNT: u64 = 8;
 /// Blocks that are searched for a proven one, from the drawn slot on.
 const SEARCHED_BLOCK_COUNT: u32 = 8;
 const MAX_ERROR_BYTES: u64 = 4096;
-/// The API's errors that say that the node has no such payload to promise.
-const UNPROMISED_ERRORS: [&str; 3] = ["not_saved", "not_ready", "payload_expired"];
+/// The API's errors that say that the node has no such payload to promise, or has not tried to retrieve it: it is at a
+/// limit of its API, or its disk has failed and it exits.
+const UNPROMISED_ERRORS: [&str; 5] = ["not_saved", "not_ready", "payload_expired", "overloaded", "disk_error"];
+/// A download that was still advancing at its timeout is repeated with this multiple of the timeout.
+const SLOW_DOWNLOAD_TIMEOUT_FACTOR: u32 = 8;
 
 /// Runs retrievals on threads of its own.
 pub struct RetrievalProbe {
@@ -111,14 +118,16 @@ impl Client {
         let address = plan.membership.list_api_addresses(&self.genesis.addresses)[node.as_usize()];
         let url = format!("http://{address}/v1/slots/{}/payload", payload.slot);
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
-        let requested_at = plan.get_time()?;
+        let requested_at = self.read_node_time(&plan, address)?;
         let response = fetch_url(&self.agent, &url, size_limit, self.timeout, || plan.get_time());
-        let ended_at = plan.get_time()?;
+        let ended_at = self.read_node_time(&plan, address)?;
         let result = match response {
             Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
             Ok((true, _)) | Err(ureq::Error::BodyExceedsLimit(_)) => RetrievalResult::Wrong,
             Ok((false, body)) if is_unpromised(&body) => return None,
-            Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed) => return None,
+            Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed | ureq::Error::Timeout(ureq::Timeout::Connect)) => {
+                return None;
+            }
             _ => RetrievalResult::Failed,
         };
         let slot = payload.slot;
@@ -130,6 +139,13 @@ impl Client {
             measurements.extend(config.iter_validators().map(describe_shard));
         }
         Some(measurements.into_iter().map(|measurement| (ended_at, measurement)).collect())
+    }
+
+    /// Returns the run's time at the node with the API at `address`. On several hosts the coordinator's copy of the
+    /// protocol clock advances only once a slot, which is too coarse to compare a retrieval with the faults.
+    fn read_node_time(&self, plan: &Plan, address: SocketAddr) -> Option<Nanos> {
+        let is_remote = !plan.hosts.is_empty() && plan.clock_table.is_some();
+        is_remote.then(|| fetch_run_time(&self.agent, address)).flatten().max(plan.get_time())
     }
 
     fn rebuild_payload(&mut self, payload: PayloadId) -> Option<Vec<u8>> {
@@ -147,7 +163,7 @@ impl Client {
 /// and `get_time`.
 ///
 /// A socket's timeout is in wall time, so the request is repeated while run time remains. The node's retrieval
-/// continues meanwhile.
+/// continues meanwhile. A download that advances never times out, because its speed is that of the real link.
 fn fetch_url(
     agent: &ureq::Agent,
     url: &str,
@@ -158,16 +174,44 @@ fn fetch_url(
     let deadline = get_time().map(|time| time + timeout.as_nanos() as Nanos);
     let mut wall_timeout = timeout;
     loop {
-        let response = agent.get(url).config().timeout_global(Some(wall_timeout)).build().call().and_then(|response| {
+        let (started_at, mut progress_time) = (Instant::now(), None);
+        let request =
+            agent.get(url).config().timeout_global(Some(wall_timeout)).timeout_connect(Some(wall_timeout * 9 / 10));
+        let response = request.build().call().and_then(|response| {
             let is_success = response.status().is_success();
-            Ok((is_success, response.into_body().into_with_config().limit(size_limit).read_to_vec()?))
+            let reader = response.into_body().into_with_config().limit(size_limit).reader();
+            Ok((is_success, read_body(reader, &mut progress_time)?))
         });
         match (&response, deadline.zip(get_time()).map(|(deadline, time)| deadline - time)) {
+            (Err(ureq::Error::Timeout(_)), _) if progress_time > Some(started_at + wall_timeout / 2) => {
+                wall_timeout *= SLOW_DOWNLOAD_TIMEOUT_FACTOR;
+            }
             (Err(ureq::Error::Timeout(_)), Some(remaining @ 1..)) => {
                 wall_timeout = MIN_REPEAT_TIMEOUT.max(Duration::from_nanos(remaining as u64));
             }
             _ => return response,
         }
+    }
+}
+
+/// Returns the `run_time_ms` of the node with the API at `address`, as the last nanosecond of that millisecond.
+fn fetch_run_time(agent: &ureq::Agent, address: SocketAddr) -> Option<Nanos> {
+    let url = format!("http://{address}/v1/status");
+    let (_, body) = fetch_url(agent, &url, MAX_ERROR_BYTES, STATUS_TIMEOUT, || None).ok()?;
+    let status: serde_json::Value = serde_json::from_slice(&body).ok()?;
+    Some((status["run_time_ms"].as_i64()? + 1) * MILLISECOND - 1)
+}
+
+/// Reads `reader` to its end. Sets `progress_time` whenever further bytes follow the first ones.
+fn read_body(mut reader: impl Read, progress_time: &mut Option<Instant>) -> Result<Vec<u8>, ureq::Error> {
+    let (mut body, mut buffer) = (Vec::new(), [0; 1 << 16]);
+    loop {
+        let length = match reader.read(&mut buffer)? {
+            0 => return Ok(body),
+            length => length,
+        };
+        *progress_time = (!body.is_empty()).then(Instant::now);
+        body.extend_from_slice(&buffer[..length]);
     }
 }
 
@@ -181,8 +225,6 @@ mod tests {
     use std::cell::Cell;
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
-
-    use slotsim_types::MILLISECOND;
 
     use super::*;
 
@@ -213,5 +255,43 @@ mod tests {
             let result = fetch_from_stalling_server(first_response, 200 * MILLISECOND);
             assert!(matches!(result, Err(ureq::Error::Timeout(_))), "{result:?}");
         }
+    }
+
+    /// Answers up to three requests with `body`, with `byte_interval` before each of its bytes.
+    fn serve_body(body: &'static str, byte_interval: Duration) -> (ureq::Agent, SocketAddr) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten().take(3) {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
+                _ = body.bytes().try_for_each(|byte| {
+                    std::thread::sleep(byte_interval);
+                    stream.write_all(&[byte])
+                });
+            }
+        });
+        (ureq::Agent::config_builder().proxy(None).build().new_agent(), address)
+    }
+
+    #[test]
+    fn download_that_advances_outlasts_the_timeout_on_both_clocks() {
+        let body = "fifty bytes, which the server sends in 2.5 seconds";
+        let ((agent, address), time) = (serve_body(body, Duration::from_millis(50)), Cell::new(0));
+        let get_time = || Some(time.replace(time.get() + 10_000 * MILLISECOND));
+        let response = fetch_url(&agent, &format!("http://{address}/"), 100, Duration::from_secs(2), get_time);
+        assert_eq!(response.unwrap().1, body.as_bytes());
+    }
+
+    #[test]
+    fn time_of_a_node_is_not_before_its_reading() {
+        let (agent, address) = serve_body(r#"{"run_time_ms": 1240}"#, Duration::ZERO);
+        assert_eq!(fetch_run_time(&agent, address), Some(1241 * MILLISECOND - 1));
+    }
+
+    #[test]
+    fn refusal_at_a_limit_is_no_failed_retrieval_and_a_lack_of_shards_is_one() {
+        assert!(is_unpromised(br#"{"error": "overloaded"}"#));
+        assert!(!is_unpromised(br#"{"error": "payload_unavailable"}"#));
     }
 }

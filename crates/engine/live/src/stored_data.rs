@@ -7,7 +7,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
-use slotsim_node::{EventLogReader, LogEntry, LogItem};
+use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
 use slotsim_store::read_store_progress;
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
@@ -58,10 +58,13 @@ impl NodeData {
     }
 }
 
-/// Iterates over the event log at `path`, up to its first frame that is torn or cannot be read.
+/// Iterates over the readable entries of the event log at `path`.
 pub fn iter_log_entries(path: &Path) -> impl Iterator<Item = LogEntry> + use<> {
     let mut reader = EventLogReader::new(path);
-    let read_batch = move || reader.read_entries(READ_ENTRY_LIMIT).ok().filter(|entries| !entries.is_empty());
+    let read_batch = move || match reader.read_entries(READ_ENTRY_LIMIT) {
+        Err(EventLogError::Discontinuity { .. }) => Some(Vec::new()),
+        result => result.ok().filter(|entries| !entries.is_empty()),
+    };
     std::iter::from_fn(read_batch).flatten()
 }
 

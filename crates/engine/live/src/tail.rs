@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
+use backon::BlockingRetryable;
 use rayon::prelude::*;
-use slotsim_node::{EventLogReader, LogEntry, LogItem};
+use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
+use crate::audit::{READ_RETRIES, check_directory};
 use crate::layout::Layout;
 
 const READ_ENTRY_LIMIT: usize = 128;
@@ -16,6 +18,10 @@ struct NodeLog {
     node: NodeId,
     reader: EventLogReader,
     pending: VecDeque<LogEntry>,
+    /// The time of the last entry that was read.
+    end_time: Nanos,
+    /// The entries that were read end with an outage of the node, so it writes none before its next start.
+    is_down: bool,
 }
 
 impl NodeLog {
@@ -26,11 +32,16 @@ impl NodeLog {
     fn skip_until(&mut self, watermark: Nanos, config: &Config) -> Result<()> {
         // Every node logs its first start before slot 1.
         let (mut start_time, mut is_unobserved) = (None, watermark >= config.get_slot_start(Slot(1)));
-        self.consume_until(watermark, |entry| match entry.item {
+        let result = self.consume_until(watermark, |entry| match entry.item {
             LogItem::Event(Event::Started { .. }) => (start_time, is_unobserved) = (Some(entry.time), false),
             LogItem::Measurement(Measurement::NodeUnobserved(_)) => is_unobserved = true,
             _ => {}
-        })?;
+        });
+        match result {
+            // The node's restart appends the segment with which the reader continues.
+            Err(EventLogError::Corrupt { .. }) => is_unobserved = true,
+            result => result?,
+        }
         let loss = is_unobserved.then_some((watermark, Measurement::NodeUnobserved(self.node)));
         let start = start_time.map(|time| (time, Measurement::SkippedStart(self.node)));
         for (time, measurement) in loss.into_iter().chain(start) {
@@ -40,16 +51,50 @@ impl NodeLog {
     }
 
     /// Passes each unread entry to `consume_entry`, up to the first whose time is `watermark` or later.
-    fn consume_until(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(LogEntry)) -> Result<()> {
+    fn consume_until(
+        &mut self,
+        watermark: Nanos,
+        mut consume_entry: impl FnMut(LogEntry),
+    ) -> Result<(), EventLogError> {
         loop {
             if self.pending.is_empty() {
-                self.pending = self.reader.read_entries(READ_ENTRY_LIMIT)?.into();
+                self.read_entries()?;
             }
             match self.pending.pop_front_if(|entry| entry.time < watermark) {
                 Some(entry) => consume_entry(entry),
                 None => return Ok(()),
             }
         }
+    }
+
+    /// Appends the next entries to `pending`, and returns whether there were any. Fails if the log of a node that may
+    /// be running stays unreadable, because the checker would take that for silence.
+    fn read_entries(&mut self) -> Result<bool, EventLogError> {
+        let read = || match self.reader.read_entries(READ_ENTRY_LIMIT) {
+            Err(EventLogError::Missing { .. }) if self.is_down => Ok(Vec::new()),
+            result => result,
+        };
+        let is_transient = |error: &_| matches!(error, EventLogError::Io { .. } | EventLogError::Missing { .. });
+        let entries = match read.retry(READ_RETRIES).when(is_transient).call() {
+            Err(EventLogError::Discontinuity { .. }) => {
+                vec![LogEntry {
+                    time: self.end_time,
+                    item: LogItem::Measurement(Measurement::NodeUnobserved(self.node)),
+                }]
+            }
+            result => result?,
+        };
+        for entry in &entries {
+            self.end_time = entry.time;
+            match entry.item {
+                LogItem::Measurement(Measurement::NodeDown(_)) => self.is_down = true,
+                LogItem::Event(_) => self.is_down = false,
+                LogItem::Measurement(_) => {}
+            }
+        }
+        let has_entries = !entries.is_empty();
+        self.pending.extend(entries);
+        Ok(has_entries)
     }
 }
 
@@ -89,9 +134,10 @@ impl LogTail {
         nodes: impl Iterator<Item = NodeId>,
         watermark: Nanos,
     ) -> Result<LogTail> {
+        check_directory(layout.get_root())?;
         let create_log = |node| {
             let reader = EventLogReader::new(layout.get_node_arguments(config, node).event_log);
-            NodeLog { node, reader, pending: VecDeque::new() }
+            NodeLog { node, reader, pending: VecDeque::new(), end_time: 0, is_down: false }
         };
         let mut logs: Vec<NodeLog> = nodes.map(create_log).collect();
         logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark, config))?;
@@ -106,14 +152,17 @@ impl LogTail {
         self.logs.extend(other.logs);
     }
 
-    /// Passes every entry before `watermark` to `consume_entry`. Returns whether any log holds a later entry.
+    /// Passes every entry before `watermark` to `consume_entry`, or none if it fails. Returns whether any log holds a
+    /// later entry.
     pub fn consume_until(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> Result<bool> {
         for log in &mut self.logs {
-            let node = log.node;
-            log.consume_until(watermark, |entry| {
+            while log.pending.back().is_none_or(|entry| entry.time < watermark) && log.read_entries()? {}
+        }
+        for log in &mut self.logs {
+            while let Some(entry) = log.pending.pop_front_if(|entry| entry.time < watermark) {
                 self.latest_time = self.latest_time.max(entry.time);
-                consume_entry(node, entry)
-            })?;
+                consume_entry(log.node, entry)
+            }
         }
         Ok(self.logs.iter().any(|log| !log.pending.is_empty()))
     }
@@ -176,5 +225,30 @@ mod tests {
         assert_eq!(read_tail(std::slice::from_ref(&restart)), [loss.clone(), restart]);
         let entries = [create_start(10), create_entry(20, Measurement::NodeUnobserved)];
         assert_eq!(read_tail(&entries), [create_entry(10, Measurement::SkippedStart), loss]);
+    }
+
+    #[test]
+    fn missing_log_is_an_error_unless_its_node_is_down_and_a_replaced_one_is_a_recorded_loss() {
+        for is_down in [false, true] {
+            let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
+            let layout = Layout::new(directory.path()).unwrap();
+            std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
+            let path = layout.get_node_arguments(&config, NODE).event_log;
+            let append_entry = |entry| {
+                let mut log = EventLogWriter::open(&path).unwrap();
+                log.append_entry(&entry);
+                log.write_frames().unwrap();
+            };
+            append_entry(create_start(10));
+            append_entry(if is_down { create_entry(20, Measurement::NodeDown) } else { create_start(20) });
+            let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), 0).unwrap();
+            tail.consume_until(30, |_, _| {}).unwrap();
+            std::fs::remove_file(&path).unwrap();
+            assert_eq!(tail.consume_until(40, |_, _| {}).is_ok(), is_down);
+            append_entry(create_start(40));
+            let mut entries = Vec::new();
+            tail.consume_until(50, |_, entry| entries.push(entry)).unwrap();
+            assert_eq!(entries, [create_entry(20, Measurement::NodeUnobserved), create_start(40)]);
+        }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The file is [`FILE_HEADER`] followed by frames. A frame is a varint length, the CRC-32 of that length and the body,
 //! and the body: entries in the encoding of [`codec`]. Each writer starts with an empty frame, which resets the codec.
+//! The frames of one writer are a *segment*. Damage costs the rest of its segment, and readers continue with the next one.
 //!
 //! Up to the first empty one, frames have format version 1: the length has 32 bits, and the body is the LZ4 block of
 //! Borsh-encoded entries, with the last 1,024 bytes of earlier entries as its dictionary.
@@ -15,8 +16,10 @@ use codec::EntryCodec;
 use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
 use slotsim_results::Measurement;
 use slotsim_types::{Event, Nanos};
-use std::fs::{File, OpenOptions};
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// The magic number, then the format version. Every entry of version 1 is valid in this one.
@@ -27,6 +30,9 @@ const FRAME_TARGET_BYTES: usize = 32 * 1024;
 
 /// The limit on a frame's body, compressed or not.
 const MAX_FRAME_BYTES: usize = 128 * 1024;
+
+/// A writer verifies once in this many writes, which is every few slots, that its path still names its file.
+const PATH_CHECK_INTERVAL_WRITES: u64 = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LogEntry {
@@ -49,6 +55,11 @@ pub enum EventLogError {
     UnknownFormat { path: PathBuf },
     #[error("event log {path} has a corrupt frame at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
+    #[error("event log {path} was moved, deleted or replaced")]
+    Missing { path: PathBuf },
+    /// A reader returns it once for each place at which entries may be lost, and then continues.
+    #[error("event log {path} was damaged or replaced, and may lack entries")]
+    Discontinuity { path: PathBuf },
 }
 
 /// Reads a log from its start while it grows. It holds no descriptor between calls.
@@ -58,6 +69,18 @@ pub struct EventLogReader {
     /// The end of the last frame that was returned.
     offset: u64,
     decoder: FrameDecoder,
+    /// The frame that ends at `offset`. A file without it is another one.
+    last_frame: Option<FrameId>,
+    /// The first frame with entries of the segment at `offset`.
+    segment: Option<FrameId>,
+    /// Up to where each segment was returned, so that an older copy of the file yields no entry twice.
+    segment_ends: BTreeMap<FrameId, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct FrameId {
+    checksum_offset: u64,
+    checksum: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -93,39 +116,90 @@ impl FrameDecoder {
 
 impl EventLogReader {
     pub fn new(path: impl Into<PathBuf>) -> EventLogReader {
-        EventLogReader { path: path.into(), offset: 0, decoder: FrameDecoder::Version1 { dictionary: Vec::new() } }
+        EventLogReader {
+            path: path.into(),
+            offset: 0,
+            decoder: FrameDecoder::Version1 { dictionary: Vec::new() },
+            last_frame: None,
+            segment: None,
+            segment_ends: BTreeMap::new(),
+        }
     }
 
     /// Returns the next entries, stopping after the frame that brings their number to `entry_limit`.
     ///
     /// The result is empty if the file does not exist yet or has no further complete frame. An incomplete frame is
     /// either being written, or torn and replaced at the node's next start. A corrupt frame is an error once the
-    /// entries before it have been returned.
+    /// entries before it have been returned: [`EventLogError::Discontinuity`] if another segment follows.
     pub fn read_entries(&mut self, entry_limit: usize) -> Result<Vec<LogEntry>, EventLogError> {
+        let mut file = match File::open(&self.path) {
+            Ok(file) => BufReader::new(file),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.wrap_error(error)),
+            Err(_) if self.segment_ends.is_empty() => return Ok(Vec::new()),
+            Err(_) => return Err(EventLogError::Missing { path: self.path.clone() }),
+        };
+        if !self.seek_to_offset(&mut file).map_err(|error| self.wrap_error(error))? {
+            let segment_ends = std::mem::take(&mut self.segment_ends);
+            *self = EventLogReader { segment_ends, ..EventLogReader::new(&self.path) };
+            return Err(EventLogError::Discontinuity { path: self.path.clone() });
+        }
         let mut entries = Vec::new();
-        match self.read_frames(&mut entries, entry_limit) {
-            Ok(()) => Ok(entries),
-            Err(_) if !entries.is_empty() => Ok(entries),
-            Err(error) => match error.kind() {
-                io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Ok(entries),
-                io::ErrorKind::InvalidData if self.offset == 0 => {
-                    Err(EventLogError::UnknownFormat { path: self.path.clone() })
-                }
-                io::ErrorKind::InvalidData => {
-                    Err(EventLogError::Corrupt { path: self.path.clone(), offset: self.offset })
-                }
-                _ => Err(EventLogError::Io { path: self.path.clone(), source: error }),
+        let is_incomplete = match self.read_frames(&mut file, &mut entries, entry_limit) {
+            Err(error) if entries.is_empty() => match error.kind() {
+                io::ErrorKind::UnexpectedEof => true,
+                io::ErrorKind::InvalidData => false,
+                io::ErrorKind::Unsupported => return Err(EventLogError::UnknownFormat { path: self.path.clone() }),
+                _ => return Err(self.wrap_error(error)),
             },
+            _ => return Ok(entries),
+        };
+        let path = self.path.clone();
+        match self.skip_to_next_segment(&mut file, is_incomplete).map_err(|error| self.wrap_error(error))? {
+            true => Err(EventLogError::Discontinuity { path }),
+            false if is_incomplete => Ok(entries),
+            false if self.offset == 0 => Err(EventLogError::UnknownFormat { path }),
+            false => Err(EventLogError::Corrupt { path, offset: self.offset }),
         }
     }
 
-    fn read_frames(&mut self, entries: &mut Vec<LogEntry>, entry_limit: usize) -> io::Result<()> {
-        let mut file = BufReader::new(File::open(&self.path)?);
-        file.seek(SeekFrom::Start(self.offset))?;
+    fn wrap_error(&self, source: io::Error) -> EventLogError {
+        EventLogError::Io { path: self.path.clone(), source }
+    }
+
+    /// Returns false if `file` lacks the last frame that was read, or the first of its segment, which has an absolute time.
+    fn seek_to_offset(&self, file: &mut BufReader<File>) -> io::Result<bool> {
+        if file.get_ref().metadata()?.len() < self.offset {
+            return Ok(false);
+        }
+        for FrameId { checksum_offset, checksum } in self.segment.into_iter().chain(self.last_frame) {
+            let mut bytes = [0; 4];
+            file.get_ref().read_exact_at(&mut bytes, checksum_offset)?;
+            if bytes != checksum.to_le_bytes() {
+                return Ok(false);
+            }
+        }
+        file.seek(SeekFrom::Start(self.offset)).map(|_| true)
+    }
+
+    /// Moves from a frame that could not be read to the start of the next segment. Returns false if there is none.
+    fn skip_to_next_segment(&mut self, file: &mut BufReader<File>, is_incomplete: bool) -> io::Result<bool> {
+        // Bytes that were appended since the failed read can complete the frame.
+        let end = if is_incomplete { file.stream_position()? } else { u64::MAX };
+        let mut remainder = Vec::new();
+        file.seek(SeekFrom::Start(self.offset + 1))?;
+        file.take(end.saturating_sub(self.offset + 1)).read_to_end(&mut remainder)?;
+        let Some(index) = memchr::memmem::find(&remainder, &create_empty_frame(1)) else { return Ok(false) };
+        self.offset += 1 + index as u64;
+        (self.decoder, self.last_frame) = (FrameDecoder::Version2(EntryCodec::default()), None);
+        Ok(true)
+    }
+
+    fn read_frames(&mut self, mut file: impl Read, entries: &mut Vec<LogEntry>, entry_limit: usize) -> io::Result<()> {
         if self.offset == 0 {
             let header: [u8; 8] = read_array(&mut file)?;
             match header {
                 [magic @ .., version] if magic == FILE_HEADER[..7] && (1..=FILE_HEADER[7]).contains(&version) => {}
+                [magic @ .., 1..=u8::MAX] if magic == FILE_HEADER[..7] => return Err(io::ErrorKind::Unsupported.into()),
                 // A power loss can keep the length of a file and none of its contents. The log is then empty.
                 [0, 0, 0, 0, 0, 0, 0, 0] => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
@@ -151,8 +225,19 @@ impl EventLogReader {
             if compute_checksum(&body) != checksum {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            entries.extend(self.decoder.decode_body(&body).ok_or(io::ErrorKind::InvalidData)?);
+            let decoded = self.decoder.decode_body(&body).ok_or(io::ErrorKind::InvalidData)?;
+            let frame =
+                *self.last_frame.insert(FrameId { checksum_offset: self.offset + length_bytes as u64, checksum });
             self.offset += (length_bytes + size_of_val(&checksum) + length) as u64;
+            if body.is_empty() {
+                self.segment = None;
+                continue;
+            }
+            let returned_end = self.segment_ends.entry(*self.segment.get_or_insert(frame)).or_default();
+            if *returned_end < self.offset {
+                *returned_end = self.offset;
+                entries.extend(decoded);
+            }
         }
         Ok(())
     }
@@ -168,28 +253,37 @@ pub struct EventLogWriter {
     entries: Vec<u8>,
     frames: Vec<u8>,
     is_sync_requested: bool,
+    write_count: u64,
 }
 
 impl EventLogWriter {
-    /// Opens or creates the log at `path`, and truncates it after its last valid frame.
+    /// Opens or creates the log at `path`, and truncates an incomplete last frame. The frames after a corrupt one stay,
+    /// because a reader that has passed it can still decode them.
     pub fn open(path: &Path) -> Result<EventLogWriter, EventLogError> {
         let mut reader = EventLogReader::new(path);
-        loop {
+        let is_corrupt = loop {
             match reader.read_entries(1024) {
-                Ok(entries) if !entries.is_empty() => {}
-                Ok(_) | Err(EventLogError::Corrupt { .. }) => break,
+                Ok(entries) if entries.is_empty() => break false,
+                Ok(_) | Err(EventLogError::Discontinuity { .. }) => {}
+                Err(EventLogError::Corrupt { .. }) => break true,
                 Err(error) => return Err(error),
             }
-        }
-        let zero_length: &[u8] = if matches!(reader.decoder, FrameDecoder::Version1 { .. }) { &[0; 4] } else { &[0] };
-        let empty_frame = [zero_length, &compute_checksum(&[]).to_le_bytes()].concat();
+        };
+        let empty_frame =
+            create_empty_frame(if matches!(reader.decoder, FrameDecoder::Version1 { .. }) && !is_corrupt {
+                4
+            } else {
+                1
+            });
         let file = OpenOptions::new()
             .create(true)
             .write(true)
             .truncate(false)
             .open(path)
             .and_then(|mut file| {
-                file.set_len(reader.offset)?;
+                if !is_corrupt {
+                    file.set_len(reader.offset)?;
+                }
                 file.write_all(FILE_HEADER)?;
                 file.seek(SeekFrom::End(0))?;
                 file.write_all(&empty_frame).map(|()| file)
@@ -202,6 +296,7 @@ impl EventLogWriter {
             entries: Vec::new(),
             frames: Vec::new(),
             is_sync_requested: false,
+            write_count: 0,
         })
     }
 
@@ -224,8 +319,21 @@ impl EventLogWriter {
         if std::mem::take(&mut self.is_sync_requested) {
             result = result.and_then(|()| self.file.sync_data());
         }
+        let has_written = !self.frames.is_empty();
         self.frames.clear();
-        result.map_err(|source| EventLogError::Io { path: self.path.clone(), source })
+        self.write_count += u64::from(has_written);
+        let is_check_due = has_written && self.write_count.is_multiple_of(PATH_CHECK_INTERVAL_WRITES);
+        match result.and_then(|()| Ok(is_check_due && self.is_file_replaced()?)) {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(EventLogError::Missing { path: self.path.clone() }),
+            Err(source) => Err(EventLogError::Io { path: self.path.clone(), source }),
+        }
+    }
+
+    /// Returns whether the path names another file, in which a reader would see a silent node.
+    fn is_file_replaced(&self) -> io::Result<bool> {
+        let inode = self.file.metadata()?.ino();
+        Ok(fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() != inode))
     }
 
     fn finish_frame(&mut self) {
@@ -236,6 +344,11 @@ impl EventLogWriter {
         self.frames.extend(compute_checksum(&self.entries).to_le_bytes());
         self.frames.append(&mut self.entries);
     }
+}
+
+/// Returns the frame that starts a segment. Its length field has `length_bytes` bytes.
+fn create_empty_frame(length_bytes: usize) -> Vec<u8> {
+    [&vec![0; length_bytes][..], &compute_checksum(&[]).to_le_bytes()].concat()
 }
 
 fn read_array<const LENGTH: usize>(reader: &mut impl Read) -> io::Result<[u8; LENGTH]> {

@@ -151,3 +151,65 @@ fn log_of_version_1_is_read_and_continued() {
     assert_eq!(reader.read_entries(usize::MAX).unwrap(), entries[40..]);
     assert_eq!(read_all(&path), entries);
 }
+
+/// Returns the further entries of `reader`, and the number of discontinuities among them.
+fn read_remainder(reader: &mut EventLogReader) -> (Vec<LogEntry>, usize) {
+    let (mut entries, mut discontinuity_count) = (Vec::new(), 0);
+    loop {
+        match reader.read_entries(3) {
+            Ok(batch) if batch.is_empty() => return (entries, discontinuity_count),
+            Err(EventLogError::Discontinuity { .. }) => discontinuity_count += 1,
+            result => entries.extend(result.unwrap()),
+        }
+    }
+}
+
+#[test]
+fn flipped_bit_costs_a_later_reader_the_rest_of_its_segment_and_an_earlier_one_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    let entries: Vec<_> = (0..12).map(create_entry).collect();
+    append_frames(&path, &entries[..8]);
+    let (bytes, mut reader) = (fs::read(&path).unwrap(), EventLogReader::new(&path));
+    read_remainder(&mut reader);
+    // Byte 7 is the format version.
+    for (index, bit) in (0..bytes.len()).filter(|&index| index != 7).flat_map(|index| [(index, 0), (index, 7)]) {
+        let mut corrupt = bytes.clone();
+        corrupt[index] ^= 1 << bit;
+        fs::write(&path, corrupt).unwrap();
+        entries[8..].chunks(2).for_each(|entries| append_frames(&path, entries));
+        assert_eq!(read_remainder(&mut reader.clone()).0, entries[8..], "byte {index}");
+        let found = read_remainder(&mut EventLogReader::new(&path)).0;
+        assert!(entries.starts_with(found.strip_suffix(&entries[8..]).unwrap()), "byte {index}");
+    }
+}
+
+#[test]
+fn older_copy_of_any_length_yields_each_new_entry_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    let entries: Vec<_> = (0..30).map(create_entry).collect();
+    entries[..8].chunks(4).for_each(|entries| append_frames(&path, entries));
+    let (bytes, mut reader) = (fs::read(&path).unwrap(), EventLogReader::new(&path));
+    read_remainder(&mut reader);
+    for (length, end) in (0..bytes.len()).flat_map(|length| [(length, 9), (length, 30)]) {
+        fs::write(&path, &bytes[..length]).unwrap();
+        append_frames(&path, &entries[8..end]);
+        assert_eq!(read_remainder(&mut reader.clone()), (entries[8..end].to_vec(), 1), "length {length}");
+    }
+    fs::remove_file(&path).unwrap();
+    assert!(matches!(reader.read_entries(1), Err(EventLogError::Missing { .. })));
+}
+
+#[test]
+fn writer_fails_once_its_path_names_another_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, copy_path] = ["events", "copy"].map(|name| directory.path().join(name));
+    let mut writer = EventLogWriter::open(&path).unwrap();
+    fs::copy(&path, &copy_path).and_then(|_| fs::rename(&copy_path, &path)).unwrap();
+    let result = (0..32).try_for_each(|index| {
+        writer.append_entry(&create_entry(index));
+        writer.write_frames()
+    });
+    assert!(matches!(result, Err(EventLogError::Missing { .. })));
+}
