@@ -57,3 +57,11 @@ pub(crate) struct Arrivals {
     /// The payload commitment of each block that was proposed.
     pub commitments: BTreeMap<BlockRef, Digest>,
 }
+
+/// How often a running, honest validator reported no arrival of a published item. These rank last in every percentile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct MissingArrivals {
+    pub block_count: u64,
+    pub payload_count: u64,
+    pub proof_count: u64,
+}

@@ -153,6 +153,10 @@ impl AttackTally {
         }
     }
 
+    pub fn discard_targets(&mut self, slot: Slot) {
+        self.pending_targets.remove(&slot);
+    }
+
     /// Counts the attacks on `block`, at most one of each kind. The slots must increase.
     pub fn add_outcome(&mut self, block: BlockRef, outcome: &AttackOutcome) {
         let targets = self.pending_targets.remove(&block.slot).unwrap_or_default();

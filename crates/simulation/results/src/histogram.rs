@@ -79,7 +79,12 @@ impl Histogram {
     }
 
     pub fn get_percentile(&self, percent: u64) -> Option<u16> {
-        self.get_bin_at_rank(get_percentile_rank(self.get_count(), percent))
+        self.get_censored_percentile(0, percent)
+    }
+
+    /// Ranks `missing_count` further samples last. Returns `None` if the percentile falls among those.
+    pub fn get_censored_percentile(&self, missing_count: u64, percent: u64) -> Option<u16> {
+        self.get_bin_at_rank(get_percentile_rank(self.get_count() + missing_count, percent))
     }
 }
 

@@ -109,7 +109,7 @@ impl NodeTable {
     pub fn add_slot_row(&mut self, slot_row: &SlotRow) {
         let builder_index = slot_row.builder.or(slot_row.victim_builder);
         let builder = builder_index.map(|index| self.options.config.get_builder_id(index));
-        for node in builder.into_iter().chain([NodeId(slot_row.proposer)]) {
+        for node in builder.into_iter().chain([NodeId(slot_row.proposer)]).filter(|_| !slot_row.is_marked()) {
             let row = &mut self.rows[node.as_usize()];
             match slot_row.outcome {
                 RowOutcome::Proven => row.proven_count += 1,

@@ -46,11 +46,6 @@ fn is_certified(row: &SlotRow) -> bool {
     row.prevote_certificate_ms.is_some() || row.vote_count > 0
 }
 
-/// Returns whether `percentiles` increase, and exist exactly if there are samples.
-fn fits_percentiles(sample_count: u64, percentiles: &[Option<f64>]) -> bool {
-    percentiles.is_sorted() && percentiles.iter().all(|time| time.is_some() == (sample_count > 0))
-}
-
 fn count_values<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, u64> {
     let mut counts = BTreeMap::new();
     values.for_each(|value| *counts.entry(value).or_default() += 1);
@@ -71,9 +66,18 @@ impl Results<'_> {
         vec![
             ("a count above validator_count", counts.all(|count| count <= self.validator_count)),
             ("timely_count", u64::from(row.timely_count) <= row.block_received_count.min(row.proof_received_count)),
-            ("block_received_count", fits_percentiles(row.block_received_count, &[row.block_p50_ms, row.block_p99_ms])),
-            ("payload_received_count", fits_percentiles(row.payload_received_count, &payload_times)),
-            ("proof_received_count", fits_percentiles(row.proof_received_count, &[row.proof_p50_ms, row.proof_p99_ms])),
+            (
+                "block_received_count",
+                self.fits_percentiles(row.block_received_count, &[50, 99], &[row.block_p50_ms, row.block_p99_ms]),
+            ),
+            (
+                "payload_received_count",
+                self.fits_percentiles(row.payload_received_count, &[10, 50, 90, 99, 100], &payload_times),
+            ),
+            (
+                "proof_received_count",
+                self.fits_percentiles(row.proof_received_count, &[50, 99], &[row.proof_p50_ms, row.proof_p99_ms]),
+            ),
             ("the time to save", save_times.is_sorted() && save_times[2] >= first_save_ms),
             ("the reason", self.fits_reason(row)),
             (
@@ -81,6 +85,16 @@ impl Results<'_> {
                 row.loss_cause.map_or(row.outcome != RowOutcome::Empty, |cause| self.fits_cause(row, cause)),
             ),
         ]
+    }
+
+    /// Returns whether the `times` at `percents` increase and have samples. One is unknown only if it can fall among the
+    /// validators without an arrival, which rank last.
+    fn fits_percentiles(&self, sample_count: u64, percents: &[u64], times: &[Option<f64>]) -> bool {
+        times.iter().map(|time| time.unwrap_or(f64::INFINITY)).is_sorted()
+            && times.iter().zip(percents).all(|(time, percent)| match time {
+                Some(_) => sample_count > 0,
+                None => sample_count * 100 < self.validator_count * percent,
+            })
     }
 
     /// Returns whether a validator that froze a view can have lacked an item at the observation deadline.

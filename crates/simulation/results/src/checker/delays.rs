@@ -4,17 +4,47 @@
 use super::Checker;
 use super::activity::{BlockActivity, SlotActivity};
 use crate::SlotRow;
+use crate::arrivals::MissingArrivals;
 use crate::histogram::{BinScale, to_milliseconds};
 use crate::recording::{MilestoneKind, SampleKind};
-use slotsim_types::{Availability, Nanos, Slot};
+use slotsim_types::{Availability, Bitmap, Nanos, Slot};
 
 /// The faults under which a block's builder is not an honest holder of its payload, and of its proof.
 pub(super) const PAYLOAD_FAULTS: [&str; 1] = ["withhold-payload"];
 const PROOF_FAULTS: [&str; 2] = ["withhold-proof", "split-view"];
+/// The faults under which a builder can report a publication although nothing valid leaves it.
+const UNSENT_PAYLOAD_FAULTS: [&str; 1] = ["vanish"];
+const UNSENT_PROOF_FAULTS: [&str; 3] = ["vanish", "invalid-proof", "replay-proof"];
 
 impl Checker {
-    /// Fills in the delay columns of `row`.
-    pub(super) fn measure_delays(&self, row: &mut SlotRow, activity: &SlotActivity, block: &BlockActivity) {
+    /// Counts the honest validators that ran throughout `slot` and reported no arrival of `kind`.
+    fn count_missing_arrivals(&self, slot: Slot, activity: &SlotActivity, kind: SampleKind) -> u64 {
+        let mut receivers = Bitmap::default();
+        let groups = activity.arrivals.iter().filter(|(key, _)| key.0 == kind);
+        groups.for_each(|(_, group)| receivers.union_with(&group.validators));
+        // A recording before version 4 does not name the receivers.
+        let is_unnamed = activity.samples[kind as usize].get_count() > receivers.len() as u64;
+        if is_unnamed || receivers.len() == self.config.validator_count as usize {
+            return 0;
+        }
+        let has_view = |node| activity.blocks.iter().any(|block| block.viewers.contains(node));
+        self.count_validators(|node, state| {
+            !receivers.contains(node)
+                && !activity.absent_validators.contains(node)
+                && !state.was_byzantine_since(slot)
+                && !state.was_unobserved_since(slot)
+                // A clock that is in another slot keeps a validator from reporting what it has received.
+                && (has_view(node) || !self.clock_offset.contains(node))
+        }) as u64
+    }
+
+    /// Fills in the arrival times and the delay columns of `row`.
+    pub(super) fn measure_delays(
+        &self,
+        row: &mut SlotRow,
+        activity: &SlotActivity,
+        block: &BlockActivity,
+    ) -> MissingArrivals {
         use {MilestoneKind::*, SampleKind::*};
         let (slot, scale) = (Slot(row.slot), BinScale::new(self.config.timing.slot_duration));
         let slot_start = self.config.get_slot_start(slot);
@@ -37,9 +67,47 @@ impl Checker {
         } else {
             get_offset(ProofPublished)
         };
-        row.payload_delay_ms = get_delay(payload_start, get_p99(PayloadArrival), get_p99(PayloadHostDelay));
+        let count_missing = |kind, start: Option<Nanos>, unsent_faults: &[&str]| {
+            let is_sent = start.is_some() && (get_samples(kind).get_count() > 0 || !activity.has_fault(unsent_faults));
+            if is_sent { self.count_missing_arrivals(slot, activity, kind) } else { 0 }
+        };
+        let missing = MissingArrivals {
+            block_count: count_missing(BlockArrival, block.proposal.map(|(_, time)| time), &[]),
+            payload_count: count_missing(PayloadArrival, payload_start, &UNSENT_PAYLOAD_FAULTS),
+            proof_count: count_missing(ProofArrival, proof_start, &UNSENT_PROOF_FAULTS),
+        };
+        let get_arrival = |kind, missing_count, percent| {
+            get_samples(kind).get_censored_percentile(missing_count, percent).map(|bin| scale.get_time(bin))
+        };
+        [row.block_p50_ms, row.block_p99_ms] =
+            [50, 99].map(|percent| get_arrival(BlockArrival, missing.block_count, percent).map(to_milliseconds));
+        [row.payload_p10_ms, row.payload_p50_ms, row.payload_p90_ms, row.payload_p99_ms, row.payload_max_ms] =
+            [10, 50, 90, 99, 100]
+                .map(|percent| get_arrival(PayloadArrival, missing.payload_count, percent).map(to_milliseconds));
+        [row.proof_p50_ms, row.proof_p99_ms] =
+            [50, 99].map(|percent| get_arrival(ProofArrival, missing.proof_count, percent).map(to_milliseconds));
+
+        // A validator reports every arrival up to `report_end`. A missing p99 arrival is later than that and than all
+        // reported ones, which gives a lower limit of the delay. Within the bound that limit says nothing.
+        let timing = &self.config.timing;
+        let get_arrival_delay = |kind, missing_count, start, report_end: Nanos, host_delay| {
+            get_delay(start, get_arrival(kind, missing_count, 99), host_delay).or_else(|| {
+                get_delay(start, get_arrival(kind, 0, 100).max(Some(report_end)), host_delay)
+                    .filter(|&delay| missing_count > 0 && delay > to_milliseconds(self.config.get_delay_bound()))
+            })
+        };
+        let is_sampled = self.config.availability != Availability::Full;
+        let payload_report_end = if is_sampled { timing.observation_deadline } else { timing.slot_duration };
+        row.payload_delay_ms = get_arrival_delay(
+            PayloadArrival,
+            missing.payload_count,
+            payload_start,
+            payload_report_end,
+            get_p99(PayloadHostDelay),
+        );
+        let proof_host_delay = activity.host_delay.and_then(|delay| delay.proof_p99);
         row.proof_delay_ms =
-            get_delay(proof_start, get_p99(ProofArrival), activity.host_delay.and_then(|delay| delay.proof_p99));
+            get_arrival_delay(ProofArrival, missing.proof_count, proof_start, timing.slot_duration, proof_host_delay);
         row.vote_delay_ms = get_delay(
             get_ranked_time(VoteSent, self.quorum as u64),
             get_offset(VoteCertificate),
@@ -51,5 +119,6 @@ impl Checker {
             activity.evidence_times.first().map(|&(_, time)| time),
             get_p99(VoteHostDelay),
         );
+        missing
     }
 }

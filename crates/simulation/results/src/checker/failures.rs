@@ -1,13 +1,15 @@
 //! Groups the reports of unplanned failures, and marks the slots whose results they may have changed.
 //!
 //! A failure marks the slots from the first one that was unsaved at its time, through the one in which its last node
-//! signs again or is kept from that only by a fault. Marks excuse nothing: every promise is checked in marked slots too.
+//! signs again. While only a fault keeps its nodes from that, it marks only the slots that depend on them. Marks excuse
+//! nothing: every promise is checked in marked slots too.
 
 use super::Checker;
 use crate::{
     FailureKind, UnplannedFailure,
     recording::{FailureReport, Frame, FrameFailures},
 };
+use slotsim_spec::ProposerRules;
 use slotsim_types::{Bitmap, Nanos, NodeId, SECOND, Slot};
 use std::collections::BTreeMap;
 
@@ -32,6 +34,12 @@ impl Failures {
         self.next.reports.extend(&failures.reports);
         self.next.crashed.clone_from(&failures.crashed);
     }
+
+    /// Iterates over the nodes without which the wall clock went on during the next frame.
+    pub fn iter_stopped_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let is_stop = |kind| matches!(kind, FailureKind::NodeStopped | FailureKind::HostUnreachable);
+        self.next.reports.iter().filter_map(move |(report, _)| report.node.filter(|_| is_stop(report.kind)))
+    }
 }
 
 /// A failure that may still mark slots or gain reports.
@@ -47,6 +55,8 @@ struct OpenFailure {
     /// Those of `nodes` that have not recovered.
     pending_nodes: Bitmap,
     first_unmarked_slot: Slot,
+    /// Faults hindered all of `pending_nodes` in the previous frame.
+    is_suspended: bool,
 }
 
 impl OpenFailure {
@@ -80,12 +90,16 @@ impl Checker {
             return;
         }
         let hindered_nodes = self.list_hindered_nodes(frame, &crashed);
+        let needed_validators = self.list_needed_validators(frame, &crashed);
         let mut open = std::mem::take(&mut self.failures.open);
         open.retain_mut(|failure| {
             // A node that ends during a pause starts when the pause ends, and changes nothing until then.
             let is_start_paused =
                 |node: NodeId| self.nodes[node.as_usize()].is_down && self.conditions.paused.contains(node);
-            if frame.slot > failure.report_slot + 1 && failure.pending_nodes.iter().all(is_start_paused) {
+            let is_irrelevant = |node| hindered_nodes.contains(node) && !needed_validators.contains(node);
+            if frame.slot > failure.report_slot + 1 && failure.pending_nodes.iter().all(is_start_paused)
+                || failure.is_suspended && failure.pending_nodes.iter().all(is_irrelevant)
+            {
                 failure.first_unmarked_slot = frame.slot + 1;
             }
             self.extend_marks(failure);
@@ -93,11 +107,13 @@ impl Checker {
             if frame.slot == failure.report_slot {
                 return true;
             }
-            let pending_nodes = failure.pending_nodes.subtract(&hindered_nodes);
+            // A node that a fault holds down restarts in any case. Any other restarted node still has its recovery ahead.
+            let released_nodes = if failure.first_report.kind.is_repeated() { &hindered_nodes } else { &crashed };
+            let pending_nodes = failure.pending_nodes.subtract(released_nodes);
             failure.pending_nodes = pending_nodes.iter().filter(|&node| !self.has_recovered(node, failure)).collect();
-            let has_ended = failure.pending_nodes.is_empty();
+            failure.is_suspended = failure.pending_nodes.iter().all(|node| hindered_nodes.contains(node));
             // A node that a fault holds down logs no start, and would count as a possible voter and viewer until it does.
-            if has_ended
+            if failure.is_suspended
                 && matches!(
                     failure.first_report.kind,
                     FailureKind::HostRestart | FailureKind::HostLost | FailureKind::Resume
@@ -108,7 +124,7 @@ impl Checker {
                 }
                 self.update_unobserved_nodes();
             }
-            !has_ended
+            !failure.pending_nodes.is_empty()
         });
         self.failures.open = open;
     }
@@ -142,6 +158,7 @@ impl Checker {
                 nodes: Bitmap::default(),
                 pending_nodes: Bitmap::default(),
                 first_unmarked_slot: first_unsaved_slot,
+                is_suspended: false,
             });
             open.len() - 1
         });
@@ -182,7 +199,8 @@ impl Checker {
         }
     }
 
-    /// Returns whether `node` could sign during the current slot. A builder shows that by saving a slot after its restart.
+    /// Returns whether `node` could sign during the current slot. A builder shows that by saving a slot after its restart,
+    /// or while finality stalls, by having every saved slot and its state once the time of a recovery has passed.
     fn has_recovered(&self, node: NodeId, failure: &OpenFailure) -> bool {
         let (state, kind) = (&self.nodes[node.as_usize()], failure.first_report.kind);
         if kind == FailureKind::Stall {
@@ -192,7 +210,24 @@ impl Checker {
         } else if self.config.is_validator(node) {
             !state.is_absent(self.current_slot)
         } else {
-            !state.is_down && !state.is_lagging && Some(state.saved_slot) > state.restart_slot
+            let is_current = state.saved_slot >= self.saved_slot
+                && state.restart_slot.is_some_and(|slot| slot + RECOVERY_SLOTS <= self.current_slot);
+            !state.is_down && !state.is_lagging && (Some(state.saved_slot) > state.restart_slot || is_current)
+        }
+    }
+
+    /// Returns the validators that no fault stops and whose recovery can change the slot of `frame`: all of them if a
+    /// quorum is short only of them, and otherwise the candidates for proposer.
+    fn list_needed_validators(&self, frame: &Frame, crashed: &Bitmap) -> Bitmap {
+        let running = self.list_validators(|node, _| !crashed.contains(node) && !self.conditions.paused.contains(node));
+        let recovering = self.list_validators(|node, state| running.contains(node) && state.is_absent(frame.slot));
+        let is_partitioned = frame.faults.iter_kinds().any(|kind| kind == "partition");
+        if running.len() < self.quorum {
+            Bitmap::default()
+        } else if running.len() - recovering.len() < self.quorum && !is_partitioned {
+            recovering
+        } else {
+            self.config.iter_proposer_candidates(frame.slot).filter(|&node| recovering.contains(node)).collect()
         }
     }
 

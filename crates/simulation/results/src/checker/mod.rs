@@ -331,7 +331,7 @@ impl Checker {
 
         let down_validator_count = self.count_validators(|_, state| state.is_down) as u32;
         absent_candidates.extend(self.list_candidates(frame.slot, |state| state.is_down));
-        let paused = &self.conditions.paused;
+        let paused: Bitmap = self.conditions.paused.iter().chain(self.failures.iter_stopped_nodes()).collect();
         let absent_validators =
             self.list_validators(|node, state| state.is_absent(frame.slot) || paused.contains(node));
         let paused_candidates =
@@ -343,7 +343,7 @@ impl Checker {
         }
         self.record_impairments(frame);
         self.check_retrievals(frame);
-        self.update_stalls(frame);
+        self.update_stalls(frame, &paused);
         self.add_late_saves(frame);
         self.statistics.add_frame(frame, &arrivals);
         self.update_failures(frame);

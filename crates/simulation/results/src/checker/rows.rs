@@ -97,7 +97,11 @@ impl Checker {
             proposer: NodeId(row.proposer),
             proposed_block_count: activity.blocks.iter().filter(|block| block.proposal.is_some()).count(),
         };
-        self.attacks.add_outcome(BlockRef { slot, id: block.id }, &attack_outcome);
+        if row.is_marked() {
+            self.attacks.discard_targets(slot);
+        } else {
+            self.attacks.add_outcome(BlockRef { slot, id: block.id }, &attack_outcome);
+        }
         self.statistics.add_row(&row);
         self.add_pending_row(row, activity);
     }
@@ -126,17 +130,8 @@ impl Checker {
             payload_release_ms: get_offset(PayloadPublished).map(to_milliseconds),
             proof_release_ms: get_offset(ProofPublished).map(to_milliseconds),
             block_received_count: get_samples(BlockArrival).get_count(),
-            block_p50_ms: get_milliseconds(BlockArrival, 50),
-            block_p99_ms: get_milliseconds(BlockArrival, 99),
             payload_received_count: get_samples(PayloadArrival).get_count(),
-            payload_p10_ms: get_milliseconds(PayloadArrival, 10),
-            payload_p50_ms: get_milliseconds(PayloadArrival, 50),
-            payload_p90_ms: get_milliseconds(PayloadArrival, 90),
-            payload_p99_ms: get_milliseconds(PayloadArrival, 99),
-            payload_max_ms: get_milliseconds(PayloadArrival, 100),
             proof_received_count: get_samples(ProofArrival).get_count(),
-            proof_p50_ms: get_milliseconds(ProofArrival, 50),
-            proof_p99_ms: get_milliseconds(ProofArrival, 99),
             prevote_certificate_ms: get_offset(PrevoteCertificate).map(to_milliseconds),
             vote_certificate_ms: get_offset(VoteCertificate).map(to_milliseconds),
             bytes: get_count(CounterKind::Bytes),

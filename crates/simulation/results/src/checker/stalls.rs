@@ -2,7 +2,7 @@
 
 use super::Checker;
 use crate::{SlotSet, Stall, StallCause, recording::Frame};
-use slotsim_types::{Outcome, PrevoteRefusal, Record, Slot};
+use slotsim_types::{Bitmap, Outcome, PrevoteRefusal, Record, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The first save is due in this slot.
@@ -47,7 +47,7 @@ impl Checker {
     ///
     /// Clocks that are ahead can certify a block beyond the run, which saves all its remaining slots as empty. That is
     /// no progress: no block is saved for any of them.
-    pub(super) fn update_stalls(&mut self, frame: &Frame) {
+    pub(super) fn update_stalls(&mut self, frame: &Frame, paused: &Bitmap) {
         self.confirm_stall_causes();
         let (slot, last_slot) = (frame.slot, Slot(self.slot_count));
         let previous_saved_slot = std::mem::replace(&mut self.stalls.saved_slot, self.saved_slot);
@@ -59,7 +59,7 @@ impl Checker {
             }
             return self.stalls.fault_kinds.clear();
         }
-        let if_proposer_is_up = self.find_stall_cause(frame);
+        let if_proposer_is_up = self.find_stall_cause(frame, paused);
         let cause = self.include_proposer(slot, if_proposer_is_up).unwrap_or(if_proposer_is_up);
         self.stalls.frame_causes.insert(slot, FrameCause { provisional: cause, if_proposer_is_up });
         let Stalls { slots, listed, cause_counts, fault_kinds, .. } = &mut self.stalls;
@@ -118,12 +118,11 @@ impl Checker {
     }
 
     /// Returns the cause on the assumption that the proposer was up.
-    fn find_stall_cause(&self, frame: &Frame) -> StallCause {
+    fn find_stall_cause(&self, frame: &Frame, paused: &Bitmap) -> StallCause {
         let slot = frame.slot;
         let blocks_quorum = |count: usize| count + self.quorum > self.config.validator_count as usize;
-        let is_absent = |node: slotsim_types::NodeId| {
-            self.nodes[node.as_usize()].is_absent(slot) || self.conditions.paused.contains(node)
-        };
+        let is_absent =
+            |node: slotsim_types::NodeId| self.nodes[node.as_usize()].is_absent(slot) || paused.contains(node);
         // Only clocks that are ahead save a slot before it has ended.
         let Some(activity) = self.activities.get(&slot).filter(|_| slot > self.saved_slot) else {
             return StallCause::ClocksAhead;

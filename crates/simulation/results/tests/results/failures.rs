@@ -133,12 +133,13 @@ fn node_that_stays_down_marks_slots_until_a_fault_holds_it_down() {
 
 #[test]
 fn slow_recovery_marks_slots_unless_a_fault_explains_it() {
-    for (fault, last_slot) in [("", 15), ("{ kind = 'pause', validators = '3', slots = '7-13' }", 9)] {
+    let pause = "{ kind = 'pause', validators = '3', slots = '7-13' }";
+    for (fault, expected) in [("", &[(5, 15)][..]), (pause, &[(5, 9), (14, 15)])] {
         let mut run = create_run(fault);
         add_restart(&mut run, 6, NodeExit, 3, None);
         run.alter_events(|_, _, event| !matches!(event, Event::Recovered { .. }));
         run.add_event(get_time(14, 0), 3, Event::Recovered { first_slot: Slot(15) });
-        assert_eq!(list_marked_ranges(run), [(5, last_slot)]);
+        assert_eq!(list_marked_ranges(run), expected);
     }
 }
 
@@ -168,4 +169,62 @@ fn validator_that_a_fault_holds_down_across_a_resume_stands_in_for_no_later_vote
     let promises = run.check().0.promises;
     let slots = [promises.agreement, promises.validity].map(|promise| Some(promise.first_violation?.slot));
     assert_eq!(slots, [Some(11), Some(15)]);
+}
+
+#[test]
+fn recovery_that_a_fault_delays_marks_the_slots_of_its_proposer_and_those_after_the_fault() {
+    use slotsim_spec::ProposerRules;
+    let config = create_run("").options.config;
+    let node = config.get_scheduled_proposer(Slot(12));
+    let mut run = create_run(&format!(
+        "{{ kind = 'clock-offset', validators = '{node}-{node}', slots = '2-15', amount = '2h' }}"
+    ));
+    add_restart(&mut run, 4, NodeExit, node.0, None);
+    run.alter_events(|_, _, event| !matches!(event, Event::Recovered { .. }));
+    run.add_event(get_time(16, 0), node.0, Event::Recovered { first_slot: Slot(18) });
+    let proposed_slots = (8..16).filter(|&slot| config.get_scheduled_proposer(Slot(slot)) == node);
+    let expected: SlotSet = (3..=7).chain(proposed_slots).chain(16..=18).collect();
+    assert_eq!(list_marked_ranges(run), expected.ranges);
+}
+
+#[test]
+fn builder_that_restarts_during_a_stall_marks_it_only_while_it_lacks_its_state() {
+    for (is_lagging, last_slot) in [(false, 8), (true, 15)] {
+        let mut run = Run::new("ppppeeeeeeeeepp");
+        add_restart(&mut run, 5, NodeExit, 11, None);
+        run.add_event(get_time(5, 9), 11, Event::ExecutionLag { is_lagging });
+        assert_eq!(list_marked_ranges(run), [(4, last_slot)]);
+    }
+}
+
+#[test]
+fn stopped_validators_are_the_cause_of_their_stall() {
+    let mut run = Run::new("pppeeepppp");
+    for (slot, node) in (4..=6).flat_map(|slot| (0..10).map(move |node| (slot, node))) {
+        add_failure(&mut run, get_time(slot, 0), NodeStopped, node, None);
+    }
+    let (summary, rows) = run.check();
+    assert_eq!(summary.stalls[0].cause, StallCause::ValidatorsDown);
+    assert_eq!(rows[4].loss_cause, Some(LossCause::ProposerPaused));
+}
+
+#[test]
+fn attacks_in_marked_slots_are_not_counted() {
+    let mut run = create_run("{ kind = 'withhold-proof', slots = '1-20' }");
+    add_restart(&mut run, 6, NodeExit, 3, None);
+    let attacks = run.check().0.attacks.into_values().next().unwrap();
+    assert_eq!((attacks.attack_count, attacks.missed_slots.ranges), (16, vec![(1, 4), (9, 20)]));
+}
+
+#[test]
+fn rollback_and_gap_after_a_lost_event_log_are_violations() {
+    for (saved_slot, skipped_slot, expected) in [(6, 0, None), (2, 0, Some(3)), (6, 12, Some(13))] {
+        let mut run = create_run("");
+        run.add_measurement(get_time(8, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
+        run.restart_node(3, 8, 10, saved_slot, false);
+        run.alter_events(|_, node, event| {
+            node != 3 || !matches!(event, Event::Saved(record) if record.slot.0 == skipped_slot)
+        });
+        assert_eq!(run.check().0.promises.order.first_violation.map(|finding| finding.slot), expected);
+    }
 }

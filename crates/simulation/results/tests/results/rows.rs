@@ -138,3 +138,21 @@ fn run_is_settled_once_every_node_has_the_last_slot() {
     });
     assert_eq!(settled, [false, true]);
 }
+
+#[test]
+fn running_validator_without_an_arrival_ranks_last() {
+    let mut run = Run::new("pppppppp");
+    run.alter_events(|slot, node, event| {
+        if let (2, 0, Event::ViewFrozen(view)) = (slot, node, &mut *event) {
+            (view.view, view.payload_received_at, view.proof_received_at) = (View::Late, None, None);
+        }
+        (slot, node) != (2, 0) || !matches!(event, Event::PayloadReceived { .. })
+    });
+    run.restart_node(1, 4, 5, 2, false);
+    let (summary, rows) = run.check();
+    let row = &rows[1];
+    assert_eq!([row.payload_p90_ms, row.payload_p99_ms, row.proof_p99_ms], [Some(109.0), None, None]);
+    assert_eq!([row.payload_delay_ms, row.proof_delay_ms], [1190.0, 1020.0].map(Some));
+    let bound = summary.slots.delay_bound;
+    assert_eq!([bound.payload.slots.ranges, bound.proof.slots.ranges], [[(2, 2)]; 2]);
+}
