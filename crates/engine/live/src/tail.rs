@@ -154,17 +154,28 @@ impl LogTail {
 
     /// Passes every entry before `watermark` to `consume_entry`, or none if it fails. Returns whether any log holds a
     /// later entry.
-    pub fn consume_until(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> Result<bool> {
+    pub fn consume_until(&mut self, watermark: Nanos, consume_entry: impl FnMut(NodeId, LogEntry)) -> Result<bool> {
+        self.read_until(watermark)?;
+        Ok(self.take_entries(watermark, consume_entry))
+    }
+
+    /// Reads the entries before `watermark` into memory.
+    pub fn read_until(&mut self, watermark: Nanos) -> Result<()> {
         for log in &mut self.logs {
             while log.pending.back().is_none_or(|entry| entry.time < watermark) && log.read_entries()? {}
         }
+        Ok(())
+    }
+
+    /// Does what [`LogTail::consume_until`] does, with the entries in memory.
+    pub fn take_entries(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> bool {
         for log in &mut self.logs {
             while let Some(entry) = log.pending.pop_front_if(|entry| entry.time < watermark) {
                 self.latest_time = self.latest_time.max(entry.time);
                 consume_entry(log.node, entry)
             }
         }
-        Ok(self.logs.iter().any(|log| !log.pending.is_empty()))
+        self.logs.iter().any(|log| !log.pending.is_empty())
     }
 }
 

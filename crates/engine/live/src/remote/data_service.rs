@@ -121,7 +121,10 @@ impl DataService {
     }
 
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
-        Ok(match request {
+        let stores = self.stores.create_handle();
+        let reads_stores =
+            !matches!(request, Request::Plan | Request::AdoptPlan(_) | Request::Events { .. } | Request::Release);
+        let response = match request {
             Request::Plan => encode_plan(self.plan.lock().clone())?,
             Request::Events { from, checker_limit, plan } => {
                 plan.into_iter().for_each(|plan| self.plan.lock().adopt_plan(plan.0));
@@ -130,31 +133,36 @@ impl DataService {
                 borsh::to_vec(&self.read_events(from)?)?
             }
             Request::Chain { node, after_slot, limit } => {
-                borsh::to_vec(&self.stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
+                borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
             }
             Request::Holders { validators, payload, search } => {
-                borsh::to_vec(&self.stores.filter_holders(&validators, payload, search))?
+                borsh::to_vec(&stores.filter_holders(&validators, payload, search))?
             }
             Request::HolderCounts { validators, payloads, search } => {
                 // The clock stands still before a failover, so this takes no core from the nodes.
-                let count_holders = |payload| self.stores.filter_holders(&validators, payload, search).len();
+                let count_holders = |payload| stores.filter_holders(&validators, payload, search).len();
                 borsh::to_vec(&payloads.into_par_iter().map(count_holders).collect::<Vec<_>>())?
             }
             Request::AdoptPlan(plan) => {
                 self.plan.lock().adopt_plan(plan.0);
                 Vec::new()
             }
-            Request::Snapshots { validators } => borsh::to_vec(&self.stores.list_snapshots(&validators))?,
-            Request::Shards { validators, payload } => borsh::to_vec(&self.stores.read_shards(&validators, payload))?,
-            Request::ReleaseShards { audited_slot } => borsh::to_vec(&self.stores.release_shards(audited_slot)?)?,
-            Request::ReleasedSlot => borsh::to_vec(&self.stores.get_released_slot())?,
+            Request::Snapshots { validators } => borsh::to_vec(&stores.list_snapshots(&validators))?,
+            Request::Shards { validators, payload } => borsh::to_vec(&stores.read_shards(&validators, payload))?,
+            Request::ReleaseShards { audited_slot } => borsh::to_vec(&stores.release_shards(audited_slot)?)?,
+            Request::ReleasedSlot => borsh::to_vec(&stores.get_released_slot())?,
             Request::Failure { .. } => bail!("only the coordinator accepts a host's failure"),
             Request::Release => {
                 let mut plan = self.plan.lock();
                 plan.release_hosts();
                 encode_plan(plan.clone())?
             }
-        })
+        };
+        // The coordinator repeats a request that fails.
+        if reads_stores {
+            stores.check_access()?;
+        }
+        Ok(response)
     }
 
     /// Lets the protocol clock run to `checker_limit`, and waits for the end of the slot that contains `time`.
@@ -182,12 +190,12 @@ impl DataService {
             let (batch_index, time) = (reader.cursor.batch_index + 1, reader.batch.end_time);
             cursor == EventCursor { batch_index, time, ..reader.cursor }
         };
-        let known_tail = reader.take().filter(is_continued).map(|reader| reader.tail);
-        let known_nodes: HashSet<_> = known_tail.iter().flat_map(LogTail::iter_nodes).collect();
+        // A reader stays after a failed read, because a new one would take a missing log for one that is not written yet.
+        *reader = reader.take().filter(is_continued);
+        let known_nodes: HashSet<_> = reader.iter().flat_map(|reader| reader.tail.iter_nodes()).collect();
         let new_nodes =
             plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(|node| !known_nodes.contains(node));
         let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time)?;
-        known_tail.into_iter().for_each(|known_tail| tail.add_logs(known_tail));
         // The report is read first, so that a batch of a stopped host never misses a later entry.
         let report = Json(self.report.lock().clone());
         let time = plan.get_time();
@@ -201,7 +209,13 @@ impl DataService {
         });
         let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
-        let has_later_entries = tail.consume_until(end_time, |node, entry| entries.push((node, entry)))?;
+        reader
+            .iter_mut()
+            .map(|reader| &mut reader.tail)
+            .chain([&mut tail])
+            .try_for_each(|tail| tail.read_until(end_time))?;
+        reader.take().into_iter().for_each(|reader| tail.add_logs(reader.tail));
+        let has_later_entries = tail.take_entries(end_time, |node, entry| entries.push((node, entry)));
         let links = self.link_monitor.as_ref().map(|monitor| monitor.lock().create_report(cursor.time));
         let batch =
             EventBatch { plan_version: plan.get_version(), report, entries, end_time, has_later_entries, time, links };
