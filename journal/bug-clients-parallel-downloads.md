@@ -22,7 +22,9 @@ held payload no longer waits behind blocked retrievals while the clock waits.
 | A window in the core | Not built. The API could not tell a queued retrieval from a failing one. |
 | A fixed window in the API | Chosen. A retrieval leaves it after two slots, so that a lost payload does not block others for eight. |
 
-**Elsewhere.** A builder's replay has its own window. The run's probe uses the API, and so is paced too.
+**Elsewhere.** A builder's replay has its own window. The run's probe uses the API, and so is paced too. With 250 downloads of 2 MB
+on each node, all succeeded, but the probe timed out in the queue and reported a violation. Its own timeout is now no evidence if the node's metrics
+show queued retrievals. The node's `payload_unavailable`, and a timeout at a node without a queue, still count.
 
 ## Tests
 

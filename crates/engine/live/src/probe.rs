@@ -27,6 +27,7 @@ const ATTEMPT_COUNT: u64 = 8;
 /// Blocks that are searched for a proven one, from the drawn slot on.
 const SEARCHED_BLOCK_COUNT: u32 = 8;
 const MAX_ERROR_BYTES: u64 = 4096;
+const MAX_METRICS_BYTES: u64 = 65_536;
 /// The API's errors that say that the node has no such payload to promise, or has not tried to retrieve it: it is at a
 /// limit of its API, or its disk has failed and it exits.
 const UNPROMISED_ERRORS: [&str; 5] = ["not_saved", "not_ready", "payload_expired", "overloaded", "disk_error"];
@@ -118,6 +119,7 @@ impl Client {
         let address = plan.membership.list_api_addresses(&self.genesis.addresses)[node.as_usize()];
         let url = format!("http://{address}/v1/slots/{}/payload", payload.slot);
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
+        let had_queue = has_queued_retrievals(&self.agent, address);
         let requested_at = self.read_node_time(&plan, address)?;
         let response = fetch_url(&self.agent, &url, size_limit, self.timeout, || plan.get_time());
         let ended_at = self.read_node_time(&plan, address)?;
@@ -128,6 +130,8 @@ impl Client {
             Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed | ureq::Error::Timeout(ureq::Timeout::Connect)) => {
                 return None;
             }
+            // The request waited behind those of other clients. A node gives its own answer once it has tried.
+            Err(ureq::Error::Timeout(_)) if had_queue || has_queued_retrievals(&self.agent, address) => return None,
             _ => RetrievalResult::Failed,
         };
         let slot = payload.slot;
@@ -215,6 +219,13 @@ fn read_body(mut reader: impl Read, progress_time: &mut Option<Instant>) -> Resu
     }
 }
 
+/// Returns whether the node with the API at `address` says that retrievals wait in its queue.
+fn has_queued_retrievals(agent: &ureq::Agent, address: SocketAddr) -> bool {
+    let response = fetch_url(agent, &format!("http://{address}/metrics"), MAX_METRICS_BYTES, STATUS_TIMEOUT, || None);
+    let text = response.ok().and_then(|(_, body)| String::from_utf8(body).ok()).unwrap_or_default();
+    text.lines().filter_map(|line| line.strip_prefix("slotsim_http_queued_retrievals ")).any(|count| count != "0")
+}
+
 fn is_unpromised(error_body: &[u8]) -> bool {
     let error: serde_json::Value = serde_json::from_slice(error_body).unwrap_or_default();
     UNPROMISED_ERRORS.iter().any(|code| error["error"] == *code)
@@ -245,6 +256,16 @@ mod tests {
         let (agent, time) = (ureq::Agent::config_builder().proxy(None).build().new_agent(), Cell::new(0));
         let get_time = || Some(time.replace(time.get() + clock_step));
         fetch_url(&agent, &url, 10, Duration::from_millis(200), get_time).map(|(_, body)| body)
+    }
+
+    #[test]
+    fn node_has_a_queue_only_if_its_metrics_say_so() {
+        for (body, expected) in
+            [("slotsim_http_queued_retrievals 7\n", true), ("slotsim_http_queued_retrievals 0\n", false), ("", false)]
+        {
+            let (agent, address) = serve_body(body, Duration::ZERO);
+            assert_eq!(has_queued_retrievals(&agent, address), expected, "{body}");
+        }
     }
 
     #[test]

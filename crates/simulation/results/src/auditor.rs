@@ -31,9 +31,20 @@ impl Auditor {
         (self.audited_slot, self.state.as_ref().map(|state| state.encode_snapshot()))
     }
 
-    pub fn restore_checkpoint(&mut self, (audited_slot, snapshot): Checkpoint) {
-        self.audited_slot = audited_slot;
-        self.state = snapshot.and_then(|snapshot| self.backend.decode_snapshot(&snapshot));
+    /// Ignores a checkpoint whose state is not the chain's. The payloads are then executed again, which tells a damaged
+    /// checkpoint from a wrong post-state.
+    pub fn restore_checkpoint(&mut self, checker: &Checker, (audited_slot, snapshot): Checkpoint) {
+        let state = snapshot.and_then(|snapshot| self.backend.decode_snapshot(&snapshot));
+        if let Some((state, saved)) = state.zip(checker.chain.get_slot(audited_slot))
+            && saved.record.post_state == state.get_root()
+        {
+            (self.audited_slot, self.state) = (audited_slot, Some(state));
+        }
+    }
+
+    /// Continues after `slot`, without a state.
+    pub fn skip_payloads(&mut self, slot: Slot) {
+        (self.audited_slot, self.state) = (slot, None);
     }
 
     /// Audits the next proven payload that is both reported and verified, if there is one.

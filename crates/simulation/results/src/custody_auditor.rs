@@ -133,7 +133,7 @@ impl CustodyAuditor {
 }
 
 /// Returns whether the disks, which may be ahead of the checker, have saved the slot that ends the custody of `slot`.
-fn has_expired_on_disk(checker: &Checker, slot: Slot, audit: &mut dyn Audit) -> bool {
+pub(crate) fn has_expired_on_disk(checker: &Checker, slot: Slot, audit: &mut dyn Audit) -> bool {
     checker.config.custody_retention_slots.is_some_and(|slot_count| {
         checker.config.iter_validators().any(|node| audit.read_chain(node, slot + slot_count, 1).is_some())
     })

@@ -95,7 +95,7 @@ impl RunFiles {
         }
         self.nodes.write_file(&self.directory, summary, node_hosts)?;
         self.directory.write_json(SUMMARY_FILE, summary)?;
-        self.recording.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some())?))?;
+        self.recording.append(&Entry::Seal(create_final_seal(&self.directory, self.trace.is_some(), has_ended)?))?;
         self.recording.sync()?;
         if has_ended {
             self.directory.set_state(RunState::Complete)?;

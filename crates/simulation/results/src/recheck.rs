@@ -74,7 +74,14 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
     }
 
     match sources.stores {
-        Ok(audit) => summary.notes.extend(stores::check_stores(&mut checker, backend, audit, is_complete, &holdings)),
+        Ok(audit) => {
+            let recorded = (checker.promises.clone(), checker.custody.lost_slots.clone());
+            summary.notes.extend(stores::check_stores(&mut checker, backend, audit, is_complete, &holdings));
+            if let Err(error) = audit.check_access() {
+                (checker.promises, checker.custody.lost_slots) = recorded;
+                checker.promises.availability.add_missing_data(Slot::GENESIS, error.to_string());
+            }
+        }
         Err(cause) => summary.notes.push(format!("payloads were not audited again, because {cause}")),
     }
     checker.promises.update_exercised();

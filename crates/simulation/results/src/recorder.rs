@@ -122,8 +122,9 @@ impl Recorder {
         if reader.offset == length {
             reader.check_torn_tail()?;
         }
-        if let Some(checkpoint) = directory.read_audited_state()? {
-            recorder.auditor.restore_checkpoint(checkpoint);
+        // The state of a checkpoint that cannot be read is computed again.
+        if let Ok(Some(checkpoint)) = directory.read_audited_state() {
+            recorder.auditor.restore_checkpoint(&recorder.checker, checkpoint);
         }
         recorder.custody_auditor = CustodyAuditor::resume(&recorder.checker);
         recorder.pending = EventCollector::new(recorder.options.config.clone(), None, recorder.checker.next_frame_slot);
@@ -135,7 +136,8 @@ impl Recorder {
     fn open_files(&mut self) -> Result<()> {
         if let Some(UnopenedFiles { directory, recording_length, nodes }) = self.unopened_files.take() {
             let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
-            let files = RunFiles::open(&directory, recording, nodes, self.options.trace.is_some())?;
+            let mut files = RunFiles::open(&directory, recording, nodes, self.options.trace.is_some())?;
+            files.trace.iter_mut().try_for_each(|trace| trace.truncate_events(self.get_watermark()))?;
             self.files.insert(files).write_rows(self.checker.rows.drain(..))?;
         }
         Ok(())

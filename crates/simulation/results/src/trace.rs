@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use slotsim_types::{BlockRef, Event, MessageSummary, Nanos, NodeId, Statement, StatementKind};
 use std::{
     fs::File,
-    io::{BufWriter, Write},
+    io::{BufRead, BufReader, BufWriter, Write},
     path::{Path, PathBuf},
 };
 
@@ -24,6 +24,26 @@ impl TraceWriter {
         let file = File::options().create(true).append(true).open(path).with_path(path)?;
         let remaining_bytes = MAX_TRACE_BYTES.saturating_sub(file.metadata().with_path(path)?.len());
         Ok(TraceWriter { path: path.to_owned(), file: BufWriter::new(file), remaining_bytes })
+    }
+
+    /// Removes an incomplete line, and the events from `watermark` on, which a resumed run supplies again.
+    pub fn truncate_events(&mut self, watermark: Nanos) -> Result<()> {
+        #[derive(serde::Deserialize)]
+        struct Line {
+            /// `None` in the `truncated` line.
+            time_ms: Option<f64>,
+        }
+        let mut reader = BufReader::new(File::open(&self.path).with_path(&self.path)?);
+        let (mut length, mut bytes) = (0, Vec::new());
+        while reader.read_until(b'\n', &mut bytes).with_path(&self.path)? > 0
+            && bytes.ends_with(b"\n")
+            && serde_json::from_slice(&bytes).is_ok_and(|line: Line| line.time_ms < Some(to_milliseconds(watermark)))
+        {
+            length += bytes.len() as u64;
+            bytes.clear();
+        }
+        self.remaining_bytes = MAX_TRACE_BYTES.saturating_sub(length);
+        self.file.get_ref().set_len(length).with_path(&self.path)
     }
 
     /// Writes the events of one slot in order of time, then node.

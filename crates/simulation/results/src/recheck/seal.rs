@@ -11,10 +11,13 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::Value;
 use slotsim_types::{Digest, Slot};
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, io};
 
 /// Where several hosts that share the run's file system keep their stores, each in a subdirectory.
 const HOST_DATA_DIRECTORY: &str = "host-data";
+
+/// The prefixes of the files of a store that no audit reads in full.
+const STORE_FILE_PREFIXES: [&str; 3] = ["identity", "log-", "snapshot"];
 
 /// By path in the run directory. A later seal adds to the earlier ones.
 pub type Seal = BTreeMap<String, SealedFile>;
@@ -63,14 +66,31 @@ pub fn create_seal<'a>(directory: &RunDirectory, names: impl IntoIterator<Item =
 }
 
 /// Seals the files that a run has written by its end. `slots.parquet` is compared with `slots.csv` instead.
-pub fn create_final_seal(directory: &RunDirectory, is_traced: bool) -> Result<Seal> {
+pub fn create_final_seal(directory: &RunDirectory, is_traced: bool, has_ended: bool) -> Result<Seal> {
     let names = [SLOTS_CSV_FILE, NODES_CSV_FILE, SUMMARY_FILE].into_iter().chain(is_traced.then_some(TRACE_FILE));
     let mut seal = create_seal(directory, names)?;
-    let entries = fs::read_dir(directory.get_path().join(HOST_DATA_DIRECTORY)).into_iter().flatten().flatten();
-    for entry in entries.filter(|entry| entry.path().is_dir()) {
-        seal.insert(format!("{HOST_DATA_DIRECTORY}/{}", entry.file_name().display()), SealedFile::Directory);
+    let mut hosts = list_entries(directory, HOST_DATA_DIRECTORY, &[""])?;
+    hosts.retain(|name| directory.get_path().join(name).is_dir());
+    seal.extend(hosts.iter().map(|name| (name.clone(), SealedFile::Directory)));
+    for parent in hosts.iter().map(|host| format!("{host}/nodes")).chain(["nodes".into()]).filter(|_| has_ended) {
+        for node in list_entries(directory, &parent, &["validator-", "builder-"])? {
+            let names = list_entries(directory, &format!("{node}/data"), &STORE_FILE_PREFIXES)?;
+            seal.extend(create_seal(directory, names.iter().map(String::as_str))?);
+        }
     }
     Ok(seal)
+}
+
+/// Returns the paths in the run directory of the entries of `parent` whose names have one of `prefixes`.
+fn list_entries(directory: &RunDirectory, parent: &str, prefixes: &[&str]) -> Result<Vec<String>> {
+    let path = directory.get_path().join(parent);
+    let entries: Vec<_> = match fs::read_dir(&path) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Vec::new(),
+        result => result.and_then(Iterator::collect).with_path(&path)?,
+    };
+    let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+    let names = names.filter(|name| prefixes.iter().any(|prefix| name.starts_with(prefix)));
+    Ok(names.map(|name| format!("{parent}/{name}")).collect())
 }
 
 pub fn is_intact(directory: &RunDirectory, seal: &Seal, name: &str) -> bool {

@@ -1,6 +1,6 @@
 //! Checks that the nodes' stores still hold what the run left in them.
 
-use crate::{Audit, auditor::Auditor, checker::Checker, recording::StateAudit};
+use crate::{Audit, auditor::Auditor, checker::Checker, custody_auditor::has_expired_on_disk, recording::StateAudit};
 use slotsim_types::{Backend, Bitmap, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -28,7 +28,7 @@ pub fn check_stores(
     let (mut expired_count, mut unexecuted_count) = (0, 0);
     let expired_slots = (1..=checker.saved_slot.0).map(Slot).take_while(|&slot| !checker.is_retained(slot));
     for slot in expired_slots.filter(|&slot| checker.chain.get_proven_payload(slot).is_some()) {
-        auditor.restore_checkpoint((slot, None));
+        auditor.skip_payloads(slot);
         expired_count += 1;
         unexecuted_count += u64::from(!is_executed(slot));
     }
@@ -36,7 +36,13 @@ pub fn check_stores(
     while let Some(payload) = auditor.audit_next_payload(checker, audit) {
         payload_count += 1;
         unexecuted_count += u64::from(payload.post_state.is_none() && !is_executed(payload.slot));
-        checker.check_repeated_audit(&payload, holdings.get(&payload.slot));
+        // The disks of a run that was killed, or is in progress, can be any number of slots ahead of its recording.
+        let is_intact = payload.is_rebuilt && checker.tolerates_any_third(&payload.holders);
+        if !is_complete && !is_intact && has_expired_on_disk(checker, payload.slot, audit) {
+            expired_count += 1;
+        } else {
+            checker.check_repeated_audit(&payload, holdings.get(&payload.slot));
+        }
     }
     let omissions = [
         (expired_count, "have expired and were not audited again"),

@@ -8,29 +8,29 @@ use slotsim_types::*;
 use std::{fs, io, process::Command};
 use tempfile::TempDir;
 
-fn create_run() -> Run {
+pub fn create_run() -> Run {
     let mut run = Run::with_scenario(10, &"ppnpep".repeat(8), "[trace]\nvalidators = '1'\nslots = '2'", |_, _| {});
     run.restart_node(3, 10, 40, 0, true);
     run
 }
 
-fn create_directory() -> (TempDir, RunDirectory) {
+pub fn create_directory() -> (TempDir, RunDirectory) {
     let parent = TempDir::new().unwrap();
     let directory = RunDirectory::create(Some(&parent.path().join("run")), "test", "virtual", "seed = 1").unwrap();
     (parent, directory)
 }
 
-fn record_run(mut run: Run, collector_count: usize) -> (TempDir, RunDirectory, Summary) {
+pub fn record_run(mut run: Run, collector_count: usize) -> (TempDir, RunDirectory, Summary) {
     let (parent, directory) = create_directory();
     let summary = run.complete(Recorder::create(&directory, run.options.clone()).unwrap(), collector_count).0;
     (parent, directory, summary)
 }
 
-fn read_file(directory: &RunDirectory, name: &str) -> Vec<u8> {
+pub fn read_file(directory: &RunDirectory, name: &str) -> Vec<u8> {
     fs::read(directory.get_path().join(name)).unwrap()
 }
 
-fn check_directory(directory: &RunDirectory) -> Result<Summary> {
+pub fn check_directory(directory: &RunDirectory) -> Result<Summary> {
     let sources = CheckSources { stores: Err("there are none".into()), scenario_text: None };
     let mut summary = check_run(directory, create_run().options.backend, sources)?;
     assert_eq!(summary.notes.pop().unwrap(), "payloads were not audited again, because there are none");
