@@ -8,6 +8,7 @@ use slotsim_types::{Bitmap, Slot};
 
 use crate::StartError;
 use crate::audit::{LocalStores, ShardSearch, Stores};
+use crate::checking::create_backend;
 use crate::layout::Layout;
 
 /// Gives the builders the checker's state if the payloads after their own snapshots were deleted. Fails if those after
@@ -41,8 +42,15 @@ pub fn restore_builder_states(directory: &RunDirectory, layout: &Layout, genesis
     if can_replay_from(snapshot_slot) {
         return Ok(());
     }
+    let backend = create_backend(genesis)?;
+    let is_state_after = |slot, state: &_| {
+        let read_root = |validator| Some(stores.read_chain(validator, slot, 1)?.blocks.first()?.pre_state);
+        backend
+            .decode_snapshot(state)
+            .is_some_and(|state| validators.iter().find_map(read_root) == Some(state.get_root()))
+    };
     match directory.read_audited_state()? {
-        Some((slot, Some(state))) if can_replay_from(slot + 1) => {
+        Some((slot, Some(state))) if is_state_after(slot, &state) && can_replay_from(slot + 1) => {
             config.iter_builders().try_for_each(|builder| Ok(open_store(builder)?.0.import_snapshot(slot + 1, state.clone())?))
         }
         _ => Err(StartError(format!(

@@ -176,7 +176,7 @@ fn flipped_bit_costs_a_later_reader_the_rest_of_its_segment_and_an_earlier_one_n
     for (index, bit) in (0..bytes.len()).filter(|&index| index != 7).flat_map(|index| [(index, 0), (index, 7)]) {
         let mut corrupt = bytes.clone();
         corrupt[index] ^= 1 << bit;
-        fs::write(&path, corrupt).unwrap();
+        fs::remove_file(&path).and_then(|()| fs::write(&path, corrupt)).unwrap();
         entries[8..].chunks(2).for_each(|entries| append_frames(&path, entries));
         assert_eq!(read_remainder(&mut reader.clone()).0, entries[8..], "byte {index}");
         let found = read_remainder(&mut EventLogReader::new(&path)).0;
@@ -193,7 +193,7 @@ fn older_copy_of_any_length_yields_each_new_entry_once() {
     let (bytes, mut reader) = (fs::read(&path).unwrap(), EventLogReader::new(&path));
     read_remainder(&mut reader);
     for (length, end) in (0..bytes.len()).flat_map(|length| [(length, 9), (length, 30)]) {
-        fs::write(&path, &bytes[..length]).unwrap();
+        fs::remove_file(&path).and_then(|()| fs::write(&path, &bytes[..length])).unwrap();
         append_frames(&path, &entries[8..end]);
         assert_eq!(read_remainder(&mut reader.clone()), (entries[8..end].to_vec(), 1), "length {length}");
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotStatistics,
-    arrivals::Arrivals,
+    arrivals::{Arrivals, MissingArrivals},
     histogram::{BinScale, Histogram, find_rank, get_percentile_rank, to_milliseconds},
     recording::{CounterKind, Frame, SampleKind},
 };
@@ -22,6 +22,7 @@ pub(crate) struct Statistics {
     /// The number of frames of slots 1 to `slot_count`.
     frame_count: u64,
     bin_counts: [Vec<u64>; SampleKind::COUNT],
+    missing_arrivals: MissingArrivals,
     noop_run_length: u64,
     noop_run_counts: BTreeMap<u64, u64>,
     pub slots: SlotStatistics,
@@ -44,6 +45,7 @@ impl Statistics {
             witness_threshold: config.get_witness_threshold() as u64,
             frame_count: 0,
             bin_counts: Default::default(),
+            missing_arrivals: MissingArrivals::default(),
             noop_run_length: 0,
             noop_run_counts: BTreeMap::new(),
             slots,
@@ -98,6 +100,12 @@ impl Statistics {
         let get_p99 = |kind| frame.samples.get(&(frame.slot, kind))?.get_percentile(99);
         let bin = get_p99(SampleKind::PayloadHostDelay).max(get_p99(SampleKind::VoteHostDelay));
         bin.map(|bin| BinScale::new(self.slot_duration).get_time(bin)).max(frame.host_delay.map(|delay| delay.p99))
+    }
+
+    pub fn add_missing_arrivals(&mut self, missing: MissingArrivals) {
+        self.missing_arrivals.block_count += missing.block_count;
+        self.missing_arrivals.payload_count += missing.payload_count;
+        self.missing_arrivals.proof_count += missing.proof_count;
     }
 
     pub fn extend_digest(&mut self, row: &SlotRow) {
@@ -208,6 +216,7 @@ impl Statistics {
             payload_arrival_ms: list_bins(SampleKind::PayloadArrival),
             proof_arrival_ms: list_bins(SampleKind::ProofArrival),
             time_to_save_ms: list_bins(SampleKind::Saved),
+            missing_arrivals: self.missing_arrivals,
         }
     }
 }
@@ -219,6 +228,14 @@ impl SlotStatistics {
         rows.iter().for_each(|row| statistics.add_row(row));
         statistics.finish();
         statistics.slots
+    }
+}
+
+impl Histograms {
+    /// Returns a percentile of `bins`, after which `missing_count` samples rank last; `None` if it falls among those.
+    pub fn find_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64) -> Option<f64> {
+        let count = bins.iter().map(|&(_, count)| count).sum::<u64>() + missing_count;
+        find_rank(bins.iter().copied(), get_percentile_rank(count, percent))
     }
 }
 

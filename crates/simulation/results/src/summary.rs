@@ -276,6 +276,8 @@ pub struct Histograms {
     pub payload_arrival_ms: Vec<(f64, u64)>,
     pub proof_arrival_ms: Vec<(f64, u64)>,
     pub time_to_save_ms: Vec<(f64, u64)>,
+    #[serde(default)]
+    pub missing_arrivals: crate::arrivals::MissingArrivals,
 }
 
 #[cfg(test)]

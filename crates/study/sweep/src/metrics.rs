@@ -4,7 +4,7 @@ use crate::{Difference, Estimate, RatePair, RateSample, estimate::UPPER_QUANTILE
 use anyhow::{Context, Result};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
-use slotsim_results::{Percentiles, Reason, RowOutcome, SlotRow, SlotSet, Summary, compute_percentiles};
+use slotsim_results::{Histograms, Reason, RowOutcome, SlotRow, SlotSet, Summary};
 use std::ops::RangeInclusive;
 
 /// A numeric column of `runs.csv`.
@@ -260,19 +260,27 @@ pub const METRICS: &[Metric] = &[
         (run.format_version >= 2).then_some(&run.slots.delay_bound.evidence.slots)
     }),
     define_metric("block_p99_ms", "Block arrival, p99", "ms", |run| {
-        Some(get_percentiles(&run.histograms.block_arrival_ms)?.p99)
+        Histograms::find_percentile(&run.histograms.block_arrival_ms, run.histograms.missing_arrivals.block_count, 99)
     }),
     define_metric("payload_p50_ms", "Payload arrival, p50", "ms", |run| {
-        Some(get_percentiles(&run.histograms.payload_arrival_ms)?.p50)
+        Histograms::find_percentile(
+            &run.histograms.payload_arrival_ms,
+            run.histograms.missing_arrivals.payload_count,
+            50,
+        )
     }),
     define_metric("payload_p99_ms", "Payload arrival, p99", "ms", |run| {
-        Some(get_percentiles(&run.histograms.payload_arrival_ms)?.p99)
+        Histograms::find_percentile(
+            &run.histograms.payload_arrival_ms,
+            run.histograms.missing_arrivals.payload_count,
+            99,
+        )
     }),
     define_metric("proof_p50_ms", "Proof arrival, p50", "ms", |run| {
-        Some(get_percentiles(&run.histograms.proof_arrival_ms)?.p50)
+        Histograms::find_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 50)
     }),
     define_metric("proof_p99_ms", "Proof arrival, p99", "ms", |run| {
-        Some(get_percentiles(&run.histograms.proof_arrival_ms)?.p99)
+        Histograms::find_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 99)
     }),
     define_metric("time_to_save_p50_ms", "Time to save, p50", "ms", |run| Some(run.time_to_save_ms?.p50)),
     define_metric("time_to_save_p99_ms", "Time to save, p99", "ms", |run| Some(run.time_to_save_ms?.p99)),
@@ -321,10 +329,6 @@ fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
 
 fn count_nodes(run: &Summary) -> f64 {
     f64::from(run.validator_count) + f64::from(run.builder_count)
-}
-
-fn get_percentiles(histogram: &[(f64, u64)]) -> Option<Percentiles> {
-    compute_percentiles(histogram.iter().copied())
 }
 
 #[cfg(test)]

@@ -28,13 +28,14 @@ impl Checker {
             return 0;
         }
         let has_view = |node| activity.blocks.iter().any(|block| block.viewers.contains(node));
+        let is_proposer_absent = self.find_proposer_absence(slot, activity).is_some();
         self.count_validators(|node, state| {
             !receivers.contains(node)
                 && !activity.absent_validators.contains(node)
                 && !state.was_byzantine_since(slot)
                 && !state.was_unobserved_since(slot)
-                // A clock that is in another slot keeps a validator from reporting what it has received.
-                && (has_view(node) || !self.clock_offset.contains(node))
+                // A validator reports nothing if its clock is in another slot, or the proposer stopped before sending the block.
+                && (has_view(node) || !(self.clock_offset.contains(node) || is_proposer_absent))
         }) as u64
     }
 

@@ -219,7 +219,9 @@ impl Checker {
             has_violation: self.promises.iter().any(|(_, promise)| promise.status == PromiseStatus::Violated),
             has_down_node: self.nodes.iter().any(|state| state.is_down),
             is_settled: self.saved_slot >= last_slot
-                && nodes.all(|(_, state)| state.saved_slot >= last_slot && !state.is_recovering),
+                && nodes.all(|(_, state)| {
+                    state.saved_slot >= last_slot && !state.is_recovering && !(state.is_catching_up && state.is_lagging)
+                }),
         }
     }
 

@@ -3,7 +3,7 @@
 use super::{Checker, activity::SlotActivity};
 use crate::{
     RowOutcome, SlotRow,
-    histogram::{BinScale, Histogram, get_percentile_rank, to_milliseconds},
+    histogram::{BinScale, Histogram, to_milliseconds},
     recording::{Frame, SampleKind},
 };
 use slotsim_types::Slot;
@@ -71,7 +71,7 @@ impl Checker {
         }
         let scale = BinScale::new(self.config.timing.slot_duration);
         let get_milliseconds = |times: &Histogram, percent| {
-            let bin = times.get_bin_at_rank(get_percentile_rank(times.get_count() + missing_count, percent))?;
+            let bin = times.get_censored_percentile(missing_count, percent)?;
             Some(to_milliseconds(scale.get_time(bin)))
         };
         SlotRow {

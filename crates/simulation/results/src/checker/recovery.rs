@@ -69,6 +69,11 @@ impl Checker {
                 format!("{name} reported records up to slot {}, of {last_slot}", state.saved_slot)
             } else if state.is_recovering {
                 format!("{name} did not sign again")
+            } else if state.is_catching_up && state.is_lagging {
+                // The time of a replay grows with the history, so no fixed limit makes this a violation.
+                let message = format!("{name} had not regained its execution state when the run ended");
+                promises.recovery.add_missing_data(state.restart_slot.unwrap_or_default(), message);
+                continue;
             } else {
                 promises.recovery.add_examined("caught_up_nodes", u64::from(state.restart_slot.is_some()));
                 continue;

@@ -89,7 +89,7 @@ impl Checker {
             ..self.measure_slot(slot, activity, block)
         };
         activity.economics.iter().for_each(|economics| economics.complete_row(&mut row));
-        self.measure_delays(&mut row, activity, block);
+        let missing_arrivals = self.measure_delays(&mut row, activity, block);
         let attack_outcome = AttackOutcome {
             timely_count: block.timely.len(),
             proof_on_time_count: block.proof_on_time_count,
@@ -101,6 +101,7 @@ impl Checker {
             self.attacks.discard_targets(slot);
         } else {
             self.attacks.add_outcome(BlockRef { slot, id: block.id }, &attack_outcome);
+            self.statistics.add_missing_arrivals(missing_arrivals);
         }
         self.statistics.add_row(&row);
         self.add_pending_row(row, activity);

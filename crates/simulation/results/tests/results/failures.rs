@@ -228,3 +228,14 @@ fn rollback_and_gap_after_a_lost_event_log_are_violations() {
         assert_eq!(run.check().0.promises.order.first_violation.map(|finding| finding.slot), expected);
     }
 }
+
+#[test]
+fn builder_that_never_regains_its_state_leaves_recovery_incomplete() {
+    for (is_lagging, expected) in [(false, PromiseStatus::Holds), (true, PromiseStatus::Incomplete)] {
+        let mut run = create_run("");
+        run.restart_node(11, 5, 6, 3, false);
+        run.add_event(get_time(6, 9), 11, Event::ExecutionLag { is_lagging: true });
+        run.add_event(get_time(15, 0), 11, Event::ExecutionLag { is_lagging });
+        assert_eq!(run.check().0.promises.recovery.status, expected);
+    }
+}

@@ -153,6 +153,10 @@ fn running_validator_without_an_arrival_ranks_last() {
     let row = &rows[1];
     assert_eq!([row.payload_p90_ms, row.payload_p99_ms, row.proof_p99_ms], [Some(109.0), None, None]);
     assert_eq!([row.payload_delay_ms, row.proof_delay_ms], [1190.0, 1020.0].map(Some));
-    let bound = summary.slots.delay_bound;
+    let (bound, missing) = (summary.slots.delay_bound, summary.histograms.missing_arrivals);
     assert_eq!([bound.payload.slots.ranges, bound.proof.slots.ranges], [[(2, 2)]; 2]);
+    assert_eq!([missing.block_count, missing.payload_count, missing.proof_count], [0, 1, 1]);
+    let bins = &summary.histograms.payload_arrival_ms;
+    let percentiles = [98, 99].map(|percent| slotsim_results::Histograms::find_percentile(bins, 1, percent));
+    assert_eq!(percentiles, [Some(109.0), None]);
 }
