@@ -37,7 +37,9 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
     if let Some(text) = sources.scenario_text {
         seal.insert(SCENARIO_FILE.into(), SealedFile::from_toml(text).with_path(SCENARIO_FILE.as_ref())?);
     }
-    seal.extend(recorded_seal);
+    let (store_seal, result_seal): (Seal, Seal) =
+        recorded_seal.into_iter().partition(|(name, _)| name.contains("/data/"));
+    seal.extend(result_seal);
     let (has_ended, is_complete) = (report.is_some(), report.as_ref().is_some_and(|report| report.is_complete));
     let mut summary = checker.finish(report.unwrap_or_default());
 
@@ -73,6 +75,7 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
         summary.notes.extend(describe_revisions(directory, &summary));
     }
 
+    FileCheck { directory, findings: &mut checker.promises.recovery }.verify_seal(&store_seal);
     match sources.stores {
         Ok(audit) => {
             let recorded = (checker.promises.clone(), checker.custody.lost_slots.clone());
