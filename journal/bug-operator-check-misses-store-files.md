@@ -12,6 +12,7 @@
 
 **Test.** `changed_or_deleted_store_file_is_missing_data`. The tests were not run without the fix.
 
-**Script.** The script has no result: it timed out on a machine with a load of 300 to 500.
+**Script.** The unchanged script passed twice. `check` exited with 3 in one run and with 1 in the other, whose output was not kept. Probably
+the shards of its last saved payload were only in the deleted logs.
 
 **Cost.** The end of a live run and `check` read these files once, which is at least 512 KiB for each node.

@@ -16,6 +16,6 @@ retention compares the state with the stored chain. `time-bound.json` and `audit
 **Test.** `damaged_checkpoint_changes_no_verdict`, and the twin `wrong_post_state_after_a_damaged_checkpoint_is_a_violation`. The tests were
 not run without the fix.
 
-**Script.** The script has no result: it timed out on a machine with a load of 300 to 500.
+**Script.** The unchanged script passed once. An earlier attempt timed out on an overloaded machine.
 
 **Cost.** After such damage, or a real wrong post-state, `resume` executes all payloads again.

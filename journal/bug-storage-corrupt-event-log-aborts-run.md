@@ -16,6 +16,6 @@ that damage has raised cannot be told from a later format, and is still refused 
 **Test.** `flipped_bit_costs_a_later_reader_the_rest_of_its_segment_and_an_earlier_one_nothing`, and the twin
 `rollback_and_gap_after_a_lost_event_log_are_violations`. The tests were not run without the fix.
 
-**Script.** The unchanged script passes. Its `--header` variant has no result.
+**Script.** The unchanged script passes, also with `--header`.
 
 **Cost.** None. The format is unchanged.

@@ -14,6 +14,6 @@ and can be resumed. `check` discards what it has read, and reports missing data.
 **Test.** `only_data_that_a_successful_read_lacks_is_absent`, in which a shard that is really missing still counts as absent. The tests were
 not run without the fix.
 
-**Script.** The script has no result: on a machine with a load of 200 to 500 it timed out twice before its trigger.
+**Script.** The unchanged script passed once. Two earlier attempts timed out before their trigger on an overloaded machine.
 
 **Cost.** A store that stays unreadable stops the run until it is repaired or removed.
