@@ -11,4 +11,6 @@ they are still refused. A header without `#` is preferred to a comment that name
 
 **Tests.** `commented_rows_are_skipped_and_numbered_rows_are_not`. The finder's script passes.
 
+This fix caused [further bugs](bug-results-data-rows-silently-skipped.md), which are fixed too.
+
 **Cost.** None.

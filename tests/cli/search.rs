@@ -66,3 +66,11 @@ fn value_at_which_no_slot_is_saved_fails_the_constraint() {
     assert_output(&output, 0, "25% satisfies it, and 1us does not");
     assert_output(&output, 0, "The first had timing.prevote_deadline=1us");
 }
+
+#[test]
+fn exploration_that_ends_inside_a_fault_does_not_fail_the_value() {
+    let faults = "faults = [{ kind = 'slow-disk', validators = 'all', slots = '99-100', amount = '12s' }]";
+    let output = Workspace::new(300, faults)
+        .execute("search small.toml --maximize prover.cost=10ms,900ms --subject-to noop_percent<20");
+    assert_output(&output, 0, "10ms satisfies it, and 900ms does not");
+}

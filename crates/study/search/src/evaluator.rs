@@ -155,7 +155,8 @@ impl Evaluator for EngineEvaluator<'_> {
                 &promises,
             ])?;
             samples[index].extend(sample);
-            self.incomplete_points.extend((!is_complete).then(|| point.clone()));
+            // A shortened run may end during the recovery from a fault.
+            self.incomplete_points.extend((!is_complete && slot_count == self.space.slot_count).then(|| point.clone()));
             if !promises.is_empty() {
                 self.violations.push(Violation { point: point.clone(), slot_count, seed, promises });
             }

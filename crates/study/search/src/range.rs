@@ -59,7 +59,8 @@ impl ValueRange {
             let value = (value * 1e9).round() / 1e9 + 0.0;
             if is_share { format!("{prefix}{value:?}") } else { format!("{prefix}{value}{suffix}") }
         };
-        let accepts_fraction = |value| if is_selector { is_share } else { is_valid(&format_label(value)) };
+        let accepts_fraction =
+            |value| if is_selector { is_share } else { suffix == "%" || is_valid(&format_label(value)) };
         let step = match (numbers.get(2), round_down((high - low) / MIN_DEFAULT_STEP_COUNT)) {
             (Some(&step), _) => step,
             (None, step) if step < 1.0 && !accepts_fraction(low + step) => 1.0,
@@ -70,7 +71,10 @@ impl ValueRange {
             "STEP {step} must be positive, and divide the range into at most {MAX_STEP_COUNT} steps"
         );
         let step_count = ((high - low) / step - 1e-9).ceil() as usize;
-        Ok((0..step_count).map(|index| low + index as f64 * step).chain([high]).map(format_label).collect())
+        // The smallest shares above zero may round down to no node.
+        let inner_values =
+            (1..step_count).map(|index| low + index as f64 * step).skip_while(|&value| !is_valid(&format_label(value)));
+        Ok([low].into_iter().chain(inner_values).chain([high]).map(format_label).collect())
     }
 
     /// Returns `texts` as numbers between a common prefix and suffix.

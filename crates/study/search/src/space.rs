@@ -133,6 +133,13 @@ mod tests {
     }
 
     #[test]
+    fn range_of_shares_omits_those_that_select_no_node() {
+        let assignments = ["validators.count=20", "faults=[{kind='crash',validators='1'}]"];
+        let space = create_space("quickstart", &assignments, None, &["faults.0.validators=0%..30%"]).unwrap();
+        assert_eq!([0, 1, 2].map(|index| space.list_labels(&[index]).remove(0)), ["0%", "5%", "5.5%"]);
+    }
+
+    #[test]
     fn varied_schedule_prevents_the_cut() {
         for (variable, expected) in [
             ("faults.0.every=500..5000", 50_000),

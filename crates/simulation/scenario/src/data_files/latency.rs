@@ -110,7 +110,10 @@ fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measuremen
         }
     }
     let row_ids = rows.iter().map(|row| measurements.add_region(row, 0)).collect::<DataResult<HashSet<_>>>()?;
-    for &column in &columns {
+    // A lower triangle without its diagonal has no row for its first column.
+    let column_ids =
+        columns.iter().map(|&column| measurements.add_region(header, column)).collect::<DataResult<HashSet<_>>>()?;
+    for &column in columns.iter().skip(usize::from(!row_ids.is_subset(&column_ids))) {
         if !are_regions_listed && !row_ids.contains(&measurements.add_region(header, column)?) {
             let remedy = "remove it, add a row for it, or list the regions to use in `network.regions`";
             let message = format!("no row has the name of the column `{}`; {remedy}", header.get_cell(column));
@@ -181,7 +184,6 @@ impl Measurements {
     /// Returns the median of a pair's measurements. A region without one to itself is a single site, with a time of 0.
     fn compute_entry(&mut self, source: usize, destination: usize) -> DataResult<MatrixEntry> {
         if let Some(&line) = self.zero_lines.get(&(source, destination))
-            && source != destination
             && self.times[&(source, destination)].iter().any(|&time| time > 0)
         {
             let message = "the time is zero, unlike another of the same pair; leave a failed measurement blank";

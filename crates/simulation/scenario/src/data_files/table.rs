@@ -9,11 +9,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_HEADER_ROW_COUNT: usize = 50;
 
 /// The labels of the rows and columns that a spreadsheet computes from the data, after [`normalize_name`].
-const AGGREGATE_LABELS: [&str; 11] =
-    ["total", "totals", "subtotal", "grandtotal", "sum", "average", "avg", "mean", "median", "min", "max"];
-
-/// A spreadsheet's errors. They start with `#`, but are cells and not comments.
-const FORMULA_ERRORS: [&str; 7] = ["#N/A", "#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
+const AGGREGATE_LABELS: [&str; 8] = ["total", "totals", "subtotal", "grandtotal", "sum", "average", "mean", "median"];
 
 pub(super) struct Row {
     /// The line of the file on which the row starts, from 1.
@@ -43,7 +39,13 @@ impl Row {
     }
 
     fn has_comment_prefix(&self) -> bool {
-        self.get_cell(0).starts_with('#') && !FORMULA_ERRORS.contains(&self.get_cell(0))
+        self.get_cell(0).starts_with('#')
+    }
+
+    /// Returns whether the first cell is like `#N/A` or `####`, and a number follows it.
+    fn has_formula_error(&self) -> bool {
+        let is_error = |text: &str| !text.is_empty() && !starts_with_digit(text) && !text.contains(' ');
+        self.get_cell(0).strip_prefix('#').is_some_and(is_error) && self.iter_cells().any(starts_with_digit)
     }
 
     /// Iterates over the indices of the cells that spell `name`.
@@ -60,9 +62,11 @@ impl Table {
         let (delimiter, header) = DELIMITERS.into_iter().find_map(|delimiter| {
             let mut rows: Vec<Row> = read_rows(&text, delimiter).take(MAX_HEADER_ROW_COUNT).collect();
             let find_next_row = |index: usize| rows[index + 1..].iter().find(|row| !row.has_comment_prefix());
-            let candidates = (0..rows.len()).filter(|&index| is_header(&rows[index], find_next_row(index)));
-            // A header may start with `#`, but so may a comment that names the columns.
-            let index = candidates.min_by_key(|&index| rows[index].has_comment_prefix())?;
+            let is_candidate = |&index: &usize| is_header(&rows[index], find_next_row(index));
+            let first_index = (0..rows.len()).find(is_candidate)?;
+            // A header may start with `#`, but so may a comment above it that names the columns.
+            let plain_index = (first_index..rows.len()).find(|&index| !rows[index].has_comment_prefix());
+            let index = plain_index.filter(is_candidate).unwrap_or(first_index);
             Some((delimiter, rows.swap_remove(index)))
         })?;
         Some(Table { text, delimiter, header })
@@ -96,11 +100,16 @@ impl Table {
         };
         let iter_rows = || read_rows(&self.text, self.delimiter).filter(is_data);
         // If every row starts with `#`, then `#1` is a row number.
-        let has_row_numbers = iter_rows().all(|row| row.has_comment_prefix());
+        let first_plain_row = iter_rows().find(|row| !row.has_comment_prefix());
+        let mut numbered_comment_count = 0;
         let (mut rows, column_count) = (Vec::new(), self.header.cells.len());
         for row in iter_rows() {
-            let is_comment =
-                row.has_comment_prefix() && !(has_row_numbers && row.get_cell(0)[1..].trim().parse::<u64>().is_ok());
+            let is_comment = row.has_comment_prefix()
+                && match &first_plain_row {
+                    None => row.get_cell(0)[1..].trim().parse::<u64>().is_err(),
+                    Some(plain_row) => !(starts_with_digit(plain_row.get_cell(0)) && row.has_formula_error()),
+                };
+            numbered_comment_count += usize::from(is_comment && starts_with_digit(&row.get_cell(0)[1..]));
             if !is_comment && row.iter_cells().skip(column_count).any(|cell| !cell.is_empty()) {
                 let message = format!(
                     "the row has {} cells, and the header {column_count}; quote a cell that contains `{}`",
@@ -110,7 +119,9 @@ impl Table {
                 return Err(DataError::new(row.line, message));
             }
             // An unclosed quote makes the following rows part of one cell.
-            let is_row = |line: &str| line.split(char::from(self.delimiter)).count() >= column_count;
+            let is_row = |line: &str| {
+                is_comment || line.is_empty() || line.split(char::from(self.delimiter)).count() >= column_count
+            };
             if row.iter_cells().any(|cell| cell.contains('\n') && cell.lines().skip(1).all(is_row)) {
                 return Err(DataError::new(row.line, "a quoted cell contains the following rows; close its quote"));
             }
@@ -118,6 +129,11 @@ impl Table {
             if rows.len() > max_row_count {
                 break;
             }
+        }
+        if let Some(row) = first_plain_row.filter(|_| numbered_comment_count > rows.len()) {
+            let message =
+                "most other rows start with `#` and a number; write `# ` before a comment, or number every row";
+            return Err(DataError::new(row.line, message));
         }
         match rows.len() {
             0 => Err(DataError::new(self.header.line, "no data row follows the header")),
@@ -142,6 +158,10 @@ fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     });
     // `#` also starts a header or a row whose first column is a row number.
     rows.filter(|row| row.iter_cells().skip(row.get_cell(0).starts_with('#').into()).any(|cell| !cell.is_empty()))
+}
+
+fn starts_with_digit(text: &str) -> bool {
+    text.starts_with(|character: char| character.is_ascii_digit())
 }
 
 /// Keeps only the letters and digits, in lowercase, so that `Proving (ms)` equals `proving_ms`.

@@ -226,3 +226,24 @@ fn failed_ping_and_column_without_a_row_are_refused() {
     assert_refused(LATENCY, ",a,b\na,1,5\nb,5,1\nb,0,1", "line 4: the time is zero");
     assert_refused(LATENCY, ",a,b,samples\na,1,5,100\nb,5,1,100", "no row has the name of the column `samples`");
 }
+
+#[test]
+fn no_data_row_is_taken_for_a_comment() {
+    let header = "block,proving_ms,payload_bytes";
+    for (contents, expected) in [
+        (format!("# {header}\n1,1,1\n{header}\n2,2,2"), "line 3: payload_bytes"),
+        (format!("{BLOCKS}#ERROR!,1,1"), "line 5: proving_ms: `#ERROR!` is not a number"),
+        (format!("{BLOCKS}####,1,1"), "line 5: proving_ms: `####` is not a number"),
+        (format!("{header}\n1,1,1\n# disk,\"3.5\n2,2,2\n\n3,3,3"), "line 3: a quoted cell"),
+        (format!("{header}\n#1,1,1\n#2,2,2\n3,3,3"), "line 4: most other rows start with `#`"),
+    ] {
+        assert_refused(WORKLOAD, contents, expected);
+    }
+}
+
+#[test]
+fn triangle_without_a_diagonal_and_region_named_min_are_read() {
+    for contents in [",a,b\nb,20,\nmin,30,40", "source,destination,round_trip_ms\nb,a,20\nmin,a,30\nmin,b,40"] {
+        assert_eq!(describe_network(&load_with_file(LATENCY, contents, &[]).unwrap())[..3], ["a=1", "b=1", "min=1"]);
+    }
+}
