@@ -37,6 +37,8 @@ pub struct Transport {
     pub addresses: Vec<Cell<SocketAddr>>,
     /// The header `Slotsim-Chain-Id` of the first response, which every later one must repeat.
     pub chain_header: OnceCell<Option<HeaderValue>>,
+    /// The chain id of the genesis. It is accepted too, because nodes of 0.4.0 send no header until they are upgraded.
+    pub genesis_header: Option<String>,
     /// Addresses that another run or program has taken. They get no further request.
     pub foreign_addresses: RefCell<HashSet<SocketAddr>>,
 }
@@ -49,6 +51,7 @@ impl Transport {
             pool: builder.build_http(),
             addresses,
             chain_header: OnceCell::new(),
+            genesis_header: None,
             foreign_addresses: RefCell::default(),
         }
     }
@@ -80,7 +83,8 @@ impl Transport {
         }
         let response = self.pool.request(builder.body(body.unwrap_or_default().into())?).await?;
         let chain_header = response.headers().get("slotsim-chain-id");
-        if self.chain_header.get_or_init(|| chain_header.cloned()).as_ref() != chain_header {
+        let is_genesis_chain = chain_header.zip(self.genesis_header.as_ref()).is_some_and(|(header, id)| header == id);
+        if !is_genesis_chain && self.chain_header.get_or_init(|| chain_header.cloned()).as_ref() != chain_header {
             self.foreign_addresses.borrow_mut().insert(address);
             bail!("{address} serves another chain");
         }
@@ -131,7 +135,7 @@ pub struct Session {
 impl Session {
     pub fn new(transport: Transport, verifier: Verifier, writer: HistoryWriter) -> Session {
         Session {
-            transport,
+            transport: Transport { genesis_header: Some(hex::encode(verifier.genesis.chain_id.0)), ..transport },
             verifier,
             writer: writer.into(),
             write_error: RefCell::default(),

@@ -124,3 +124,11 @@ async fn address_of_another_chain_gets_no_transfer_and_no_further_request() {
     );
     assert_eq!(request_lines, ["GET /v1/status HTTP/1.1"; 2]);
 }
+
+#[tokio::test]
+async fn header_with_the_chain_id_of_the_genesis_is_always_accepted() {
+    let (status, chain_id) = (json!({"ready": true, "slot": 2, "saved_slot": 1}), hex::encode([0; 32]));
+    let responses = ["", &chain_id].map(|chain_id| (chain_id, 200, status.clone()));
+    let (recorded, _) = run_exchange(&[Request::Status, Request::Status], responses.into()).await;
+    assert!(matches!(recorded[..], [Response::Status { .. }, Response::Status { .. }]), "{recorded:?}");
+}

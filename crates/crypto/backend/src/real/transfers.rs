@@ -73,13 +73,17 @@ fn draw_account(random: u32) -> u32 {
     CLIENT_ACCOUNT_COUNT + ((square(square(random.into())) * range) >> 32) as u32
 }
 
-/// Returns at most `limit` of the `submitted` transfers: those from client accounts that execute on `state`, by nonce.
+/// Returns at most `limit` of the `submitted` transfers: those from client accounts that execute on `state`. The senders
+/// take turns, in an order that changes with `state`, so that none starves.
 fn select_client_transfers(state: &AccountState, submitted: &[Transfer], limit: usize) -> Vec<Transfer> {
     let mut transfers: Vec<_> =
         submitted.iter().filter(|transfer| transfer.from < CLIENT_ACCOUNT_COUNT).copied().collect();
     if !transfers.is_empty() {
-        transfers.sort_by_key(|transfer| transfer.nonce);
-        let mut accounts = state.get_accounts().to_vec();
+        let (mut accounts, order_key) = (state.get_accounts().to_vec(), state.get_root().get_prefix());
+        transfers.sort_by_cached_key(|transfer| {
+            let next_nonce = state::decode_account(&accounts[transfer.from as usize]).nonce;
+            (transfer.nonce.wrapping_sub(next_nonce), mix_bits(order_key ^ u64::from(transfer.from)))
+        });
         transfers.retain(|transfer| state::apply_transfer(&mut accounts, transfer));
         transfers.truncate(limit);
     }
@@ -121,4 +125,22 @@ pub fn generate_payload(
         encode_transfer(&transfer, output);
     }
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::Config;
+    use std::sync::Arc;
+
+    #[test]
+    fn sender_with_a_high_nonce_precedes_the_second_transfer_of_another() {
+        let config = Arc::new(Config::new_uniform(4, 1));
+        let create_transfer = |from, nonce| Transfer { from, to: 0, amount: 1, nonce };
+        let mut accounts = AccountState::new_genesis(config.clone()).get_accounts().to_vec();
+        assert!((0..100).all(|nonce| state::apply_transfer(&mut accounts, &create_transfer(1, nonce))));
+        let state = AccountState::decode(config, accounts.concat().into()).unwrap();
+        let submitted = [create_transfer(2, 0), create_transfer(2, 1), create_transfer(1, 100)];
+        assert!(select_client_transfers(&state, &submitted, 2).contains(&submitted[2]));
+    }
 }

@@ -38,6 +38,7 @@ impl Client {
         let Ok(address) = self.session.transport.get_address(node) else { return };
         let (mut transport, start_us) = (Transport::new(vec![address.into()]), get_time_us());
         transport.chain_header = self.session.transport.chain_header.clone();
+        transport.genesis_header = self.session.transport.genesis_header.clone();
         let task = tokio::task::spawn_blocking(move || fetch_hashes(transport, &format!("/v1/slots/{slot}/payload")));
         let (results, end_us) = (task.await.unwrap_or_default(), get_time_us());
         let (reference, body) = self.session.send_request(self.id, node, Request::Payload { slot }).await;
