@@ -74,3 +74,10 @@ fn exploration_that_ends_inside_a_fault_does_not_fail_the_value() {
         .execute("search small.toml --maximize prover.cost=10ms,900ms --subject-to noop_percent<20");
     assert_output(&output, 0, "10ms satisfies it, and 900ms does not");
 }
+
+#[test]
+fn names_the_fault_that_slots_dropped() {
+    let output = Workspace::new(100, "faults = [{ kind = 'vanish', slots = '99' }]")
+        .execute("search small.toml --slots 20 --maximize faults.0.probability=50%,100% --subject-to noop_percent<30");
+    assert_output(&output, 0, "Not injected: --slots dropped vanish in slots 99");
+}

@@ -45,3 +45,17 @@ fn outcomes_on_slow_disks_do_not_depend_on_microseconds_of_fsync_time() {
     });
     assert!(outcomes.iter().all(|other| *other == outcomes[0]), "the outcomes depend on the fsync time");
 }
+
+/// Open: journal/bug-results-equivocation-split-view-outcomes-differ.md
+#[test]
+#[should_panic(expected = "the outcomes depend on the CPU time")]
+fn outcomes_of_a_split_view_beside_equivocators_do_not_depend_on_cpu_time() {
+    let [modelled, slower] = [0.1, 0.2].map(|factor| {
+        list_outcomes(&format!(
+            "slots = 150\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\nprover.cost = '5ms'\n\
+             virtual.work_time_factor = {factor}\nfaults = [{{ kind = 'equivocate', validators = '0-1' }}, \
+             {{ kind = 'split-view', margin = '40ms', recipients = 'random:80%' }}]"
+        ))
+    });
+    assert!(modelled == slower, "the outcomes depend on the CPU time");
+}

@@ -31,10 +31,11 @@ fn list_leaf_keys(key: String, value: &Value) -> Vec<String> {
     let children: Vec<(String, &Value)> = match value {
         Value::Table(table) => table.iter().map(|(name, child)| (name.clone(), child)).collect(),
         Value::Array(entries) => entries.iter().enumerate().map(|(index, child)| (index.to_string(), child)).collect(),
-        _ => Vec::new(),
+        _ => return vec![key],
     };
     if children.is_empty() {
-        return vec![key];
+        // This stands for the entries that the empty value removes, which no later key below it restores.
+        return vec![format!("{key}.*")];
     }
     children.into_iter().flat_map(|(name, child)| list_leaf_keys(format!("{key}.{name}"), child)).collect()
 }

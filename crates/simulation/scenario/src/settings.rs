@@ -126,7 +126,7 @@ define_table! {
         /// The most messages in which a builder sends the shards of a payload. Default: 1024. With more validators
         /// than that, validators relay shards.
         shard_message_limit: Option<u32> = None,
-        /// Validators delete shards this many slots after saving them. Default: they keep every shard.
+        /// Payloads expire after this many slots, and a certified snapshot then replaces their shards. Default: never.
         custody_retention_slots: Option<u64> = None,
     }
 }

@@ -116,6 +116,7 @@ impl Search {
         replace_file(&output_directory.join(RESULT_FILE), &serde_json::to_vec_pretty(&document)?)?;
         text += &text::format_violations(space, &evaluator.violations);
         text += &text::format_incomplete_runs(space, &evaluator.incomplete_points, point.as_ref());
+        text.extend(space.dropped_faults.iter().map(|fault| format!("\nNot injected: --slots dropped {fault}\n")));
         text += &format!("\nruns      {}, with {} slots in all\n", evaluator.run_count, evaluator.slot_count);
         text += &format!("results   {}, {TRIALS_FILE}\n", output_directory.join(RESULT_FILE).display());
         if let Some(point) = &point {

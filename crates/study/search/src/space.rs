@@ -6,6 +6,7 @@ use slotsim_core::voting::list_rule_names;
 use slotsim_scenario::{FileCache, Overrides, Scenario, Settings, settings::RowOrder};
 use slotsim_sweep::Dimension;
 use slotsim_types::MILLISECOND;
+use std::collections::BTreeSet;
 
 /// By default, a longer scenario is cut to the first whole period of its faults from this length on.
 const MIN_CUT_SLOT_COUNT: u64 = 1000;
@@ -18,6 +19,8 @@ pub struct Space {
     pub first_seed: u64,
     /// The length of the runs for which a result holds.
     pub slot_count: u64,
+    /// The faults that `--slots` drops or shortens at any value.
+    pub dropped_faults: BTreeSet<String>,
     /// `--slots`
     requested_slot_count: Option<u64>,
     files: FileCache,
@@ -34,6 +37,7 @@ impl Space {
             dimensions: Vec::new(),
             first_seed: settings.seed,
             slot_count: overrides.slots.unwrap_or_else(|| choose_slot_count(settings)),
+            dropped_faults: BTreeSet::new(),
             requested_slot_count: overrides.slots,
             files,
         };
@@ -49,6 +53,7 @@ impl Space {
             // Of a range, only the ends are validated.
             for value in dimension.values.iter().step_by(if is_range { dimension.values.len() - 1 } else { 1 }) {
                 let varied = space.load_scenario(&value.assignments, 0)?;
+                space.dropped_faults.extend(varied.get_settings().dropped_faults.clone());
                 if get_cut_inputs(varied.get_settings()) != get_cut_inputs(settings) {
                     space.slot_count = settings.slots;
                 }

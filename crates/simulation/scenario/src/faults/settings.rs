@@ -51,7 +51,7 @@ pub enum VanishPoint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum DiskMode {
-    /// Every write survives, as when only the process dies.
+    /// Every write that a flush has taken survives, as when only the process dies.
     Keep,
     /// Writes since the last fsync are lost, as in a power failure.
     DropUnsynced,
