@@ -28,7 +28,7 @@ The tables list each bug that 0.4.0 has too. "Replay" means that the named case 
 | `search` accepts a value at which no slot is saved | Its binary | [Search](bug-unreleased-search-accepts-unsaved-runs.md) |
 | Two spellings of a region in a latency matrix become two regions | Code | [Latency matrix](bug-unreleased-latency-region-spellings.md) |
 | Overrides and selections refuse a region in another case | Code | [Region case](bug-unreleased-region-case.md) |
-| The `fault` column omits a builder's fault after a late proposal. Its fix is not ported | Its binary | [Fault label](bug-unreleased-late-proposal-fault-label.md) |
+| The `fault` column omits a builder's fault after a late proposal | Its binary | [Fault label](bug-unreleased-late-proposal-fault-label.md) |
 | A small mean without an interval is printed as 0.00 | Code | [Means](bug-unreleased-small-mean-printed-as-zero.md) |
 | A hung checker holds the run for ever | Its script | `bug-known-checker-wait-no-timeout.md` |
 | A torn fingerprint of the store excuses a real rollback | Code | `bug-core-corrupt-chain-false-rollback.md` |

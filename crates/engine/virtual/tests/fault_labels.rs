@@ -5,9 +5,7 @@ mod common;
 use common::{create_scenario, format_fault};
 use slotsim_virtual::{RunOptions, run_in_memory};
 
-/// See journal/bug-unreleased-late-proposal-fault-label.md.
 #[test]
-#[should_panic(expected = "wrong fault label")]
 fn fault_column_names_the_faults_of_the_saved_builder() {
     let faults = format_fault("clock-offset", "1-40", "validators = 'all'\nbuilders = 'all'\namount = '-150%'")
         + &format_fault("invalid-proof", "1-40", "builders = '0'");

@@ -277,6 +277,11 @@ impl Recorder {
         let (mut frame, arrivals) =
             open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
         frame.faults = self.schedule.describe_faults(&frame, self.checker.find_proposed_builder(frame.slot));
+        let proposals = self.checker.iter_proposals(frame.slot).chain(frame.iter_proposals());
+        let block_faults = self.schedule.list_block_faults(&frame, proposals);
+        if !block_faults.is_empty() {
+            self.add_entry(Entry::BlockFaults(block_faults))?;
+        }
         let attack_targets = list_attack_targets(&self.options.config, &self.options.faults.load(), &frame);
         if !attack_targets.is_empty() {
             self.add_entry(Entry::AttackTargets(attack_targets))?;

@@ -43,6 +43,8 @@ pub(crate) enum Entry {
     AttackTargets(Vec<(BlockRef, AttackTarget)>),
     /// It precedes the frame of its slot.
     Economics(SlotEconomics),
+    /// The `fault` column of the blocks that [`SlotFaults::label`] of their slot may not describe. It precedes a frame.
+    BlockFaults(Vec<(BlockRef, String)>),
 }
 
 impl Entry {
@@ -85,6 +87,14 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
+    /// Iterates over the blocks that were proposed during the frame, with their builders.
+    pub fn iter_proposals(&self) -> impl Iterator<Item = (BlockRef, NodeId)> {
+        self.milestones.iter().filter_map(|milestone| match milestone.kind {
+            MilestoneKind::Proposed { builder } => Some((milestone.block, builder)),
+            _ => None,
+        })
+    }
+
     /// Returns `None` for a frame in a recording of version 1, which has no such count.
     pub fn get_queue_drop_count(&self) -> Option<u64> {
         self.counters.get(&(self.slot, CounterKind::QueueDrops)).copied()

@@ -3,7 +3,7 @@
 use crate::{
     RecorderOptions,
     clocks::ClockHistory,
-    recording::{Frame, MilestoneKind, SlotConditions, SlotFaults},
+    recording::{Frame, SlotConditions, SlotFaults},
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
 use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, SharedFaultSchedule, ValidatorFaults};
@@ -62,10 +62,7 @@ impl ScheduleReader {
     pub fn describe_faults(&mut self, frame: &Frame, early_builder: Option<NodeId>) -> SlotFaults {
         use FaultKind::*;
         let (schedule, config) = (self.faults.load(), self.config.clone());
-        let builder = frame.milestones.iter().find_map(|milestone| match milestone.kind {
-            MilestoneKind::Proposed { builder } if milestone.block.slot == frame.slot => Some(builder),
-            _ => None,
-        });
+        let builder = frame.iter_proposals().find_map(|(block, builder)| (block.slot == frame.slot).then_some(builder));
         let builder = early_builder.or(builder);
         let kinds = schedule.list_slot_faults(frame.slot, builder);
         let is_impairment =
@@ -102,6 +99,19 @@ impl ScheduleReader {
             }
         }
         faults
+    }
+
+    /// Returns the labels of the `proposals` that followed the end of their slot, or whose label differs from that of `frame`.
+    pub fn list_block_faults(
+        &self,
+        frame: &Frame,
+        proposals: impl Iterator<Item = (BlockRef, NodeId)>,
+    ) -> Vec<(BlockRef, String)> {
+        let schedule = self.faults.load();
+        (proposals.filter(|(block, _)| block.slot <= frame.slot))
+            .map(|(block, builder)| (block, schedule.get_slot_label(block.slot, Some(builder))))
+            .filter(|(block, label)| block.slot < frame.slot || *label != frame.faults.label)
+            .collect()
     }
 
     /// Describes the frame of the latest call of `describe_faults`, in which validators froze `timely_views`.

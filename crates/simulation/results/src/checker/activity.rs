@@ -97,6 +97,8 @@ pub(super) struct BlockActivity {
     pub id: Digest,
     /// The builder, and the time of the proposal.
     pub proposal: Option<(NodeId, Nanos)>,
+    /// It replaces the slot's label.
+    pub fault_label: Option<String>,
     commitment: Option<Digest>,
     /// Validators that prevoted or refused to. Only the first refusal of each counts.
     responders: Bitmap,
@@ -144,7 +146,7 @@ impl Checker {
         (slot > self.final_slot).then(|| self.activities.entry(slot).or_default())
     }
 
-    fn get_block_activity(&mut self, block: BlockRef) -> Option<&mut BlockActivity> {
+    pub(super) fn get_block_activity(&mut self, block: BlockRef) -> Option<&mut BlockActivity> {
         let blocks = &mut self.get_activity(block.slot)?.blocks;
         let index = blocks.iter().position(|known| known.id == block.id).unwrap_or_else(|| {
             blocks.push(BlockActivity { id: block.id, ..Default::default() });

@@ -203,6 +203,13 @@ impl Checker {
                     activity.economics = Some(economics.clone());
                 }
             }
+            Entry::BlockFaults(labels) => {
+                for (block, label) in labels {
+                    if let Some(block) = self.get_block_activity(*block) {
+                        block.fault_label = Some(label.clone());
+                    }
+                }
+            }
             Entry::AttackTargets(targets) => self.attacks.add_targets(targets),
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),

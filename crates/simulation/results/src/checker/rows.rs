@@ -123,7 +123,7 @@ impl Checker {
             timely_count: block.timely.len() as u32,
             prevote_count: block.prevoters.len() as u32,
             vote_count: block.voters.len() as u32,
-            fault: activity.fault_label.clone(),
+            fault: block.fault_label.as_ref().unwrap_or(&activity.fault_label).clone(),
             unplanned_failure: Vec::from_iter(activity.failure_kinds.iter().map(ToString::to_string)).join("+"),
             proposer_down: self.is_proposer_down(slot, activity),
             down_validator_count: activity.down_validator_count,
@@ -150,7 +150,12 @@ impl Checker {
 
     /// Returns the builder of a block that was proposed for `slot` in the frames so far.
     pub fn find_proposed_builder(&self, slot: Slot) -> Option<NodeId> {
-        self.activities.get(&slot)?.blocks.iter().find_map(|block| block.proposal).map(|(builder, _)| builder)
+        self.iter_proposals(slot).next().map(|(_, builder)| builder)
+    }
+
+    pub fn iter_proposals(&self, slot: Slot) -> impl Iterator<Item = (BlockRef, NodeId)> {
+        let blocks = self.activities.get(&slot).into_iter().flat_map(|activity| &activity.blocks);
+        blocks.filter_map(move |block| Some((BlockRef { slot, id: block.id }, block.proposal?.0)))
     }
 
     pub(super) fn get_proposer(&self, slot: Slot, activity: &SlotActivity) -> NodeId {
