@@ -56,7 +56,8 @@ impl Cluster {
         let config = Arc::new(scenario.create_config(Digest([1; 32])));
         let KeySet { public_keys, secret_keys } = KeySet::generate(&config).unwrap();
         let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), NODE_COUNT as usize).unwrap();
-        let genesis = Genesis { config, scenario: text, public_keys, addresses: ports.get_addresses().into() };
+        let genesis =
+            Genesis { config, scenario: scenario.to_toml(), public_keys, addresses: ports.get_addresses().into() };
         let directory = tempfile::tempdir().unwrap();
         let cluster = Cluster { children: Vec::new(), directory, genesis_unix_nanos: 0, _ports: ports };
         genesis.write_file(&cluster.get_arguments(0).genesis).unwrap();
