@@ -77,6 +77,16 @@ impl Drop for Disk<'_> {
 
 #[test]
 #[ignore = "needs root"]
+fn coordinator_refuses_a_trace_that_exceeds_its_disk() {
+    let workspace = Workspace::new(5000, "[trace]");
+    let _disk = Disk::create(&workspace);
+    let output = workspace.execute("run small.toml --output disk/out --hosts 127.0.0.2,127.0.0.3 --launcher false");
+    assert_output(&output, 2, "the results do not fit");
+    assert!(!workspace.get_path("disk/out").exists());
+}
+
+#[test]
+#[ignore = "needs root"]
 fn complete_run_passes_check_after_a_power_loss() {
     for options in ["--engine virtual", OPTIONS] {
         let workspace = Workspace::new(40, "protocol.custody_retention_slots = 8\n[trace]");

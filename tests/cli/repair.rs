@@ -3,6 +3,9 @@
 use std::fs;
 
 use nix::sys::signal::Signal;
+use slotsim_node::{EventLogWriter, LogEntry, LogItem};
+use slotsim_results::{Measurement, PromiseStatus};
+use slotsim_types::NodeId;
 
 use crate::cluster::{Workspace, assert_output, get_text, wait_until};
 
@@ -40,7 +43,7 @@ fn data_directory_that_the_operator_erases_counts_as_a_lost_disk() {
 }
 
 #[test]
-fn erasing_five_data_directories_before_resume_loses_payloads() {
+fn five_erased_data_directories_are_refused_unless_their_loss_is_recorded_and_then_lose_payloads() {
     let workspace = Workspace::new(16, "");
     let run = workspace.spawn_run();
     workspace.wait_for_saved_slot(0, 4);
@@ -50,8 +53,28 @@ fn erasing_five_data_directories_before_resume_loses_payloads() {
         fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap()
     });
 
+    assert_output(&workspace.execute("resume out"), 2, "the store of validator 0 is absent or corrupt");
+
+    // A `crash` fault with `disk = "empty"` leaves this entry.
+    for index in 0..5 {
+        let path = workspace.get_path(&format!("out/nodes/validator-{index}/events.log"));
+        let time = fs::read_to_string(workspace.get_path("out/time-bound.json")).unwrap().trim().parse().unwrap();
+        let mut log = EventLogWriter::open(&path).unwrap();
+        log.append_entry(&LogEntry { time, item: LogItem::Measurement(Measurement::DiskLost(NodeId(index))) });
+        log.write_frames().unwrap();
+    }
     assert_output(&workspace.execute("resume out"), 1, "payload lost");
     let summary = workspace.open_run().read_summary().unwrap();
+    assert!(summary.lost_payload_count > 0 && summary.fault_model_exceeded_in_slot.is_some());
+}
+
+#[test]
+fn fork_after_a_fault_has_erased_every_store_is_reported() {
+    let fault = r#"faults = [{ kind = "crash", validators = "all", builders = "all", slots = "6-7", disk = "empty" }]"#;
+    let workspace = Workspace::new(16, fault);
+    assert_output(&workspace.execute("run small.toml --output out --clock fast"), 1, "payload lost");
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert_eq!(summary.promises.order.status, PromiseStatus::Violated);
     assert!(summary.lost_payload_count > 0 && summary.fault_model_exceeded_in_slot.is_some());
 }
 

@@ -63,6 +63,14 @@ fn refusal_names_its_cause_and_changes_no_file() {
     let status = Command::new("cp").args(["-a", "old/.", "out"]).current_dir(workspace.get_path("")).status();
     assert!(status.unwrap().success());
     assert_refusal(&workspace, "", "has files of a later start");
+    // The plan is of attempt 1, and an attempt that is interrupted during its start-up writes no clock file.
+    fs::write(workspace.get_path("out/clock-3.json"), "0").unwrap();
+    assert_refusal(&workspace, "", "has files of a later start");
+
+    for index in 0..7 {
+        fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap();
+    }
+    assert_refusal(&workspace, "", "the store of validator 0 is absent or corrupt");
 
     // A copy of a running run has its top-level files, or some of its nodes, from an earlier time.
     fs::copy(workspace.get_path("old/time-bound.json"), workspace.get_path("out/time-bound.json")).unwrap();

@@ -33,7 +33,11 @@ pub struct OldCopy {
 }
 
 pub fn find_old_copy(config: &Config, evidence: EvidenceEnd, hosts: &[StoppedHost]) -> Option<OldCopy> {
-    compare_times(config, evidence.watermark, hosts).or_else(|| compare_locks(config, evidence.saved_slot, hosts))
+    let nodes = hosts.iter().flat_map(|host| &host.data.nodes);
+    let saved_slot = nodes.map(|node| node.saved_slot).fold(evidence.saved_slot, Slot::max);
+    compare_times(config, evidence.watermark, hosts)
+        .or_else(|| compare_locks(config, saved_slot, hosts))
+        .or_else(|| find_missing_voter(config, saved_slot, hosts))
 }
 
 /// No protocol clock passes the limit of any host, so every later time proves that the limit is from an old copy.
@@ -56,28 +60,48 @@ fn compare_times(config: &Config, watermark: Nanos, hosts: &[StoppedHost]) -> Op
 }
 
 /// A quorum of validators has flushed a lock above each saved slot. If a third of all validators no longer have that lock,
-/// the others can save another chain. Erased and damaged stores are exempt, because the checker counts those as lost disks.
-fn compare_locks(config: &Config, checked_slot: Slot, hosts: &[StoppedHost]) -> Option<OldCopy> {
+/// the others can save another chain. Only a disk loss that the run has recorded or the user has declared is exempt.
+fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Option<OldCopy> {
     let nodes = hosts.iter().flat_map(|host| host.data.nodes.iter().map(move |node| (host, node)));
-    let saved_slot = nodes.clone().map(|(_, node)| node.saved_slot).fold(checked_slot, Slot::max);
     let validators = nodes.filter(|(_, data)| config.is_validator(data.node));
     let (holders, mut stale_validators): (Vec<_>, Vec<_>) =
         validators.partition(|(_, node)| node.lock_slot > saved_slot);
-    stale_validators
-        .retain(|(host, node)| !host.is_lost && node.is_store_intact && node.disk_loss_slot < Some(saved_slot));
+    stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(saved_slot));
     let is_tolerated = holders.len() + config.get_witness_threshold() > config.get_quorum();
     // That many need not have voted.
     let is_explained = stale_validators.len() <= config.validator_count as usize - config.get_quorum();
     let (host, oldest) = stale_validators.iter().min_by_key(|(_, node)| node.lock_slot)?;
+    let store_state = match oldest.is_store_intact {
+        true => format!("ends in slot {}", oldest.lock_slot),
+        false => "is absent or corrupt".into(),
+    };
     (saved_slot > Slot::GENESIS && !is_tolerated && !is_explained).then(|| OldCopy {
         host_index: host.index,
         cause: format!(
             "the run had saved slot {saved_slot}, but the stores of only {} of {} validators show that, and the store of \
-             validator {} ends in slot {}",
+             validator {} {store_state}",
             holders.len(),
             config.validator_count,
-            oldest.node,
-            oldest.lock_slot
+            oldest.node
+        ),
+    })
+}
+
+/// A host on the wall clock can end before the others, but a quorum of validators has voted after `saved_slot`.
+fn find_missing_voter(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Option<OldCopy> {
+    let get_end_slot = |host: &StoppedHost| config.get_slot_at(host.data.end_time);
+    let early_hosts = hosts.iter().filter(|host| !host.is_lost && get_end_slot(host) < saved_slot);
+    let nodes = early_hosts.flat_map(|host| host.data.nodes.iter().map(move |data| (host, data.node)));
+    let validators = nodes.filter(|&(_, node)| config.is_validator(node));
+    let active_count = config.validator_count as usize - validators.clone().count();
+    let (host, _) = validators.min_by_key(|(host, _)| host.data.end_time)?;
+    (active_count < config.get_quorum()).then(|| OldCopy {
+        host_index: host.index,
+        cause: format!(
+            "its clock ends in slot {}, and the run had saved slot {saved_slot}, which takes {} validators, but the clocks \
+             of only {active_count} reach that slot",
+            get_end_slot(host),
+            config.get_quorum()
         ),
     })
 }
@@ -132,16 +156,31 @@ mod tests {
 
     #[test]
     fn old_stores_are_refused_once_they_prove_that_a_third_has_lost_its_votes() {
-        let remove_limit = |data: &mut HostData| data.clock_limit = None;
+        let remove_limit = |data: &mut HostData| (data.clock_limit, data.end_time) = (None, 1000 * SECOND);
         assert_eq!(find_refused_host(1, [17, 16, 18, 19, 20, 20, 20], remove_limit), None);
         assert_eq!(find_refused_host(1, [17, 16, 18, 19, 19, 20, 20], remove_limit), Some(1));
     }
 
     #[test]
+    fn hosts_without_a_clock_limit_may_end_early_only_if_the_others_have_a_quorum() {
+        let remove_limit = |data: &mut HostData| data.clock_limit = None;
+        assert_eq!(find_refused_host(1, [6, 5, 30, 30, 30, 30, 30], remove_limit), None);
+        assert_eq!(find_refused_host(1, [6, 5, 6, 30, 30, 30, 30], remove_limit), Some(1));
+        let extend_later_hosts = |data: &mut HostData| {
+            remove_limit(data);
+            data.end_time += Nanos::from(data.nodes[0].node.0) * 100 * SECOND;
+        };
+        assert_eq!(find_refused_host(1, [5; 7], extend_later_hosts), None, "the others have saved no later slot");
+    }
+
+    #[test]
     fn only_a_disk_loss_after_the_last_save_explains_an_old_store() {
-        for (disk_loss_slot, is_store_intact, expected) in
-            [(Some(Slot(20)), true, None), (None, false, None), (Some(Slot(5)), true, Some(0))]
-        {
+        for (disk_loss_slot, is_store_intact, expected) in [
+            (Some(Slot(20)), true, None),
+            (Some(Slot(20)), false, None),
+            (None, false, Some(0)),
+            (Some(Slot(5)), true, Some(0)),
+        ] {
             let lose_votes = |data: &mut HostData| {
                 data.nodes[0] = NodeData { lock_slot: Slot(10), disk_loss_slot, is_store_intact, ..data.nodes[0] }
             };

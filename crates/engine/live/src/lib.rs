@@ -201,6 +201,7 @@ impl PreparedRun {
                 [0, host_count].contains(&weight_count),
                 "--host-weights has {weight_count} values for {host_count} hosts"
             );
+            preflight::check_coordinator_disk(&scenario, Slot::GENESIS, output_directory)?;
             let (cluster, addresses) = assign_addresses(
                 &deployment.create_plan().list_initial_hosts(&config),
                 &deployment.hosts,

@@ -18,6 +18,7 @@ use procfs::sys::{fs as kernel_files, kernel};
 use procfs::{Current, LoadAverage};
 use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
+use slotsim_results::estimate_remaining_bytes;
 use slotsim_scenario::Scenario;
 use slotsim_types::{NodeId, Slot};
 use sysinfo::System;
@@ -131,6 +132,7 @@ impl Preflight {
         if let Ok(layout) = Layout::new(directory) {
             workload.stored_bytes = measure_disk_bytes(layout.get_nodes_directory()) as f64;
         }
+        workload.directory = directory.into();
         let limits = [
             (Limit::Cores, get_allowed_core_count()?),
             (Limit::MemoryBytes, get_available_memory_bytes()),
@@ -192,6 +194,19 @@ impl Preflight {
         ensure!(unmet.is_empty(), "the run does not fit on this host (--engine virtual needs far less):{unmet}");
         Ok(())
     }
+}
+
+/// Fails unless `directory`, which need not exist, has space for the results of several hosts from `first_slot` on.
+pub fn check_coordinator_disk(scenario: &Scenario, first_slot: Slot, directory: &Path) -> Result<()> {
+    let requirement = Requirement {
+        limit: Limit::DiskBytes,
+        needed: estimate_remaining_bytes(scenario, first_slot, directory) as f64,
+        available: get_available_disk_bytes(directory)? as f64,
+        cgroup_path: None,
+        fitting_options: Vec::new(),
+    };
+    ensure!(requirement.is_met(), "the results do not fit in {}:\n  {requirement}", directory.display());
+    Ok(())
 }
 
 /// Raises the soft limits on open files and processes to the hard limits, which needs no privilege.
@@ -281,6 +296,22 @@ mod tests {
                 workload.estimate_usage(&scenario).get_amount(Limit::DiskBytes)
             });
         assert!(traced_bytes - untraced_bytes > 15.7e6, "the measured trace of such a run has 15.7 MB");
+    }
+
+    #[test]
+    fn disk_estimate_of_a_later_start_counts_only_the_remaining_traced_slots() {
+        let estimate_bytes = |trace: &str, first_slot| {
+            let scenario =
+                parse_scenario(&format!("slots = 300\nvalidators.count = 7\nbuilders.count = 3\n{trace}")).unwrap();
+            let nodes: Vec<_> = (0..10).map(NodeId).collect();
+            let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot(first_slot)).unwrap();
+            workload.estimate_usage(&scenario).get_amount(Limit::DiskBytes)
+        };
+        for (slots, first_slot, expected_megabytes) in [("1-60", 0, 9.0), ("1-60", 61, 0.0), ("241-300", 241, 9.0)] {
+            let trace_bytes =
+                estimate_bytes(&format!("trace.slots = \"{slots}\""), first_slot) - estimate_bytes("", first_slot);
+            assert_eq!((trace_bytes / 1e6).round(), expected_megabytes, "slots {slots} from slot {first_slot}");
+        }
     }
 
     #[test]

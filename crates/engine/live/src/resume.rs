@@ -18,6 +18,7 @@ use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes};
 use crate::migration::restore_builder_states;
 use crate::plan::{HostState, Plan, Restart};
+use crate::preflight::check_coordinator_disk;
 use crate::remote::{
     Bundle, ClusterClient, Launcher, are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts,
 };
@@ -117,6 +118,14 @@ fn prepare_again(directory: &RunDirectory, plan: &Plan) -> Result<PreparedRun> {
     PreparedRun::new(parse_scenario(&directory.read_scenario_text()?)?, deployment, directory.get_path())
 }
 
+/// Returns the highest attempt that has a clock file. An attempt that ended during its start-up has none.
+fn find_last_clock_attempt(layout: &Layout) -> Result<Option<u32>> {
+    let parse_attempt = |name: &str| name.strip_prefix("clock-")?.strip_suffix(".json")?.parse().ok();
+    layout.get_root().read_dir()?.try_fold(None, |attempt: Option<u32>, entry| {
+        Ok(attempt.max(entry?.file_name().to_str().and_then(parse_attempt)))
+    })
+}
+
 fn get_evidence_end(recorder: &Recorder) -> EvidenceEnd {
     EvidenceEnd { watermark: recorder.get_watermark().max(0), saved_slot: recorder.get_progress().saved_slot }
 }
@@ -136,9 +145,9 @@ impl InterruptedRun<'_, '_> {
     fn validate_local_run(&self, evidence: EvidenceEnd) -> Result<HostData> {
         let InterruptedRun { layout, plan, genesis: Genesis { config, .. }, .. } = self;
         let root = layout.get_root();
-        let remedy = "restore a copy that was made while the run was stopped, into an empty directory";
+        let remedy = "restore a complete copy that was made while the run was stopped, into an empty directory";
         ensure!(
-            !plan.is_setup_pending && !layout.get_clock_path(plan.attempt + 1).exists(),
+            !plan.is_setup_pending && find_last_clock_attempt(layout)? <= Some(plan.attempt),
             "{} has files of a later start than its plan.json, as after a restore over the run; {remedy}",
             root.display()
         );
@@ -148,7 +157,7 @@ impl InterruptedRun<'_, '_> {
         let data = HostData::read(layout, config, plan, 0)?;
         let host = StoppedHost { index: 0, data: &data, reported_time: 0, is_lost: false };
         if let Some(OldCopy { cause, .. }) = find_old_copy(config, evidence, &[host]) {
-            bail!("a part of {} is an old copy: {cause}; {remedy}", root.display());
+            bail!("a part of {} is absent or an old copy: {cause}; {remedy}", root.display());
         }
         let start_slot = plan.get_start_slot(config).max(config.get_slot_at(data.end_time) + 1);
         check_local_host(&self.scenario, plan.clock, start_slot, root, plan.is_overload_allowed)?;
@@ -308,11 +317,16 @@ impl InterruptedRun<'_, '_> {
         Ok(())
     }
 
-    /// Returns the run's faults, and a recorder that has written nothing yet.
+    /// Returns the run's faults, and a recorder that has written nothing yet. On several hosts it fails unless the results fit.
     fn read_evidence(&self) -> Result<(SharedFaultSchedule, Recorder), StartError> {
         let faults = SharedFaultSchedule::new(self.plan.create_fault_schedule(&self.scenario)?);
         let options = create_recorder_options(&self.scenario, &self.genesis, faults.clone())?;
-        Ok((faults, Recorder::resume(self.directory, options).map_err(anyhow::Error::from)?))
+        let recorder = Recorder::resume(self.directory, options).map_err(anyhow::Error::from)?;
+        if !self.plan.hosts.is_empty() {
+            let first_slot = self.genesis.config.get_slot_at(get_evidence_end(&recorder).watermark);
+            check_coordinator_disk(&self.scenario, first_slot, self.layout.get_root())?;
+        }
+        Ok((faults, recorder))
     }
 
     fn write_genesis(&self) -> Result<()> {

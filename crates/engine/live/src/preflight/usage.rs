@@ -1,9 +1,10 @@
 //! Estimates the resources that a host's nodes use.
 
 use std::io;
+use std::path::PathBuf;
 
 use slotsim_clock::ClockMode;
-use slotsim_results::estimate_result_bytes;
+use slotsim_results::estimate_remaining_bytes;
 use slotsim_scenario::Scenario;
 use slotsim_switch::{MAX_MEMORY_FILE_COUNT, count_workers};
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
@@ -41,6 +42,7 @@ pub struct HostWorkload {
     first_slot: Slot,
     /// The disk space that the host's nodes already use.
     pub stored_bytes: f64,
+    pub directory: PathBuf,
     pool_thread_count: f64,
 }
 
@@ -75,11 +77,21 @@ impl HostWorkload {
         let builder_count = nodes.iter().filter(|&&node| config.is_builder(node)).count() as f64;
         let validator_share = (nodes.len() as f64 - builder_count) / f64::from(config.validator_count);
         let pool_thread_count = std::thread::available_parallelism()?.get() as f64;
-        Ok(HostWorkload { validator_share, builder_count, clock, first_slot, stored_bytes: 0.0, pool_thread_count })
+        Ok(HostWorkload {
+            validator_share,
+            builder_count,
+            clock,
+            first_slot,
+            stored_bytes: 0.0,
+            directory: PathBuf::new(),
+            pool_thread_count,
+        })
     }
 
     pub fn estimate_usage(&self, scenario: &Scenario) -> UsageEstimate {
-        let &HostWorkload { validator_share, builder_count, clock, first_slot, stored_bytes, pool_thread_count } = self;
+        let &HostWorkload {
+            validator_share, builder_count, clock, first_slot, stored_bytes, pool_thread_count, ..
+        } = self;
         let config = create_unkeyed_config(scenario);
         let (payload_bytes, proving_seconds) = sample_workload(scenario, &config);
         let validator_count = (validator_share * f64::from(config.validator_count)).round();
@@ -103,9 +115,9 @@ impl HostWorkload {
         // Nodes fetch what they lack of the earlier slots, and what they store beyond its estimate frees nothing later.
         let existing_bytes = estimate_disk_bytes(first_slot.min(scenario.get_final_slot())).min(stored_bytes);
         // A host with every node writes into the run directory. The margin of the trace covers its entries in the event logs.
-        let remaining_share = (scenario.get_final_slot() - first_slot.0).0 as f64 / scenario.get_final_slot().0 as f64;
         let has_results = node_count == config.get_node_count() as f64;
-        let result_bytes = if has_results { remaining_share * estimate_result_bytes(scenario) as f64 } else { 0.0 };
+        let result_bytes =
+            if has_results { estimate_remaining_bytes(scenario, first_slot, &self.directory) as f64 } else { 0.0 };
         let (threads_per_node, descriptors_per_node) = match clock {
             ClockMode::Wall => (WALL_CLOCK_THREADS_PER_NODE, WALL_CLOCK_DESCRIPTORS_PER_NODE),
             _ => (THREADS_PER_NODE, DESCRIPTORS_PER_NODE),
