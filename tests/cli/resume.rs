@@ -11,7 +11,8 @@ use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use serde_json::Value;
 
-use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, lock_machine, wait_until};
+use crate::compatibility::extract_run;
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
 
@@ -83,19 +84,40 @@ fn refusal_names_its_cause_and_changes_no_file() {
 
 #[test]
 fn old_host_data_is_refused_before_the_results_are_removed() {
+    assert_host_refusal_keeps_files(&["evidence.bin", "summary.json", "slots.csv", "slots.parquet", "nodes.csv"]);
+}
+
+#[test]
+#[should_panic(expected = "the refusal has changed a file")]
+fn refusal_on_several_hosts_keeps_the_start_files_and_the_event_logs() {
+    assert_host_refusal_keeps_files(&["plan.json", "bundle.json", "../disks/host-0/nodes/validator-0/events.log"]);
+}
+
+#[test]
+fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_evidence() {
+    let (_lock, workspace) = (lock_machine(), extract_run("0.2.0", "live-interrupted"));
+    fs::write(workspace.get_path("out/evidence.bin"), [0; 12]).unwrap();
+    // A summary is written after a sync, so with one the zeros are damage.
+    fs::write(workspace.get_path("out/summary.json"), "{}").unwrap();
+    assert_output(&workspace.execute("resume out"), 2, "not an evidence file");
+    fs::remove_file(workspace.get_path("out/summary.json")).unwrap();
+    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+}
+
+/// `names` are relative to the run directory.
+fn assert_host_refusal_keeps_files(names: &[&str]) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
     interrupt_run(&workspace, run, 10);
     hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
-    let read_results = || {
-        ["evidence.bin", "summary.json", "slots.csv", "slots.parquet", "nodes.csv"]
-            .map(|name| fs::read(workspace.get_path("out").join(name)).unwrap())
-    };
+    let read_results =
+        || Vec::from_iter(names.iter().map(|name| fs::read(workspace.get_path("out").join(name)).unwrap()));
     let expected_results = read_results();
     fs::write(workspace.get_path("disks/host-2/time-bound.json"), "239999999").unwrap();
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_output(&workspace.execute("resume out"), 2, "host-2 is an old copy: its clock ends in slot 1,");
-    assert!(read_results() == expected_results);
+    assert!(read_results() == expected_results, "the refusal has changed a file");
 }
 
 #[test]

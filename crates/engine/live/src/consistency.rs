@@ -10,7 +10,7 @@ const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
 const LIMIT_TOLERANCE_DIVISOR: Nanos = 10;
 
 /// How far the checker's synced evidence reaches.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct EvidenceEnd {
     pub watermark: Nanos,
     pub saved_slot: Slot,
@@ -38,6 +38,7 @@ pub fn find_old_copy(config: &Config, evidence: EvidenceEnd, hosts: &[StoppedHos
     compare_times(config, evidence.watermark, hosts)
         .or_else(|| compare_locks(config, saved_slot, hosts))
         .or_else(|| find_missing_voter(config, saved_slot, hosts))
+        .or_else(|| compare_certificates(config, hosts))
 }
 
 /// No protocol clock passes the limit of any host, so every later time proves that the limit is from an old copy.
@@ -106,6 +107,20 @@ fn find_missing_voter(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) 
     })
 }
 
+/// A host was active in each slot for which the chain of any host has a certificate that one of its validators has signed.
+fn compare_certificates(config: &Config, hosts: &[StoppedHost]) -> Option<OldCopy> {
+    let find_certified_slot =
+        |index| hosts.iter().filter_map(|host| host.data.certified_slots.get(&index).copied()).max();
+    hosts.iter().filter(|host| !host.is_lost).find_map(|host| {
+        let slot = host.data.nodes.iter().filter_map(|data| find_certified_slot(data.node.0)).max()?;
+        let end_slot = config.get_slot_at(host.data.end_time);
+        (config.get_slot_start(slot) > host.data.end_time + MAX_UNSTORED_DURATION).then(|| OldCopy {
+            host_index: host.index,
+            cause: format!("its clock ends in slot {end_slot}, and one of its validators has signed in slot {slot}"),
+        })
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use slotsim_types::NodeId;
@@ -124,7 +139,7 @@ mod tests {
             is_store_intact: true,
             ..NodeData::default()
         };
-        HostData { nodes: vec![node], clock_limit: Some(limit), end_time: limit }
+        HostData { nodes: vec![node], clock_limit: Some(limit), end_time: limit, ..HostData::default() }
     }
 
     /// Returns the index of the refused host, if the evidence ends with `checked_slot` and the hosts in `slots`.
@@ -171,6 +186,16 @@ mod tests {
             data.end_time += Nanos::from(data.nodes[0].node.0) * 100 * SECOND;
         };
         assert_eq!(find_refused_host(1, [5; 7], extend_later_hosts), None, "the others have saved no later slot");
+    }
+
+    #[test]
+    fn one_early_host_is_refused_if_a_later_certificate_has_its_signature() {
+        for (certified_slot, expected) in [(5, None), (20, Some(2))] {
+            let add_certificate = |data: &mut HostData| {
+                (data.clock_limit, data.certified_slots) = (None, [(2, Slot(certified_slot))].into())
+            };
+            assert_eq!(find_refused_host(1, [30, 30, 5, 30, 30, 30, 30], add_certificate), expected);
+        }
     }
 
     #[test]

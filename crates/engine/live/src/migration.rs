@@ -1,8 +1,8 @@
-//! Migrates the node data of a run of version 0.2.0, which deleted expired shards without keeping a snapshot.
+//! Migrates a run of version 0.2.0, which deleted expired shards without keeping a snapshot, and synced its evidence late.
 
 use anyhow::Result;
 use slotsim_node::Genesis;
-use slotsim_results::RunDirectory;
+use slotsim_results::{RECORDING_FILE, RunDirectory, SUMMARY_FILE};
 use slotsim_store::Store;
 use slotsim_types::{Bitmap, Slot};
 
@@ -10,6 +10,15 @@ use crate::StartError;
 use crate::audit::{LocalStores, ShardSearch, Stores};
 use crate::checking::create_backend;
 use crate::layout::Layout;
+
+/// Returns whether a power loss has preceded the first sync of the evidence, which then holds only zeros.
+pub fn is_evidence_unwritten(directory: &RunDirectory) -> Result<bool> {
+    let (manifest, root) = (directory.read_manifest()?, directory.get_path());
+    let is_first_attempt = manifest.resume_build_ids.is_empty() && !root.join(SUMMARY_FILE).exists();
+    Ok(manifest.build_id.is_none()
+        && is_first_attempt
+        && std::fs::read(root.join(RECORDING_FILE)).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)))
+}
 
 /// Gives the builders the checker's state if the payloads after their own snapshots were deleted. Fails if those after
 /// the checker's state were deleted too, because the chain could then never continue.

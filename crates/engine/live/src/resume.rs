@@ -16,7 +16,7 @@ use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use crate::coordinator::Coordinator;
 use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes};
-use crate::migration::restore_builder_states;
+use crate::migration::{is_evidence_unwritten, restore_builder_states};
 use crate::plan::{HostState, Plan, Restart};
 use crate::preflight::check_coordinator_disk;
 use crate::remote::{
@@ -165,6 +165,9 @@ impl InterruptedRun<'_, '_> {
     }
 
     fn resume_locally(mut self) -> Result<Summary> {
+        if is_evidence_unwritten(self.directory)? {
+            self.validate_local_run(EvidenceEnd::default()).map_err(StartError::from)?;
+        }
         let (faults, recorder) = self.read_evidence()?;
         let data = self.validate_local_run(get_evidence_end(&recorder)).map_err(StartError::from)?;
         restore_builder_states(self.directory, &self.layout, &self.genesis)?;
@@ -318,9 +321,13 @@ impl InterruptedRun<'_, '_> {
     }
 
     /// Returns the run's faults, and a recorder that has written nothing yet. On several hosts it fails unless the results fit.
+    /// It changes no file unless [`is_evidence_unwritten`].
     fn read_evidence(&self) -> Result<(SharedFaultSchedule, Recorder), StartError> {
         let faults = SharedFaultSchedule::new(self.plan.create_fault_schedule(&self.scenario)?);
         let options = create_recorder_options(&self.scenario, &self.genesis, faults.clone())?;
+        if is_evidence_unwritten(self.directory)? {
+            Recorder::create(self.directory, options.clone()).map_err(anyhow::Error::from)?;
+        }
         let recorder = Recorder::resume(self.directory, options).map_err(anyhow::Error::from)?;
         if !self.plan.hosts.is_empty() {
             let first_slot = self.genesis.config.get_slot_at(get_evidence_end(&recorder).watermark);

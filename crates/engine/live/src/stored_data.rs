@@ -1,5 +1,6 @@
 //! Reads where the data of a stopped host ends. It writes nothing.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
-use slotsim_store::read_store_progress;
+use slotsim_store::{Reader, read_store_progress};
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
 use crate::host::read_time_bound;
@@ -17,6 +18,7 @@ use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
 
 const READ_ENTRY_LIMIT: usize = 1024;
+const READ_BLOCK_LIMIT: u32 = 256;
 
 /// What the store and the event log of one node show.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -68,6 +70,20 @@ pub fn iter_log_entries(path: &Path) -> impl Iterator<Item = LogEntry> + use<> {
     std::iter::from_fn(read_batch).flatten()
 }
 
+/// Returns the slot of the last certificate that each validator has signed in the readable chain of `node`.
+fn read_certified_slots(layout: &Layout, config: &Arc<Config>, node: NodeId) -> BTreeMap<u32, Slot> {
+    let reader = Reader::open(&layout.get_node_arguments(config, node).data_directory, config.clone(), node);
+    let (mut slots, mut last_slot) = (BTreeMap::new(), Slot::GENESIS);
+    while let Ok(Some(segment)) = reader.read_chain(last_slot, READ_BLOCK_LIMIT) {
+        for block in &segment.blocks {
+            let certificate = &block.parent_certificate;
+            slots.extend(certificate.signers.iter().map(|signer| (signer.0, certificate.statement.slot)));
+            last_slot = block.slot;
+        }
+    }
+    slots
+}
+
 /// What the directory of one host shows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HostData {
@@ -76,6 +92,9 @@ pub struct HostData {
     pub clock_limit: Option<Nanos>,
     /// The last time at which the host or one of its nodes can have been active.
     pub end_time: Nanos,
+    /// By validator index: the slot of its last certificate in the host's longest chain. It is read only for one of several
+    /// hosts without a `clock_limit`.
+    pub certified_slots: BTreeMap<u32, Slot>,
 }
 
 impl HostData {
@@ -84,7 +103,15 @@ impl HostData {
         let read_node = |node| NodeData::read(layout, config, node);
         let nodes: Vec<_> =
             plan.list_host_nodes(config, host_index).into_par_iter().map(read_node).collect::<Result<_>>()?;
-        Ok(HostData::new(config, plan.clock, nodes, &HostState::read(layout, host_index)?, read_time_bound(layout)?))
+        let mut data =
+            HostData::new(config, plan.clock, nodes, &HostState::read(layout, host_index)?, read_time_bound(layout)?);
+        if data.clock_limit.is_none()
+            && plan.get_pending_restart().is_some()
+            && let Some(latest) = data.nodes.iter().max_by_key(|node| node.lock_slot)
+        {
+            data.certified_slots = read_certified_slots(layout, config, latest.node);
+        }
+        Ok(data)
     }
 
     /// `bound` is the result of [`read_time_bound`].
@@ -100,7 +127,7 @@ impl HostData {
             None if bound >= 0 || lock_slot == Slot::GENESIS => bound.max(config.get_slot_start(lock_slot)),
             None => config.get_slot_start(lock_slot + 1),
         };
-        HostData { nodes, clock_limit, end_time: recorded_time.max(possible_time) }
+        HostData { nodes, clock_limit, end_time: recorded_time.max(possible_time), ..HostData::default() }
     }
 }
 

@@ -41,12 +41,18 @@ struct HostBuffer {
 }
 
 impl HostBuffer {
+    /// Returns whether the host was active later than a check that follows the clock can lag.
+    fn is_far_ahead_of_check(&self, slot_duration: Nanos) -> bool {
+        let max_time = self.needed_time.max(0).saturating_add((MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration);
+        self.queues.values().filter_map(VecDeque::back).any(|entry| entry.time > max_time)
+    }
+
     /// Returns what the check records for the nodes once it finds the host lost. A check that continues an old copy of the run
     /// directory gets there long before the failover, at which their new hosts record the loss of their disks.
     fn select_loss_measurement(&self, plan: &Plan, slot_duration: Nanos) -> fn(NodeId) -> Measurement {
         let max_time = self.end_time.max(0) + (MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration;
         let is_behind = plan.clock != ClockMode::Wall && plan.get_time() > Some(max_time);
-        if is_behind && self.queues.values().all(VecDeque::is_empty) {
+        if (is_behind && self.queues.values().all(VecDeque::is_empty)) || self.is_far_ahead_of_check(slot_duration) {
             Measurement::NodeUnobserved
         } else {
             Measurement::DiskLost
@@ -226,13 +232,17 @@ impl EventSource for RemoteEvents {
             }
             has_later_entries |= buffer.has_later_entries && !is_lost;
             // The audit cannot read a lost host's disk from now on, even if the check has not reached its last entry.
-            if is_lost && !std::mem::replace(&mut buffer.is_loss_recorded, true) {
+            if is_lost && !buffer.is_loss_recorded {
                 let create_measurement =
                     buffer.select_loss_measurement(&self.cluster_client.get_plan(), self.slot_duration);
                 for &node in buffer.queues.keys() {
                     collector.record_measurement(watermark - 1, create_measurement(node));
                 }
-                buffer.add_measurement(Measurement::NodeUnobserved);
+                // The entries of each slot make the nodes observed again, so this repeats until the check is near the loss.
+                if !buffer.is_far_ahead_of_check(self.slot_duration) {
+                    buffer.is_loss_recorded = true;
+                    buffer.add_measurement(Measurement::NodeUnobserved);
+                }
             }
         }
         Ok(has_later_entries)
@@ -277,7 +287,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the loss is backdated")]
     fn host_that_is_lost_while_the_check_catches_up_is_not_backdated() {
         assert_ne!(select_measurement(100, true), Measurement::DiskLost(NodeId(0)), "the loss is backdated");
     }
