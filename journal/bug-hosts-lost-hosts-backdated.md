@@ -12,14 +12,13 @@ Found by an independent test of several hosts, by a model.
 host, it now records the nodes as unobserved, and their new hosts record the lost disks at the move. Their rows still count them as down
 from the copy on, because their events are gone.
 
-**Open.** If the check has already fetched later events of the host when it is lost, the loss is still dated at the slot being checked.
-Those events make the nodes observed again, and the audit cannot read their disks, so without the early loss it would report lost shards.
-Dropping the events would hide evidence. A fix needs a new recorded fact, an unreadable disk of an observed node.
-`host_that_is_lost_while_the_check_catches_up_is_not_backdated` is expected to fail. This case was read from the code and not reproduced
-with processes.
+**A loss during the catch-up.** If the check had already fetched later events of the host, the loss was still dated at the slot being
+checked. A host that was killed in slot 603, with the check in slot 155, gave a false excess of the fault model in slot 404. The check now
+keeps those events, records the nodes as unobserved at the end of each slot, and records the loss once it is within four slots of the last
+event. The same run then has no excess. `host_that_is_lost_while_the_check_catches_up_is_not_backdated` failed before this.
 
 **Test.** `outage_of_a_lost_host_is_not_dated_by_an_old_run_directory` and
 `check_of_an_old_copy_does_not_record_lost_disks_before_the_failover`. They do not compile without the fix, so they were not seen to fail.
 The script passes with 6 marked slots.
 
-**Cost.** None.
+**Cost.** Unobserved nodes count as down, also in the cause of a stall.

@@ -8,8 +8,7 @@ Found by an independent test of the operator's tools, by a model.
 
 **Fix.** It counts the remaining hosts, and also refuses the loss of a quorum of validators, which is enough to save another chain.
 
-**Where else.** It runs again once the hosts have reported a later membership. Erasing stores on one machine remains a documented way to
-exceed the fault model.
+**Where else.** It runs again once the hosts have reported a later membership. `bug-restore-absent-stores-accepted.md` covers one machine.
 
 **Test.** `lost_hosts_may_not_hold_a_quorum_after_a_failover`. It does not compile without the fix, so it was not seen to fail. The script
 passes.
