@@ -1,4 +1,5 @@
-//! Reads that return zeros for a bad sector, so that the checksums report it as corruption (R4).
+//! Reads that return zeros for a bad sector, so that the checksums report it as corruption (R4), and writes that
+//! replace one.
 //!
 //! An error of a whole file or disk stays an error. It may end, and nodes that share the disk would all have discarded
 //! intact data meanwhile.
@@ -15,6 +16,7 @@ const CONFIRMATION_COUNT: usize = 3;
 pub(crate) trait PagedFile {
     fn get_length(&self) -> io::Result<u64>;
     fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn evict_pages(&self, offset: u64) -> io::Result<()>;
 }
 
@@ -25,6 +27,10 @@ impl PagedFile for File {
 
     fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
     }
 
     fn evict_pages(&self, offset: u64) -> io::Result<()> {
@@ -67,8 +73,38 @@ fn read_within_page(file: &impl PagedFile, buffer: &mut [u8], offset: u64) -> io
     result
 }
 
+/// Writes `bytes` at `offset`. The rest of a bad sector becomes zeros, which can extend `file` to the end of that page.
+pub(crate) fn write_range(file: &impl PagedFile, mut bytes: &[u8], mut offset: u64) -> io::Result<()> {
+    let result = file.write_bytes(bytes, offset);
+    if !is_media_error(&result) {
+        return result;
+    }
+    while !bytes.is_empty() {
+        let (part, remainder) = bytes.split_at(bytes.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize));
+        write_within_page(file, part, offset)?;
+        (offset, bytes) = (offset + part.len() as u64, remainder);
+    }
+    Ok(())
+}
+
+/// The kernel reads an uncached page before it changes a part of it. A write of the whole page needs no read.
+fn write_within_page(file: &impl PagedFile, bytes: &[u8], offset: u64) -> io::Result<()> {
+    // Two threads that write to one bad sector must not both replace it.
+    static REPLACEMENT_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = REPLACEMENT_LOCK.lock();
+    let result = file.write_bytes(bytes, offset);
+    if !is_media_error(&result) {
+        return result;
+    }
+    let (mut page, page_offset) = ([0; PAGE_BYTES as usize], offset - offset % PAGE_BYTES);
+    let stored_length = file.get_length()?.saturating_sub(page_offset).min(PAGE_BYTES);
+    read_within_page(file, &mut page[..stored_length as usize], page_offset)?;
+    page[(offset - page_offset) as usize..][..bytes.len()].copy_from_slice(bytes);
+    file.write_bytes(&page, page_offset)
+}
+
 /// Returns whether the disk returns the first or the last page of `file`. A file with one page has no other to compare
-/// with, and holds only a snapshot or a part of a coded one.
+/// with, and holds no chain entry or log frame.
 fn is_error_local(file: &impl PagedFile) -> io::Result<bool> {
     let length = file.get_length()?;
     let is_readable = |offset| file.evict_pages(offset).and_then(|()| file.read_bytes(&mut [0], offset)).is_ok();
@@ -91,7 +127,10 @@ pub(crate) fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{cell::Cell, ops::Range};
+    use std::{
+        cell::{Cell, RefCell},
+        ops::Range,
+    };
 
     const FILE_BYTES: u64 = 4 * PAGE_BYTES;
 
@@ -100,6 +139,15 @@ mod tests {
         bad_pages: Range<u64>,
         error_number: i32,
         failure_count: Cell<usize>,
+        /// The contents after the writes, which reads ignore.
+        written_bytes: RefCell<Vec<u8>>,
+    }
+
+    impl FailingFile {
+        fn new(bad_pages: Range<u64>, error_number: i32, failure_count: usize) -> FailingFile {
+            let written_bytes = vec![1; FILE_BYTES as usize].into();
+            FailingFile { bad_pages, error_number, failure_count: failure_count.into(), written_bytes }
+        }
     }
 
     impl PagedFile for FailingFile {
@@ -117,6 +165,16 @@ mod tests {
             Ok(())
         }
 
+        fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+            for boundary in [offset, offset + bytes.len() as u64] {
+                if !boundary.is_multiple_of(PAGE_BYTES) {
+                    self.read_bytes(&mut [0], boundary)?;
+                }
+            }
+            self.written_bytes.borrow_mut()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+            Ok(())
+        }
+
         fn evict_pages(&self, _offset: u64) -> io::Result<()> {
             Ok(())
         }
@@ -125,7 +183,7 @@ mod tests {
     /// Reads from offset 100 to the end, and returns the offsets of the zeros.
     fn list_zero_offsets(bad_pages: Range<u64>, error_number: i32, failure_count: usize) -> io::Result<Vec<u64>> {
         let mut buffer = vec![2; FILE_BYTES as usize - 100];
-        read_range(&FailingFile { bad_pages, error_number, failure_count: failure_count.into() }, &mut buffer, 100)?;
+        read_range(&FailingFile::new(bad_pages, error_number, failure_count), &mut buffer, 100)?;
         assert!(!buffer.contains(&2));
         Ok((100..).zip(buffer).filter(|(_, byte)| *byte == 0).map(|(offset, _)| offset).collect())
     }
@@ -136,6 +194,21 @@ mod tests {
             let expected = Vec::from_iter((pages.start * PAGE_BYTES).max(100)..pages.end * PAGE_BYTES);
             assert_eq!(list_zero_offsets(pages, libc::EIO, usize::MAX).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn write_replaces_only_a_confirmed_bad_sector() {
+        for (failure_count, expected_byte) in [(1, 1), (2, 1), (5, 1), (usize::MAX, 0)] {
+            let file = FailingFile::new(1..2, libc::EIO, failure_count);
+            write_range(&file, &[7; 200], 4000).unwrap();
+            let mut expected = vec![1; FILE_BYTES as usize];
+            expected[4000..4200].fill(7);
+            expected[4200..8192].fill(expected_byte);
+            assert_eq!(file.written_bytes.take(), expected, "{failure_count} failures");
+        }
+        let file = FailingFile::new(0..4, libc::EIO, usize::MAX);
+        write_range(&file, &[7; 200], 4000).unwrap_err();
+        assert_eq!(file.written_bytes.take(), [1; FILE_BYTES as usize]);
     }
 
     #[test]

@@ -14,12 +14,14 @@ pub(crate) struct CodedSnapshots {
     layout: Arc<Layout>,
     shards: Table,
     certificates: Table,
+    /// The highest certificate that [`Self::apply`] has written.
+    latest_certificate: Option<Arc<SnapshotCertificate>>,
 }
 
 impl CodedSnapshots {
     pub fn new(layout: &Arc<Layout>) -> CodedSnapshots {
         let [shards, certificates] = TABLE_KINDS.map(|kind| Table::new(layout, kind));
-        CodedSnapshots { layout: layout.clone(), shards, certificates }
+        CodedSnapshots { layout: layout.clone(), shards, certificates, latest_certificate: None }
     }
 
     pub fn get_shard(&mut self, slot: Slot) -> Result<Option<Fragment>> {
@@ -36,9 +38,24 @@ impl CodedSnapshots {
             SnapshotWrite::Certificate(certificate) => {
                 let slot = certificate.snapshot.slot;
                 self.layout.raise_snapshot_slot(slot);
+                if slot == self.layout.get_snapshot_slot() {
+                    self.latest_certificate = Some(certificate.clone());
+                }
                 self.certificates.insert(slot, certificate, |existing| existing == *certificate)
             }
         }
+    }
+
+    /// Returns whether the shard or the certificate of the certified snapshot is absent or corrupt.
+    pub fn is_damaged(&mut self) -> Result<bool> {
+        let slot = self.layout.get_snapshot_slot();
+        Ok(slot > Slot::GENESIS && (self.get_shard(slot)?.is_none() || self.get_certificate(slot)?.is_none()))
+    }
+
+    /// Writes the highest certificate again from memory.
+    pub fn restore_certificate(&mut self) -> Result<()> {
+        let write = self.latest_certificate.clone().map(SnapshotWrite::Certificate);
+        write.map_or(Ok(()), |write| self.apply(&write))
     }
 
     /// Returns the highest intact certificate, and the intact shards from its slot on.

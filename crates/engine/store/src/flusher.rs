@@ -1,6 +1,7 @@
 //! Buffers log frames and makes them durable.
 
 use crate::{
+    bad_sector::write_range,
     error::{IoContext, Result, StoreError},
     layout::{Layout, PAGE_BYTES, encode, get_log_capacity, open_writable},
     log::{LogPosition, encode_frame},
@@ -68,7 +69,7 @@ impl Flusher {
         let (layout, offset) = (&self.0.layout, end.offset - buffer.len() as u64);
         (if offset == 0 { log.shrink_to_capacity(layout) } else { Ok(()) })
             .and_then(|()| log.ensure_length(end.offset))
-            .and_then(|()| log.file.write_all_at(&buffer, offset))
+            .and_then(|()| write_range(&log.file, &buffer, offset))
             .and_then(|()| log.file.sync_data())
             .or_else(|error| Err(error).add_context("write and sync", &layout.get_log_path(file_index)))
             .and_then(|()| self.0.position_file.iter().try_for_each(|file| file.write_position(end)))

@@ -1,12 +1,13 @@
 //! The files of a store, their sizes, and the checksums that bind them to one chain and node.
 
+use crate::bad_sector::read_file;
 use crate::compact_block::BlockCodec;
 use crate::error::{IoContext, Result, StoreError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Config, Digest, NodeId, Slot};
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -162,11 +163,9 @@ impl Layout {
     pub fn acquire_lock(&self) -> Result<File> {
         fs::create_dir_all(&self.directory).add_context("create", &self.directory)?;
         let path = self.get_identity_path();
-        let mut file = open_writable(&path)?;
+        let file = open_writable(&path)?;
         wait_for_lock(&file).add_context("take the writer's lock on", &path)?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes).add_context("read", &path)?;
-        if !self.check_identity(&bytes)? {
+        if !self.check_identity(&read_file(&path)?.unwrap_or_default())? {
             // Recovery syncs it.
             file.set_len(0)
                 .and_then(|()| file.write_all_at(&encode_checked(0, &self.get_identity()), 0))

@@ -25,7 +25,12 @@ pub(crate) struct FlushPositionFile {
 impl FlushPositionFile {
     pub fn open(layout: &Layout) -> Result<Option<FlushPositionFile>> {
         let Some(path) = layout.external_paths.flush_position.clone() else { return Ok(None) };
-        Ok(Some(FlushPositionFile { file: open_writable(&path)?, path, seed: layout.seed }))
+        let file = open_writable(&path)?;
+        if read_flush_position(layout)? == LogPosition::default() {
+            // It may be a bad sector, which fails every write of less than a page.
+            file.set_len(0).add_context("truncate", &path)?;
+        }
+        Ok(Some(FlushPositionFile { file, path, seed: layout.seed }))
     }
 
     pub fn write_position(&self, position: LogPosition) -> Result<()> {

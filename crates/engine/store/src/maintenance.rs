@@ -180,7 +180,7 @@ impl Worker {
         }
     }
 
-    /// Verifies the slots of `ranges` and the shard of the certified snapshot.
+    /// Verifies the slots of `ranges` and the files of the certified snapshot.
     fn scrub_slots(&self, ranges: [Range<u64>; 2]) -> Result<()> {
         let (mut archive, tip_slot) = (Archive::new(&self.layout), self.monitor.get_tip_slot());
         for slot in ranges.into_iter().flatten().map(Slot) {
@@ -188,8 +188,8 @@ impl Worker {
                 self.monitor.add_suspect(slot);
             }
         }
-        if let Some(snapshot) = archive.find_lost_snapshot()? {
-            self.monitor.add_suspect(snapshot.slot);
+        if archive.snapshots.is_damaged()? {
+            self.monitor.add_suspect(self.layout.get_snapshot_slot());
         }
         Ok(())
     }

@@ -96,17 +96,20 @@ impl Reader {
     /// decodes both log files, so call [`Reader::read_shard`] first.
     pub fn read_logged_shard(&self, payload: PayloadId) -> Result<Option<Fragment>> {
         for file_index in 0..2 {
-            let generation = Generation::decode(self.layout.seed, &read_log_file(&self.layout, file_index)?);
-            let written = generation.writes.into_iter().filter_map(|write| match write {
-                Write::Shard(shard) => Some(shard),
-                _ => None,
-            });
-            let checkpointed = generation.checkpoint.into_iter().flat_map(|state| state.working_set.shards);
-            if let Some(shard) = checkpointed.chain(written).find(|shard| shard.payload == payload) {
+            if let Some(shard) = self.iter_logged_shards(file_index)?.find(|shard| shard.payload == payload) {
                 return Ok(Some(shard));
             }
         }
         Ok(None)
+    }
+
+    pub(crate) fn iter_logged_shards(&self, file_index: usize) -> Result<impl Iterator<Item = Fragment> + use<>> {
+        let generation = Generation::decode(self.layout.seed, &read_log_file(&self.layout, file_index)?);
+        let written = generation.writes.into_iter().filter_map(|write| match write {
+            Write::Shard(shard) => Some(shard),
+            _ => None,
+        });
+        Ok(generation.checkpoint.into_iter().flat_map(|state| state.working_set.shards).chain(written))
     }
 
     /// Returns at most `limit` consecutive records, starting at slot `from`, which is at least 1.

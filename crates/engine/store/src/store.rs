@@ -147,7 +147,8 @@ impl Store {
         Ok(())
     }
 
-    /// Returns the payloads, committed since the previous call, whose shards the archive kept when the tip fell back.
+    /// Returns the payloads, new since the previous call, whose shards need no repair: the archive kept them when the
+    /// tip fell back, or [`Store::take_damage`] restored them from the log.
     pub fn take_found_shards(&mut self) -> Vec<PayloadId> {
         std::mem::take(&mut self.found_shards)
     }
@@ -210,6 +211,7 @@ impl Store {
         }
         for slot in suspect_slots {
             if slot == self.archive.layout.get_snapshot_slot() {
+                self.archive.snapshots.restore_certificate()?;
                 let previous = std::mem::replace(&mut self.lost_snapshot, self.archive.find_lost_snapshot()?);
                 damage.extend(self.lost_snapshot.filter(|&lost| Some(lost) != previous).map(Damage::Shard));
             }
@@ -227,9 +229,25 @@ impl Store {
         }
         self.is_custody_verified = damage.is_empty() && (self.is_custody_verified || is_scrub_complete);
         if !damage.is_empty() {
+            self.restore_logged_shards()?;
             self.maintenance.request_full_scrub();
         }
         Ok(damage)
+    }
+
+    /// Copies the missing shards that the log still holds to the archive, as a restart would. They may be the last copies.
+    fn restore_logged_shards(&mut self) -> Result<()> {
+        for file_index in 0..2 {
+            let logged_shards = self.get_reader().iter_logged_shards(file_index)?;
+            let shards =
+                Vec::from_iter(logged_shards.filter(|shard| self.state.missing_shards.contains(&shard.payload)));
+            if !shards.is_empty() {
+                self.write_repaired_shards(&shards)?.sync_files()?;
+                self.confirm_repaired_shards(&shards);
+                self.found_shards.extend(shards.iter().map(|shard| shard.payload));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@
 //! in the order of their insertion. The checksum of a value covers its slot, so a corrupt index entry finds nothing.
 
 use crate::{
-    bad_sector::read_range,
+    bad_sector::{read_range, write_range},
     error::{IoContext, Result, allow_missing},
     layout::{Layout, decode_checked, encode_checked, open_writable},
 };
@@ -134,8 +134,8 @@ impl Table {
         let OpenFile { file, path, .. } = self.open_file(slot, true)?.expect("a writable file is created");
         let offset = file.metadata().add_context("stat", path)?.len().max(data_start);
         let index_entry = [&offset.to_le_bytes()[..], &(bytes.len() as u32).to_le_bytes()].concat();
-        file.write_all_at(&bytes, offset)
-            .and_then(|()| file.write_all_at(&index_entry, index_offset))
+        write_range(file, &bytes, offset)
+            .and_then(|()| write_range(file, &index_entry, index_offset))
             .add_context("write", path)
     }
 
@@ -143,7 +143,7 @@ impl Table {
     pub fn remove(&mut self, slot: Slot) -> Result<()> {
         let index_offset = self.get_index_offset(slot);
         let OpenFile { file, path, .. } = self.open_file(slot, true)?.expect("a writable file is created");
-        file.write_all_at(&[0; INDEX_ENTRY_BYTES as usize], index_offset).add_context("write", path)
+        write_range(file, &[0; INDEX_ENTRY_BYTES as usize], index_offset).add_context("write", path)
     }
 
     /// Returns the files with insertions since the previous call, and closes the open file, which may expire next.
@@ -212,10 +212,10 @@ pub(crate) fn sync_table_file(path: &Path) -> Result<()> {
     static SYNC_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     let _guard = SYNC_LOCK.lock();
     let sync = || {
-        let file = File::options().write(true).open(path)?;
+        let file = File::options().read(true).write(true).open(path)?;
         let length = file.metadata()?.len();
         file.sync_data()?;
-        file.write_all_at(&length.to_le_bytes(), 0)
+        write_range(&file, &length.to_le_bytes(), 0)
     };
     allow_missing(sync()).add_context("sync", path).map(drop)
 }

@@ -55,7 +55,8 @@ pub fn sync_directory_files(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if path.is_file() {
-            sync_path(&path)?;
+            // The first sync also reports a failed writeback of the past, after which the disk may work again.
+            sync_path(&path).or_else(|_| rewrite_pages(&path, 0..u64::MAX).and_then(|()| sync_path(&path)))?;
         }
     }
     sync_path(directory)

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, PipeWriter};
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::sync::Arc;
 use std::time::Duration;
@@ -160,12 +160,9 @@ impl JobContext {
     /// Makes the stores and event logs of `nodes`, which have stopped, durable. No later start replays the write-ahead
     /// logs of a complete run, and `check` reads the archives.
     pub fn sync_node_files(&self, nodes: &[NodeId]) -> Result<()> {
-        let list_directories = |&node: &NodeId| {
+        nodes.par_iter().try_for_each(|&node| {
             let data_directory = self.layout.get_node_arguments(&self.config, node).data_directory;
-            [data_directory, self.layout.get_node_directory(&self.config, node)]
-        };
-        nodes.par_iter().flat_map_iter(list_directories).filter(|path| path.exists()).try_for_each(|path| {
-            slotsim_files::sync_directory_files(&path).with_context(|| format!("cannot sync {}", path.display()))
+            sync_node_directories(&data_directory, &self.layout.get_node_directory(&self.config, node))
         })
     }
 
@@ -182,5 +179,32 @@ impl JobContext {
         let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
         let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
         String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim().to_owned()
+    }
+}
+
+/// A store on a failed disk is a failure of one node, which must not cost the run its results.
+fn sync_node_directories(data_directory: &Path, node_directory: &Path) -> Result<()> {
+    let sync_directory = |path: &Path| match path.exists() {
+        true => slotsim_files::sync_directory_files(path).with_context(|| format!("cannot sync {}", path.display())),
+        false => Ok(()),
+    };
+    if let Err(error) = sync_directory(data_directory) {
+        slotsim_console::eprintln!("warning: {error:#}; a power loss may erase the end of this store's archive");
+    }
+    sync_directory(node_directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_sync_is_fatal_for_an_event_log_and_not_for_a_store() {
+        let directory = tempfile::tempdir().unwrap();
+        // Listing a regular file fails with `ENOTDIR`.
+        let failed_directory = directory.path().join("failed");
+        fs::write(&failed_directory, "").unwrap();
+        sync_node_directories(&failed_directory, directory.path()).unwrap();
+        sync_node_directories(directory.path(), &failed_directory).unwrap_err();
     }
 }

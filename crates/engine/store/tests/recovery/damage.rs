@@ -70,3 +70,28 @@ fn repaired_shard_of_a_snapshot_does_not_replace_that_of_the_payload() {
     store.write_repaired_shards(&[create_shard(&disk.config, snapshot)]).unwrap().sync_files().unwrap();
     assert_eq!(store.get_reader().read_shard(payload).unwrap(), Some(create_shard(&disk.config, payload)));
 }
+
+#[test]
+fn corrupt_shard_is_restored_from_the_log_without_a_restart() {
+    let disk = Disk::new(None);
+    let chain = create_proven_chain(&disk.config, 20, 1000);
+    let (mut store, payload) = (disk.open_store().0, chain[3].get_payload_id());
+    write_durably(&mut store, chain.iter().flat_map(|block| create_slot_writes(&disk.config, block)).flatten());
+    disk.corrupt_first_occurrence("shards-0000000000", &payload.commitment.0);
+    assert_eq!(wait_for_damage(&mut store), [Damage::Shard(payload)]);
+    assert_eq!(store.get_reader().read_shard(payload).unwrap(), Some(create_shard(&disk.config, payload)));
+    assert_eq!(store.take_found_shards(), [payload]);
+}
+
+#[test]
+fn corrupt_snapshot_certificate_is_restored_and_hides_no_lost_shard() {
+    let disk = Disk::new(Some(1));
+    disk.write_proven_history(72, 2_000_000);
+    let (mut store, recovered) = disk.open_store();
+    let certificate = recovered.snapshot_custody.certificate.unwrap();
+    for name in ["snapshot-certificate-0000000064", "snapshot-shard-0000000064"] {
+        fs::write(disk.get_path(name), [1; 100]).unwrap();
+    }
+    assert_eq!(wait_for_damage(&mut store), [Damage::Shard(certificate.snapshot)]);
+    assert_eq!(store.get_reader().read_snapshot_custody().unwrap().certificate, Some(certificate));
+}

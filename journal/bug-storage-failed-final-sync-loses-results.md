@@ -1,0 +1,16 @@
+# One failed disk left a run without results
+
+**Found by** an independent test of storage, by a model.
+
+**How it showed.** The file system under one validator's store failed for good. The host exited with `cannot sync`, and the run wrote no verdict. Version 0.4.0 wrote one.
+
+**Cause.** The new sync at the end of a run made every error fatal.
+
+**Fix.** A store that cannot be synced gets a warning. Its write-ahead log is durable and the verdicts come from the evidence, so no result depends on that sync.
+An event log that cannot be synced is still an error.
+
+**Where else.** The sync can also report a failed writeback of the past. The file is then written again and synced once more. No test injects that.
+
+**Tests.** `failed_sync_is_fatal_for_an_event_log_and_not_for_a_store`, which does not compile without the fix. The script passes.
+
+**Cost.** None.
