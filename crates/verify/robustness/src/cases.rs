@@ -14,7 +14,7 @@ pub struct Case {
     pub healing_slots: &'static [u64],
     /// Slots without a connected quorum, in which no vote certificate may form.
     pub no_quorum_slots: SlotRanges,
-    /// Besides those, the only slots that may be empty although their proposer is up, honest and connected.
+    /// Besides those, the only slots that may be empty although their proposer is up, honest, connected and on time.
     pub lossy_slots: SlotRanges,
     /// Slots outside the fault model of availability, in which a payload request may fail.
     pub impaired_slots: SlotRanges,
@@ -56,8 +56,8 @@ pub const CASES: [Case; 8] = [
     Case { healing_slots: &[7, 17, 22, 28, 40, 47, 51], ..create_case!("restarts") },
     Case {
         healing_slots: &[17, 28, 35, 40, 46, 51],
-        // Every builder omits the proof in slots 8 + 7k. From slot 31, honest validators fail beside the Byzantine third.
-        lossy_slots: &[8..=8, 15..=15, 22..=22, 29..=29, 31..=46, 50..=50],
+        // Every builder omits the proof in slots 8 + 7k.
+        lossy_slots: &[8..=8, 15..=15, 22..=22, 29..=29, 36..=36, 43..=43, 50..=50],
         ..create_case!("byzantine")
     },
     Case { healing_slots: &[3, 8, 14, 20, 24, 27, 30, 33, 38], ..create_case!("outbidding") },

@@ -112,7 +112,12 @@ fn list_unexpected_empty_rows<'a>(case: &Case, scenario: &Scenario, rows: &'a [S
                 !conditions.is_partitioned(proposer, *node) && !conditions.is_partitioned(*node, proposer)
             })
         };
+        // Observations and bids arrive from the previous deadline on, so its clock must be right then too.
+        let times = [config.get_observation_deadline(Slot(row.slot - 1)), config.get_slot_start(Slot(row.slot))];
+        let is_on_time =
+            |time| schedule.get_local_faults(proposer, time).clock_offset.abs() < config.timing.slot_duration;
         !row.proposer_down
+            && times.into_iter().all(is_on_time)
             && !schedule.get_validator_faults(Slot(row.slot), proposer).equivocate
             && config.iter_validators().filter(is_connected).count() >= config.get_quorum()
     };
