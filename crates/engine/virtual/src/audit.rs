@@ -22,6 +22,8 @@ pub struct PartitionImage {
     pub nodes: Vec<NodeImage>,
     /// The events that the partition has handled since time 0.
     pub event_count: u64,
+    /// The slot of the oldest client request that has neither an answer nor a timeout.
+    pub unanswered_request_slot: Option<Slot>,
 }
 
 /// The images of all partitions at one instant.

@@ -73,6 +73,8 @@ pub struct RunOutcome {
     pub rows: Vec<SlotRow>,
     /// Each node's status when the run ended, indexed by node id; `None` if it was down or the run was interrupted.
     pub statuses: Vec<Option<Status>>,
+    /// The slot of the oldest client request that had neither an answer nor a timeout when the run ended.
+    pub unanswered_request_slot: Option<Slot>,
 }
 
 /// Runs `scenario` and writes its results into `directory`, which was created with [`ENGINE_NAME`].

@@ -131,6 +131,7 @@ impl<'a> Partition<'a> {
         self.schedule_client_requests(slot + 1);
         image.chain = self.chain.clone();
         image.event_count = self.event_count;
+        image.unanswered_request_slot = self.find_unanswered_request_slot();
         image.nodes.clear();
         let needs_status = slot.0 >= self.setup.slot_count;
         image.nodes.extend(self.machines.iter().map(|machine| NodeImage {

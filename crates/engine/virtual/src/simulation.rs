@@ -111,7 +111,9 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
         report.figures.insert("lookahead_ms".into(), (placement.lookahead as f64 / 1e6).into());
     }
     let (summary, rows) = supervisor.recorder.finish_with_rows([], &mut supervisor.image, report)?;
-    Ok(RunOutcome { summary, rows, statuses: supervisor.image.list_statuses() })
+    let partitions = supervisor.image.partitions.iter();
+    let unanswered_request_slot = partitions.filter_map(|partition| partition.unanswered_request_slot).min();
+    Ok(RunOutcome { summary, rows, statuses: supervisor.image.list_statuses(), unanswered_request_slot })
 }
 
 /// Alternates between the only partition and the checker on the calling thread.

@@ -4,6 +4,7 @@ mod common;
 
 use common::{create_scenario, format_fault};
 use slotsim_results::{ExcessCause, PromiseStatus, Reason, RowOutcome, StallCause, Summary};
+use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{BackgroundJob, Context, Input, Message, Node, Output, Slot, Status};
 use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
 use std::sync::Arc;
@@ -205,6 +206,23 @@ fn samples_notice_failures_during_a_short_outage_and_requests_without_an_answer(
     assert_eq!(run_faults(&outage, drop_outputs(is_dropped)).promises.availability.status, PromiseStatus::Violated);
     let is_answer = |_, output: &Output| matches!(output, Output::PayloadRetrieved { .. });
     assert_eq!(run_faults(&[], drop_outputs(is_answer)).promises.availability.status, PromiseStatus::Violated);
+}
+
+#[test]
+fn retrieval_that_fails_from_the_last_slot_on_is_a_violation_with_the_default_extra_slots() {
+    let is_dropped = |slot: Slot, output: &Output| slot.0 >= 40 && matches!(output, Output::PayloadRetrieved { .. });
+    assert_eq!(run_faults(&[], drop_outputs(is_dropped)).promises.availability.status, PromiseStatus::Violated);
+}
+
+#[test]
+fn outcome_names_a_request_whose_timeout_follows_the_end_of_the_run() {
+    let text = "slots = 40\nextra_slots = 2\nvalidators.count = 10\nbuilders.count = 3\npayload.size = '20kB'";
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+    let is_dropped = |slot: Slot, output: &Output| slot.0 >= 40 && matches!(output, Output::PayloadRetrieved { .. });
+    for (node_wrapper, expected) in [(None, None), (drop_outputs(is_dropped), Some(Slot(40)))] {
+        let outcome = run_in_memory(&scenario, RunOptions { node_wrapper, ..Default::default() }).unwrap();
+        assert_eq!(outcome.unanswered_request_slot, expected);
+    }
 }
 
 #[test]

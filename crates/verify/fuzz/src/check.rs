@@ -1,13 +1,12 @@
 //! Runs one case and judges its outcome.
 
-use crate::congestion::list_congested_slots;
 use crate::consistency::find_contradiction;
 use crate::honest_blocks::check_honest_blocks;
 use crate::requirement::Requirement;
 use crate::weaker_rules::check_weaker_rule;
 use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::Status;
+use slotsim_types::{Slot, Status};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
 /// A node that has caught up holds a few slots of blocks, shards and payloads, and a full payload cache.
@@ -15,6 +14,9 @@ const MAX_BUFFERED_ITEMS: usize = 32;
 
 /// The latest block is saved in the following slot, so the last saved slot of a run precedes its final slot by this.
 const SAVE_DELAY_SLOTS: u64 = 1;
+
+/// The slots before the final one in which a retrieval may have started and still be unanswered.
+const MAX_UNANSWERED_SLOTS: u64 = 1;
 
 const SLOW_CLOCK_VIOLATION: &str = "late proof accepted: it was on time only for";
 
@@ -35,6 +37,8 @@ pub enum Failure {
     AbsentValidators { slot: u64, action: &'static str, count: u32, expected: u32 },
     #[error("node {node} has not recovered by slot {final_slot}: {status:?}")]
     UnrecoveredNode { node: usize, final_slot: u64, status: Option<Status> },
+    #[error("a retrieval that started in slot {0} had no answer when the run ended")]
+    UnansweredRetrieval(u64),
     #[error("the results are inconsistent: {0}")]
     Contradiction(String),
     #[error("the checks are incomplete: {0}")]
@@ -48,6 +52,7 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
     let (scenario, outcome) = run_scenario(text)?;
     check_results(text, &outcome.summary, &outcome.rows)?;
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
+    check_last_retrievals(outcome.unanswered_request_slot, scenario.get_final_slot())?;
     check_completeness(&outcome.summary)?;
     check_weaker_rule(text)?;
     Ok(outcome.summary)
@@ -57,11 +62,8 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
 pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
     let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
     check_promises(summary, rows)?;
-    let congested_slots = list_congested_slots(text, summary, rows)?;
     for requirement in &requirements {
-        // Only the cases with `early_arrival_ms` have payloads that load the links.
-        let exempt_slots = if requirement.early_arrival_ms.is_some() { &congested_slots[..] } else { &[] };
-        check_progress(requirement, rows, summary.validator_count, exempt_slots)?;
+        check_progress(requirement, rows, summary.validator_count)?;
         check_honest_blocks(text, requirement, rows)?;
     }
     find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)
@@ -101,12 +103,7 @@ fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding)
         && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }
 
-pub fn check_progress(
-    requirement: &Requirement,
-    rows: &[SlotRow],
-    validator_count: u32,
-    congested_slots: &[u64],
-) -> Result<(), Failure> {
+pub fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: u32) -> Result<(), Failure> {
     let Requirement { first_slot, last_slot, excluded, grace_slots, has_faulty_builders, .. } = requirement;
     let last_row = rows.iter().find(|row| row.slot == *last_slot);
     let last_row = last_row.ok_or_else(|| reject_case(format!("last_slot {last_slot} is not a slot of the run")))?;
@@ -115,9 +112,8 @@ pub fn check_progress(
     let required_rows: Vec<_> = rows.iter().filter(is_required).skip(*grace_slots).collect();
     if *has_faulty_builders {
         let has_block = |row: &&SlotRow| matches!(row.outcome, RowOutcome::Proven | RowOutcome::Noop);
-        let is_exempt = |window: &[&SlotRow]| matches!(window, [row] if congested_slots.contains(&row.slot));
         let mut windows = required_rows.windows(grace_slots + 1);
-        let stall = windows.find(|window| !window.iter().any(has_block) && !is_exempt(window));
+        let stall = windows.find(|window| !window.iter().any(has_block));
         return stall.map_or(Ok(()), |window| Err(Failure::Stall { slot: window[0].slot, slot_count: window.len() }));
     }
     let lost_row = required_rows.iter().find(|row| row.outcome != RowOutcome::Proven);
@@ -147,6 +143,12 @@ pub fn check_statuses(statuses: &[Option<Status>], final_slot: u64) -> Result<()
     }
 }
 
+/// A case ends before the timeout of its last retrievals, so the checker cannot see those fail.
+fn check_last_retrievals(unanswered_request_slot: Option<Slot>, final_slot: Slot) -> Result<(), Failure> {
+    let overdue_slot = unanswered_request_slot.filter(|&slot| slot + MAX_UNANSWERED_SLOTS < final_slot);
+    overdue_slot.map_or(Ok(()), |slot| Err(Failure::UnansweredRetrieval(slot.0)))
+}
+
 /// Fails if the run was not checked in full, exceeded the fault model or has invalid timing.
 pub fn check_completeness(summary: &Summary) -> Result<(), Failure> {
     if let Some(excess) = summary.fault_model_excesses.iter().find(|excess| excess.cause != ExcessCause::SlowClocks) {
@@ -162,4 +164,15 @@ pub fn check_completeness(summary: &Summary) -> Result<(), Failure> {
     let mut causes = summary.failures.clone();
     causes.extend(findings.map(|finding| format!("slot {}: {}", finding.slot, finding.message)));
     Err(Failure::Incomplete(causes.join("; ")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retrieval_may_be_unanswered_only_in_the_last_two_slots() {
+        check_last_retrievals(Some(Slot(21)), Slot(22)).unwrap();
+        assert!(matches!(check_last_retrievals(Some(Slot(20)), Slot(22)), Err(Failure::UnansweredRetrieval(20))));
+    }
 }

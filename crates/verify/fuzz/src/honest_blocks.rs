@@ -35,7 +35,7 @@ pub fn check_honest_blocks(text: &str, requirement: &Requirement, rows: &[SlotRo
 }
 
 /// Returns the scenario of the control run.
-pub fn remove_attacks(text: &str) -> Result<String, Failure> {
+fn remove_attacks(text: &str) -> Result<String, Failure> {
     let mut scenario: toml::Table = text.parse().map_err(reject_case)?;
     if let Some(faults) = scenario.get_mut("faults").and_then(toml::Value::as_array_mut) {
         faults.retain(|fault| {

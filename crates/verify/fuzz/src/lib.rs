@@ -6,7 +6,6 @@
 #![forbid(unsafe_code)]
 
 mod check;
-mod congestion;
 mod consistency;
 mod generator;
 mod honest_blocks;

@@ -50,7 +50,7 @@ fn check_second_run(text: &str, requirements: Vec<Requirement>) -> Result<(), Fa
             let attacked_rows = rows.iter_mut().filter(|row| has_block(row) && row.fault.contains("false-observation"));
             attacked_rows.for_each(|row| row.outcome = RowOutcome::Proven);
         }
-        check_progress(&requirement, &rows, outcome.summary.validator_count, &[])?;
+        check_progress(&requirement, &rows, outcome.summary.validator_count)?;
     }
     if let Some(contradiction) = find_contradiction(&outcome.summary, &outcome.rows) {
         return Err(Failure::Contradiction(contradiction));

@@ -41,6 +41,25 @@ fn split_views_beside_a_lying_third_and_a_slow_validator_cost_no_slot() {
     check_case(include_str!("../known-failures/no-evidence-forms.toml")).unwrap();
 }
 
+/// This and the next two are in journal/loosened-checks.md.
+#[test]
+#[should_panic(expected = "LostSlot {")]
+fn lying_third_and_a_slow_validator_veto_no_block_of_a_sole_builder() {
+    check_case(include_str!("../known-failures/sole-builder-vetoed.toml")).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "LostSlot {")]
+fn lying_third_and_a_slow_relay_of_observations_veto_no_block() {
+    check_case(include_str!("../known-failures/slow-relay-delays-observations.toml")).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "Stall {")]
+fn payload_that_is_released_a_slot_late_costs_no_slot_under_whole_gossip() {
+    check_case(include_str!("../known-failures/stale-payload-delays-block.toml")).unwrap();
+}
+
 /// Other seeds move the proposers and the nodes that each fault selects.
 #[test]
 fn recovery_completes_beside_uncertified_views_under_any_seed() {
@@ -149,32 +168,25 @@ fn slow_clocks_of_w_validators_may_cause_a_late_proof_and_nothing_else() {
 }
 
 #[test]
-fn lost_slot_is_exempt_only_under_whole_gossip_that_exceeds_the_bound_without_attacks() {
-    let check_lost_slot = |gossip, availability, faults, keys| {
-        check_case(&format!(
-            "#fuzz {{ first_slot = 11, last_slot = 11, excluded = [], grace_slots = 0, has_faulty_builders = true{keys} }}
-             network.gossip = '{gossip}'\nprotocol = {{ availability = '{availability}', sample_count = 1 }}
-             faults = [{faults}]\n{SMALL_CLUSTER}"
-        ))
-    };
-    let loaded_keys = ", early_arrival_ms = 600";
+fn measured_delay_excuses_no_lost_slot() {
     let slow_network = "{ kind = 'delay', slots = '11', amount = '320ms' }";
     let delay_attack = "{ kind = 'delay', slots = '11', amount = '320ms', groups = [{ validators = 'proposer' }] }";
     let slow_payload_and_no_bid = "{ kind = 'delay', slots = '10', duration = '50%', amount = '320ms' },
         { kind = 'pause', builders = 'all', slots = '10-11', offset = '80%', duration = '60%' }";
-    check_lost_slot("whole", "full", slow_network, loaded_keys).unwrap();
-    for (gossip, availability, faults, keys) in [
-        ("whole", "full", delay_attack, loaded_keys),
-        ("whole", "full", slow_payload_and_no_bid, loaded_keys),
-        ("whole", "full", slow_network, ""),
-        ("whole", "sampling", slow_network, loaded_keys),
-        ("segmented", "full", slow_network, loaded_keys),
+    let keys = "excluded = [], grace_slots = 0, has_faulty_builders = true, early_arrival_ms = 600";
+    for (gossip, availability, faults) in [
+        ("whole", "full", delay_attack),
+        ("whole", "full", slow_payload_and_no_bid),
+        ("whole", "full", slow_network),
+        ("whole", "sampling", slow_network),
+        ("segmented", "full", slow_network),
     ] {
-        let result = check_lost_slot(gossip, availability, faults, keys).map(drop);
-        assert!(
-            matches!(result, Err(Failure::Stall { slot: 11, .. })),
-            "{gossip}, {availability}, {faults}: {result:?}"
-        );
+        let result = check_case(&format!(
+            "#fuzz {{ first_slot = 11, last_slot = 11, {keys} }}
+             network.gossip = '{gossip}'\nprotocol = {{ availability = '{availability}', sample_count = 1 }}
+             faults = [{faults}]\n{SMALL_CLUSTER}"
+        ));
+        assert!(matches!(result, Err(Failure::Stall { slot: 11, .. })), "{gossip}, {availability}, {faults}");
     }
 }
 

@@ -64,6 +64,10 @@ impl Partition<'_> {
         });
     }
 
+    pub(super) fn find_unanswered_request_slot(&self) -> Option<Slot> {
+        self.client_requests.iter().map(|request| self.setup.config.get_slot_at(request.time)).min()
+    }
+
     /// Requests a payload that the node itself reports as proven. A node that has not caught up gets no request.
     #[cold]
     pub(super) fn request_payload(&mut self, node_index: u32) {

@@ -1,7 +1,7 @@
 //! Each promise holds on a clean run and fails on an altered one.
 
 use crate::support::*;
-use slotsim_results::{Measurement, PromiseStatus, Reason, RetrievalResult};
+use slotsim_results::{FailureKind, Measurement, PromiseStatus, Reason, RetrievalResult};
 use slotsim_types::*;
 use std::sync::Arc;
 
@@ -489,6 +489,29 @@ fn retrieval_needs_w_holders_that_are_up_and_whose_hosts_answer() {
 }
 
 #[test]
+fn unplanned_failure_excuses_a_retrieval_only_if_it_stops_the_needed_nodes_at_that_time() {
+    for (kind, nodes, slot, is_excused) in [
+        (FailureKind::NodeTimeout, 0..1, 10, true),
+        (FailureKind::NodeTimeout, 1..8, 10, true),
+        (FailureKind::NodeTimeout, 1..7, 10, false),
+        (FailureKind::NodeTimeout, 0..10, 8, false),
+        (FailureKind::NodeTimeout, 0..10, 12, false),
+        (FailureKind::Stall, 0..10, 10, false),
+        (FailureKind::MessageLoss, 0..10, 10, false),
+    ] {
+        let mut run = Run::new(OUTCOMES);
+        for node in nodes.clone() {
+            let failure =
+                Measurement::UnplannedFailure { kind, node: Some(NodeId(node)), host: None, wall_time_lost: 0 };
+            run.add_measurement(get_time(slot, 0), node, failure);
+        }
+        add_retrieval(&mut run, RetrievalResult::Failed);
+        let expected = if is_excused { PromiseStatus::Holds } else { PromiseStatus::Violated };
+        assert_eq!(run.check().0.promises.availability.status, expected, "{kind:?} of {nodes:?} in slot {slot}");
+    }
+}
+
+#[test]
 fn late_payload_does_not_excuse_a_failed_retrieval() {
     let mut run = Run::new(OUTCOMES);
     run.alter_events(|_, _, event| {
@@ -548,6 +571,18 @@ fn recovery_fails_when_restarted_node_lags_differs_or_never_signs() {
     let mut run = create_run(|_, _| true);
     alter_record(&mut run, 2, 6, |record| record.post_state = OTHER_DIGEST);
     assert_violation(run, "recovery", 6, "after a restart");
+}
+
+#[test]
+fn queue_drop_leaves_a_lagging_node_undecided_for_five_saved_slots() {
+    for (drop_slot, expected) in [(14, PromiseStatus::Violated), (15, PromiseStatus::Incomplete)] {
+        let mut run = Run::new(OUTCOMES);
+        run.restart_node(2, 4, 9, 2, false);
+        run.alter_events(|slot, node, _| node != 2 || slot < 11);
+        let drops = Measurement::QueueDrops { node: NodeId(0), retrieval_slot: None, message_count: 1 };
+        run.add_measurement(get_time(drop_slot, 0), 0, drops);
+        assert_eq!(run.check().0.promises.recovery.status, expected, "drop in slot {drop_slot}");
+    }
 }
 
 #[test]

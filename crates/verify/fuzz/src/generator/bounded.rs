@@ -15,10 +15,11 @@ impl Schedule<'_> {
         let slots = self.append_slots(slot_count);
         let all_slots = *warmup_slots.start()..=*slots.end();
 
-        // A lying third and one validator outside the bound are just enough for `late` evidence. A2 overrules it only
-        // if a second builder bids `proven`, and so can supply the shards.
+        // A lying third and one validator outside the bound are just enough for `late` evidence. Under `sampling`, A2 is
+        // sure to overrule it only if a second builder bids `proven`, and so can supply the shards.
         let max_faulty_count = settings.get_max_faulty_count();
-        let has_slow_validator = max_faulty_count > 0 && settings.builders.len() > 1 && self.random.draw_boolean(20);
+        let has_shard_source = settings.has_full_availability || settings.builders.len() > 1;
+        let has_slow_validator = max_faulty_count > 0 && has_shard_source && self.random.draw_boolean(20);
         let byzantine_count = self.random.choose_item(&[0, 0, max_faulty_count / 2, max_faulty_count]);
         let byzantine = self.extend_subset(&[], if has_slow_validator { max_faulty_count } else { byzantine_count });
         let max_down_count = settings.get_max_down_count() - byzantine.len();
@@ -27,17 +28,13 @@ impl Schedule<'_> {
             self.extend_subset(&byzantine, byzantine.len() + if has_slow_validator { 1 } else { down_count });
         let absent: Vec<_> = excluded.iter().copied().filter(|index| !byzantine.contains(index)).collect();
 
-        let mut has_failed_relays = !absent.is_empty();
         if !byzantine.is_empty() {
             let any_kind = self.random.choose_item(&VALIDATOR_KINDS);
             let kind = self.random.choose_item(&["equivocate", any_kind]);
             let kind = if has_slow_validator { "false-observation" } else { kind };
-            has_failed_relays |= kind == "invalid-signature";
             self.tables += &format_fault(kind, slots.clone(), &format_nodes("validators", &byzantine));
         }
-        let max_delay =
-            if has_failed_relays { settings.get_max_hop_delay_with_retries() } else { settings.get_max_hop_delay() };
-        let hop_delay = self.add_hop_delay(all_slots.clone(), max_delay);
+        let hop_delay = self.add_hop_delay(all_slots.clone(), settings.get_max_hop_delay());
         if has_slow_validator {
             let others: Vec<_> = settings.validators.iter().copied().filter(|&index| index != absent[0]).collect();
             // The block reaches it just before the deadline, and the proof after it.
@@ -54,7 +51,8 @@ impl Schedule<'_> {
 
         // A sole builder that attacks leaves no honest one to bid.
         let percent = if settings.builders.len() > 1 { self.random.choose_item(&[0, 35, 35, 60]) } else { 0 };
-        let all_kinds = if has_slow_validator { faults::BLOCK_FAULT_KINDS } else { &faults::BUILDER_KINDS };
+        let needs_proven_bids = has_slow_validator && !settings.has_full_availability;
+        let all_kinds = if needs_proven_bids { faults::BLOCK_FAULT_KINDS } else { &faults::BUILDER_KINDS };
         let kinds = self.random.choose_item(&[all_kinds, &["withhold-payload"]]);
         self.tables +=
             &faults::draw_successor_attacks(&mut self.random, settings, slots.clone(), hop_delay, percent, kinds);

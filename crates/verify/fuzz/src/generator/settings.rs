@@ -3,7 +3,6 @@
 use super::random::Random;
 
 const STANDARD_SLOT_MS: u64 = 1200;
-const RELAY_TIMEOUT_PERCENT: u64 = 5;
 const WEAKER_RULE_PERCENT: u64 = 50;
 
 pub struct Settings {
@@ -13,6 +12,7 @@ pub struct Settings {
     pub prevote_percent: u64,
     pub observation_percent: u64,
     pub has_retention: bool,
+    pub has_full_availability: bool,
     /// The keys of `protocol` for a second run of the case.
     pub weaker_rule: Option<toml::Table>,
     /// The TOML tables of these and all other settings.
@@ -137,6 +137,7 @@ work_time_factor = {work_time_factor:?}
             prevote_percent,
             observation_percent,
             has_retention,
+            has_full_availability: availability == "full",
             weaker_rule,
             tables,
         }
@@ -156,11 +157,6 @@ work_time_factor = {work_time_factor:?}
     /// of the delay bound, or of the prevote deadline if that is shorter, because a block must reach its voters too.
     pub fn get_max_hop_delay(&self) -> u64 {
         (100 - self.observation_percent).min(self.prevote_percent) * 10 / 3
-    }
-
-    /// Returns the same where relays fail, which can cost a block two relay timeouts of the prevote round.
-    pub fn get_max_hop_delay_with_retries(&self) -> u64 {
-        self.get_max_hop_delay().min((self.prevote_percent - 2 * RELAY_TIMEOUT_PERCENT) * 10 / 3)
     }
 
     /// Formats `permille` of a slot as a TOML duration.

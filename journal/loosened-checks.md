@@ -1,0 +1,55 @@
+# Checks that were loosened after a failing run
+
+A model that wrote none of these changes reviewed them. It put each old check of the fuzzer behind a switch in a copy, and ran only the seeds that the switch affects.
+
+## Loosened before 0.4.0
+
+| Check | Evidence with the old check | Verdict |
+|---|---|---|
+| A measured delay under `whole` gossip excused a lost slot. | None of 480 seeds and 14 stored cases needs the exemption. Seed 12774 fails with and without it. | Restored: the exemption is deleted. |
+| The bounded generator left two relay timeouts of slack. | All 1,068 seeds pass without it. | Restored. |
+| A slow validator needed a second builder. | 52 of 749 seeds with one builder fail. 49 are the no-op under `sampling` that the manual describes. Three have `full` availability: two no-ops, and a slot lost as `no-evidence`. | Restored under `full`, where it shows an open bug. |
+| No builder omitted a proof beside a slow validator. | One of 255 seeds fails, by the same no-op under `sampling`. | Restored under `full`. |
+| Observations passed the slow validator in time. | One of 223 seeds fails, seed 745. | **Not settled.** The old check was right, and shows an open bug. The generator stays narrow, because that seed is among the default 1,000. |
+| `bids-refused` required a slot without a block. | Seed 70 has a block whose outcome was rejected, although a bid for the outcome with evidence had arrived. The manual defines the cause so. | The old check was wrong. The new one still needs evidence and a refusal. |
+| Every validator had to prevote. | Seeds 4, 152, 242, 275 and 289 fail, and each shrinks to a case without any fault. V4 needs no own prevote. | The old check was wrong. |
+| `gossip-overload` attacked at 7 s. | With 300 validators and seeds 1 to 3, 15 attacks cost 1 successor at 7 s and 9 at 8 s. | 8 s stays. It is the stronger attack, so the test that `view-merge` loses no slot became stricter. |
+| A validator whose log is lost counts as a voter. | Logs are not synced, so a power loss erases reports of real votes. The saved slot still needs a certificate with Q valid signatures (`agreement_requires_valid_vote_certificate`), and `agreement_requires_quorum_of_reported_votes` has the real violation. | The old check was wrong. |
+| A node of an unplanned failure counts as unreachable. | Availability is promised only while at most a third is down or unreachable. The new `unplanned_failure_excuses_a_retrieval_only_if_it_stops_the_needed_nodes_at_that_time` has the limits. | The old check was wrong. |
+| A queue drop makes recovery incomplete. | Recovery is promised only once messages arrive. The result is exit status 3, never a pass, and the fuzzer and the suite fail on it. The new `queue_drop_leaves_a_lagging_node_undecided_for_five_saved_slots` has the real violation. | The old check was wrong, by reading. A drop on an unrelated link also counts, because the evidence does not name the recipient. |
+| Slots 31 to 46 of `byzantine` could be empty. | Seeds 1 to 20 with 100 validators, and two with 1,000, lose only slots 36, 38 to 40 and 43 to 45. Our first rule read the clock only at the start of the slot, and failed slot 40, at whose start it is corrected. The bids are sent before that. | Restored. Only slots 36 and 43, in which every builder omits the proof, and a proposer whose clock is a slot or more off, then or at the previous deadline, are excused. |
+| Trials never overlap two failures. | In a copy, three trials on six hosts killed a node or restarted a host just before each of 18 failures. Both checkers held, and no unmarked slot changed. One pair marked 7 slots, and the limit for one failure is 6. Three longer trials were cut off by our own timeout. | **Not settled.** The trials still do not overlap, because their limits on marks are those of one failure. |
+
+**Not settled either:** at its own 1,000 validators, `gossip-overload` still costs no attacked block its successor. Seeds 101 to 103 lose one slot, and it follows no attack. The study says so.
+
+## Open bugs that this found
+
+Each has a case in `crates/verify/fuzz/known-failures/` and a test that is expected to fail. No promise is broken. We tried no fix, because each needs a change of the protocol.
+
+| Case | Seed | What we know |
+|---|---|---|
+| `sole-builder-vetoed` | 179330 | Nine of ten validators are timely, and the block is a no-op. Without another `proven` bid, A2 needs nearly conclusive observations or the proposer's own early payload. We did not trace it. |
+| `slow-relay-delays-observations` | 745 | The trace shows that the next proposer gets four `late` observations, but only three `timely` ones before it proposes. The slow validator is a relay. The case passes if observations are not delayed. |
+| `stale-payload-delays-block` | 12774 | Exactly Q validators are up, and they forward a payload of the slot before last. The block reaches one of them after 336 ms, with a prevote deadline of 300 ms. A6 paces each uplink, but nothing limits the copies that one validator receives. |
+
+Of seeds 0 to 3,999, seeds 1726 and 2956 fail the second run under `committee`, with committees of two and three. In the first, equivocating validators
+cause a no-op, and that run excuses only `false-observation`. That is probably a limit of the rule. We did not widen the excuse.
+
+## Changed since 0.4.0
+
+| Change | Verdict |
+|---|---|
+| A retrieval fails after eight slots instead of about one. | **Weaker, and restored for the fuzzer.** Its cases have two extra slots, so it no longer saw a failure in their last six. It now requires an answer to those requests. With the default `extra_slots`, a new test shows that a failure in the last slot of a virtual run is a violation. A run with fewer neither judges nor counts such a request. |
+| `samples_notice_failures_during_a_short_outage_and_requests_without_an_answer` drops answers. | As strict. The retrievals of the old input now succeed, and only a sample during the outage gives the new violation. |
+| Five mutants lost their regression cases: `a2-half-timely`, `a5-conclusive`, `a2-half-bidders`, `a6-answer-time` and `a6-stale-shards`. | Each is caught by its directed test; we ran them. All five cases still run. Three fail on 0.4.0, but `slow-validator-proposes` and `liar-backs-withholder` pass there, so nothing shows that those two reach a bug. |
+| `a4-proven-bid` follows a renamed argument. | The same mutant; it is caught. |
+| `o1-flush` lost its model test, and `shard_is_durable_before_a_proven_prevote` has a new schedule. | The mode and the function that they used are gone. `o1-flush` and `v3-flush` are both still caught; we ran them. |
+| `WIPED_BUILDERS`, also in `altered_results_are_contradictions`, has a longer replay. | Needed. The old input now stalls for 2 slots instead of 4, which is within the property's tolerance, so the alteration contradicted nothing. No assertion changed. |
+| `first_snapshot_without_retention_is_in_slot_128_and_deletes_nothing` | As strict. It follows the documented interval, with the same 14 slots for the certificate. |
+| `bid_is_the_break_even_share_of_the_chance_and_the_penalty` | The old value was the bug. The tolerance is unchanged. |
+| The test of the exemption under `whole` | It had become stricter. `measured_delay_excuses_no_lost_slot` replaces it. |
+| `slotsim-history` exits with 3 for a node that refuses connections in the final audit. | The old check was wrong: a client cannot tell that from the end of the run. It is no pass, and a node that answers and lags is still a violation. |
+| A percentile of arrivals may be unknown although it has samples. | The old check required the wrong figure. An unknown value must now fall among the validators without an arrival. Such a row can no longer refute the reason `block-late`. |
+| The checker excuses an unflushed record after an earlier one. | The lost range must now match exactly, and the test has the real violation. |
+| `slow_recovery_marks_slots_unless_a_fault_explains_it`, the tests of `honest_blocks.rs`, the check of stored chains, and `compatibility.rs` | Stricter. |
+| Format versions, signatures of helpers, the flush count of the removed mode, and the order in `connect_hosts` | They follow the code, and no check is weaker. |
