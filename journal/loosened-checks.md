@@ -17,7 +17,7 @@ A model that wrote none of these changes reviewed them. It put each old check of
 | A validator whose log is lost counts as a voter. | Logs are not synced, so a power loss erases reports of real votes. The saved slot still needs a certificate with Q valid signatures (`agreement_requires_valid_vote_certificate`), and `agreement_requires_quorum_of_reported_votes` has the real violation. | The old check was wrong. |
 | A node of an unplanned failure counts as unreachable. | Availability is promised only while at most a third is down or unreachable. The new `unplanned_failure_excuses_a_retrieval_only_if_it_stops_the_needed_nodes_at_that_time` has the limits. | The old check was wrong. |
 | A queue drop makes recovery incomplete. | Recovery is promised only once messages arrive. The result is exit status 3, never a pass, and the fuzzer and the suite fail on it. The new `queue_drop_leaves_a_lagging_node_undecided_for_five_saved_slots` has the real violation. | The old check was wrong, by reading. A drop on an unrelated link also counts, because the evidence does not name the recipient. |
-| Slots 31 to 46 of `byzantine` could be empty. | Seeds 1 to 20 with 100 validators, and two with 1,000, lose only slots 36, 38 to 40 and 43 to 45. Our first rule read the clock only at the start of the slot, and failed slot 40, at whose start it is corrected. The bids are sent before that. | Restored. Only slots 36 and 43, in which every builder omits the proof, and a proposer whose clock is a slot or more off, then or at the previous deadline, are excused. |
+| Slots 31 to 46 of `byzantine` could be empty. | Seeds 1 to 20 with 100 validators, and 1 to 3 with 1,000, lose only slots 36, 38 to 40 and 43 to 45. Our first rule read the clock only at the start of the slot, and failed slot 40, at whose start it is corrected. The bids are sent before that. | Restored. Only slots 36 and 43, in which every builder omits the proof, and a proposer whose clock is a slot or more off, then or at the previous deadline, are excused. |
 | Trials never overlap two failures. | In a copy, three trials on six hosts killed a node or restarted a host just before each of 18 failures. Both checkers held, and no unmarked slot changed. One pair marked 7 slots, and the limit for one failure is 6. Three longer trials were cut off by our own timeout. | **Not settled.** The trials still do not overlap, because their limits on marks are those of one failure. |
 
 **Not settled either:** at its own 1,000 validators, `gossip-overload` still costs no attacked block its successor. Seeds 101 to 103 lose one slot, and it follows no attack. The study says so.
@@ -32,8 +32,8 @@ Each has a case in `crates/verify/fuzz/known-failures/` and a test that is expec
 | `slow-relay-delays-observations` | 745 | The trace shows that the next proposer gets four `late` observations, but only three `timely` ones before it proposes. The slow validator is a relay. The case passes if observations are not delayed. |
 | `stale-payload-delays-block` | 12774 | Exactly Q validators are up, and they forward a payload of the slot before last. The block reaches one of them after 336 ms, with a prevote deadline of 300 ms. A6 paces each uplink, but nothing limits the copies that one validator receives. |
 
-Of seeds 0 to 3,999, seeds 1726 and 2956 fail the second run under `committee`, with committees of two and three. In the first, equivocating validators
-cause a no-op, and that run excuses only `false-observation`. That is probably a limit of the rule. We did not widen the excuse.
+With the restored checks, seeds 0 to 3,999 and 30,000 to 33,999 pass under `view-merge`. Six fail the second run, by a no-op under a `committee` of at most three:
+1726, 2956, 30066, 30785, 32865 and 33166. Version 0.4.0 has the same no-op in all but the first. We neither traced nor excused them.
 
 ## Changed since 0.4.0
 
@@ -52,4 +52,10 @@ cause a no-op, and that run excuses only `false-observation`. That is probably a
 | A percentile of arrivals may be unknown although it has samples. | The old check required the wrong figure. An unknown value must now fall among the validators without an arrival. Such a row can no longer refute the reason `block-late`. |
 | The checker excuses an unflushed record after an earlier one. | The lost range must now match exactly, and the test has the real violation. |
 | `slow_recovery_marks_slots_unless_a_fault_explains_it`, the tests of `honest_blocks.rs`, the check of stored chains, and `compatibility.rs` | Stricter. |
+| Under a weaker rule, an interval's last block may be a no-op. | Right, because a slot outside the interval decides it. 67 of 4,689 seeds need it, and 0.4.0 has the same no-op in 65. It proves the block of seed 1804, so the allowance can hide a regression. |
+| So may a block that a Byzantine proposer extends after an empty slot. | Right. One of those seeds needs it, with the same no-op on 0.4.0. |
+| So may any block under `committee` while validators lie. | **Not settled.** None of those seeds needed it, and it does not check that the liars suffice for evidence. |
+| An event log that was replaced counts as lost. | The rule for an erased log. A missing log of a running node is an error. |
+| The live probe discards `overloaded`, `disk_error`, a connect timeout, and a timeout while the node has queued retrievals. | **Weaker, and not settled.** The old check blamed the protocol for the load of other clients. But these probes are not counted, and a queue that never drains would pass. |
+| The time of a failed retrieval on several hosts | **Weaker than the finder's script, and not settled.** The test covers only the parsing of the time, and would pass if the probe did not use it. |
 | Format versions, signatures of helpers, the flush count of the removed mode, and the order in `connect_hosts` | They follow the code, and no check is weaker. |
