@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use slotsim_channel::{Client, Mesh};
 use slotsim_clock::get_monotonic_time;
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
@@ -17,6 +17,10 @@ use crate::plan::Plan;
 
 pub const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer gap between two renewals means that this process was stopped.
+const MAX_RENEWAL_GAP: Nanos = SECOND;
+/// For this long after a stop, a received message may have waited in a socket's buffer since the start of the stop.
+const BUFFER_DRAIN_TIME: Nanos = SECOND;
 
 /// Sends the plan to an excluded host until it answers. A coordinator on another machine has no plan service.
 pub fn announce_exclusion(cluster_client: &ClusterClient, client: &mut Client) {
@@ -46,14 +50,44 @@ fn compute_lease(plan: &Plan, host_index: usize, coordinator_silence: Duration, 
     }
 }
 
+/// Adds the stops of this process to the silences of the coordinator and the peers, because a failover does not wait for them.
+struct SilenceTracker {
+    polled_at: Nanos,
+    /// A message that was received before this monotonic time may have any age.
+    drained_at: Nanos,
+    heard_at: [Nanos; 2],
+}
+
+impl SilenceTracker {
+    fn new(now: Nanos) -> SilenceTracker {
+        SilenceTracker { polled_at: now, drained_at: Nanos::MIN, heard_at: [now; 2] }
+    }
+
+    fn correct_silences(&mut self, now: Nanos, silences: [Duration; 2]) -> [Duration; 2] {
+        if now - std::mem::replace(&mut self.polled_at, now) > MAX_RENEWAL_GAP {
+            self.drained_at = now + BUFFER_DRAIN_TIME;
+        }
+        for (heard_at, silence) in self.heard_at.iter_mut().zip(silences) {
+            let received_at = now - silence.as_nanos() as Nanos;
+            if received_at >= self.drained_at {
+                *heard_at = received_at;
+            }
+        }
+        self.heard_at.map(|heard_at| Duration::from_nanos((now - heard_at) as u64))
+    }
+}
+
 /// Starts a thread that renews the lease of the protocol clock, without which the host's nodes do not report its reading.
 pub fn start_lease_renewal(service: Arc<DataService>, mesh: Arc<Mesh>, host_index: usize, plan: Arc<Mutex<Plan>>) {
     thread::spawn(move || {
+        let mut tracker = SilenceTracker::new(get_monotonic_time());
         loop {
             let (now, coordinator_silence) = (get_monotonic_time(), service.get_last_request_time().elapsed());
             let peer_silence = mesh.list_max_silences().into_iter().map(|(_, silence)| silence).max();
+            let [coordinator_silence, peer_silence] =
+                tracker.correct_silences(now, [coordinator_silence, peer_silence.unwrap_or_default()]);
             let plan = plan.lock();
-            let lease = compute_lease(&plan, host_index, coordinator_silence, peer_silence.unwrap_or_default());
+            let lease = compute_lease(&plan, host_index, coordinator_silence, peer_silence);
             let lease_end = now.saturating_add(lease.as_nanos().try_into().unwrap_or(Nanos::MAX));
             plan.clock_table.iter().for_each(|table| table.set_lease_end(lease_end));
             drop(plan);
@@ -123,6 +157,21 @@ mod tests {
         {
             let [coordinator_silence, peer_silence, expected] = seconds.map(Duration::from_secs);
             assert_eq!(compute_lease(&plan, host_index, coordinator_silence, peer_silence), expected, "{seconds:?}");
+        }
+    }
+
+    #[test]
+    fn continued_host_renews_its_lease_only_with_messages_that_follow_the_stop() {
+        let plan = Plan { failover_timeout: Duration::from_secs(30), ..Plan::default() };
+        for (stop_seconds, expected) in [(60, [0, 0, 27]), (10, [17, 16, 27])] {
+            let mut tracker = SilenceTracker::new(0);
+            // Buffered messages arrive when the process continues, and new ones 2 s later.
+            let lease_seconds = [(0, 0), (1, 1), (2, 0)].map(|(second, silent_seconds)| {
+                let [coordinator_silence, peer_silence] = tracker
+                    .correct_silences((stop_seconds + second) * SECOND, [Duration::from_secs(silent_seconds); 2]);
+                compute_lease(&plan, 1, coordinator_silence, peer_silence).as_secs()
+            });
+            assert_eq!(lease_seconds, expected);
         }
     }
 }
