@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use slotsim_channel::MAX_REQUEST_BYTES;
+use slotsim_clock::ClockMode;
 use slotsim_scenario::{FaultChange, FaultCommand, FaultSchedule, SharedFaultSchedule};
 use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos};
 
@@ -16,8 +17,8 @@ use crate::fault_socket::{RequestServer, Response, send_request, serve_requests}
 use crate::layout::{Layout, read_json};
 use crate::membership::Membership;
 use crate::plan::Plan;
-use crate::remote::ClusterClient;
-use crate::supervision::{check_faulty_count, list_scheduled_faulty_validators};
+use crate::remote::{Bundle, ClusterClient, ClusterSettings, deliver_plan};
+use crate::supervision::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
 
 /// The JSON of all commands of a run on several hosts, each of which gets the whole plan in one request.
 const MAX_REMOTE_COMMAND_BYTES: usize = MAX_REQUEST_BYTES / 8;
@@ -83,7 +84,7 @@ fn find_current_time(plan: &Plan, config: &Config, inherited_epoch: Option<u64>)
 }
 
 /// Fails if `changed` damages further disks, and would exceed the fault model because of validators that a failover has
-/// moved and that are unrepaired. The user has not asked for the loss of those.
+/// moved and that are unrepaired. The user has not asked for the loss of those. Every other unrepaired validator counts too.
 fn check_moved_validators(
     cluster_client: &ClusterClient,
     (plan, config): (&Plan, &Config),
@@ -92,7 +93,7 @@ fn check_moved_validators(
     let (mut unrepaired, mut report_time) = (Bitmap::default(), Nanos::MAX);
     for index in plan.iter_remaining_hosts() {
         let state = &cluster_client.get_contact(index).report.state;
-        unrepaired.union_with(&state.unrepaired_nodes.iter().copied().collect());
+        unrepaired.union_with(&list_unrepaired_nodes(config, plan, index, state));
         report_time = report_time.min(state.time);
     }
     let moved = plan.membership.moves.iter().map(|it| it.node).filter(|&node| unrepaired.contains(node));
@@ -106,8 +107,19 @@ fn check_moved_validators(
         return Ok(());
     }
     faulty.union_with(&moved);
+    faulty.union_with(&unrepaired.iter().filter(|&node| config.is_validator(node)).collect());
     check_faulty_count(config, &faulty)
         .with_context(|| format!("wait until the {} validators that a failover has moved are ready", moved.len()))
+}
+
+/// Gives the hosts of a run on the wall clock the commands in `plan`. Returns `confirmation`, with the hosts that lack them.
+fn deliver_commands(cluster: &ClusterSettings, plan: &Plan, confirmation: &str) -> String {
+    match deliver_plan(cluster, plan).as_slice() {
+        [] => confirmation.into(),
+        indices => {
+            format!("{confirmation}; hosts {indices:?} do not answer, and apply the command only from their return on")
+        }
+    }
 }
 
 /// Accepts fault changes until the result is dropped. Each is recorded in the plan and applied to `faults`.
@@ -120,7 +132,7 @@ pub fn serve_fault_changes(
     let inherited_epoch = clock_table.and(genesis_unix_nanos).map(|_| membership.epoch);
     let get_command_index = move || offered_plan.get_copy().fault_commands.len();
     serve_requests(&plan.layout.get_control_directory(), get_command_index, move |change: FaultChange| {
-        let Plan { clock_table, fault_commands, .. } = plan.get_copy();
+        let Plan { clock, clock_table, fault_commands, .. } = plan.get_copy();
         // Returns the time up to which the clock may run before every host has `count` commands.
         let set_command_count = |count| match &plan.cluster_client {
             Some(cluster_client) => cluster_client.update_checker_limit(|limit| limit.fault_command_count = count),
@@ -153,7 +165,11 @@ pub fn serve_fault_changes(
             sleep(RETRY_INTERVAL);
             result = plan.update(|_| Ok(()));
         }
-        Ok(format!("accepted; the schedule changes during slot {}", config.get_slot_at(command.time)))
+        let confirmation = format!("accepted; the schedule changes during slot {}", config.get_slot_at(command.time));
+        Ok(match plan.cluster_client.as_ref().filter(|_| clock == ClockMode::Wall) {
+            Some(cluster_client) => deliver_commands(&cluster_client.cluster, &plan.get_copy(), &confirmation),
+            None => confirmation,
+        })
     })
 }
 
@@ -165,22 +181,29 @@ pub fn send_fault_change(directory: &Path, change: &FaultChange) -> Result<Strin
         Response::Applied(confirmation) => return Ok(confirmation),
         Response::Lost { offer } => offer,
     };
-    let read_outcome = || -> Result<bool> {
+    let read_outcome = || -> Result<Option<String>> {
         // The directory may have been renamed meanwhile.
         let layout = Layout::new(Path::new(&format!("/proc/self/fd/{}", handle.as_raw_fd())))?;
         handle.sync_all()?;
-        let commands = read_json::<Plan>(&layout.get_plan_path())?.unwrap_or_default().fault_commands;
-        Ok(commands.get(command_index).is_some_and(|command| command.change == *change))
+        let plan = read_json::<Plan>(&layout.get_plan_path())?.unwrap_or_default();
+        if plan.fault_commands.get(command_index).is_none_or(|command| command.change != *change) {
+            Ok(None)
+        } else if plan.clock == ClockMode::Wall && !plan.hosts.is_empty() {
+            let cluster = Bundle::read_file(&layout.get_bundle_path())?.cluster;
+            Ok(Some(deliver_commands(
+                &cluster,
+                &plan,
+                "accepted; the coordinator has ended, and the hosts change the schedule without it",
+            )))
+        } else {
+            Ok(Some("accepted; the coordinator has ended, and the schedule changes after `slotsim resume`".into()))
+        }
     };
     loop {
         match read_outcome() {
-            Ok(is_recorded) => {
-                ensure!(
-                    is_recorded,
-                    "the coordinator has closed the connection without taking the command, which has no effect"
-                );
-                return Ok(
-                    "accepted; the coordinator has ended, and the schedule changes after `slotsim resume`".into()
+            Ok(confirmation) => {
+                return confirmation.context(
+                    "the coordinator has closed the connection without taking the command, which has no effect",
                 );
             }
             Err(error) => eprintln!("waiting to learn whether the command was recorded: {error:#}"),

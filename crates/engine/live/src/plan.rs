@@ -313,6 +313,8 @@ pub struct HostState {
     pub silent_peers: Vec<usize>,
     /// The nodes that have lost data, and have not been ready since.
     pub unrepaired_nodes: BTreeSet<NodeId>,
+    /// The bound in the directory of a process that joins a running protocol clock, until its first epoch starts.
+    pub inherited_time_bound: Option<Nanos>,
     /// On the wall clock: the nodes that are stopped without a `pause` fault.
     pub stopped_nodes: Vec<NodeId>,
     /// On the wall clock: the start and the end of the latest stop of the agent itself, as by Ctrl-Z.
@@ -351,6 +353,7 @@ impl HostState {
             silent_peers,
             stopped_nodes,
             suspension,
+            inherited_time_bound: None,
             ..self
         }
     }

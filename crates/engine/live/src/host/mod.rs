@@ -37,7 +37,7 @@ use self::jobs::JobContext;
 pub use self::member::run_cluster_host;
 use self::reporter::Reporter;
 pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};
-pub use self::time_bound::read_time_bound;
+pub use self::time_bound::{is_time_bound_outdated, read_time_bound};
 use crate::layout::Layout;
 use crate::plan::{HostState, Plan};
 use crate::preflight::raise_soft_limits;

@@ -12,17 +12,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use slotsim_clock::ClockTable;
-use slotsim_types::Nanos;
+use slotsim_types::{Config, Nanos};
 
 use crate::layout::{Durability, Layout, read_json, replace_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The bound is written at least this often, which shows whether the disk answers.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A host that starts again stopped at most this many slots before the start of its epoch.
+const MAX_SKIPPED_SLOTS: i64 = 2;
 
 /// Returns a time that the clock of the host in `layout` has not passed; -1 if it has never run.
 pub fn read_time_bound(layout: &Layout) -> Result<Nanos> {
     Ok(read_json(&layout.get_time_bound_path())?.unwrap_or(-1))
+}
+
+/// Returns whether `bound` is so far before the run's `time` that it comes from an older copy of the host's directory.
+pub fn is_time_bound_outdated(config: &Config, bound: Nanos, time: Nanos) -> bool {
+    bound + 1 < time - MAX_SKIPPED_SLOTS * config.timing.slot_duration
 }
 
 /// Every bound has the same length, so that it replaces the previous one within one sector.

@@ -1,4 +1,5 @@
 use std::net::TcpListener;
+use std::sync::mpsc::{self, Receiver};
 
 use slotsim_channel::{Client, ServiceKey};
 use slotsim_clock::ClockTable;
@@ -7,7 +8,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::membership::{EpochStart, NodeMove};
-use crate::remote::ClusterSettings;
+use crate::remote::{Json, Request};
 use crate::setup::{create_unkeyed_config, parse_scenario};
 
 /// The fault socket of a coordinator of 12 validators on four hosts.
@@ -15,6 +16,8 @@ struct FaultServer {
     directory: TempDir,
     plan: Arc<SharedPlan>,
     cluster_client: Arc<ClusterClient>,
+    /// The plans that were pushed to any host.
+    adopted_plans: Receiver<Plan>,
     _server: RequestServer,
 }
 
@@ -22,7 +25,12 @@ impl FaultServer {
     fn start(plan: Plan) -> FaultServer {
         let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
         let address = listener.local_addr().unwrap();
-        slotsim_channel::serve_requests(listener, key, None, |_: Vec<u8>| Ok(Vec::new()));
+        let (sender, adopted_plans) = mpsc::channel();
+        slotsim_channel::serve_requests(listener, key, None, move |request| {
+            let Request::AdoptPlan(plan) = request else { anyhow::bail!("expected a plan") };
+            sender.send(plan.0)?;
+            Ok(Vec::new())
+        });
         let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 4] };
         let scenario = parse_scenario("slots = 1000000\nvalidators.count = 12").unwrap();
         let (config, faults) = (Arc::new(create_unkeyed_config(&scenario)), scenario.create_shared_fault_schedule());
@@ -33,7 +41,7 @@ impl FaultServer {
         let plan =
             SharedPlan::create(Layout::new(directory.path()).unwrap(), plan, Some(cluster_client.clone())).unwrap();
         let _server = serve_fault_changes(plan.clone(), config, faults).unwrap();
-        let server = FaultServer { directory, plan, cluster_client, _server };
+        let server = FaultServer { directory, plan, cluster_client, adopted_plans, _server };
         server.change_plan(|plan| plan.genesis_unix_nanos = Some(0));
         server
     }
@@ -78,7 +86,8 @@ fn every_accepted_plan_fits_a_request_to_a_host() {
     assert!(refusal.contains("the limit on several hosts is 8388608"), "{refusal}");
     let (cluster, bytes) = (&server.cluster_client.cluster, serde_json::to_vec(&server.plan.get_copy()).unwrap());
     assert!(bytes.len() > 7 << 20);
-    Client::new(cluster.host_addresses[0], cluster.key).send_request::<()>(&bytes).unwrap();
+    let request = Request::AdoptPlan(Box::new(Json(server.plan.get_copy())));
+    Client::new(cluster.host_addresses[0], cluster.key).send_request::<()>(&request).unwrap();
 }
 
 #[test]
@@ -93,6 +102,32 @@ fn wipe_is_refused_while_the_validators_of_a_failover_are_unrepaired() {
     assert!(server.add_fault("crash", "validators=0").starts_with("accepted"));
     server.cluster_client.get_contact(0).report.state.unrepaired_nodes.clear();
     assert!(server.add_fault("crash", "validators=0-5 disk=empty").starts_with("accepted"));
+}
+
+#[test]
+fn wipe_counts_moved_and_otherwise_unrepaired_validators_together() {
+    let moves = [3, 7].map(|node| NodeMove { node: NodeId(node), from_host: 3, to_host: 0 });
+    let membership =
+        Membership { moves: moves.into(), lost_hosts: [(3, Some(SECOND))].into(), ..Membership::default() };
+    // The limit is 3 validators, and node 13 is a builder.
+    for (unrepaired_node, wiped_validator, expected) in
+        [(1, 0, "wait until the 2 validators"), (1, 1, "accepted"), (13, 0, "accepted")]
+    {
+        let server = FaultServer::start(Plan { membership: membership.clone(), ..Plan::default() });
+        (0..3).for_each(|index| server.cluster_client.get_contact(index).report.state.time = 2 * SECOND);
+        server.cluster_client.get_contact(0).report.state.unrepaired_nodes = moves.map(|it| it.node).into();
+        server.cluster_client.get_contact(1).report.state.unrepaired_nodes = [NodeId(unrepaired_node)].into();
+        let response = server.add_fault("crash", &format!("validators={wiped_validator} disk=empty"));
+        assert!(response.starts_with(expected), "{response}");
+    }
+}
+
+#[test]
+fn wall_clock_command_reaches_every_host_before_it_is_confirmed() {
+    let server = FaultServer::start(Plan { clock: ClockMode::Wall, ..Plan::default() });
+    assert_eq!(server.add_fault("withhold-proof", "slots=8-10"), "accepted; the schedule changes during slot 1");
+    let command_counts = server.adopted_plans.try_iter().map(|plan| plan.fault_commands.len());
+    assert_eq!(Vec::from_iter(command_counts), [1; 4]);
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod launcher;
 mod link_cuts;
 mod messages;
 mod plan_client;
+mod plan_delivery;
 mod restart;
 mod survey_client;
 mod totals;
@@ -31,6 +32,9 @@ pub use events::RemoteEvents;
 pub use exclusion::{EXCLUSION_POLL_INTERVAL, poll_exclusion};
 pub use launcher::Launcher;
 pub use messages::HostReport;
+#[cfg(test)]
+pub use messages::{Json, Request};
 pub use plan_client::{ClockFigures, PlanClient, report_failure};
+pub use plan_delivery::deliver_plan;
 pub use restart::{are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts};
 pub use survey_client::SurveyClient;

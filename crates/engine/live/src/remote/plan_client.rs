@@ -102,26 +102,41 @@ impl PlanClient {
         Ok(plan_client)
     }
 
-    /// Follows on a new thread and keeps the plan's files in `layout` current. Passes the figures or an error to
+    /// Follows on new threads and keeps the plan's files in `layout` current. Passes the figures or an error to
     /// `report` until that returns false.
-    pub fn start_following(mut self, layout: Layout, report: impl Fn(Result<ClockFigures>) -> bool + Send + 'static) {
-        let mut stored_plan = self.plan.lock().clone();
-        let mut update_plan = move || {
-            // Only hosts with a lower index are sources from now on, so that no two hosts follow each other.
-            if let Some(response) = self.poll_sources(self.host_index) {
-                self.apply_response(response);
+    pub fn start_following(
+        mut self,
+        layout: Layout,
+        report: impl Fn(Result<ClockFigures>) -> bool + Clone + Send + 'static,
+    ) {
+        let (shared_plan, report_error) = (self.plan.clone(), report.clone());
+        let poller = thread::spawn(move || {
+            loop {
+                // Only hosts with a lower index are sources from now on, so that no two hosts follow each other.
+                if let Some(response) = self.poll_sources(self.host_index) {
+                    self.apply_response(response);
+                }
+                if !report(Ok(self.figures)) {
+                    return;
+                }
+                sleep(POLL_INTERVAL);
             }
-            let plan = self.plan.lock().clone();
-            if plan != stored_plan {
+        });
+        // The host's service may have adopted a plan since the files were written.
+        let mut stored_plan = None;
+        let mut store_plan = move || -> Result<()> {
+            let plan = shared_plan.lock().clone();
+            if stored_plan.as_ref() != Some(&plan) {
                 plan.write_clock(&layout)?;
                 plan.write(&layout)?;
-                stored_plan = plan;
+                stored_plan = Some(plan);
             }
-            Ok(self.figures)
+            Ok(())
         };
+        // The agent reads the files, and needs a pushed plan also while the poller waits for a source that does not answer.
         thread::spawn(move || {
-            while report(update_plan()) {
-                sleep(POLL_INTERVAL);
+            while !poller.is_finished() && store_plan().err().is_none_or(|error| report_error(Err(error))) {
+                sleep(POLL_INTERVAL / 2);
             }
         });
     }

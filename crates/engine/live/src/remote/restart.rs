@@ -6,16 +6,16 @@
 //!    then start their nodes, and the slot clock continues with the next slot.
 
 use std::io::{self, ErrorKind};
-use std::thread::{self, sleep};
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use slotsim_channel::Client;
 use slotsim_types::{Config, Nanos};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::messages::{PlanResponse, Request};
+use super::plan_delivery::call_hosts;
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use crate::plan::{Plan, Restart, get_unix_nanos};
 
@@ -24,15 +24,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Sends `request` to all hosts at once, and returns the responses in the order of the hosts.
 fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Result<Plan>> {
-    let request_plan = |address| {
-        let response: PlanResponse = Client::new(address, cluster.key).send_request(request)?;
+    call_hosts(cluster, |mut client| {
+        let response: PlanResponse = client.send_request(request)?;
         let clock_offset = get_unix_nanos() - response.unix_nanos;
         Ok(Plan { genesis_unix_nanos: response.genesis_unix_nanos.map(|time| time + clock_offset), ..response.plan.0 })
-    };
-    thread::scope(|scope| {
-        let threads: Vec<_> =
-            cluster.host_addresses.iter().map(|&address| scope.spawn(move || request_plan(address))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a request does not panic")).collect()
     })
 }
 

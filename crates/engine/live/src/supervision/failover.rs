@@ -7,8 +7,21 @@ use anyhow::{Result, ensure};
 use slotsim_scenario::{DiskMode, FaultKind, FaultSchedule, NodeAction, NodeActionCursor};
 use slotsim_types::{Bitmap, Config, Nanos};
 
+use crate::host::is_time_bound_outdated;
 use crate::layout::iter_nodes;
 use crate::membership::NodeMove;
+use crate::plan::{HostState, Plan};
+
+/// Returns the nodes of host `host_index` that may lack data. A host whose directory was restored from a snapshot reports
+/// its nodes only once it has learned the time from an epoch, which may be that of a failover.
+pub fn list_unrepaired_nodes(config: &Config, plan: &Plan, host_index: usize, state: &HostState) -> Bitmap {
+    match state.inherited_time_bound.zip(plan.get_time()) {
+        Some((bound, time)) if is_time_bound_outdated(config, bound, time) => {
+            plan.list_host_nodes(config, host_index).into_iter().collect()
+        }
+        _ => state.unrepaired_nodes.iter().copied().collect(),
+    }
+}
 
 /// Returns the validators that are Byzantine, or whose disks a fault damages at `time` or at any later time. Nothing bounds
 /// the duration of a repair, because any fault or failure can keep the holders of the shards away.

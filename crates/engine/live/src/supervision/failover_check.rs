@@ -8,7 +8,7 @@ use anyhow::Result;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Bitmap, Config, Nanos};
 
-use super::failover::{check_faulty_count, list_scheduled_faulty_validators};
+use super::failover::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
 use super::shard_survey::{check_holders, list_proven_payloads};
 use crate::layout::iter_nodes;
 use crate::plan::{HostState, Plan};
@@ -29,13 +29,16 @@ pub struct FailoverCase {
 }
 
 impl FailoverCase {
-    pub fn new(plan: &Plan, states: &[HostState], members: &[usize]) -> FailoverCase {
+    pub fn new(config: &Config, plan: &Plan, states: &[HostState], members: &[usize]) -> FailoverCase {
         let report_time = members.iter().map(|&index| states[index].time).min().unwrap_or(0);
-        let unrepaired_nodes = members.iter().flat_map(|&index| states[index].unrepaired_nodes.iter().copied());
+        let mut unrepaired_nodes: Bitmap = plan.membership.iter_moving_nodes(report_time).collect();
+        for &index in members {
+            unrepaired_nodes.union_with(&list_unrepaired_nodes(config, plan, index, &states[index]));
+        }
         FailoverCase {
             plan_revision: plan.revision,
             process_ids: members.iter().map(|&index| (index, states[index].process_id)).collect(),
-            unrepaired_nodes: unrepaired_nodes.chain(plan.membership.iter_moving_nodes(report_time)).collect(),
+            unrepaired_nodes,
             report_time,
         }
     }
@@ -93,5 +96,31 @@ impl FailoverCheck {
                 Some((case.clone(), thread::spawn(move || case.check_safety(&config, &scenario, &plan, &cluster))));
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_clock::ClockTable;
+    use slotsim_types::SECOND;
+
+    use super::*;
+    use crate::setup::{create_unkeyed_config, parse_scenario};
+
+    #[test]
+    fn nodes_of_a_restored_host_count_as_unrepaired_before_its_first_epoch() {
+        let config = create_unkeyed_config(&parse_scenario("validators.count = 8\nbuilders.count = 1").unwrap());
+        let table = Arc::new(ClockTable::create().unwrap());
+        table.raise_time(60 * SECOND);
+        let hosts = vec![String::new(); 4];
+        let plan = Plan { hosts, genesis_unix_nanos: Some(0), clock_table: Some(table), ..Plan::default() };
+        for (inherited_time_bound, expected) in
+            [(Some(30 * SECOND), vec![1, 5]), (Some(60 * SECOND), vec![]), (None, vec![])]
+        {
+            let mut states = vec![HostState::default(); 4];
+            states[1].inherited_time_bound = inherited_time_bound;
+            let case = FailoverCase::new(&config, &plan, &states, &[0, 1, 2]);
+            assert_eq!(Vec::from_iter(case.unrepaired_nodes.iter().map(|node| node.0)), expected);
+        }
     }
 }

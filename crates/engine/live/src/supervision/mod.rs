@@ -13,7 +13,7 @@ use slotsim_results::Measurement;
 use slotsim_types::Nanos;
 
 pub use self::exit_timer::ExitTimer;
-pub use self::failover::{check_faulty_count, list_scheduled_faulty_validators, select_cut_hosts};
+pub use self::failover::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts};
 pub use self::protocol_clock::ProtocolSupervisor;
 pub use self::shard_survey::SurveyedStores;
 pub use self::wall_clock::WallSupervisor;

@@ -1,6 +1,7 @@
 //! On the protocol clock the coordinator starts an epoch for each new set of host processes, moves the nodes of lost
 //! hosts, says for what the clock waits, and stops a run that nothing helps.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -52,6 +53,8 @@ pub struct ProtocolSupervisor {
     has_proposed: bool,
     failover_check: FailoverCheck,
     timed_out_hosts: Vec<usize>,
+    /// The hosts that have timed out and have not returned, also while another broken link defers their failover.
+    absent_hosts: BTreeSet<usize>,
     /// When a host that had timed out last returned.
     returned_at: Option<Duration>,
 }
@@ -87,8 +90,8 @@ impl Supervisor for ProtocolSupervisor {
                 && matches!(states[index].get_phase(&plan), HostPhase::Listening | HostPhase::Running)
         };
         let are_members_available = members.iter().all(is_available);
-        let case =
-            (are_members_available && !lost_hosts.is_empty()).then(|| FailoverCase::new(&plan, states, &members));
+        let case = (are_members_available && !lost_hosts.is_empty())
+            .then(|| FailoverCase::new(&self.config, &plan, states, &members));
         let is_failover_safe = self.failover_check.poll_approval(case.zip(hosts.get_cluster()), &plan, now);
         if self.has_proposed && lost_hosts.is_empty() && members.iter().all(is_current) {
             self.start_epoch(states, &plan, shared_plan, wait_duration)?;
@@ -123,6 +126,7 @@ impl ProtocolSupervisor {
             restart_counts: (0, 0),
             has_proposed: false,
             timed_out_hosts: Vec::new(),
+            absent_hosts: BTreeSet::new(),
             returned_at: None,
         }
     }
@@ -149,16 +153,25 @@ impl ProtocolSupervisor {
         // The reports of one cut arrive one by one, so the links that have not timed out yet count too.
         let mut hosts = select_cut_hosts(list_links(Duration::ZERO));
         let timed_out_links = list_links(plan.failover_timeout.max(REPORT_TIMEOUT));
-        if !hosts.iter().all(|host| timed_out_links.as_flattened().contains(host)) {
+        // Each host needs a timed-out link that no earlier one explains, because every host has one to a cut-off host.
+        let mut unexplained_links = timed_out_links.clone();
+        if !hosts.iter().all(|host| unexplained_links.extract_if(.., |link| link.contains(host)).count() > 0) {
             hosts.clear();
         }
-        hosts.extend(plan.iter_remaining_hosts().filter(|&index| self.healths[index].silence >= plan.failover_timeout));
+        // A link that has not timed out is no evidence of a return.
+        let mut failed_hosts = select_cut_hosts(timed_out_links);
+        for index in plan.iter_remaining_hosts().filter(|&index| self.healths[index].silence >= plan.failover_timeout) {
+            hosts.push(index);
+            failed_hosts.push(index);
+        }
         hosts.sort_unstable();
         hosts.dedup();
-        let has_returned = |index| !hosts.contains(index) && !plan.membership.lost_hosts.contains_key(index);
-        if self.timed_out_hosts.iter().any(has_returned) {
+        let has_returned = |index| !failed_hosts.contains(index) && !plan.membership.lost_hosts.contains_key(index);
+        if self.absent_hosts.iter().any(has_returned) {
             self.returned_at = Some(now);
         }
+        self.absent_hosts.extend(&hosts);
+        self.absent_hosts.retain(|index| failed_hosts.contains(index));
         self.timed_out_hosts.clone_from(&hosts);
         if self.returned_at.is_some_and(|time| now - time < plan.failover_timeout) { Vec::new() } else { hosts }
     }
@@ -297,18 +310,42 @@ mod tests {
         )
     }
 
-    /// Returns the first hosts that count as lost. `get_report` maps a host and a second to its number of reports and its
-    /// silent peers.
-    fn find_lost_hosts(get_report: impl Fn(usize, u64) -> (u64, Vec<usize>)) -> Option<Vec<usize>> {
+    /// Yields the hosts that count as lost in each second. `get_report` maps a host and a second to its number of reports and
+    /// its silent peers.
+    fn iter_lost_hosts(get_report: impl Fn(usize, u64) -> (u64, Vec<usize>)) -> impl Iterator<Item = Vec<usize>> {
         let (mut supervisor, plan) = create_supervisor();
-        (0..100).find_map(|second| {
+        (0..100).map(move |second| {
             let now = Duration::from_secs(second);
             for (index, health) in supervisor.healths.iter_mut().enumerate() {
                 let (report_count, silent_peers) = get_report(index, second);
                 health.update_timers(&HostState { report_count, silent_peers, ..HostState::default() }, None, now);
             }
-            Some(supervisor.list_lost_hosts(&plan, now)).filter(|hosts| !hosts.is_empty())
+            supervisor.list_lost_hosts(&plan, now)
         })
+    }
+
+    fn find_lost_hosts(get_report: impl Fn(usize, u64) -> (u64, Vec<usize>)) -> Option<Vec<usize>> {
+        iter_lost_hosts(get_report).find(|hosts| !hosts.is_empty())
+    }
+
+    #[test]
+    fn flapping_link_defers_the_failover_of_another_host_only_while_it_is_down() {
+        let lost_hosts = Vec::from_iter(iter_lost_hosts(|index, second| match index {
+            4 => (second, vec![0, 1, 2, 3]),
+            1 if second % 10 == 1 => (second, vec![2, 4]),
+            _ => (second, vec![4]),
+        }));
+        assert_eq!(lost_hosts[29..33], [vec![], vec![4], vec![], vec![4]]);
+    }
+
+    #[test]
+    fn return_of_a_cut_off_host_restarts_the_timeout_of_another() {
+        let lost_hosts = Vec::from_iter(iter_lost_hosts(|index, second| match (index, second) {
+            (0, ..35) => (second, vec![3]),
+            (1, _) => (second, vec![4]),
+            _ => (second, Vec::new()),
+        }));
+        assert_eq!([34, 35, 64, 65].map(|second| lost_hosts[second].clone()), [vec![3, 4], vec![], vec![], vec![4]]);
     }
 
     #[test]

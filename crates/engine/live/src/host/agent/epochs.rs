@@ -11,13 +11,10 @@ use slotsim_types::Nanos;
 use super::Agent;
 use crate::host::clock::ProtocolClock;
 use crate::host::node::HostedNode;
-use crate::host::time_bound::read_time_bound;
+use crate::host::time_bound::{is_time_bound_outdated, read_time_bound};
 use crate::layout::sync_path;
 use crate::membership::{Acceptance, EpochStart};
 use crate::plan::HostPhase;
-
-/// A host that starts again stopped at most this many slots before the start of its epoch.
-const MAX_SKIPPED_SLOTS: i64 = 2;
 
 impl Agent {
     /// Follows the membership of the plan. Returns an epoch that may begin once the clock holds its nodes.
@@ -71,10 +68,12 @@ impl Agent {
 
     /// No clock has passed this host's bound, so one that is far before `start_time` comes from an older copy of the
     /// directory. A restored snapshot of the file system leaves no other sign.
-    fn detect_restored_directory(&self, start_time: Nanos) -> Result<()> {
+    fn detect_restored_directory(&mut self, start_time: Nanos) -> Result<()> {
         let (layout, config) = (&self.context.layout, &self.context.config);
-        if self.is_late && read_time_bound(layout)? + 1 < start_time - MAX_SKIPPED_SLOTS * config.timing.slot_duration {
+        if self.state.inherited_time_bound.take().is_some_and(|bound| is_time_bound_outdated(config, bound, start_time))
+        {
             let nodes = self.plan.list_host_nodes(config, self.context.host_index);
+            self.state.unrepaired_nodes.extend(&nodes);
             for id in nodes.into_iter().filter(|&id| !self.context.is_store_missing(id)) {
                 mark_store_replaced(&layout.get_node_arguments(config, id))
                     .with_context(|| format!("cannot mark the store of node {id} as replaced"))?;

@@ -28,7 +28,7 @@ use self::disk_faults::record_disk_fault_time;
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
 use super::reporter::Report;
-use super::time_bound::start_bound_writer;
+use super::time_bound::{read_time_bound, start_bound_writer};
 use super::timeline::Timeline;
 use super::watchdog::Watchdog;
 use crate::plan::{HostPhase, HostState, Plan};
@@ -145,6 +145,8 @@ impl Agent {
         // On the protocol clock a late host learns the time with its first epoch, and adds its nodes then.
         if !agent.is_late || agent.context.clock.is_none() {
             agent.add_initial_nodes();
+        } else {
+            agent.state.inherited_time_bound = Some(read_time_bound(&agent.context.layout)?);
         }
         agent.find_lost_stores();
         if agent.context.clock.is_none() {
@@ -400,6 +402,7 @@ impl Agent {
                 self.state.time = self.state.time.max(clock.switch.end_epoch() - 1);
             }
             (self.stop_requested_at, self.state.phase) = (Some(Instant::now()), HostPhase::Stopping);
+            self.is_report_due = true;
         }
         Ok(())
     }

@@ -1,0 +1,25 @@
+//! Pushes a changed plan to the hosts on the wall clock, which does not wait until they have fetched it.
+
+use std::thread;
+
+use slotsim_channel::Client;
+
+use super::bundle::ClusterSettings;
+use super::messages::{Json, Request};
+use crate::plan::Plan;
+
+/// Sends `plan` to all hosts at once, and returns the indices of those that have not confirmed it.
+pub fn deliver_plan(cluster: &ClusterSettings, plan: &Plan) -> Vec<usize> {
+    let request = &Request::AdoptPlan(Box::new(Json(plan.clone())));
+    let results = call_hosts(cluster, |mut client| client.send_request::<()>(request));
+    plan.iter_remaining_hosts().filter(|&index| results[index].is_err()).collect()
+}
+
+/// Runs `call` with a client of each host, all at once, and returns the results in the order of the hosts.
+pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T + Sync) -> Vec<T> {
+    thread::scope(|scope| {
+        let clients = cluster.host_addresses.iter().map(|&address| Client::new(address, cluster.key));
+        let threads: Vec<_> = clients.map(|client| scope.spawn(|| call(client))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a request does not panic")).collect()
+    })
+}
