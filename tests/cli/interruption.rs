@@ -1,9 +1,14 @@
 //! Ctrl-C and SIGKILL of `run`, and `resume`.
 
-use nix::sys::signal::Signal;
+use std::fs;
+
+use nix::sys::signal::{Signal, kill};
+use nix::sys::stat::Mode;
+use nix::unistd::{Pid, mkfifo};
 use slotsim_results::{RowOutcome, RunState};
 
-use crate::cluster::{Workspace, assert_output, get_process_state, wait_until};
+use crate::cluster::{Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
+use crate::hosts::kill_process;
 
 #[test]
 fn resumes_after_sigkill_and_after_ctrl_c() {
@@ -42,4 +47,47 @@ fn resumes_after_sigkill_and_after_ctrl_c() {
     }
     assert!(rows[24..].iter().any(|row| row.outcome == RowOutcome::Proven));
     workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+}
+
+#[test]
+fn ctrl_c_during_a_stall_of_the_agent_writes_incomplete_results() {
+    let workspace = Workspace::new(1000, "");
+    let run = workspace.spawn("run small.toml --output out --clock paced --host-timeout 1h");
+    workspace.wait_for_saved_slot(0, 2);
+    let node_pid = workspace.read_pid(0).unwrap();
+    kill(Pid::from_raw(get_parent_pid(node_pid)), Signal::SIGSTOP).unwrap();
+    run.send_signal(Signal::SIGINT);
+    wait_until("validator 0 has ended", || get_process_state(node_pid).is_none());
+    assert_output(&run.wait_for_output(), 3, "a host has not stopped its nodes within 12s");
+    assert!(!workspace.open_run().read_summary().unwrap().complete);
+    assert_output(&workspace.execute("check out"), 3, "slotsim resume out");
+}
+
+#[test]
+#[should_panic(expected = "the disk mode is applied again")]
+fn disk_mode_is_applied_once_if_the_host_is_killed_before_it_records_that() {
+    let fault = r#"faults = [{ kind = "crash", validators = "6", slots = "2-299", disk = "empty" }]"#;
+    let workspace = Workspace::new(330, fault);
+    let run = workspace.spawn("run small.toml --output out --clock paced --set timing.slot=1s");
+    workspace.wait_for_saved_slot(0, 2);
+    kill_process(run);
+    // The clock continues with slot 301.
+    fs::write(workspace.get_path("out/time-bound.json"), (301 * 1_000_000_000_i64 - 1).to_string()).unwrap();
+    // Opening a FIFO that has no reader blocks, so the validator never starts after its disk is erased.
+    let directory = workspace.get_path("out/nodes/validator-6");
+    fs::remove_file(directory.join("stderr.log")).unwrap();
+    mkfifo(&directory.join("stderr.log"), Mode::S_IRWXU).unwrap();
+    // Leaves the files of a kill just before the record, and returns whether the disk was erased.
+    let resume_until_record = || {
+        fs::write(directory.join("data/marker"), "").unwrap();
+        let run = workspace.spawn("resume out");
+        wait_until("the disk mode is recorded", || directory.join("disk-fault.json").exists());
+        kill_process(run);
+        fs::remove_file(directory.join("disk-fault.json")).unwrap();
+        !directory.join("data/marker").exists()
+    };
+    assert!(resume_until_record());
+    let is_applied_again = resume_until_record();
+    drop(workspace);
+    assert!(!is_applied_again, "the disk mode is applied again");
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_node::Genesis;
 use slotsim_results::{EngineReport, Summary};
@@ -24,7 +24,9 @@ use crate::preflight::{check_shared_disks, raise_soft_limits};
 use crate::process::lower_thread_priority;
 use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
 use crate::stopwatch::Stopwatch;
-use crate::supervision::{ExitTimer, ProtocolSupervisor, Reaction, Supervisor, WallSupervisor};
+use crate::supervision::{
+    DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, Supervisor, WallSupervisor, run_with_timeout,
+};
 use crate::{Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -32,6 +34,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long the checker gets for each further step, after a failure has ended the run.
 const CHECKER_STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const EXIT_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const INCOMPLETE_EXIT_STATUS: i32 = 3;
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
 const START_LEAD: Nanos = 200 * MILLISECOND;
@@ -57,6 +61,8 @@ struct ObservedHosts {
     states: Vec<HostState>,
     /// The unplanned failure that has ended the run.
     stop_cause: Option<String>,
+    /// A host has not stopped its nodes in time.
+    has_stop_timed_out: bool,
 }
 
 impl ObservedHosts {
@@ -81,10 +87,22 @@ impl ObservedHosts {
 fn start_exit_timer(layout: &Layout, host_timeout: Duration) -> ExitTimer {
     let path = layout.get_root().display().to_string();
     ExitTimer::start(Duration::MAX, move || {
-        eprintln!("error: the coordinator hangs in a read or write of {path}, and --host-timeout is {host_timeout:?}");
-        eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
-        std::process::exit(INCOMPLETE_EXIT_STATUS)
+        // The standard streams may be files on the same disk, so the exit neither waits for them nor flushes them.
+        run_with_timeout(EXIT_MESSAGE_TIMEOUT, move || {
+            eprintln!(
+                "error: the coordinator hangs in a read or write of {path}, and --host-timeout is {host_timeout:?}"
+            );
+            eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
+        });
+        signal_hook::low_level::exit(INCOMPLETE_EXIT_STATUS)
     })
+}
+
+/// Ends this process if the disk of the run directory hangs before the result is dropped.
+pub fn start_disk_probe(layout: &Layout, host_timeout: Duration) -> DiskProbe {
+    let timeout = host_timeout + CHECKER_STOP_TIMEOUT - DISK_PROBE_INTERVAL;
+    let timer = start_exit_timer(layout, host_timeout);
+    DiskProbe::start(layout.get_root().join("disk-probe"), DISK_PROBE_INTERVAL, timeout, timer)
 }
 
 impl Coordinator<'_> {
@@ -103,8 +121,12 @@ impl Coordinator<'_> {
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default().into_totals();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
         let initial_states = states.clone();
-        let mut hosts =
-            ObservedHosts { hosts: self.launch_hosts(&shared_plan, launcher, &states)?, states, stop_cause: None };
+        let mut hosts = ObservedHosts {
+            hosts: self.launch_hosts(&shared_plan, launcher, &states)?,
+            states,
+            stop_cause: None,
+            has_stop_timed_out: false,
+        };
 
         let cluster_client = self.cluster_client.clone();
         let result = self.run_hosts(&shared_plan, &mut hosts);
@@ -116,7 +138,7 @@ impl Coordinator<'_> {
         }
         let is_abandoned = result.as_ref().is_err_and(|error| !error.is::<StartError>())
             && (hosts.stop_cause.is_some() || self.is_interrupted())
-            && cluster_client.is_some();
+            && (cluster_client.is_some() || hosts.has_stop_timed_out);
         if let Some(error) = result.as_ref().err().filter(|_| is_abandoned) {
             (self.options.on_notification)(Notification::Warning(error.root_cause().to_string()));
         }
@@ -243,7 +265,9 @@ impl Coordinator<'_> {
         let (step_count, exit_timeout) = (self.check.get_step_count(), plan.host_timeout + FAILED_STOP_TIMEOUT);
         let exit_timer = start_exit_timer(&self.layout, plan.host_timeout);
         let mut supervisor: Box<dyn Supervisor> = match plan.clock {
-            ClockMode::Wall => Box::new(WallSupervisor::new(config.clone(), plan.get_host_count())),
+            ClockMode::Wall => {
+                Box::new(WallSupervisor::open(&self.layout, config.clone(), &plan, self.check.get_open_slot())?)
+            }
             _ => Box::new(ProtocolSupervisor::new(
                 config.clone(),
                 self.scenario.clone(),
@@ -338,10 +362,20 @@ impl Coordinator<'_> {
     }
 
     fn wait_for_stop(&mut self, hosts: &mut ObservedHosts, host_timeout: Duration) -> Result<()> {
-        let timeout = if hosts.stop_cause.is_some() { FAILED_STOP_TIMEOUT } else { host_timeout + FAILED_STOP_TIMEOUT };
-        let mut stopwatch = Stopwatch::start();
+        let (mut stopwatch, is_local) = (Stopwatch::start(), self.cluster_client.is_none());
         while !hosts.hosts.have_stopped()? {
-            ensure!(stopwatch.read_time() < timeout, "a host has not stopped its nodes within {timeout:?}");
+            let is_interrupt_ignored = is_local && self.is_interrupted() && hosts.states[0].phase < HostPhase::Stopping;
+            let has_failed = hosts.stop_cause.is_some() || is_interrupt_ignored;
+            let timeout = if has_failed { FAILED_STOP_TIMEOUT } else { host_timeout + FAILED_STOP_TIMEOUT };
+            if stopwatch.read_time() >= timeout {
+                let cause = format!("a host has not stopped its nodes within {timeout:?}");
+                hosts.hosts.kill_agent()?;
+                hosts.has_stop_timed_out = true;
+                if is_local {
+                    hosts.stop_cause.get_or_insert_with(|| cause.clone());
+                }
+                bail!(cause);
+            }
             sleep(POLL_INTERVAL);
             hosts.read_states(self.options.on_notification)?;
         }

@@ -42,6 +42,11 @@ pub trait Hosts {
         None
     }
 
+    /// Kills the agent of a run on one machine, and with it the nodes. Several hosts are released through the plan instead.
+    fn kill_agent(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// Waits for the hosts' processes to end, once the plan has released them.
     fn wait_for_exit(&mut self) -> Result<()> {
         Ok(())
@@ -97,5 +102,9 @@ impl Hosts for LocalHost {
         let Some(status) = self.child.try_wait()? else { return Ok(false) };
         ensure!(status.success() || self.find_restart_time()?.is_some(), "`slotsim host` failed ({status})");
         Ok(status.success())
+    }
+
+    fn kill_agent(&mut self) -> Result<()> {
+        self.child.kill().context("cannot kill `slotsim host`")
     }
 }

@@ -53,7 +53,7 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Backend, Slot};
 
 use crate::checking::{StreamingCheck, create_backend, create_recorder_options};
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, start_disk_probe};
 use crate::duration::estimate_duration;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
@@ -229,6 +229,7 @@ impl PreparedRun {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
         let (plan, Deployment { launcher, host_directory, .. }) = (deployment.create_plan(), deployment);
         let layout = Layout::new(directory.get_path())?;
+        let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
         let launcher = launcher.map(|command| Launcher::new(command, host_directory));
         match &local {
             Some((preflight, _)) => {

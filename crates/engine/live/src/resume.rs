@@ -13,7 +13,7 @@ use slotsim_scenario::{Scenario, SharedFaultSchedule};
 
 use crate::checking::{StreamingCheck, create_recorder_options};
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, start_disk_probe};
 use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes};
 use crate::migration::{is_evidence_unwritten, restore_builder_states};
@@ -87,6 +87,7 @@ pub fn resume(directory: &RunDirectory, changes: DeploymentChanges, options: Run
     }
     let mut plan = Plan::read(&layout).map_err(StartError::from)?;
     changes.update_plan(&mut plan);
+    let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
     if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
         return prepare_again(directory, &plan).map_err(StartError::from)?.run(directory, options);
     }

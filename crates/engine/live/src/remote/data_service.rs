@@ -92,7 +92,7 @@ impl DataService {
         mesh: Option<Arc<Mesh>>,
     ) -> Result<Arc<DataService>> {
         let (link_monitor, heartbeat_mesh) =
-            mesh.is_none().then(|| LinkMonitor::start(cluster, host_index, plan.clone())).transpose()?.unzip();
+            mesh.is_none().then(|| LinkMonitor::start(cluster, layout, host_index, plan.clone())).transpose()?.unzip();
         let service = Arc::new(DataService {
             link_monitor,
             stores: LocalStores::open(config, |_| layout),

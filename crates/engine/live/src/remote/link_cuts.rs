@@ -13,17 +13,20 @@ use slotsim_channel::{Mesh, Peer};
 use slotsim_types::{Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
+use crate::host::read_time_bound;
+use crate::layout::{Durability, Layout, read_json, write_json};
 use crate::plan::Plan;
 use crate::supervision::select_cut_hosts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const STORE_INTERVAL: Duration = Duration::from_millis(250);
 /// A link is cut if it has carried no heartbeat for longer than this.
 const MAX_SILENCE: Nanos = SECOND;
 /// The links of one failure break and recover within this time of each other.
 const FAILURE_SPREAD: Nanos = 4 * SECOND;
 
 /// When links between hosts were cut.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct LinkCuts {
     /// The end of each cut so far, by the observing and the silent host, and the start.
     ends: BTreeMap<([usize; 2], Nanos), Nanos>,
@@ -38,8 +41,23 @@ pub struct LinkReport {
 }
 
 impl LinkCuts {
+    /// Returns the cuts that earlier processes of the host in `layout` have stored. Those outlast their nodes, and a resumed
+    /// clock passes that time again, so the cuts end with the time bound.
+    fn read_file(layout: &Layout) -> Result<LinkCuts> {
+        let cuts: Vec<(([usize; 2], Nanos), Nanos)> = read_json(&layout.get_link_cuts_path())?.unwrap_or_default();
+        let bound = read_time_bound(layout)?;
+        let cuts = cuts.into_iter().filter(|&((_, start), _)| start + MAX_SILENCE < bound);
+        Ok(LinkCuts { ends: cuts.map(|(key, end)| (key, end.min(bound))).collect() })
+    }
+
+    fn write_file(&self, layout: &Layout) -> Result<()> {
+        write_json(&layout.get_link_cuts_path(), &Vec::from_iter(&self.ends), Durability::Synced)
+    }
+
     pub fn add_cuts(&mut self, other: LinkCuts) {
-        self.ends.extend(other.ends);
+        for (key, end) in other.ends {
+            self.ends.entry(key).and_modify(|known_end| *known_end = end.max(*known_end)).or_insert(end);
+        }
     }
 
     /// Removes the cuts that do not matter from `time` on.
@@ -78,6 +96,7 @@ impl LinkMonitor {
     /// Exchanges heartbeats with every other host until the process ends. The host's service must serve the mesh.
     pub fn start(
         cluster: &ClusterSettings,
+        layout: &Layout,
         host_index: usize,
         plan: Arc<Mutex<Plan>>,
     ) -> Result<(Arc<Mutex<LinkMonitor>>, Arc<Mesh>)> {
@@ -87,6 +106,7 @@ impl LinkMonitor {
         mesh.set_peers(&cluster.host_addresses.iter().enumerate().map(create_peer).collect::<Vec<_>>());
         let monitor = Arc::new(Mutex::new(LinkMonitor::new(host_index)));
         let result = (monitor.clone(), mesh.clone());
+        start_cut_writer(layout.clone(), monitor.clone())?;
         thread::spawn(move || {
             loop {
                 let time = plan.lock().get_time();
@@ -119,6 +139,25 @@ impl LinkMonitor {
     }
 }
 
+/// Gives `monitor` the stored cuts, and starts a thread that stores its new ones, which no coordinator may have checked when
+/// this process ends.
+fn start_cut_writer(layout: Layout, monitor: Arc<Mutex<LinkMonitor>>) -> Result<()> {
+    let mut stored_cuts = LinkCuts::read_file(&layout)?;
+    stored_cuts.write_file(&layout)?;
+    monitor.lock().report.cuts.add_cuts(stored_cuts.clone());
+    thread::spawn(move || {
+        loop {
+            sleep(STORE_INTERVAL);
+            let cuts = monitor.lock().report.cuts.clone();
+            // A failed write is repeated. If the disk has failed, the writer of the time bound ends the host.
+            if cuts != stored_cuts && cuts.write_file(&layout).is_ok() {
+                stored_cuts = cuts;
+            }
+        }
+    });
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -143,5 +182,30 @@ mod tests {
     fn last_link_of_a_cut_off_host_to_recover_does_not_blame_its_peer() {
         let ends = [(([0, 1], 0), 5 * SECOND), (([0, 2], 0), 5 * SECOND), (([0, 3], 0), 7 * SECOND)].into();
         assert_eq!(LinkCuts { ends }.list_cut_hosts(6 * SECOND..7 * SECOND), [0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the cut marks no slot")]
+    fn cut_that_is_shorter_than_a_second_marks_its_slot() {
+        let mut monitor = LinkMonitor::new(1);
+        monitor.record_silences(11 * SECOND, &[(0, Duration::from_millis(900))]);
+        monitor.record_silences(11 * SECOND + 1, &[(0, Duration::ZERO)]);
+        assert_eq!(
+            monitor.create_report(0).cuts.list_cut_hosts(10 * SECOND..11 * SECOND),
+            [0],
+            "the cut marks no slot"
+        );
+    }
+
+    #[test]
+    fn restarted_host_reports_the_stored_cuts_up_to_its_time_bound() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        let ends = [(([1, 0], 5 * SECOND), 30 * SECOND), (([1, 2], 20 * SECOND), 30 * SECOND)].into();
+        LinkCuts { ends }.write_file(&layout).unwrap();
+        write_json(&layout.get_time_bound_path(), &(10 * SECOND - 1), Durability::Unsynced).unwrap();
+        let monitor = Arc::new(Mutex::new(LinkMonitor::new(1)));
+        start_cut_writer(layout, monitor.clone()).unwrap();
+        assert_eq!(monitor.lock().create_report(0).cuts.ends, [(([1, 0], 5 * SECOND), 10 * SECOND - 1)].into());
     }
 }

@@ -35,6 +35,16 @@ impl ExitTimer {
     }
 }
 
+/// Runs `task` on another thread, and returns once it has ended or panicked, or after `timeout`.
+pub fn run_with_timeout(timeout: Duration, task: impl FnOnce() + Send + 'static) {
+    let (sender, completion) = mpsc::channel();
+    thread::spawn(move || {
+        task();
+        sender.send(())
+    });
+    let _ = completion.recv_timeout(timeout);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -50,5 +60,12 @@ mod tests {
             }
             assert_eq!(receiver.recv().is_err(), is_dropped);
         }
+    }
+
+    #[test]
+    fn blocked_task_does_not_block_its_caller() {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        run_with_timeout(Duration::from_millis(1), move || sender.send("message").unwrap());
+        assert_eq!(receiver.recv(), Ok("message"));
     }
 }

@@ -1,8 +1,10 @@
 //! The coordinator's reaction to unplanned failures. `docs/concepts/clock.md` has the table.
 
+mod disk_probe;
 mod exit_timer;
 mod failover;
 mod failover_check;
+mod failure_log;
 mod health;
 mod protocol_clock;
 mod shard_survey;
@@ -12,8 +14,11 @@ use anyhow::Result;
 use slotsim_results::Measurement;
 use slotsim_types::Nanos;
 
-pub use self::exit_timer::ExitTimer;
-pub use self::failover::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts};
+pub use self::disk_probe::DiskProbe;
+pub use self::exit_timer::{ExitTimer, run_with_timeout};
+pub use self::failover::{
+    check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts,
+};
 pub use self::protocol_clock::ProtocolSupervisor;
 pub use self::shard_survey::SurveyedStores;
 pub use self::wall_clock::WallSupervisor;
