@@ -87,6 +87,25 @@ fn coordinator_refuses_a_trace_that_exceeds_its_disk() {
 
 #[test]
 #[ignore = "needs root"]
+fn frozen_views_survive_a_power_loss_on_the_wall_clock() {
+    let workspace = Workspace::new(1000, "");
+    let disk = Disk::create(&workspace);
+    let run = workspace.spawn("run small.toml --output disk/out --clock wall --allow-overload");
+    workspace.wait_for_saved_slot(0, 1);
+    disk.execute_script("sync -f disk");
+    let synced_slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    workspace.wait_for_saved_slot(0, synced_slot + 15);
+    disk.inject_power_loss(Some(run));
+
+    let mut log = slotsim_node::EventLogReader::new(workspace.get_path("out/nodes/validator-0/events.log"));
+    assert!(log.read_entries(usize::MAX).unwrap().iter().any(|entry| matches!(
+        &entry.item,
+        slotsim_node::LogItem::Event(slotsim_types::Event::ViewFrozen(view)) if view.block.slot.0 > synced_slot + 1
+    )));
+}
+
+#[test]
+#[ignore = "needs root"]
 fn complete_run_passes_check_after_a_power_loss() {
     for options in ["--engine virtual", OPTIONS] {
         let workspace = Workspace::new(40, "protocol.custody_retention_slots = 8\n[trace]");

@@ -11,7 +11,7 @@ use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use serde_json::Value;
 
-use crate::cluster::{Process, Workspace, assert_output, lock_machine, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, wait_until};
 use crate::compatibility::extract_run;
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
@@ -103,6 +103,19 @@ fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_i
     fs::remove_file(workspace.get_path("out/summary.json")).unwrap();
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+}
+
+#[test]
+#[should_panic(expected = "a timely view of the proof were lost")]
+fn validity_is_decided_after_a_power_loss_in_a_version_that_synced_no_view() {
+    let (_lock, workspace) = (lock_machine(), extract_run("0.3.0", "live-interrupted"));
+    let logs = fs::read_dir(workspace.get_path("out/nodes")).unwrap().map(|it| it.unwrap().path().join("events.log"));
+    for path in logs.chain([workspace.get_path("out/evidence.bin")]) {
+        let bytes = fs::read(&path).unwrap();
+        fs::write(path, &bytes[..bytes.len() / 3]).unwrap();
+    }
+    let text = get_text(&workspace.execute("resume out"));
+    assert!(text.contains("validity      holds"), "{text}");
 }
 
 /// `names` are relative to the run directory.

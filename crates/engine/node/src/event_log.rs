@@ -21,6 +21,8 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
 /// The magic number, then the format version. Every entry of version 1 is valid in this one.
 const FILE_HEADER: &[u8; 8] = b"slotlog\x02";
@@ -247,12 +249,14 @@ impl EventLogReader {
 #[derive(Debug)]
 pub struct EventLogWriter {
     path: PathBuf,
-    file: File,
+    file: Arc<File>,
     codec: EntryCodec,
     /// The encoded entries of the unfinished frame.
     entries: Vec<u8>,
     frames: Vec<u8>,
     is_sync_requested: bool,
+    is_background_sync_requested: bool,
+    background_sync: Option<JoinHandle<io::Result<()>>>,
     write_count: u64,
 }
 
@@ -291,11 +295,13 @@ impl EventLogWriter {
             .map_err(|source| EventLogError::Io { path: path.into(), source })?;
         Ok(EventLogWriter {
             path: path.into(),
-            file,
+            file: Arc::new(file),
             codec: EntryCodec::default(),
             entries: Vec::new(),
             frames: Vec::new(),
             is_sync_requested: false,
+            is_background_sync_requested: false,
+            background_sync: None,
             write_count: 0,
         })
     }
@@ -312,6 +318,24 @@ impl EventLogWriter {
         self.is_sync_requested = true;
     }
 
+    /// Like [`EventLogWriter::request_sync`], on another thread. A later [`EventLogWriter::write_frames`] returns its error.
+    pub fn request_background_sync(&mut self) {
+        self.is_background_sync_requested = true;
+    }
+
+    /// A request stays pending while the previous sync runs, or while no thread can be started.
+    fn advance_background_sync(&mut self) -> io::Result<()> {
+        if let Some(thread) = self.background_sync.take_if(|thread| thread.is_finished()) {
+            thread.join().expect("a sync does not panic")?;
+        }
+        if self.is_background_sync_requested && self.background_sync.is_none() {
+            let file = self.file.clone();
+            self.background_sync = thread::Builder::new().name("log-sync".into()).spawn(move || file.sync_data()).ok();
+            self.is_background_sync_requested = self.background_sync.is_none();
+        }
+        Ok(())
+    }
+
     /// Writes the appended entries, if there are any, with one call.
     pub fn write_frames(&mut self) -> Result<(), EventLogError> {
         self.finish_frame();
@@ -319,6 +343,7 @@ impl EventLogWriter {
         if std::mem::take(&mut self.is_sync_requested) {
             result = result.and_then(|()| self.file.sync_data());
         }
+        result = result.and_then(|()| self.advance_background_sync());
         let has_written = !self.frames.is_empty();
         self.frames.clear();
         self.write_count += u64::from(has_written);

@@ -34,7 +34,7 @@ pub struct Process {
     pub client_inputs: mpsc::Receiver<Input>,
     pub notifier: Arc<Notifier>,
     pub log: EventLogWriter,
-    /// Whether the node is one of the [`SYNCED_LOG_COUNT`]. On the wall clock none is, because a sync would delay it.
+    /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
     pub is_log_synced: bool,
     pub store_fingerprint: StoreFingerprint,
 }
@@ -76,8 +76,7 @@ impl Process {
         Ok(Process {
             network: Network::new(config.clone(), environment.get_topology(), id, api.clone()),
             log: EventLogWriter::open(&arguments.event_log)?,
-            is_log_synced: matches!(clock, Clock::Protocol(_))
-                && id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
+            is_log_synced: id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
             id,
             config,
             backend,

@@ -1,6 +1,7 @@
 //! Carries out a handler's outputs.
 
 use super::{Driver, Item, TimedInput};
+use crate::clock::Clock;
 use crate::disk::{create_background_task, create_read_task};
 use crate::jobs::Job;
 use crate::network::Outgoing;
@@ -77,7 +78,11 @@ impl Driver<'_> {
             Output::Work(_) => {}
             Output::Report(event) => {
                 if process.is_log_synced && matches!(event, Event::ViewFrozen(_)) {
-                    process.log.request_sync();
+                    match self.clock {
+                        Clock::Protocol(_) => process.log.request_sync(),
+                        // The wall clock does not wait for the sync, which would make the node late.
+                        _ => process.log.request_background_sync(),
+                    }
                 }
                 if let Event::Saved(record) = &event
                     && record.outcome != Outcome::Empty
