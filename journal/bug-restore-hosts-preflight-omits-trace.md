@@ -8,8 +8,8 @@ Found by an independent test of backup and restore, by a model.
 
 **Fix.** `run` and `resume` compare the remaining results and trace with the free space of the run directory.
 
-**Where else.** The coordinator's requirement is not added to that of hosts on the same file system, and a host does not count the traced
-entries of its event logs. Only the margins of the estimates cover those.
+**Where else.** The requirement is also added to that of hosts on the same file system. A host on another file system does not count the
+traced entries of its event logs; that was read from the code and not reproduced.
 
 **Test.** `coordinator_refuses_a_trace_that_exceeds_its_disk`, which was not run without the fix. The script passes.
 

@@ -11,7 +11,7 @@ again and checks the event logs from slot 0.
 
 **Where else.** Versions 0.4.0 and 0.5.0 sync the header before they start a node, so zeros are damage there, and are refused.
 
-**Test.** `run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_evidence`, which was not run without the fix. A
+**Test.** `run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_evidence`, which fails without the fix. A
 real power loss on a loop device was refused before the fix, and resumed after it.
 
 **Cost.** None.

@@ -237,7 +237,9 @@ impl Coordinator<'_> {
         }
         if let Some(client) = &self.cluster_client {
             let reports = plan.iter_remaining_hosts().map(|index| (index, client.get_contact(index).report.clone()));
-            check_shared_disks(&Vec::from_iter(reports)).map_err(StartError::from)?;
+            let (first_slot, root) = (self.check.get_open_slot(), self.layout.get_root());
+            let result_bytes = slotsim_results::estimate_remaining_bytes(&self.scenario, first_slot, root);
+            check_shared_disks(&Vec::from_iter(reports), root, result_bytes).map_err(StartError::from)?;
         }
         let config = &self.genesis.config;
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.

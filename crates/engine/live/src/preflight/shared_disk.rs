@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
@@ -25,7 +26,8 @@ fn read_disk_requirement(index: usize, HostReport { layout, state, .. }: &HostRe
 }
 
 /// Fails if the hosts of `reports`, which holds their indices, do not fit together on a file system that this machine sees.
-pub fn check_shared_disks(reports: &[(usize, HostReport)]) -> Result<()> {
+/// The coordinator needs `result_bytes` in `run_directory`.
+pub fn check_shared_disks(reports: &[(usize, HostReport)], run_directory: &Path, result_bytes: u64) -> Result<()> {
     let mut totals = BTreeMap::<u64, (Vec<usize>, Requirement)>::new();
     for (index, report) in reports {
         let Some((device, requirement)) = read_disk_requirement(*index, report) else { continue };
@@ -35,6 +37,10 @@ pub fn check_shared_disks(reports: &[(usize, HostReport)]) -> Result<()> {
         total.needed += requirement.needed;
         // The first host measured it before any node had written.
         total.available = total.available.max(requirement.available);
+    }
+    // A host with every node has counted the results itself.
+    if let Some((_, total)) = totals.get_mut(&run_directory.metadata()?.dev()).filter(|_| reports.len() > 1) {
+        total.needed += result_bytes as f64;
     }
     for (indices, total) in totals.values() {
         ensure!(total.is_met(), "hosts {indices:?} do not fit on the file system that they share:\n  {total}");
@@ -61,9 +67,11 @@ mod tests {
             write_json(&layout.get_root().join(FILE_NAME), &preflight, Durability::Unsynced).unwrap();
             (index, HostReport { layout, state, ..HostReport::default() })
         });
-        let error = check_shared_disks(&reports).unwrap_err();
+        let error = check_shared_disks(&reports, directories[0].path(), 0).unwrap_err();
         assert!(error.to_string().contains("needs 12.0 MB, has 10.0 MB"), "{error}");
         reports[1].1.state.process_id = 8;
-        check_shared_disks(&reports).unwrap();
+        check_shared_disks(&reports, directories[0].path(), 0).unwrap();
+        let error = check_shared_disks(&reports, directories[0].path(), 5_000_000).unwrap_err();
+        assert!(error.to_string().contains("needs 11.0 MB, has 10.0 MB"), "{error}");
     }
 }
