@@ -1,5 +1,7 @@
 //! Gives the checker read access to the nodes' stores.
 
+mod node_failure;
+
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::Display;
 use std::io;
@@ -15,6 +17,7 @@ use slotsim_results::{Audit, DiskTime, find_chain_end};
 use slotsim_store::Reader;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
+use self::node_failure::NodeFailureDetector;
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_json};
 
 /// A failed read of a store or an event log is repeated for 3 s.
@@ -32,10 +35,12 @@ pub fn check_directory(path: &Path) -> io::Result<()> {
 pub enum ShardSearch {
     Archive,
     ArchiveAndLog,
+    /// Like `Archive`, and the store must be readable even if its node has failed.
+    RequiredArchive,
 }
 
 /// Reads the stores of a run, whether their nodes are up or down. Corrupt data counts as absent. So does data that
-/// cannot be read, after which [`Stores::check_access`] fails.
+/// cannot be read, after which [`Stores::check_access`] fails unless that node has failed and is down.
 pub trait Stores: Send + Sync {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment>;
 
@@ -63,6 +68,8 @@ pub trait Stores: Send + Sync {
 /// Stores in this machine's file system.
 pub struct LocalStores {
     readers: Arc<[Reader]>,
+    /// Indexed by node. Empty if every store must be readable.
+    failure_detectors: Arc<[NodeFailureDetector]>,
     audited_slot_paths: BTreeSet<PathBuf>,
     is_parallel: AtomicBool,
     /// The error of the first read that was abandoned.
@@ -75,32 +82,55 @@ impl LocalStores {
         let open_reader = |node| {
             Reader::open(&get_layout(node).get_node_arguments(config, node).data_directory, config.clone(), node)
         };
+        let create_detector =
+            |node| NodeFailureDetector::new(get_layout(node).get_node_arguments(config, node).event_log);
         LocalStores {
             readers: iter_nodes(config).map(open_reader).collect(),
+            failure_detectors: iter_nodes(config).map(create_detector).collect(),
             audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
             is_parallel: AtomicBool::new(true),
             failure: OnceLock::new(),
         }
     }
 
+    /// Makes the unreadable store of a failed node an error too.
+    pub fn require_every_store(self) -> LocalStores {
+        LocalStores { failure_detectors: Arc::default(), ..self }
+    }
+
     /// Returns a handle of the same stores, whose [`Stores::check_access`] covers only its own reads.
     pub fn create_handle(&self) -> LocalStores {
         LocalStores {
             readers: self.readers.clone(),
+            failure_detectors: self.failure_detectors.clone(),
             audited_slot_paths: self.audited_slot_paths.clone(),
             is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
             failure: OnceLock::new(),
         }
     }
 
-    /// Repeats `read` on the store of `node` while it fails, and records its last error.
     fn read_store<T, E: Display>(&self, node: NodeId, read: impl Fn(&Reader) -> Result<Option<T>, E>) -> Option<T> {
+        let has_failed = || self.failure_detectors.get(node.as_usize()).is_some_and(NodeFailureDetector::has_failed);
+        self.read_required_store(node, |reader| {
+            read(reader).or_else(|error| if has_failed() { Ok(None) } else { Err(error) })
+        })
+    }
+
+    /// Repeats `read` on the store of `node` while it fails, and records its last error.
+    fn read_required_store<T, E: Display>(
+        &self,
+        node: NodeId,
+        read: impl Fn(&Reader) -> Result<Option<T>, E>,
+    ) -> Option<T> {
         let reader = self.readers.get(node.as_usize())?;
         let result = (|| read(reader)).retry(READ_RETRIES).when(|_| self.failure.get().is_none()).call();
         result.inspect_err(|error| _ = self.failure.set(error.to_string())).ok()?
     }
 
     fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
+        if let ShardSearch::RequiredArchive = search {
+            return self.read_required_store(validator, |reader| reader.read_shard(payload));
+        }
         self.read_store(validator, |reader| match (reader.read_shard(payload)?, search) {
             (None, ShardSearch::ArchiveAndLog) => reader.read_logged_shard(payload),
             (shard, _) => Ok(shard),
@@ -196,14 +226,16 @@ impl Audit for StoreAudit {
     }
 
     /// A validator that has not saved the slot has its shard only in its log. Logs are slow to search, so they are left
-    /// out once the archives alone show W holders beyond any third (P3).
+    /// out once the archives alone show W holders beyond any third (P3). A shortage counts only if every store is readable.
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap {
         self.count_step();
         let validators = self.config.iter_validators().collect();
         let mut holders = self.stores.filter_holders(&validators, payload, ShardSearch::Archive);
-        if holders.len() < self.config.get_witness_threshold() + self.config.validator_count as usize / 3 {
-            let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();
-            holders.union_with(&self.stores.filter_holders(&others, payload, ShardSearch::ArchiveAndLog));
+        for search in [ShardSearch::ArchiveAndLog, ShardSearch::RequiredArchive] {
+            if holders.len() < self.config.get_witness_threshold() + self.config.validator_count as usize / 3 {
+                let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();
+                holders.union_with(&self.stores.filter_holders(&others, payload, search));
+            }
         }
         (self.payload, self.holders) = (Some(payload), holders.clone());
         self.shards.clear();
@@ -266,7 +298,47 @@ impl Audit for StoreAudit {
 mod tests {
     use std::cell::Cell;
 
+    use slotsim_node::{EventLogWriter, LogEntry, LogItem};
+    use slotsim_results::{FailureKind, Measurement};
+
     use super::*;
+
+    #[test]
+    fn unreadable_store_of_a_failed_node_is_an_error_only_if_too_few_holders_remain() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let arguments = layout.get_node_arguments(&config, NodeId(0));
+        std::fs::create_dir_all(layout.get_node_directory(&config, NodeId(0))).unwrap();
+        std::fs::write(arguments.data_directory, "").unwrap();
+        let failure = Measurement::UnplannedFailure {
+            kind: FailureKind::NodeExit,
+            node: Some(NodeId(0)),
+            host: None,
+            wall_time_lost: 0,
+        };
+        let mut log = EventLogWriter::open(&arguments.event_log).unwrap();
+        log.append_entry(&LogEntry { time: 0, item: LogItem::Measurement(failure) });
+        log.write_frames().unwrap();
+
+        let mut audit = StoreAudit::new(&config, Arc::new(LocalStores::open(&config, |_| &layout)));
+        let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
+        assert!(audit.filter_working_set_holders(&config.iter_validators().collect(), payload).is_empty());
+        audit.check_access().unwrap();
+        assert!(audit.get_shard_holders(payload).is_empty());
+        assert!(audit.check_access().unwrap_err().to_string().contains("validator-0"));
+    }
+
+    #[test]
+    #[should_panic(expected = "a flipped bit has raised the audited slot")]
+    fn corrupt_audited_slot_releases_no_unaudited_shard() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        stores.release_shards(Slot(100)).unwrap();
+        let text = std::fs::read_to_string(layout.get_audited_slot_path()).unwrap();
+        std::fs::write(layout.get_audited_slot_path(), text.replacen("100", "900", 1)).unwrap();
+        assert!(stores.get_released_slot() <= Slot(100), "a flipped bit has raised the audited slot");
+    }
 
     #[test]
     fn only_data_that_a_successful_read_lacks_is_absent() {

@@ -31,7 +31,7 @@ pub fn check(directory: &RunDirectory) -> Result<Summary> {
         let layouts: BTreeMap<_, _> = plan.iter_remaining_hosts().zip(layouts).collect();
         let node_hosts = plan.list_node_hosts(&genesis.config);
         let stores = LocalStores::open(&genesis.config, |node| &layouts[&node_hosts[node.as_usize()]]);
-        StoreAudit::new(&genesis.config, Arc::new(stores))
+        StoreAudit::new(&genesis.config, Arc::new(stores.require_every_store()))
     });
     let stores = audit.as_mut().map(|audit| audit as &mut dyn Audit).map_err(|cause| cause.clone());
     let sources = CheckSources { stores, scenario_text: Some(&genesis.scenario) };

@@ -95,6 +95,18 @@ fn refuses_another_format_version() {
 }
 
 #[test]
+#[should_panic(expected = "UnknownFormat")]
+fn flipped_bit_that_raises_the_version_does_not_block_the_writer() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    append_frames(&path, &[create_entry(0)]);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[7] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    EventLogWriter::open(&path).unwrap();
+}
+
+#[test]
 fn entries_of_any_kind_length_and_time_survive() {
     let create_random_entry = |index: u64| {
         let draw = |stream, bound| derive_index(1, stream, &[index], bound);

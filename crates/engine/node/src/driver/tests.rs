@@ -166,3 +166,38 @@ fn change_of_the_store_is_logged_once_although_starts_are_interrupted() {
         (0..2).for_each(|_| assert_eq!(start_node(), expected));
     }
 }
+
+/// Flushes a lock, and writes the earlier contents of the node's files in place. Calls `finish_file` for each, and
+/// returns the event log after the next start.
+fn restore_node_directory(finish_file: fn(&Path)) -> Vec<LogItem> {
+    let directory = tempfile::tempdir().unwrap();
+    let start_node = || run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
+    start_node();
+    let paths = ["events", "events.flushed", "data/log-0", "data/log-1"].map(|name| directory.path().join(name));
+    let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
+    run_validator(directory.path(), 1, Vec::new(), |driver| {
+        let lock = BlockRef { slot: Slot(1), ..BlockRef::default() };
+        driver.store.append(Write::Safety(SafetyState { lease_slot: Slot(1), lock })).unwrap();
+        driver.store.get_flusher().flush().unwrap();
+    });
+    for (bytes, path) in copies {
+        fs::write(&path, bytes).unwrap();
+        finish_file(&path);
+    }
+    start_node()
+}
+
+#[test]
+#[should_panic(expected = "the restored snapshot is not logged")]
+fn restored_file_system_snapshot_of_a_node_is_logged() {
+    assert_ne!(restore_node_directory(|_| ()), [], "the restored snapshot is not logged");
+}
+
+#[test]
+#[should_panic(expected = "the lost lock is not logged as a lost disk: [Measurement(DiskReplaced")]
+fn restored_node_directory_that_lacks_only_votes_counts_as_a_lost_disk() {
+    let items =
+        restore_node_directory(|path| fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());
+    let expected = LogItem::Measurement(Measurement::DiskLost(NodeId(1)));
+    assert!(items.contains(&expected), "the lost lock is not logged as a lost disk: {items:?}");
+}
