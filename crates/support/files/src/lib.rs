@@ -5,7 +5,6 @@
 use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -81,6 +80,7 @@ pub fn rewrite_pages(path: &Path, offsets: Range<u64>) -> io::Result<()> {
 }
 
 /// Evicts the clean pages of `length` bytes at `offset` from the page cache. `None` means up to the end of the file.
-pub fn evict_pages(file: &File, offset: u64, length: Option<NonZeroU64>) -> io::Result<()> {
+#[cfg(target_os = "linux")]
+pub fn evict_pages(file: &File, offset: u64, length: Option<std::num::NonZeroU64>) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::DontNeed)?)
 }
