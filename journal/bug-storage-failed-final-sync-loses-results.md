@@ -11,6 +11,7 @@ An event log that cannot be synced is still an error.
 
 On the wall clock the script then still failed, because the checker stopped at the unreadable store. The store of a node that is down after an unplanned exit now counts as holding nothing
 while it is unreadable. If the other stores then have fewer than W holders beyond any third, the error stands, so an unreadable store cannot make a payload count as lost. `check` still requires every store.
+The final seal failed next, and now omits an unreadable store (`final_seal_omits_only_the_unreadable_store`).
 
 **Where else.** The sync can also report a failed writeback of the past. The file is then written again and synced once more. No test injects that.
 

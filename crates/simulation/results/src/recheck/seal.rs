@@ -74,8 +74,10 @@ pub fn create_final_seal(directory: &RunDirectory, is_traced: bool, has_ended: b
     seal.extend(hosts.iter().map(|name| (name.clone(), SealedFile::Directory)));
     for parent in hosts.iter().map(|host| format!("{host}/nodes")).chain(["nodes".into()]).filter(|_| has_ended) {
         for node in list_entries(directory, &parent, &["validator-", "builder-"])? {
-            let names = list_entries(directory, &format!("{node}/data"), &STORE_FILE_PREFIXES)?;
-            seal.extend(create_seal(directory, names.iter().map(String::as_str))?);
+            let store_seal = list_entries(directory, &format!("{node}/data"), &STORE_FILE_PREFIXES)
+                .and_then(|names| create_seal(directory, names.iter().map(String::as_str)));
+            // A store on a failed disk has no contents to seal, and must not cost the run its results.
+            seal.extend(store_seal.unwrap_or_default());
         }
     }
     Ok(seal)
@@ -115,5 +117,26 @@ impl FileCheck<'_> {
                 _ => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn final_seal_omits_only_the_unreadable_store() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = RunDirectory::create(Some(root.path()), "test", "live", "").unwrap();
+        for name in [SLOTS_CSV_FILE, NODES_CSV_FILE, SUMMARY_FILE] {
+            fs::write(root.path().join(name), "{}").unwrap();
+        }
+        let names = ["nodes/validator-0/data/log-0", "nodes/validator-1/data/log-0"];
+        let paths = names.map(|name| root.path().join(name));
+        paths.iter().for_each(|path| fs::create_dir_all(path.parent().unwrap()).unwrap());
+        std::os::unix::fs::symlink(&paths[0], &paths[0]).unwrap();
+        fs::write(&paths[1], "").unwrap();
+        let seal = create_final_seal(&directory, false, true).unwrap();
+        assert_eq!(names.map(|name| seal.contains_key(name)), [false, true]);
     }
 }
