@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
-use super::Host;
 use super::agent::AgentEvent;
 use super::directory::HostDirectory;
 use super::interruption::{record_log_ends, record_outages};
+use super::{Host, read_time_bound};
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
 use crate::preflight::{self, Preflight};
@@ -133,6 +133,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         layout: layout.clone(),
         state: host.state.clone(),
         stored_data: stored_data.clone(),
+        initial_time_bound: host.context.clock.is_none().then(|| read_time_bound(&layout)).transpose()?,
         ..HostReport::default()
     }));
     let service = DataService::start(

@@ -75,12 +75,14 @@ impl Reporter {
             state.max_private_memory_bytes = peak.max_private_memory_bytes;
             state.max_validator_memory_bytes = peak.max_validator_memory_bytes;
             if let Some(report) = &self.published_report {
-                *report.lock() = HostReport {
+                let mut report = report.lock();
+                *report = HostReport {
                     layout: self.layout.clone(),
                     state: state.clone(),
                     pids: raw_pids,
                     sample: latest_sample.clone(),
                     stored_data: None,
+                    initial_time_bound: report.initial_time_bound,
                 };
             }
             // Event logs are not synced, so after a power loss `resume` takes the time from this file.

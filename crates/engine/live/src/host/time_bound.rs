@@ -69,3 +69,17 @@ pub fn start_bound_writer(
     thread::Builder::new().name("time-bound".into()).spawn(run)?;
     Ok(write_count)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a flipped bit has changed the bound")]
+    fn corrupt_time_bound_is_not_accepted() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        std::fs::write(layout.get_time_bound_path(), format_bound(1999).replacen("1999", "9999", 1)).unwrap();
+        assert_ne!(read_time_bound(&layout).ok(), Some(9999), "a flipped bit has changed the bound");
+    }
+}

@@ -18,6 +18,7 @@ use super::exclusion::announce_exclusion;
 use super::link_cuts::LinkCuts;
 use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
 use crate::check_loop::MAX_UNCHECKED_SLOTS;
+use crate::host::is_time_bound_outdated;
 use crate::plan::{HostPhase, Plan};
 use crate::tail::{EventSource, record_entry};
 
@@ -56,6 +57,15 @@ impl HostBuffer {
             Measurement::NodeUnobserved
         } else {
             Measurement::DiskLost
+        }
+    }
+
+    /// Notes a new process of the host, whose previous one had reached `reported_time`. On the wall clock the host cannot
+    /// tell a restored `initial_time_bound` from a long outage.
+    fn record_restart(&mut self, config: &Config, reported_time: Nanos, initial_time_bound: Option<Nanos>) {
+        self.add_measurement(Measurement::NodeUnobserved);
+        if initial_time_bound.is_some_and(|bound| is_time_bound_outdated(config, bound, reported_time)) {
+            self.add_measurement(Measurement::DiskReplaced);
         }
     }
 
@@ -99,8 +109,8 @@ impl RemoteEvents {
                 has_later_entries: true,
                 is_loss_recorded: false,
             }));
-            let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
-            thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
+            let (cluster_client, config, shared_buffer) = (cluster_client.clone(), config.clone(), buffer.clone());
+            thread::spawn(move || gather_events(&cluster_client, &config, host_index, &shared_buffer, cursor));
             buffer
         };
         let buffers = (0..cluster_client.get_host_count()).map(start_host).collect();
@@ -132,12 +142,14 @@ impl RemoteEvents {
 
 fn gather_events(
     cluster_client: &ClusterClient,
+    config: &Config,
     host_index: usize,
     buffer: &Mutex<HostBuffer>,
     mut cursor: EventCursor,
 ) {
     let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
     let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count());
+    let mut reported_time = 0;
     while !cluster_client.is_closed() && !cluster_client.is_excluded(host_index) {
         let is_full = |buffer: &HostBuffer| {
             buffer.queues.values().map(VecDeque::len).sum::<usize>() > max_entry_count
@@ -165,8 +177,9 @@ fn gather_events(
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
                 if process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id) && cursor.time >= 0 {
-                    buffer.add_measurement(Measurement::NodeUnobserved);
+                    buffer.record_restart(config, reported_time, batch.report.0.initial_time_bound);
                 }
+                reported_time = batch.report.0.state.time;
                 for (node, entry) in batch.entries {
                     buffer.queues.entry(node).or_default().push_back(entry);
                 }
@@ -256,12 +269,12 @@ impl EventSource for RemoteEvents {
 #[cfg(test)]
 mod tests {
     use slotsim_clock::ClockTable;
+    use slotsim_types::Slot;
 
     use super::*;
 
-    /// Returns what a check in slot 10 records for a lost host while the clock is in `clock_slot`.
-    fn select_measurement(clock_slot: Nanos, has_gathered_entries: bool) -> Measurement {
-        let mut buffer = HostBuffer {
+    fn create_buffer() -> HostBuffer {
+        HostBuffer {
             queues: [(NodeId(0), VecDeque::new())].into(),
             end_time: 10 * SECOND,
             links_end_time: Nanos::MAX,
@@ -269,7 +282,24 @@ mod tests {
             needed_time: 0,
             has_later_entries: true,
             is_loss_recorded: false,
-        };
+        }
+    }
+
+    #[test]
+    fn restart_counts_as_a_replacement_only_if_the_bound_precedes_the_last_report() {
+        let config = Config::new_uniform(4, 1);
+        let get_time = |slot| config.get_slot_start(Slot(slot));
+        for (bound_slot, expected) in [(Some(6), true), (Some(20), false), (None, false)] {
+            let mut buffer = create_buffer();
+            buffer.record_restart(&config, get_time(20), bound_slot.map(get_time));
+            let item = LogItem::Measurement(Measurement::DiskReplaced(NodeId(0)));
+            assert_eq!(buffer.queues[&NodeId(0)].iter().any(|entry| entry.item == item), expected);
+        }
+    }
+
+    /// Returns what a check in slot 10 records for a lost host while the clock is in `clock_slot`.
+    fn select_measurement(clock_slot: Nanos, has_gathered_entries: bool) -> Measurement {
+        let mut buffer = create_buffer();
         if has_gathered_entries {
             buffer.end_time = clock_slot * SECOND;
             buffer.add_measurement(Measurement::NodeDown);

@@ -94,6 +94,8 @@ pub struct HostReport {
     pub sample: Option<ResourceSample>,
     /// Where the previous attempt ended on this host, while it waits for the plan's `interrupted_at`.
     pub stored_data: Option<HostData>,
+    /// On the wall clock: the bound in the host's directory when this process started.
+    pub initial_time_bound: Option<Nanos>,
 }
 
 /// Sends a type that already has a JSON form, because it is also a file.
