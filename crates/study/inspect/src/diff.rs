@@ -119,7 +119,8 @@ fn compare_metrics([left, right]: &[Run; 2]) -> Table {
     let mut table = Table::new();
     // The simulator's own cost differs between any two runs.
     for metric in METRICS.iter().filter(|metric| metric.name != "cpu_seconds_per_slot") {
-        let values = [left, right].map(|run| metric.sample_run(&run.summary, &run.rows).map(Sample::get_value));
+        let values =
+            [left, right].map(|run| metric.sample_run(&run.summary, &run.rows).and_then(Sample::get_known_value));
         if values[0] != values[1] {
             let difference = metric.subtract_runs((&right.summary, &right.rows), (&left.summary, &left.rows));
             let [left, right] =

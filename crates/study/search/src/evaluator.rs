@@ -142,7 +142,7 @@ impl Evaluator for EngineEvaluator<'_> {
             self.run_count += 1;
             self.slot_count += slot_count;
             let (point, seed) = (&points[index], self.space.first_seed + offset);
-            let value = sample.map_or(String::new(), |sample| sample.get_value().to_string());
+            let value = sample.and_then(Sample::get_known_value).map_or(String::new(), |value| value.to_string());
             self.space
                 .list_labels(point)
                 .iter()

@@ -69,7 +69,13 @@ pub fn find_extreme(evaluator: &mut impl Evaluator, plan: &ExtremePlan) -> Resul
         slot_count: plan.slot_count,
         seed_offsets: first_offset..first_offset + plan.seed_count,
     })?;
-    let estimate = plan.metric.estimate_mean(&samples[0]).with_context(describe_absence)?;
+    let estimate = plan.metric.estimate_mean(&samples[0]).with_context(|| {
+        format!(
+            "the mean of {} is unknown on the new seeds of the best combination; {} has the runs",
+            plan.metric.name,
+            crate::evaluator::TRIALS_FILE
+        )
+    })?;
     Ok(Extreme { point, estimate, candidate_count, finalists })
 }
 

@@ -98,6 +98,9 @@ impl Estimate {
         quantile: f64,
     ) -> Option<Estimate> {
         let (run_count, first_value) = (values.len(), *values.first()?);
+        if !values.iter().all(|value| value.is_finite()) {
+            return None;
+        }
         if values.iter().all(|&value| value == first_value) {
             return Some(Estimate { run_count, mean: first_value, interval: None });
         }

@@ -33,10 +33,15 @@ enum Source {
 #[derive(Clone, Copy, Debug)]
 pub enum Sample {
     Rate(RateSample),
+    /// Infinity is an unknown value above those that the run measured. A mean or difference that includes it is unknown.
     Figure(f64),
 }
 
 impl Sample {
+    pub fn get_known_value(self) -> Option<f64> {
+        Some(self.get_value()).filter(|value| value.is_finite())
+    }
+
     pub fn get_value(self) -> f64 {
         match self {
             Sample::Rate(rate) => rate.get_percent(),
@@ -260,27 +265,19 @@ pub const METRICS: &[Metric] = &[
         (run.format_version >= 2).then_some(&run.slots.delay_bound.evidence.slots)
     }),
     define_metric("block_p99_ms", "Block arrival, p99", "ms", |run| {
-        Histograms::find_percentile(&run.histograms.block_arrival_ms, run.histograms.missing_arrivals.block_count, 99)
+        find_arrival_percentile(&run.histograms.block_arrival_ms, run.histograms.missing_arrivals.block_count, 99)
     }),
     define_metric("payload_p50_ms", "Payload arrival, p50", "ms", |run| {
-        Histograms::find_percentile(
-            &run.histograms.payload_arrival_ms,
-            run.histograms.missing_arrivals.payload_count,
-            50,
-        )
+        find_arrival_percentile(&run.histograms.payload_arrival_ms, run.histograms.missing_arrivals.payload_count, 50)
     }),
     define_metric("payload_p99_ms", "Payload arrival, p99", "ms", |run| {
-        Histograms::find_percentile(
-            &run.histograms.payload_arrival_ms,
-            run.histograms.missing_arrivals.payload_count,
-            99,
-        )
+        find_arrival_percentile(&run.histograms.payload_arrival_ms, run.histograms.missing_arrivals.payload_count, 99)
     }),
     define_metric("proof_p50_ms", "Proof arrival, p50", "ms", |run| {
-        Histograms::find_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 50)
+        find_arrival_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 50)
     }),
     define_metric("proof_p99_ms", "Proof arrival, p99", "ms", |run| {
-        Histograms::find_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 99)
+        find_arrival_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 99)
     }),
     define_metric("time_to_save_p50_ms", "Time to save, p50", "ms", |run| Some(run.time_to_save_ms?.p50)),
     define_metric("time_to_save_p99_ms", "Time to save, p99", "ms", |run| Some(run.time_to_save_ms?.p99)),
@@ -322,6 +319,11 @@ pub const METRICS: &[Metric] = &[
     },
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];
+
+/// Returns infinity if the percentile falls among the `missing_count` arrivals that never happened.
+fn find_arrival_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64) -> Option<f64> {
+    Histograms::find_percentile(bins, missing_count, percent).or((missing_count > 0).then_some(f64::INFINITY))
+}
 
 fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
     (denominator > 0.0).then(|| numerator / denominator)

@@ -29,7 +29,7 @@ pub struct PointResult {
     pub quantities: Vec<Option<f64>>,
     /// The finished runs, by seed.
     pub runs: Vec<RunResult>,
-    /// For each of [`METRICS`]; `None` if no run has a value.
+    /// For each of [`METRICS`]; `None` if no run has a value, or if that of any run is unknown.
     pub estimates: Vec<Option<Estimate>>,
     /// For each varied key, the difference in each of [`METRICS`] from the point with that key's first value; `None` if
     /// this point has the first value.
@@ -188,7 +188,7 @@ pub fn combine_exit_statuses(statuses: impl IntoIterator<Item = Option<u8>>) -> 
 impl RunResult {
     /// Returns the metric at `metric_index` in 12 s terms, rounded to a microsecond as in the report, if it is a time.
     fn get_scaled_time(&self, metric_index: usize) -> Option<f64> {
-        let time = self.values[metric_index].filter(|_| METRICS[metric_index].unit == "ms")?;
+        let time = self.samples[metric_index].filter(|_| METRICS[metric_index].unit == "ms")?.get_value();
         Some((time * (REAL_SLOT_MS / self.slot_ms) * 1000.0).round() / 1000.0)
     }
 
@@ -214,7 +214,7 @@ impl RunResult {
                 .filter_map(|(name, promise)| (!promise.is_exercised).then_some(name))
                 .collect(),
             violations: list_violations(&summary),
-            values: samples.iter().map(|sample| sample.map(Sample::get_value)).collect(),
+            values: samples.iter().map(|sample| sample.and_then(Sample::get_known_value)).collect(),
             digest: summary.digest,
             fault_model_exceeded_in_slot: summary.fault_model_exceeded_in_slot,
             dropped_faults: summary.dropped_faults,

@@ -445,3 +445,26 @@ fn later_key_adds_to_a_table_that_a_variant_has_emptied() {
     let grid = create_grid(&["timing=defaults(timing={})", "timing.slot=2s,3s"], &[], 1).unwrap();
     assert_eq!(grid.get_manifest().get_point_count(), 2);
 }
+
+#[test]
+fn seed_with_an_unknown_arrival_percentile_leaves_the_mean_and_differences_unknown() {
+    let output = tempfile::tempdir().unwrap();
+    let grid = create_grid(&["prover.cost=100ms,200ms"], &[], 2).unwrap();
+    let names = execute_sweep(&grid, output.path(), VirtualRunner::default());
+    let path = output.path().join("runs").join(&names[3]).join("summary.json");
+    let mut summary: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    summary["histograms"]["missing_arrivals"]["proof_count"] = 10.into();
+    fs::write(&path, summary.to_string()).unwrap();
+
+    let results = SweepResults::read(&SweepDirectory::open(output.path()).unwrap()).unwrap();
+    let point = &results.points[1];
+    for (name, is_known) in [("proof_p50_ms", true), ("proof_p99_ms", false)] {
+        let index = slotsim_sweep::METRICS.iter().position(|metric| metric.name == name).unwrap();
+        assert_eq!(results.points[0].estimates[index].unwrap().run_count, 2);
+        assert_eq!([0, 1].map(|run_index| point.runs[run_index].values[index].is_some()), [true, is_known]);
+        assert_eq!(point.estimates[index].is_some(), is_known, "the mean of {name}");
+        for differences in [&point.differences, &point.scaled_differences] {
+            assert_eq!(differences[0].as_ref().unwrap()[index].is_some(), is_known, "the difference of {name}");
+        }
+    }
+}
