@@ -122,3 +122,40 @@ fn wiped_node_with_a_slow_clock_is_not_caught_up_below_its_reported_slot() {
         assert!(saved_slot >= reported_slot, "node {node} is caught up at slot {saved_slot} after {reported_slot}");
     }
 }
+
+/// An open bug: the node gets delayed certificates above r, and reaches only a peer whose chain is old too.
+#[test]
+#[should_panic(expected = "is caught up below its reported slot")]
+fn wiped_node_with_a_slow_clock_is_not_caught_up_by_old_certificates() {
+    let (mut cluster, node, stale_peer) = (create_cluster(7, 2), NodeId(3), NodeId(4));
+    cluster.run_until_slot(16);
+    let (sender, delayed_messages) = std::sync::mpsc::channel();
+    cluster.filter = Box::new(move |_, from, to, message| {
+        if to == node {
+            sender.send((from, message.clone())).unwrap();
+        }
+        (to != node).then_some(0)
+    });
+    cluster.run_until_slot(18);
+    drop_messages(&mut cluster, |_, _, _, _| false);
+    cluster.run_until_slot(22);
+    drop_messages(&mut cluster, move |_, from, to, _| (from == stale_peer) != (to == stale_peer));
+    cluster.run_until_slot(30);
+    let minority = [node, stale_peer];
+    drop_messages(&mut cluster, move |_, from, to, _| minority.contains(&from) != minority.contains(&to));
+    let reported_slot = cluster.get_status(node).saved_slot;
+    cluster.crash_node(node);
+    cluster.run_until_slot(31);
+    cluster.hosts[node.as_usize()].disk = Disk::default();
+    cluster.hosts[node.as_usize()].clock_offset = -20 * cluster.protocol.config.timing.slot_duration;
+    cluster.restart_node(node);
+    for (from, message) in delayed_messages {
+        cluster.deliver_input(node, Input::Message { from, received_at: cluster.now, message });
+    }
+    cluster.run_until_slot(45);
+    let status = cluster.get_status(node);
+    assert!(
+        !status.is_caught_up || status.saved_slot >= reported_slot,
+        "node {node} is caught up below its reported slot {reported_slot}: {status:?}"
+    );
+}

@@ -239,3 +239,38 @@ fn builder_that_never_regains_its_state_leaves_recovery_incomplete() {
         assert_eq!(run.check().0.promises.recovery.status, expected);
     }
 }
+
+/// Returns the marks of a recovery of validator 3 from slot 4 to slot 18, while `fault` is in force in slots 2 to 15.
+fn list_marked_ranges_of_long_recovery(fault: &str) -> Vec<(u64, u64)> {
+    let mut run = create_run(&format!("{{ {fault}, slots = '2-15' }}"));
+    add_restart(&mut run, 4, NodeExit, 3, None);
+    run.alter_events(|_, _, event| !matches!(event, Event::Recovered { .. }));
+    run.add_event(get_time(16, 0), 3, Event::Recovered { first_slot: Slot(18) });
+    list_marked_ranges(run)
+}
+
+#[test]
+fn recovering_validator_that_would_complete_the_quorum_marks_slots() {
+    assert_eq!(list_marked_ranges_of_long_recovery("kind = 'pause', validators = '7-9'"), [(3, 18)]);
+}
+
+/// An open bug: the evidence does not say which validators are on one side of a partition.
+#[test]
+#[should_panic(expected = "slots that lack only validator 3 are unmarked")]
+fn recovering_validator_that_would_complete_the_quorum_of_its_side_of_a_partition_marks_slots() {
+    let ranges = list_marked_ranges_of_long_recovery("kind = 'partition', groups = [{ validators = '7-9' }]");
+    assert_eq!(ranges, [(3, 18)], "slots that lack only validator 3 are unmarked");
+}
+
+/// An open bug: the probe records no request that gets `overloaded` or times out in a node's queue, so this is the
+/// checker's input for a live run in which no node's queue ever drains.
+#[test]
+#[should_panic(expected = "availability holds without an answered retrieval")]
+fn live_run_in_which_no_node_answers_a_retrieval_leaves_availability_incomplete() {
+    let mut run = Run::new(&"p".repeat(100));
+    let mut recorder = Recorder::new_in_memory(run.options.clone());
+    run.feed(&mut recorder, 1, u64::from(u32::MAX));
+    let report = EngineReport { is_complete: true, clock: Some("paced".into()), ..Default::default() };
+    let status = recorder.finish_with_rows([], &mut run.disks, report).unwrap().0.promises.availability.status;
+    assert_ne!(status, PromiseStatus::Holds, "availability holds without an answered retrieval");
+}
