@@ -1,10 +1,16 @@
 //! C6: how long the chain stops after every builder has lost its disk.
 
+use slotsim_results::SlotRow;
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, run_in_memory};
 
 /// The limit that docs/concepts/retention.md gives for the default links.
 const MAX_EMPTY_SLOT_COUNT: usize = 6;
+
+fn run_scenario(text: &str) -> Vec<SlotRow> {
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+    run_in_memory(&scenario, RunOptions { thread_count: Some(1), ..RunOptions::default() }).unwrap().rows
+}
 
 /// Returns the slots without a block, up to `limit`, after the builders restart at the end of a snapshot interval.
 fn count_empty_slots(validator_count: u32, builder_count: u32, settings: &str, limit: usize) -> usize {
@@ -13,9 +19,7 @@ fn count_empty_slots(validator_count: u32, builder_count: u32, settings: &str, l
          faults = [{{ kind = 'crash', slots = '510', builders = 'all', disk = 'empty' }}]",
         511 + limit
     );
-    let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
-    let rows = run_in_memory(&scenario, RunOptions { thread_count: Some(1), ..RunOptions::default() }).unwrap().rows;
-    rows[510..].iter().take(limit).take_while(|row| row.block_id.is_none()).count()
+    run_scenario(&text)[510..].iter().take(limit).take_while(|row| row.block_id.is_none()).count()
 }
 
 fn assert_chain_continues(validator_count: u32, builder_count: u32, payload_size: &str) {
@@ -37,6 +41,21 @@ fn slow_retrieval_does_not_hold_up_the_later_ones() {
 #[test]
 fn large_payloads_shorten_the_snapshot_interval() {
     assert_chain_continues(16, 2, "16MB");
+}
+
+#[test]
+fn builder_does_not_wait_for_builders_that_are_down() {
+    for (validator_count, builder_count, last_down_index) in [(7, 16, 14), (4, 4, 2), (4, 8, 6), (7, 40, 30)] {
+        let text = format!(
+            "slots = 145\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}\npayload.size = '2MB'
+             faults = [
+                 {{ kind = 'crash', slots = '120', builders = 'all', disk = 'empty' }},
+                 {{ kind = 'crash', slots = '120-142', builders = '0-{last_down_index}' }},
+             ]"
+        );
+        let empty_count = run_scenario(&text).iter().filter(|row| row.block_id.is_none()).count();
+        assert!(empty_count <= MAX_EMPTY_SLOT_COUNT, "{empty_count} slots have no block in:\n{text}");
+    }
 }
 
 /// See journal/bug-core-builder-recovery-exceeds-six-slots.md.

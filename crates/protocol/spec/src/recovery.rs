@@ -1,7 +1,7 @@
 //! R1 to R4 and C6: what a node waits for after a start, because its disk may be stale or empty.
 
 use crate::signing::SigningState;
-use slotsim_types::{BlockRef, Config, NodeId, SECOND, SafetyState, Slot, Statement, View};
+use slotsim_types::{BlockRef, Config, SECOND, SafetyState, Slot, Statement, View};
 
 /// R1: returns r, the last slot in which the node may have signed. The extra slot allows for a clock that lags.
 pub fn compute_restart_slot(clock_slot: Slot, stored_lease_slot: Slot) -> Slot {
@@ -87,14 +87,14 @@ pub fn estimate_transfer_slots(config: &Config, byte_count: u64) -> f64 {
     2.0 * 8.0 * byte_count as f64 / bits_per_second as f64 / slot_seconds
 }
 
-/// C6: returns the slots that `node` waits before it downloads `byte_count` bytes from one validator. The number of
-/// builders that download starts at one, and doubles after every [`estimate_transfer_slots`]. Validators do not wait.
+/// C6: returns the slots that a builder waits before it downloads `byte_count` bytes from one validator, while
+/// `predecessor_count` builders with lower indices are recovering. The number of builders that download starts at one,
+/// and doubles after every [`estimate_transfer_slots`].
 ///
 /// One builder with the chain and the state is enough for blocks to continue, and the others can download both from it.
 /// If all of them recovered at once, they would share the validators' uplinks and finish together.
-pub fn get_recovery_delay_slots(config: &Config, node: NodeId, byte_count: u64) -> u32 {
-    let builder_index = node.0.saturating_sub(config.validator_count);
-    match (builder_index + 1).ilog2() {
+pub fn get_recovery_delay_slots(config: &Config, predecessor_count: u32, byte_count: u64) -> u32 {
+    match (predecessor_count + 1).ilog2() {
         0 => 0,
         rank => (f64::from(rank) * estimate_transfer_slots(config, byte_count)) as u32,
     }

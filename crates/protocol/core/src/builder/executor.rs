@@ -8,7 +8,7 @@ use super::snapshots::{SnapshotSearch, SnapshotServer};
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
-use slotsim_spec::recovery::{estimate_transfer_slots, get_recovery_delay_slots};
+use slotsim_spec::recovery::estimate_transfer_slots;
 use slotsim_types::{
     Block, ChainSegment, Context, Digest, ExecutionState, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
     SNAPSHOT_BYTES, Slot, Snapshot, SnapshotPage, Work, derive_index,
@@ -74,6 +74,11 @@ impl Executor {
 
     pub fn get_saved_state(&self) -> Option<&Snapshot> {
         self.saved.as_ref()
+    }
+
+    /// Returns whether the builder needs a snapshot or a replay to reach the head's pre-state.
+    pub fn is_recovering(&self) -> bool {
+        self.has_lagged || self.lagging_slot_count > 0
     }
 
     pub fn find_state(&self, root: &Digest) -> Option<&Arc<dyn ExecutionState>> {
@@ -196,7 +201,7 @@ impl Executor {
     /// C6: rebuilds a coded snapshot above `state_slot`, if there is one, and replays the saved payloads.
     fn recover_from_validators(&mut self, context: &mut Context, follower: &mut Follower, state_slot: Slot) {
         let shard_bytes = context.config.get_shard_length(SNAPSHOT_BYTES).into();
-        let delay_slots = get_recovery_delay_slots(context.config, context.node, shard_bytes);
+        let delay_slots = follower.chain.recovery_order.get_delay_slots(context, shard_bytes);
         let Some(elapsed_slots) = self.lagging_slot_count.checked_sub(delay_slots) else { return };
         let timeout_slots = CODED_SNAPSHOT_TIMEOUT_SLOTS + estimate_transfer_slots(context.config, shard_bytes) as u32;
         if (!self.restore_coded_snapshot(context, follower, state_slot) || elapsed_slots > timeout_slots)
@@ -213,7 +218,7 @@ impl Executor {
         let slot_count = follower.chain.get_tip_slot().0 - first.slot.0;
         // Validators send each payload twice: as shards to a rebuilder, and whole to this builder.
         let total_bytes = 2 * slot_count * read_bytes / self.replay_blocks.len() as u64;
-        get_recovery_delay_slots(context.config, context.node, total_bytes / u64::from(context.config.validator_count))
+        follower.chain.recovery_order.get_delay_slots(context, total_bytes / u64::from(context.config.validator_count))
     }
 
     /// Keeps the pre-state of the latest snapshot block for the validators, if the builder has it now.

@@ -79,6 +79,7 @@ impl Builder {
             Message::Repair(RepairMessage::SnapshotPart(part)) => {
                 follower.payloads.handle_snapshot_part(context, from, *part)
             }
+            Message::Heartbeat(_) => return follower.chain.recovery_order.handle_heartbeat(context, from),
             Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
             Message::Transfer(transfer) if context.config.is_builder(from) => {
                 return self.mempool.add_transfer(transfer, self.executor.get_saved_state());
@@ -103,6 +104,11 @@ impl Builder {
         self.publisher.publish_deferred_proofs(context, follower, &mut self.executor);
         self.shard_supply.advance(context, follower);
         self.executor.advance(context, follower);
+        // Just after a restart, a builder does not know yet how far behind it is.
+        let is_starting = follower.get_restart_slot().is_some_and(|slot| context.get_slot() <= slot);
+        if is_starting || follower.chain.is_far_behind() || self.executor.is_recovering() {
+            follower.chain.recovery_order.send_heartbeats(context);
+        }
         self.mempool.update_state(self.executor.get_saved_state());
         let is_lagging = self.executor.find_state(&follower.chain.tree.get_head().block.pre_state).is_none();
         if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {

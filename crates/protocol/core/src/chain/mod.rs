@@ -2,6 +2,7 @@
 
 mod import;
 mod read_ahead;
+mod recovery_order;
 mod serve;
 mod sync;
 mod tree;
@@ -50,6 +51,7 @@ struct Orphan {
 pub struct Chain {
     pub tree: BlockTree,
     pub changes: VecDeque<ChainChange>,
+    pub recovery_order: recovery_order::RecoveryOrder,
     /// The tip's vote certificate; `None` at genesis.
     vote_certificate: Option<Arc<Aggregate>>,
     /// The highest committed block whose flush has completed.
@@ -74,6 +76,7 @@ impl Chain {
         Chain {
             tree: BlockTree::new(genesis.clone(), certificate),
             changes: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
+            recovery_order: recovery_order::RecoveryOrder::default(),
             vote_certificate: None,
             durable_tip: genesis.clone(),
             visible_tip: genesis.clone(),

@@ -1,12 +1,11 @@
 //! Fetching of blocks that a certificate or an observation names, with their ancestors (O2, R3).
 
-use super::{Chain, read_ahead::ReadAhead, serve};
-use slotsim_spec::recovery::get_recovery_delay_slots;
+use super::{Chain, read_ahead::ReadAhead, recovery_order::RecoveryOrder, serve};
 use slotsim_types::{
     Aggregate, BlockRef, ChainSegment, Context, Message, Nanos, NodeId, Slot, Statement, StatementKind, Timer,
     derive_index,
 };
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 const MAX_TARGETS: usize = 8;
 /// Requests without progress after which a target is dropped. The next certificate starts a new one.
@@ -57,22 +56,21 @@ pub struct Synchronizer {
     request_id: u64,
     /// The slot of the highest certificate that has been a target.
     fetched_slot: Slot,
-    /// C6: the slots in which a builder asks only other builders. They are chosen at the start of a long catch-up.
-    delayed_slots: Option<Range<Slot>>,
+    /// C6: the slot in which a long catch-up started, and the bytes that were missing then.
+    catch_up_start: Option<(Slot, u64)>,
     read_ahead: ReadAhead,
 }
 
 impl Synchronizer {
     /// C6: returns whether this node is a builder that must still ask builders with lower indices for `block_count` blocks.
-    fn update_delay(&mut self, context: &Context, block_count: u64) -> bool {
+    fn update_delay(&mut self, context: &Context, order: &RecoveryOrder, block_count: u64) -> bool {
         if block_count < serve::MIN_SEGMENT_BLOCKS {
-            self.delayed_slots = None;
+            self.catch_up_start = None;
             return false;
         }
         let (slot, byte_count) = (context.get_slot(), block_count * serve::estimate_block_bytes(context.config));
-        let choose_slots =
-            || slot..slot + u64::from(get_recovery_delay_slots(context.config, context.node, byte_count));
-        self.delayed_slots.get_or_insert_with(choose_slots).contains(&slot)
+        let (first_slot, byte_count) = *self.catch_up_start.get_or_insert((slot, byte_count));
+        (first_slot..first_slot + u64::from(order.get_delay_slots(context, byte_count))).contains(&slot)
     }
 
     pub fn has_statement(&self, statement: &Statement) -> bool {
@@ -231,7 +229,7 @@ impl Chain {
             // Unverified observations can name any slot.
             let target_slot = target.aggregate.statement.block.slot.min(context.get_slot());
             let block_count = target_slot.0.saturating_sub(self.get_sync_cursor().0);
-            let is_delayed = self.synchronizer.update_delay(context, block_count);
+            let is_delayed = self.synchronizer.update_delay(context, &self.recovery_order, block_count);
             if is_delayed && !target.is_answered {
                 let builder_index = (context.node.0 - context.config.validator_count) as usize;
                 let counters = [context.node.0.into(), self.synchronizer.request_id];

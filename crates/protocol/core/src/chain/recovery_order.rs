@@ -1,0 +1,62 @@
+//! C6: the order in which builders recover from the validators. Only builders that send heartbeats count toward it.
+
+use slotsim_spec::recovery::get_recovery_delay_slots;
+use slotsim_types::{Context, Message, Nanos, NodeId};
+use std::collections::BTreeMap;
+
+const HEARTBEAT_TIMEOUT_SLOTS: Nanos = 2;
+
+struct Recovery {
+    started_at: Nanos,
+    heartbeat_sent_at: Nanos,
+}
+
+#[derive(Default)]
+pub struct RecoveryOrder {
+    /// This builder's latest recovery.
+    recovery: Option<Recovery>,
+    /// The arrival time of the latest heartbeat from each builder with a lower index.
+    heartbeat_times: BTreeMap<NodeId, Nanos>,
+}
+
+fn is_heartbeat_recent(context: &Context, time: Nanos) -> bool {
+    !context.has_timed_out(time, HEARTBEAT_TIMEOUT_SLOTS * context.config.timing.slot_duration)
+}
+
+impl RecoveryOrder {
+    /// Tells the builders with higher indices that this builder is recovering, at most twice a slot.
+    pub fn send_heartbeats(&mut self, context: &mut Context) {
+        let (config, node, recovery) = (context.config, context.node, self.find_active_recovery(context));
+        if recovery.is_some_and(|it| !context.has_timed_out(it.heartbeat_sent_at, config.timing.slot_duration / 2)) {
+            return;
+        }
+        let started_at = recovery.map_or(context.now, |recovery| recovery.started_at);
+        self.recovery = Some(Recovery { started_at, heartbeat_sent_at: context.now });
+        for builder in config.iter_builders().filter(|&builder| builder > node) {
+            context.send(builder, Message::Heartbeat(context.get_slot()));
+        }
+    }
+
+    pub fn handle_heartbeat(&mut self, context: &Context, from: NodeId) {
+        if context.config.is_builder(from) && from < context.node {
+            self.heartbeat_times.insert(from, context.now);
+        }
+    }
+
+    /// Returns the slots that this node waits before it downloads `byte_count` bytes from one validator.
+    pub fn get_delay_slots(&self, context: &Context, byte_count: u64) -> u32 {
+        let (config, recovery) = (context.config, self.find_active_recovery(context));
+        let predecessor_count =
+            if recovery.is_some_and(|recovery| context.has_timed_out(recovery.started_at, config.get_delay_bound())) {
+                self.heartbeat_times.values().filter(|&&time| is_heartbeat_recent(context, time)).count() as u32
+            } else {
+                // Heartbeats may still be in transit, so every lower index counts. A validator has none.
+                context.node.0.saturating_sub(config.validator_count)
+            };
+        get_recovery_delay_slots(config, predecessor_count, byte_count)
+    }
+
+    fn find_active_recovery(&self, context: &Context) -> Option<&Recovery> {
+        self.recovery.as_ref().filter(|recovery| is_heartbeat_recent(context, recovery.heartbeat_sent_at))
+    }
+}
