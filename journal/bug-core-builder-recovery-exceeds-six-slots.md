@@ -43,4 +43,4 @@ A fix needs evidence that an earlier builder progresses, which a Byzantine build
 Their mutants are `c6-order`, `c6-replay-order`, `r3-read-ahead`, `r3-timeout` and `p4-after-sync`. The script passes.
 
 **Cost.** Snapshots are twice as frequent by default, and 8 times with `payload.max_size = "16MB"`. A replaying builder holds up to 28 payloads instead of 14.
-If the builders with low indices are down, the others start later than they could.
+Builders [wait only for those that are running](bug-rules-recovery-waits-for-down-builders.md).

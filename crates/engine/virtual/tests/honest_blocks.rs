@@ -176,6 +176,33 @@ fn withholding_builder_and_a_lying_third_cost_no_successor_under_sampling() {
     );
 }
 
+/// Returns a scenario in which every third 4 MB proof is released at 60% to 78% of its slot, under `whole` gossip.
+fn format_late_proof_scenario(validator_count: u32, extra_fault: &str) -> String {
+    let format_fault = |index| {
+        format!("{{ kind = 'withhold-proof', slots = '{}', release_at = '{}%' }},", 4 + 3 * index, 60 + 2 * index)
+    };
+    let faults: String = (0..10).map(format_fault).collect();
+    format!(
+        "slots = 34\nvalidators.count = {validator_count}\nbuilders.count = 4\npayload.size = '10kB'
+         network.gossip = 'whole'\nprover.proof_wire_size = '4MB'\nfaults = [{faults}{extra_fault}]"
+    )
+}
+
+/// A6. In a small network, each validator also sends the proof outside gossip, to proposers and to its group.
+#[test]
+fn direct_copies_of_a_late_proof_cost_no_successor_under_whole_gossip() {
+    for delay_fault in ["", "{ kind = 'delay', amount = '4%' }"] {
+        assert_no_lost_slot(&[1, 3], &format_late_proof_scenario(7, delay_fault));
+    }
+}
+
+/// See journal/bug-rules-whole-gossip-still-costs-successor.md.
+#[test]
+#[should_panic(expected = "OutcomeRejected")]
+fn late_proof_whose_gossip_exceeds_the_delay_bound_costs_no_successor() {
+    assert_no_lost_slot(&[8], &format_late_proof_scenario(50, ""));
+}
+
 /// A6.
 #[test]
 fn late_large_proof_costs_no_successor_under_whole_gossip() {

@@ -110,16 +110,20 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
         Message::ProofGossip(gossip) => Some(&gossip.message),
         _ => None,
     };
-    let Some(GossipMessage::Chunk(chunk)) = gossip else {
+    let (slot, byte_count) = if let Some(GossipMessage::Chunk(chunk)) = gossip {
+        (chunk.payload.slot, chunk.payload.length)
+    } else if let Some(proof) = message.get_proof().filter(|_| !config.has_small_proofs() && *to != node) {
+        (proof.claim.block.slot, config.proof_wire_bytes)
+    } else {
         // Samples are never held back, but the builders' data must leave room for them.
         return (config.has_builder_majority() && matches!(message, Message::Shard(_)) && *to != node)
             .then_some(Nanos::MAX);
     };
     // A larger payload overloads the uplink whenever it is released, and that overload is what `whole` gossip models.
-    let mesh_bytes = config.gossip.mesh_degree_high as usize * chunk.payload.length as usize;
+    let mesh_bytes = config.gossip.mesh_degree_high as usize * byte_count as usize;
     (config.gossip.mode == GossipMode::Whole
         && config.get_upload_time(node, mesh_bytes) <= config.timing.observation_deadline)
-        .then(|| config.get_observation_deadline(chunk.payload.slot) - config.get_delay_bound())
+        .then(|| config.get_observation_deadline(slot) - config.get_delay_bound())
 }
 
 fn is_shard_of(message: &Message, slot: Slot) -> bool {

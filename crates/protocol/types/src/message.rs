@@ -97,6 +97,7 @@ pub enum Message {
     /// From the builder that a client called to the other builders.
     Transfer(Transfer),
     /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
+    /// Also from a recovering builder to the builders with higher indices, which then delay their recovery (C6).
     Heartbeat(Slot),
     /// F3 and F5: asks for the proof of this block, now or when the recipient obtains it.
     ProofQuery(BlockRef),
