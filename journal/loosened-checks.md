@@ -56,6 +56,6 @@ With the restored checks, seeds 0 to 3,999 and 30,000 to 33,999 pass under `view
 | So may a block that a Byzantine proposer extends after an empty slot. | Right. One of those seeds needs it, with the same no-op on 0.4.0. |
 | So may any block under `committee` while validators lie. | **Not settled.** None of those seeds needed it, and it does not check that the liars suffice for evidence. |
 | An event log that was replaced counts as lost. | The rule for an erased log. A missing log of a running node is an error. |
-| The live probe discards `overloaded`, `disk_error`, a connect timeout, and a timeout while the node has queued retrievals. | **Weaker, and not settled.** The old check blamed the protocol for the load of other clients. But these probes are not counted, and a queue that never drains would pass. |
-| The time of a failed retrieval on several hosts | **Weaker than the finder's script, and not settled.** The test covers only the parsing of the time, and would pass if the probe did not use it. |
+| The live probe discards `overloaded`, `disk_error`, a connect timeout, and a timeout while the node has queued retrievals. | **Weaker, and not settled.** The old check blamed the protocol for the load of other clients. But these probes are not counted, and [a queue that never drains would pass](bug-probe-discards-overloaded-requests.md). |
+| The time of a failed retrieval on several hosts | **Partly settled.** A process test has the conditions of the finder's script, with longer partitions. No test is known to fail if the probe does not use the node's time. |
 | Format versions, signatures of helpers, the flush count of the removed mode, and the order in `connect_hosts` | They follow the code, and no check is weaker. |

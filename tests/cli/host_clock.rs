@@ -98,3 +98,18 @@ fn time_in_which_a_host_is_stopped_does_not_count_toward_its_linger_time() {
     sleep(Duration::from_millis(500));
     assert_output(&workspace.execute("resume out"), 0, "12 proven");
 }
+
+#[test]
+fn retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_the_fast_clock() {
+    let groups = (0..7).map(|index| format!("{{ validators = '{index}-{index}' }}")).collect::<Vec<_>>().join(", ");
+    let faults = [(10, 8), (28, 12), (46, 20), (64, 40)].map(|(first_slot, offset_ms)| {
+        let slots = format!("{first_slot}-{}", first_slot + 11);
+        format!("{{ kind = 'partition', groups = [{groups}], slots = '{slots}', offset = '{offset_ms}ms' }}")
+    });
+    let workspace = Workspace::new(82, &format!("faults = [{}]", faults.join(", ")));
+    let (options, _ports) = create_host_options();
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
+    workspace.assert_promises_hold(&run.wait_for_output());
+    let examined = workspace.open_run().read_summary().unwrap().promises.availability.examined;
+    assert!(examined.get("excused_retrievals") > Some(&0), "no retrieval failed: {examined:?}");
+}
