@@ -128,6 +128,8 @@ impl BufferPool {
             let directory = self.spill_directory.clone();
             tokio::task::spawn_blocking(move || {
                 displaced.move_to_file(directory);
+                // The next holder of `permit` must not count a buffer that only this task refers to.
+                drop(displaced);
                 drop(permit);
             });
         }
