@@ -1,9 +1,9 @@
 //! A client that fetches proven payloads from running nodes over HTTP, and compares them with the stored shards.
 
-use std::io::Read;
-use std::net::SocketAddr;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use slotsim_node::Genesis;
@@ -117,11 +117,10 @@ impl Client {
 
         let plan = self.plan.get_copy();
         let address = plan.membership.list_api_addresses(&self.genesis.addresses)[node.as_usize()];
-        let url = format!("http://{address}/v1/slots/{}/payload", payload.slot);
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
         let had_queue = has_queued_retrievals(&self.agent, address);
         let requested_at = self.read_node_time(&plan, address)?;
-        let response = fetch_url(&self.agent, &url, size_limit, self.timeout, || plan.get_time());
+        let response = fetch_payload(&self.agent, address, payload.slot, size_limit, self.timeout, || plan.get_time());
         let ended_at = self.read_node_time(&plan, address)?;
         let result = match response {
             Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
@@ -163,11 +162,38 @@ impl Client {
     }
 }
 
+/// Calls [`fetch_url`] for the payload of `slot`.
+///
+/// A node cancels a retrieval when its last client disconnects. Before the first request can time out, a HEAD request
+/// therefore joins the retrieval, and stays connected across the repeated requests.
+fn fetch_payload(
+    agent: &ureq::Agent,
+    address: SocketAddr,
+    slot: Slot,
+    size_limit: u64,
+    timeout: Duration,
+    get_time: impl Fn() -> Option<Nanos>,
+) -> Result<(bool, Vec<u8>), ureq::Error> {
+    let path = format!("/v1/slots/{slot}/payload");
+    let head_request = format!("HEAD {path} HTTP/1.1\r\nHost: {address}\r\n\r\n");
+    // The channel disconnects when this function returns.
+    let (_sender, completion) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if completion.recv_timeout(timeout / 2) == Err(RecvTimeoutError::Timeout)
+            && let Ok(mut stream) = TcpStream::connect_timeout(&address, timeout)
+            && stream.write_all(head_request.as_bytes()).is_ok()
+        {
+            _ = completion.recv();
+        }
+    });
+    fetch_url(agent, &format!("http://{address}{path}"), size_limit, timeout, get_time)
+}
+
 /// Returns whether the status is a success, and the body. It times out once `timeout` has passed on both the wall clock
 /// and `get_time`.
 ///
-/// A socket's timeout is in wall time, so the request is repeated while run time remains. The node's retrieval
-/// continues meanwhile. A download that advances never times out, because its speed is that of the real link.
+/// A socket's timeout is in wall time, so the request is repeated while run time remains.
+/// A download that advances never times out, because its speed is that of the real link.
 fn fetch_url(
     agent: &ureq::Agent,
     url: &str,
@@ -256,6 +282,32 @@ mod tests {
         let (agent, time) = (ureq::Agent::config_builder().proxy(None).build().new_agent(), Cell::new(0));
         let get_time = || Some(time.replace(time.get() + clock_step));
         fetch_url(&agent, &url, 10, Duration::from_millis(200), get_time).map(|(_, body)| body)
+    }
+
+    #[test]
+    fn retrieval_keeps_a_client_while_its_request_is_repeated() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let server = std::thread::spawn(move || {
+            let (mut get_streams, mut head_streams) = (Vec::new(), Vec::new());
+            while get_streams.len() < 2 || (head_streams.is_empty() && get_streams.len() < 10) {
+                let stream = listener.accept().unwrap().0;
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head: String = lines.take_while(|line| !line.is_empty()).collect();
+                if head.starts_with("HEAD /v1/slots/7/payload ") { &mut head_streams } else { &mut get_streams }
+                    .push(stream);
+            }
+            let mut head_stream = head_streams.pop().expect("no HEAD request joined the retrieval");
+            head_stream.set_nonblocking(true).unwrap();
+            assert_eq!(head_stream.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+            // The fetch fails, and must then close its HEAD request.
+            drop((listener, get_streams));
+            head_stream.set_nonblocking(false).unwrap();
+            assert_eq!(head_stream.read(&mut [0]).unwrap(), 0);
+        });
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        assert!(fetch_payload(&agent, address, Slot(7), 10, Duration::from_secs(1), || Some(0)).is_err());
+        server.join().unwrap();
     }
 
     #[test]
