@@ -36,7 +36,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(10);
 ))]
 pub(crate) async fn get_payload(State(shared): State<Arc<Shared>>, Path(slot): Path<u64>) -> ApiResult<Response> {
     let id = find_payload_id(&shared, Slot(slot))?;
-    let source = wait_for_buffer(&shared, id).await?;
+    let source = wait_for_buffer(&shared, id, QueueTimeout::Fixed).await?;
     shared.payloads.mark_used(&source.retrieval);
     let part_count = (id.length as usize).div_ceil(PART_BYTES);
     let parts = stream::try_unfold((shared, source, 0), move |(shared, mut source, part_index)| async move {
@@ -48,8 +48,9 @@ pub(crate) async fn get_payload(State(shared): State<Arc<Shared>>, Path(slot): P
                 return Ok(Some((part, (shared, source, part_index + 1))));
             }
             // The buffer was evicted. An error closes the connection short of its Content-Length.
-            source =
-                wait_for_buffer(&shared, id).await.map_err(|_| format!("cannot retrieve slot {} again", id.slot))?;
+            source = wait_for_buffer(&shared, id, QueueTimeout::ResetOnProgress)
+                .await
+                .map_err(|_| format!("cannot retrieve slot {} again", id.slot))?;
         }
     });
     let headers = [(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_LENGTH, id.length.to_string())];
@@ -63,16 +64,28 @@ struct Source {
     retrieval: Arc<Retrieval>,
 }
 
-async fn wait_for_buffer(shared: &Arc<Shared>, id: PayloadId) -> ApiResult<Source> {
+#[derive(Clone, Copy, PartialEq)]
+enum QueueTimeout {
+    Fixed,
+    /// For a response whose head is sent, which can no longer report `overloaded`.
+    ResetOnProgress,
+}
+
+async fn wait_for_buffer(shared: &Arc<Shared>, id: PayloadId, queue_timeout: QueueTimeout) -> ApiResult<Source> {
     let retrieval =
         shared.payloads.join_retrieval(id, |task| drop(tokio::spawn(run_retrieval(shared.clone(), id, task))));
     // A retry cannot help if the payload has expired during the retrieval.
-    let result = wait_for_result(shared, &retrieval, id).await;
+    let result = wait_for_result(shared, &retrieval, id, queue_timeout).await;
     let buffer = result.or_else(|error| check_custody(shared, id.slot).and(Err(error)))?;
     Ok(Source { buffer, retrieval })
 }
 
-async fn wait_for_result(shared: &Shared, retrieval: &Retrieval, id: PayloadId) -> ApiResult<Arc<Buffer>> {
+async fn wait_for_result(
+    shared: &Shared,
+    retrieval: &Retrieval,
+    id: PayloadId,
+    queue_timeout: QueueTimeout,
+) -> ApiResult<Arc<Buffer>> {
     let timeout = MIN_TIMEOUT.max(TIMEOUT_SLOTS * shared.get_slot_duration());
     let mut state = retrieval.state.clone();
     loop {
@@ -81,7 +94,8 @@ async fn wait_for_result(shared: &Shared, retrieval: &Retrieval, id: PayloadId) 
             state => matches!(state, RetrievalState::Queued),
         };
         // The successes of other retrievals are progress only for one that is queued behind them.
-        let get_progress = || if is_queued { shared.payloads.success_count.load(Ordering::Relaxed) } else { 0 };
+        let is_resettable = is_queued && queue_timeout == QueueTimeout::ResetOnProgress;
+        let get_progress = || if is_resettable { shared.payloads.success_count.load(Ordering::Relaxed) } else { 0 };
         match wait_while_progressing(state.changed(), timeout, &shared.options.get_time, get_progress).await {
             Some(Ok(())) => {}
             _ if is_queued => {

@@ -21,7 +21,10 @@ use utoipa::{
     OpenApi,
     openapi::{self, Content, Ref, ResponseBuilder},
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::{
+    router::{OpenApiRouter, UtoipaMethodRouterExt},
+    routes,
+};
 
 #[derive(OpenApi)]
 #[openapi(info(title = "slotsim node", description = "Saved records, payloads and proofs of one node of a live run."))]
@@ -35,7 +38,7 @@ pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(records::get_status))
         .routes(routes!(records::get_latest_record))
         .routes(routes!(records::get_record))
-        .routes(routes!(events::stream_records))
+        .routes(routes!(events::stream_records).layer(from_fn_with_state(Throttle::default(), throttle_request)))
         .routes(routes!(payloads::get_payload))
         .routes(routes!(proofs::get_genesis))
         .routes(routes!(proofs::get_proof))

@@ -659,3 +659,86 @@ fn closes_a_connection_whose_client_accepts_no_data() {
     assert_eq!(node.read_metric("http_connections"), 2);
     node.wait_for_metric("http_connections", 1);
 }
+
+#[test]
+fn queued_request_gets_overloaded_at_its_timeout_although_the_queue_advances() {
+    let (time, (sender, queued_retrievals)) = (Arc::new(AtomicI64::new(0)), mpsc::channel());
+    let node = TestNode::start_with(NodeId(0), |options| {
+        let time = time.clone();
+        options.get_time = Box::new(move || time.load(Ordering::Relaxed));
+        options.wake_node = Box::new(move || _ = sender.send(()));
+    });
+    node.publish_status(true, 70);
+    let [first, second, third] = node.large_payloads.first_chunk().unwrap();
+    let unanswered_payloads: Vec<_> =
+        node.chain[30..61].iter().map(|block| Payload { id: block.get_payload_id(), chunks: Vec::new() }).collect();
+    let mut clients: Vec<_> = ([first].into_iter().chain(&unanswered_payloads))
+        .map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()).0)
+        .collect();
+    let [_second_client, third_client] = [second, third]
+        .map(|payload| (node.request_payload(payload), queued_retrievals.recv_timeout(TIMEOUT).unwrap()).0);
+    node.api.complete_retrieval(first.id, Some(first.clone()));
+    node.assert_download(clients.remove(0), first);
+    // Later requests keep the other 31 retrievals running after the timeout of the first ones.
+    time.store(5 * SECOND, Ordering::Relaxed);
+    clients.extend(unanswered_payloads.iter().chain([second]).map(|payload| node.request_payload(payload)));
+    node.wait_for_metric("http_queued_retrievals", 1);
+    time.store(10 * SECOND, Ordering::Relaxed);
+    assert_eq!(read_json(third_client).1["error"], "overloaded");
+}
+
+#[test]
+fn head_request_starts_a_retrieval_and_gets_no_body() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 10);
+    let client = node.send_request("HEAD", "/v1/slots/4/payload", "", "");
+    node.answer_retrieval(Some(node.payload.clone()));
+    assert_eq!(read_response(client), (200, Vec::new()));
+}
+
+#[test]
+fn other_request_is_handled_before_a_backlog_of_event_streams() {
+    // Each status request blocks the server's thread between two waits on `barrier`.
+    let barrier = Arc::new(std::sync::Barrier::new(2));
+    let node = TestNode::start_with(NodeId(0), |options| {
+        let barrier = barrier.clone();
+        options.is_time_current = Box::new(move || {
+            barrier.wait();
+            barrier.wait();
+            true
+        });
+    });
+    node.publish_status(true, 100);
+    let _first_client = node.send_request("GET", "/v1/status", "", "");
+    barrier.wait();
+    let streams: Vec<_> = (0..100).map(|_| node.send_request("GET", "/v1/events", "", "").into_inner()).collect();
+    let _second_client = node.send_request("GET", "/v1/status", "", "");
+    barrier.wait();
+    barrier.wait();
+    streams.iter().for_each(|stream| stream.set_nonblocking(true).unwrap());
+    let answered_count = streams.iter().filter(|stream| stream.peek(&mut [0]).is_ok()).count();
+    barrier.wait();
+    assert!(answered_count < 50, "{answered_count} of 100 streams preceded the status request");
+}
+
+#[test]
+fn transfer_submitted_during_a_state_update_is_replaced_once_that_state_is_visible() {
+    let node = TestNode::start(BUILDER);
+    let (pool, genesis) = (SharedTransferPool::default(), node.backend.create_genesis_state());
+    node.api.publish_transfer_pool(pool.clone());
+    node.api.publish_saved_state(Snapshot { slot: Slot(1), state: genesis.clone() });
+    node.publish_status(true, 0);
+    let [executed, replaced] = [1, 2].map(|amount| Transfer { from: 1, to: 2, amount, nonce: 0 });
+    let payload = node.backend.build_payload(&*genesis, Slot(1), BUILDER, 1000, &[executed]).get_payload();
+    let saved = Snapshot { slot: Slot(2), state: genesis.execute(&payload) };
+    pool.lock().update_state(&saved);
+    let get_path = |transfer: Transfer| format!("/v1/transactions/{}", transfer.get_id());
+    for transfer in [executed, replaced] {
+        assert_eq!(node.post_transfer(&json!(transfer)).0, 202);
+        assert_eq!(node.get_json(&get_path(transfer)).1["status"], "pending");
+    }
+    node.api.publish_saved_state(saved);
+    node.publish_status(true, 1);
+    assert_eq!(node.get_json(&get_path(executed)).1["status"], "executed");
+    node.assert_error(&get_path(replaced), 409, "nonce_used");
+}

@@ -53,6 +53,8 @@ pub struct TransferPool {
     executable_count: usize,
     /// The most recent first.
     removed: VecDeque<RemovedTransfer>,
+    /// The argument of the latest `update_state`. The API may still show an earlier state.
+    latest_state: Option<Snapshot>,
 }
 
 /// The nonce, the recipient and the amount.
@@ -82,6 +84,13 @@ struct RemovedTransfer {
     is_replaced: bool,
 }
 
+/// Records that `saved` has used the nonce of transfer `id`, which was unused in the state of `unused_slot`.
+fn record_removal(removed: &mut VecDeque<RemovedTransfer>, id: Digest, unused_slot: Slot, saved: &Snapshot) {
+    let is_replaced = saved.state.has_receipts_since(unused_slot) && saved.state.get_execution_slot(&id).is_none();
+    removed.truncate(MAX_REMOVED_TRANSFERS - 1);
+    removed.push_front(RemovedTransfer { id, state_slot: saved.slot, is_replaced });
+}
+
 impl SenderQueue {
     /// Marks the transfers that can execute from `next_account` on, and returns their number.
     fn mark_executable_transfers(&mut self) -> usize {
@@ -107,13 +116,19 @@ impl TransferPool {
         self.senders.values().flat_map(|sender| sender.transfers.values()).map(|pending| pending.transfer).collect()
     }
 
-    /// Returns whether the pool holds `transfer` afterwards. It does not if it is full, or if `saved` has used the nonce.
+    /// Returns whether `transfer` is then pending as of `saved`. It is not if the pool is full, or if `saved` has used the nonce.
     #[must_use]
     pub fn insert_transfer(&mut self, transfer: Transfer, origin: TransferOrigin, saved: &Snapshot) -> bool {
         let Transfer { from, to, amount, nonce } = transfer;
         let Some(account) = saved.state.get_account(from).filter(|account| account.nonce <= nonce) else {
             return false;
         };
+        if let Some(latest) = self.latest_state.as_ref().filter(|latest| latest.slot > saved.slot)
+            && latest.state.get_account(from).is_some_and(|account| account.nonce > nonce)
+        {
+            record_removal(&mut self.removed, transfer.get_id(), saved.slot, latest);
+            return true;
+        }
         let create_queue = || SenderQueue { transfers: BTreeMap::new(), executable_count: 0, next_account: account };
         let sender = self.senders.entry(from).or_insert_with(create_queue);
         let is_local = origin == TransferOrigin::Client;
@@ -154,6 +169,7 @@ impl TransferPool {
 
     /// Removes the transfers whose nonce `saved` has used, and classifies the others again.
     pub fn update_state(&mut self, saved: &Snapshot) {
+        self.latest_state = Some(saved.clone());
         for (&from, sender) in &mut self.senders {
             let account = saved.state.get_account(from).unwrap_or_default();
             sender.transfers.retain(|_, pending| {
@@ -162,11 +178,8 @@ impl TransferPool {
                     return true;
                 }
                 let id = pending.transfer.get_id();
-                let is_replaced =
-                    saved.state.has_receipts_since(pending.state_slot) && saved.state.get_execution_slot(&id).is_none();
                 self.pending_ids.remove(&id);
-                self.removed.truncate(MAX_REMOVED_TRANSFERS - 1);
-                self.removed.push_front(RemovedTransfer { id, state_slot: saved.slot, is_replaced });
+                record_removal(&mut self.removed, id, pending.state_slot, saved);
                 false
             });
             self.executable_count -= std::mem::take(&mut sender.executable_count);
