@@ -8,7 +8,7 @@ use slotsim_types::{Config, Header, Nanos, Slot, View};
 pub enum Support {
     /// `proven`, but nobody is known to supply the data, and the voting rule may accept `noop` without evidence.
     NoDataSource,
-    /// No evidence, and the proposer's own view differs.
+    /// No evidence, and the proposer's own view differs. Or a fallback to `noop` that would drop a timely proof.
     None,
     /// No evidence, but the proposer's own view agrees, or the voting rule has no evidence.
     OwnView,
@@ -35,6 +35,8 @@ pub struct OutcomeStatus {
     pub has_payload: bool,
     /// The result of `has_noop_fallback` of the voting rule.
     pub has_noop_fallback: bool,
+    /// Whether Q observers are `timely`.
+    pub has_timely_quorum: bool,
 }
 
 /// A2: the proposer takes the bid with the highest rank.
@@ -49,11 +51,14 @@ pub fn get_support(
     rule: &'static dyn VotingRule,
     status: OutcomeStatus,
     has_data: impl FnOnce() -> bool,
-    has_data_source: impl FnOnce() -> bool,
+    has_data_source: impl Fn() -> bool,
 ) -> Support {
     // No `late` evidence needs to form in these cases, so a withholder's bid could otherwise win in every slot.
     let needs_data_source = status.has_noop_fallback || !(status.has_payload || rule.has_evidence(config));
+    let is_known_timely = status.parent_slot != Slot::GENESIS
+        && (status.has_timely_quorum || (status.own_view == View::Timely && !rule.has_evidence(config)));
     match status.claimed_view {
+        View::Late if status.has_noop_fallback && is_known_timely && has_data_source() => Support::None,
         View::Timely if needs_data_source && !has_data_source() => Support::NoDataSource,
         _ if !rule.has_evidence(config) => Support::OwnView,
         View::Timely if status.is_presumed_timely => Support::EvidenceWithData,
@@ -89,4 +94,10 @@ pub fn may_propose(
 /// block still has three quarters of the prevote round for its two hops. Builders stop bidding at the second.
 pub fn list_timeouts(config: &Config) -> [Nanos; 2] {
     [config.timing.prevote_deadline / 4, config.timing.prevote_deadline / 2]
+}
+
+/// A4: returns how long after its arrival a `noop` bid waits in a slot with the fallback, because it may have overtaken
+/// its builder's `proven` bid.
+pub fn get_reordering_timeout(config: &Config) -> Nanos {
+    config.timing.prevote_deadline / 16
 }

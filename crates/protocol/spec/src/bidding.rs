@@ -15,6 +15,8 @@ pub struct HeadStatus {
     pub has_late_evidence: bool,
     /// Whether its `timely` evidence is conclusive (O3), or nobody needs evidence (O5).
     pub is_conclusive: bool,
+    /// Whether a block that proves the head was the only block of an earlier slot, and is not certified.
+    pub has_failed_proving_child: bool,
 }
 
 pub struct BidOutcomes {
@@ -40,7 +42,11 @@ pub fn choose_outcomes(config: &Config, rule: &'static dyn VotingRule, head: &He
     let is_open = rule.has_evidence(config) && (!head.is_conclusive || head.has_late_evidence);
     // A2 reads this bid as an offer of shards, and the post-state can be known without the payload.
     let bids_proven = head.can_extend_proof && head.has_payload && may_prove;
-    // The validators may have refused `proven` for lack of the shards or the proof (V3, V6).
-    let needs_fallback = rule.has_noop_fallback(config, arrivals, head.bid_slot);
+    // A2: without conclusive evidence, a proposer that lacks a large proof signs no block that could fail.
+    let may_lack_proof = !config.has_small_proofs() && !rule.has_evidence(config);
+    // The validators may have refused `proven` for lack of the shards or the proof (V3, V6). After any other empty slot,
+    // this bid would only let a proposer drop the proof.
+    let needs_fallback =
+        rule.has_noop_fallback(config, arrivals, head.bid_slot) && (head.has_failed_proving_child || may_lack_proof);
     BidOutcomes { bids_proven, bids_noop: is_open || needs_fallback || !bids_proven }
 }

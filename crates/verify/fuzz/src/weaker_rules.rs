@@ -38,13 +38,6 @@ fn check_second_run(text: &str, requirements: Vec<Requirement>) -> Result<(), Fa
         if let Some(row) = rows.iter_mut().rfind(|row| row.slot <= requirement.last_slot && has_block(row)) {
             row.outcome = RowOutcome::Proven;
         }
-        // After an empty slot no view binds, so a Byzantine proposer may choose `noop`.
-        let blocks: Vec<_> = outcome.rows.iter().enumerate().filter(|(_, row)| has_block(row)).collect();
-        for (&(index, row), (_, successor)) in blocks.iter().zip(blocks.iter().skip(1)) {
-            if successor.slot > row.slot + 1 && requirement.excluded.contains(&successor.proposer) {
-                rows[index].outcome = RowOutcome::Proven;
-            }
-        }
         // The liars in a committee can suffice for `late` evidence.
         if scenario.get_settings().protocol.voting_rule == "committee" {
             let attacked_rows = rows.iter_mut().filter(|row| has_block(row) && row.fault.contains("false-observation"));

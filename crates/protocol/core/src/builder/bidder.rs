@@ -153,7 +153,7 @@ impl Bidder {
     /// Returns the `proven` and the `noop` bid, as far as the builder can make each and the proposer may need it.
     fn decide_outcomes(&self, context: &Context, follower: &Follower, executor: &Executor) -> [Option<Decision>; 2] {
         let (rule, head) = (follower.protocol.voting_rule, follower.chain.tree.get_head());
-        let (config, parent) = (context.config, head.reference);
+        let (config, parent, tree) = (context.config, head.reference, &follower.chain.tree);
         let [timely, late] = [View::Timely, View::Late].map(|view| self.find_evidence(&parent, view).cloned());
         let status = HeadStatus {
             bid_slot: self.bid_slot,
@@ -168,6 +168,9 @@ impl Bidder {
             has_late_evidence: late.is_some(),
             is_conclusive: timely.as_ref().is_some_and(|timely| rule.is_conclusive(config, timely))
                 || (parent.slot + 1 == self.bid_slot && follower.can_omit_observations(config, parent.slot)),
+            has_failed_proving_child: tree
+                .iter_proving_children(parent, self.bid_slot)
+                .any(|child| tree.get_slot_entries(child.slot).len() == 1),
         };
         let BidOutcomes { bids_proven, bids_noop } = bidding::choose_outcomes(config, rule, &status);
         [

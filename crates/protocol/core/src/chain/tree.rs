@@ -136,8 +136,13 @@ impl BlockTree {
 
     /// Returns whether a block below `slot` carries the proof of `parent`.
     pub fn has_proving_child(&self, parent: BlockRef, slot: Slot) -> bool {
-        let mut blocks = self.entries.iter().map(|entry| &entry.block);
-        blocks.any(|block| block.slot < slot && block.get_parent() == parent && block.parent_proof.is_some())
+        self.iter_proving_children(parent, slot).next().is_some()
+    }
+
+    /// Iterates over the blocks below `slot` that carry the proof of `parent`.
+    pub fn iter_proving_children(&self, parent: BlockRef, slot: Slot) -> impl Iterator<Item = &Arc<Block>> {
+        let blocks = self.entries.iter().map(|entry| &entry.block);
+        blocks.filter(move |block| block.slot < slot && block.get_parent() == parent && block.parent_proof.is_some())
     }
 
     /// Returns the number of blocks of `slot` that `proposer` may have signed.

@@ -6,8 +6,8 @@ use slotsim_core::testing::Cluster;
 use slotsim_core::{Protocol, create_node, voting::list_rule_names};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Availability, Backend, BidPlan, Config, Event, MILLISECOND, Message, Nanos, NodeId, ProposerSelection, Slot,
-    StatementKind, Workload,
+    Availability, Backend, BidPlan, Config, Event, Header, MILLISECOND, Message, Nanos, NodeId, ProposerSelection,
+    Slot, StatementKind, Workload,
 };
 use std::sync::Arc;
 
@@ -75,6 +75,69 @@ fn large_proof_that_only_builders_have_costs_at_most_one_later_slot() {
         cluster.run_until_slot(9);
         let outcomes = assert_agreement(&cluster, &list_nodes(&cluster), 7);
         assert!(["PPNPPPP", "PPN-PPP"].contains(&outcomes.as_str()), "{rule_name}: {outcomes}");
+    }
+}
+
+/// Slot 4 gets no block or no certificate. `get_bid_delay` receives the time until slot 5 starts and a bid for that slot.
+fn assert_block_3_is_proven(get_bid_delay: fn(&Config, Nanos, &Header) -> Option<Nanos>) {
+    for rule_name in ["view-merge-unsigned", "frozen-only", "committee"] {
+        for (has_block, proof_wire_bytes) in [(false, 1000), (true, 1000), (false, 300_000), (true, 300_000)] {
+            let config = Config { proof_wire_bytes, ..Config::new_uniform(4, 2) };
+            let mut cluster = create_rule_cluster(rule_name, config, 100_000);
+            let config = cluster.protocol.config.clone();
+            cluster.filter = Box::new(move |now, _, _, message| match message {
+                Message::Bid(bid) if bid.header.slot == Slot(4) && !has_block => None,
+                Message::Bid(bid) if bid.header.slot == Slot(5) => {
+                    get_bid_delay(&config, config.get_slot_start(Slot(5)) - now, &bid.header)
+                }
+                Message::Aggregate(it) if (it.statement.kind, it.statement.slot.0) == (StatementKind::Prevote, 4) => {
+                    None
+                }
+                _ => Some(0),
+            });
+            cluster.run_until_slot(9);
+            let outcomes = assert_agreement(&cluster, &list_nodes(&cluster), 7);
+            assert_eq!(
+                outcomes, "PPP-PPP",
+                "{rule_name}, has_block = {has_block}, proof_wire_bytes = {proof_wire_bytes}"
+            );
+        }
+    }
+}
+
+/// A4: the bids arrive after both timeouts.
+#[test]
+fn fallback_bid_that_overtakes_the_proven_bid_drops_no_timely_proof() {
+    assert_block_3_is_proven(|config, time_to_start, header| {
+        let proof_delay = if header.parent_proof.is_some() { MILLISECOND } else { 0 };
+        Some(time_to_start + config.timing.prevote_deadline / 2 + proof_delay)
+    });
+}
+
+/// A2, A4: only the `noop` bid of builder 5, the highest bidder, arrives. The other `proven` bid arrives inside the slot.
+#[test]
+fn lost_proven_bid_of_the_highest_bidder_drops_no_timely_proof() {
+    assert_block_3_is_proven(|config, time_to_start, header| match header.parent_proof {
+        Some(_) => (header.builder != NodeId(5)).then_some(time_to_start + config.timing.prevote_deadline / 8),
+        None => Some(0),
+    });
+}
+
+/// A1: a Byzantine proposer of slot 5 could sign it. Under the other rules, a builder without evidence bids both outcomes.
+#[test]
+fn slot_without_a_block_causes_no_noop_bid_beside_a_small_proof() {
+    for rule_name in ["view-merge-unsigned", "frozen-only"] {
+        let mut cluster = create_rule_cluster(rule_name, Config::new_uniform(4, 2), 100_000);
+        drop_messages(&mut cluster, move |_, _, _, message| {
+            let Message::Bid(bid) = message else { return false };
+            assert!(
+                bid.header.slot != Slot(5) || bid.header.parent_proof.is_some(),
+                "{rule_name}: `noop` bid for slot 5"
+            );
+            bid.header.slot == Slot(4)
+        });
+        cluster.run_until_slot(9);
+        assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 7), "PPP-PPP", "{rule_name}");
     }
 }
 

@@ -5,10 +5,11 @@ use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use slotsim_spec::ProposerRules;
-use slotsim_spec::auction::{Support, get_rank};
+use slotsim_spec::auction::{Support, get_rank, get_reordering_timeout};
 use slotsim_spec::blocks;
 use slotsim_types::{
-    Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, NodeId, PayloadPart, Slot, StatementKind, View,
+    Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, Nanos, NodeId, PayloadPart, Slot, StatementKind,
+    Timer, View,
 };
 use std::{cmp::Reverse, sync::Arc};
 
@@ -18,6 +19,8 @@ const MAX_BIDS_PER_BUILDER: usize = 6;
 struct Offer {
     bid: Arc<Bid>,
     has_valid_evidence: bool,
+    /// A4: the earliest time at which the proposer takes a `noop` bid in a slot with the fallback.
+    reordering_deadline: Option<Nanos>,
 }
 
 #[derive(Default)]
@@ -62,7 +65,15 @@ impl Auction {
         if view == View::Timely {
             fetch_head_payload(context, follower, header.slot, &[header.builder]);
         }
-        self.offers.push(Offer { bid, has_valid_evidence });
+        let is_fallback = view == View::Late
+            && follower.chain.tree.find_entry(&parent).is_some_and(|entry| {
+                follower.protocol.voting_rule.has_noop_fallback(context.config, entry.get_arrivals(), header.slot)
+            });
+        let reordering_deadline = is_fallback.then(|| context.now + get_reordering_timeout(context.config));
+        if let Some(deadline) = reordering_deadline.filter(|&time| time > context.config.get_slot_start(header.slot)) {
+            context.set_timer(deadline, Timer::SlotStart(header.slot));
+        }
+        self.offers.push(Offer { bid, has_valid_evidence, reordering_deadline });
     }
 
     /// Iterates over the builders of the bids that give `parent` the outcome for which `view` stands.
@@ -85,7 +96,7 @@ impl Auction {
                 Some((get_rank(header, support), index, parent))
             });
             let (_, index, parent) = ranked_offers.min_by_key(|&(rank, ..)| Reverse(rank))?;
-            let Offer { bid, has_valid_evidence } = &self.offers[index];
+            let Offer { bid, has_valid_evidence, .. } = &self.offers[index];
             if follower.chain.has_valid_parent_certificate(context, bid)
                 && blocks::validate_bid(context, bid, &parent.block, parent.get_proof().map(|proof| &**proof)).is_ok()
             {
@@ -110,6 +121,7 @@ impl Offer {
         let support = assessment.get_support(context);
         let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
             && context.now >= config.get_slot_start(header.slot) + assessment.get_waiting_time(context, support)
+            && self.reordering_deadline.is_none_or(|deadline| context.now >= deadline)
             && !assessment.lacks_proof(config);
         is_acceptable.then_some(support)
     }

@@ -65,6 +65,7 @@ impl<'a> BidAssessment<'a> {
             is_presumed_timely: self.is_presumed_timely(config),
             has_payload: self.parent.payload_received_at.is_some() || self.parent.view == View::Timely,
             has_noop_fallback: self.has_noop_fallback(config),
+            has_timely_quorum: self.has_timely_quorum(config),
         };
         let has_data = || {
             (self.is_conclusive(config) && !status.has_late_evidence)
@@ -79,12 +80,16 @@ impl<'a> BidAssessment<'a> {
         self.follower.protocol.voting_rule.has_noop_fallback(config, self.parent.get_arrivals(), self.slot)
     }
 
+    fn has_timely_quorum(&self, config: &Config) -> bool {
+        self.get_viewers(View::Timely).len() >= config.get_quorum()
+    }
+
     /// Returns whether honest nodes hold the parent's payload and proof. A committee's evidence does not show that,
     /// because all of its signers may lie. Q `timely` observers include W honest ones. The proposer's own view
     /// counts only until a `proven` block has failed, because samples can pass without enough shards.
     fn has_data_source(&self, context: &Context) -> bool {
         let (config, payload) = (context.config, self.parent.block.get_payload_id());
-        self.get_viewers(View::Timely).len() >= config.get_quorum()
+        self.has_timely_quorum(config)
             || (self.parent.view == View::Timely
                 && !self.follower.chain.tree.has_proving_child(self.parent.reference, self.slot))
             || ((config.has_small_proofs() || self.parent.proof.is_some())
@@ -244,6 +249,7 @@ impl<'a> BidAssessment<'a> {
             // V1: the validators may have locked the head.
             _ if parent.slot < head.slot && !observations.has_quorum(context, parent.slot) => bid_timeout,
             Support::NoDataSource if self.has_noop_fallback(config) => bid_timeout,
+            Support::None if self.has_noop_fallback(config) => evidence_timeout,
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
             Support::LateEvidence if self.lacks_only_shard_source(context) => evidence_timeout,
             Support::LateEvidence if self.expects_timely_observations(config) => evidence_timeout,
