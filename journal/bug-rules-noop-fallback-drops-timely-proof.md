@@ -20,6 +20,6 @@ The allowance for an interval's last block stays, because 29 of about the first 
 [Three cases stay open](bug-weaker-rules-lose-honest-blocks.md).
 
 **Test.** `lost_proven_bid_of_the_highest_bidder_drops_no_timely_proof` and the fuzz case `restarted-committee-member` failed before the fix.
-`fallback_bid_that_overtakes_the_proven_bid_drops_no_timely_proof` and `slot_without_a_block_causes_no_noop_bid_beside_a_small_proof` were not run without it in their final form. The script passes under each rule, as do the four scripts of the halts.
+`fallback_bid_that_overtakes_the_proven_bid_drops_no_timely_proof` and `slot_without_a_block_causes_no_noop_bid_beside_a_small_proof` fail without it too. The script passes under each rule, as do the four scripts of the halts.
 
 **Cost.** If the slot after a sole builder's withheld payload has no block, one more slot is lost. After an empty slot, a `noop` block can be proposed later by those waits, and a higher bid that omits a timely proof no longer wins.
