@@ -14,7 +14,9 @@ a network that delivers nothing would still have ranked above one that delivers 
 a value, as for every metric. The means of `nodes.csv` are defined over the items that arrived, and stay so.
 
 **Test.** `running_validator_without_an_arrival_ranks_last`. The fuzzer's `fits_percentiles` now allows an empty percentile, but only if too
-few validators reported an arrival to determine it. The tests were not run without the fix.
+few validators reported an arrival to determine it. At first, down and Byzantine validators could explain an empty percentile. Now
+`missing_arrivals`, which counts neither, must cover the empty percentiles of all unmarked rows together
+(`down_validators_explain_no_empty_percentile`). The tests were not run without the fix.
 
 **Script.** The unchanged script passes.
 

@@ -52,13 +52,39 @@ fn count_values<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, u64> {
     counts
 }
 
+/// A row's columns for the arrivals of one item.
+struct ArrivalColumns {
+    sample_count: u64,
+    /// Each percent with its time.
+    percentiles: Vec<(u64, Option<f64>)>,
+}
+
+impl ArrivalColumns {
+    /// Returns the lowest number of missing arrivals that explains the empty percentiles. Missing arrivals rank last.
+    fn compute_min_missing_count(&self) -> u64 {
+        let first_empty = self.percentiles.iter().find(|(_, time)| time.is_none() && self.sample_count > 0);
+        first_empty.map_or(0, |(percent, _)| self.sample_count * 100 / percent + 1 - self.sample_count)
+    }
+}
+
+/// Returns the columns of the block, the payload and the proof.
+fn list_arrival_columns(row: &SlotRow) -> [ArrivalColumns; 3] {
+    let payload_times =
+        [row.payload_p10_ms, row.payload_p50_ms, row.payload_p90_ms, row.payload_p99_ms, row.payload_max_ms];
+    [
+        (row.block_received_count, vec![(50, row.block_p50_ms), (99, row.block_p99_ms)]),
+        (row.payload_received_count, [10, 50, 90, 99, 100].into_iter().zip(payload_times).collect()),
+        (row.proof_received_count, vec![(50, row.proof_p50_ms), (99, row.proof_p99_ms)]),
+    ]
+    .map(|(sample_count, percentiles)| ArrivalColumns { sample_count, percentiles })
+}
+
 impl Results<'_> {
     fn list_row_conditions(&self, row: &SlotRow) -> Vec<Condition> {
         let signer_counts = [row.timely_count, row.prevote_count, row.vote_count, row.down_validator_count];
         let received_counts = [row.block_received_count, row.payload_received_count, row.proof_received_count];
         let mut counts = signer_counts.map(u64::from).into_iter().chain(received_counts);
-        let payload_times =
-            [row.payload_p10_ms, row.payload_p50_ms, row.payload_p90_ms, row.payload_p99_ms, row.payload_max_ms];
+        let [block, payload, proof] = list_arrival_columns(row);
         let save_times = [row.time_to_save_p50_ms, row.time_to_save_p99_ms, row.time_to_save_max_ms];
         // An unknown time to save is later than every known one.
         let save_times = save_times.map(|time| time.unwrap_or(f64::INFINITY));
@@ -66,18 +92,9 @@ impl Results<'_> {
         vec![
             ("a count above validator_count", counts.all(|count| count <= self.validator_count)),
             ("timely_count", u64::from(row.timely_count) <= row.block_received_count.min(row.proof_received_count)),
-            (
-                "block_received_count",
-                self.fits_percentiles(row.block_received_count, &[50, 99], &[row.block_p50_ms, row.block_p99_ms]),
-            ),
-            (
-                "payload_received_count",
-                self.fits_percentiles(row.payload_received_count, &[10, 50, 90, 99, 100], &payload_times),
-            ),
-            (
-                "proof_received_count",
-                self.fits_percentiles(row.proof_received_count, &[50, 99], &[row.proof_p50_ms, row.proof_p99_ms]),
-            ),
+            ("block_received_count", self.fits_percentiles(row, &block)),
+            ("payload_received_count", self.fits_percentiles(row, &payload)),
+            ("proof_received_count", self.fits_percentiles(row, &proof)),
             ("the time to save", save_times.is_sorted() && save_times[2] >= first_save_ms),
             ("the reason", self.fits_reason(row)),
             (
@@ -87,14 +104,27 @@ impl Results<'_> {
         ]
     }
 
-    /// Returns whether the `times` at `percents` increase and have samples. One is unknown only if it can fall among the
-    /// validators without an arrival, which rank last.
-    fn fits_percentiles(&self, sample_count: u64, percents: &[u64], times: &[Option<f64>]) -> bool {
-        times.iter().map(|time| time.unwrap_or(f64::INFINITY)).is_sorted()
-            && times.iter().zip(percents).all(|(time, percent)| match time {
-                Some(_) => sample_count > 0,
-                None => sample_count * 100 < self.validator_count * percent,
-            })
+    /// Returns whether the percentiles increase and have samples. One is empty only if it can fall among the running
+    /// validators without an arrival.
+    fn fits_percentiles(&self, row: &SlotRow, columns: &ArrivalColumns) -> bool {
+        let mut times = columns.percentiles.iter().map(|&(_, time)| time);
+        // A validator can report an arrival and go down in the same slot, so the two counts can overlap.
+        let excluded_count = columns.sample_count.max(row.down_validator_count.into());
+        times.clone().map(|time| time.unwrap_or(f64::INFINITY)).is_sorted()
+            && (columns.sample_count > 0 || times.all(|time| time.is_none()))
+            && excluded_count + columns.compute_min_missing_count() <= self.validator_count
+    }
+
+    /// Returns whether `missing_arrivals`, which counts only running, honest validators, explains the empty percentiles of
+    /// all unmarked rows.
+    fn fits_missing_arrivals(&self) -> bool {
+        let missing = self.summary.histograms.missing_arrivals;
+        let rows: Vec<_> = self.rows.iter().filter(|row| !row.is_marked()).map(list_arrival_columns).collect();
+        [missing.block_count, missing.payload_count, missing.proof_count].into_iter().enumerate().all(
+            |(index, count)| {
+                rows.iter().map(|columns| columns[index].compute_min_missing_count()).sum::<u64>() <= count
+            },
+        )
     }
 
     /// Returns whether a validator that froze a view can have lacked an item at the observation deadline.
@@ -234,6 +264,7 @@ impl Results<'_> {
                 "time_to_save_ms",
                 row_max_ms == max_ms || (row_max_ms < max_ms && save_times.clone().any(|time| time.is_none())),
             ),
+            ("missing_arrivals", self.fits_missing_arrivals()),
             ("recovery_slots", summary.stalls.iter().all(|stall| self.fits_recovery(stall))),
         ]
     }

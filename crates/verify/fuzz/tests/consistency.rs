@@ -91,3 +91,11 @@ fn altered_results_are_contradictions() {
     summary.recovery_slots.caught_up.as_mut().unwrap().max = 0.0;
     assert!(find_contradiction(&summary, &rows).unwrap().starts_with("recovery_slots"));
 }
+
+#[test]
+fn down_validators_explain_no_empty_percentile() {
+    let (summary, mut rows) = run_faults(12, "{ kind = 'crash', validators = '0-2', slots = '3-10' }");
+    let row = rows.iter_mut().find(|row| row.down_validator_count == 3 && row.block_received_count == 17).unwrap();
+    assert!(row.block_p99_ms.take().is_some());
+    assert!(find_contradiction(&summary, &rows).unwrap().starts_with("missing_arrivals"));
+}
