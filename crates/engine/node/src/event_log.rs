@@ -57,7 +57,7 @@ pub enum EventLogError {
     UnknownFormat { path: PathBuf },
     #[error("event log {path} has a corrupt frame at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
-    #[error("event log {path} was moved, deleted or replaced")]
+    #[error("event log {path} was moved, deleted, truncated or replaced")]
     Missing { path: PathBuf },
     /// A reader returns it once for each place at which entries may be lost, and then continues.
     #[error("event log {path} was damaged or replaced, and may lack entries")]
@@ -258,6 +258,8 @@ pub struct EventLogWriter {
     is_background_sync_requested: bool,
     background_sync: Option<JoinHandle<io::Result<()>>>,
     write_count: u64,
+    /// The offset of the next write.
+    offset: u64,
 }
 
 impl EventLogWriter {
@@ -279,8 +281,9 @@ impl EventLogWriter {
             } else {
                 1
             });
-        let file = OpenOptions::new()
+        let (file, offset) = OpenOptions::new()
             .create(true)
+            .read(true)
             .write(true)
             .truncate(false)
             .open(path)
@@ -289,8 +292,8 @@ impl EventLogWriter {
                     file.set_len(reader.offset)?;
                 }
                 file.write_all(FILE_HEADER)?;
-                file.seek(SeekFrom::End(0))?;
-                file.write_all(&empty_frame).map(|()| file)
+                let offset = file.seek(SeekFrom::End(0))? + empty_frame.len() as u64;
+                file.write_all(&empty_frame).map(|()| (file, offset))
             })
             .map_err(|source| EventLogError::Io { path: path.into(), source })?;
         Ok(EventLogWriter {
@@ -303,6 +306,7 @@ impl EventLogWriter {
             is_background_sync_requested: false,
             background_sync: None,
             write_count: 0,
+            offset,
         })
     }
 
@@ -339,7 +343,11 @@ impl EventLogWriter {
     /// Writes the appended entries, if there are any, with one call.
     pub fn write_frames(&mut self) -> Result<(), EventLogError> {
         self.finish_frame();
-        let mut result = self.file.write_all(&self.frames);
+        // A write past the end of a truncated file would leave a hole, after which no reader can decode this segment.
+        if !self.frames.is_empty() && self.file.metadata().is_ok_and(|metadata| metadata.len() < self.offset) {
+            return Err(EventLogError::Missing { path: self.path.clone() });
+        }
+        let mut result = self.file.write_all(&self.frames).map(|()| self.offset += self.frames.len() as u64);
         if std::mem::take(&mut self.is_sync_requested) {
             result = result.and_then(|()| self.file.sync_data());
         }
@@ -355,10 +363,13 @@ impl EventLogWriter {
         }
     }
 
-    /// Returns whether the path names another file, in which a reader would see a silent node.
+    /// Returns whether the path names another file, or a truncation just before a write has erased the header. A reader
+    /// would see a silent node in both cases.
     fn is_file_replaced(&self) -> io::Result<bool> {
         let inode = self.file.metadata()?.ino();
-        Ok(fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() != inode))
+        let mut header = [0; FILE_HEADER.len()];
+        let is_erased = self.file.read_exact_at(&mut header, 0).is_ok() && header == [0; FILE_HEADER.len()];
+        Ok(is_erased || fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() != inode))
     }
 
     fn finish_frame(&mut self) {

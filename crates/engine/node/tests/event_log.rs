@@ -225,3 +225,32 @@ fn writer_fails_once_its_path_names_another_file() {
     });
     assert!(matches!(result, Err(EventLogError::Missing { .. })));
 }
+
+#[test]
+fn writer_fails_without_writing_once_its_file_is_truncated() {
+    for length in [0, 8, 20] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events");
+        let mut writer = EventLogWriter::open(&path).unwrap();
+        writer.append_entry(&create_entry(0));
+        writer.write_frames().unwrap();
+        fs::write(&path, &fs::read(&path).unwrap()[..length]).unwrap();
+        writer.append_entry(&create_entry(1));
+        assert!(matches!(writer.write_frames(), Err(EventLogError::Missing { .. })), "length {length}");
+        append_frames(&path, &[create_entry(2)]);
+        assert_eq!(read_all(&path), [create_entry(2)], "length {length}");
+    }
+}
+
+#[test]
+fn writer_fails_once_its_header_is_erased() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    let mut writer = EventLogWriter::open(&path).unwrap();
+    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    let result = (0..32).try_for_each(|index| {
+        writer.append_entry(&create_entry(index));
+        writer.write_frames()
+    });
+    assert!(matches!(result, Err(EventLogError::Missing { .. })));
+}

@@ -35,6 +35,11 @@ impl Failures {
         self.next.crashed.clone_from(&failures.crashed);
     }
 
+    /// Returns whether `node` has yet to recover from an unplanned failure.
+    pub fn is_node_pending(&self, node: NodeId) -> bool {
+        self.open.iter().any(|failure| failure.pending_nodes.contains(node))
+    }
+
     /// Iterates over the nodes without which the wall clock went on during the next frame.
     pub fn iter_stopped_nodes(&self) -> impl Iterator<Item = NodeId> {
         let is_stop = |kind| matches!(kind, FailureKind::NodeStopped | FailureKind::HostUnreachable);
@@ -174,6 +179,12 @@ impl Checker {
             if !matches!(report.kind, FailureKind::Stall | FailureKind::MessageLoss) {
                 self.nodes[node.as_usize()].cut_off_slot = Some(frame_slot);
             }
+            // A node exits when its event log is truncated or replaced. The rows from `log_loss_slot` on lack its events.
+            let state = &self.nodes[node.as_usize()];
+            let has_lost_log = report.kind == FailureKind::NodeExit && state.was_unobserved_since(slot);
+            if let Some(loss_slot) = state.log_loss_slot.filter(|_| has_lost_log) {
+                failure.first_unmarked_slot = failure.first_unmarked_slot.min(loss_slot);
+            }
             failure.nodes.insert(node);
             failure.pending_nodes.insert(node);
         }
@@ -208,7 +219,8 @@ impl Checker {
         } else if kind.is_repeated() {
             state.saved_slot >= failure.report_slot && !state.is_lagging
         } else if self.config.is_validator(node) {
-            !state.is_absent(self.current_slot)
+            // A restart during a stall of finality can change the slot in which that stall ends.
+            !state.is_absent(self.current_slot) && Some(state.saved_slot + 1) >= state.restart_slot
         } else {
             let is_current = state.saved_slot >= self.saved_slot
                 && state.restart_slot.is_some_and(|slot| slot + RECOVERY_SLOTS <= self.current_slot);

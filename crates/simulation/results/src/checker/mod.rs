@@ -241,6 +241,7 @@ impl Checker {
         self.check_unverified_reports(report.is_complete);
         if report.is_complete {
             self.check_final_records();
+            self.check_unobserved_nodes();
             self.check_final_holdings_count();
             self.add_unsaved_rows();
         }

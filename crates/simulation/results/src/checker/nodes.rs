@@ -18,6 +18,8 @@ pub(super) struct NodeState {
     unflushed_slots: Range<Slot>,
     pub is_down: bool,
     is_unobserved: bool,
+    /// The last slot in which it became unobserved while it was running.
+    pub log_loss_slot: Option<Slot>,
     /// The last slot in which it was observed again.
     reobserved_slot: Option<Slot>,
     /// A validator between its restart and the end of R2.
@@ -223,7 +225,12 @@ impl Checker {
             Action::Saved(ref record) => state.saved_slot = record.slot,
             Action::ExecutionLag { is_lagging } => state.is_lagging = is_lagging,
             Action::Down => state.is_down = true,
-            Action::Unobserved => (state.is_down, state.is_unobserved) = (true, true),
+            Action::Unobserved => {
+                if !state.is_unobserved {
+                    state.log_loss_slot = (!state.is_down).then_some(self.current_slot);
+                }
+                (state.is_down, state.is_unobserved) = (true, true);
+            }
             Action::DiskLost => state.record_disk_loss(self.current_slot, self.clock_offset.contains(node)),
             Action::DiskReplaced => state.is_disk_replaced = true,
             Action::Started { saved_slot, is_restart } => {

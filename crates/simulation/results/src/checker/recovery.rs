@@ -59,6 +59,20 @@ impl Checker {
         }
     }
 
+    /// Reports missing data for each node that became unobserved while running, and that no unplanned failure accounts for.
+    pub(super) fn check_unobserved_nodes(&mut self) {
+        for node in self.unobserved.iter().filter(|&node| !self.failures.is_node_pending(node)) {
+            let state = &self.nodes[node.as_usize()];
+            // Only a node that has stopped loses its disk, as on a lost host.
+            let loss_slot = state.log_loss_slot.filter(|&slot| !state.has_lost_disk_since(slot));
+            if let Some(slot) = loss_slot.filter(|_| state.saved_slot.0 < self.slot_count) {
+                let message =
+                    format!("the events of {} are missing from slot {slot} on", describe_node(&self.config, node));
+                self.promises.agreement.add_missing_data(state.saved_slot + 1, message);
+            }
+        }
+    }
+
     /// Requires every honest node that is up at the end to have reported every saved slot of the run.
     pub(super) fn check_final_records(&mut self) {
         let last_slot = self.saved_slot.min(Slot(self.slot_count));

@@ -274,3 +274,36 @@ fn live_run_in_which_no_node_answers_a_retrieval_leaves_availability_incomplete(
     let status = recorder.finish_with_rows([], &mut run.disks, report).unwrap().0.promises.availability.status;
     assert_ne!(status, PromiseStatus::Holds, "availability holds without an answered retrieval");
 }
+
+#[test]
+fn node_that_stays_unobserved_makes_agreement_incomplete_unless_it_was_down() {
+    for (is_down, expected) in [(false, PromiseStatus::Incomplete), (true, PromiseStatus::Holds)] {
+        let mut run = create_run(if is_down { "{ kind = 'crash', validators = '3', slots = '8-20' }" } else { "" });
+        run.alter_events(|slot, node, _| node != 3 || slot < 8);
+        if is_down {
+            run.add_measurement(get_time(8, 0), 3, Measurement::NodeDown(NodeId(3)));
+        }
+        run.add_measurement(get_time(8, 1), 3, Measurement::NodeUnobserved(NodeId(3)));
+        let summary = run.check().0;
+        assert_eq!(summary.promises.agreement.status, expected, "{summary}");
+        assert_eq!(summary.to_string().contains("the events of validator 3 are missing"), !is_down, "{summary}");
+    }
+}
+
+#[test]
+fn exit_after_a_lost_event_log_marks_the_slots_since_that_loss() {
+    let mut run = create_run("");
+    run.alter_events(|slot, node, _| node != 3 || !(8..10).contains(&slot));
+    run.add_measurement(get_time(8, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
+    add_restart(&mut run, 10, NodeExit, 3, None);
+    assert_eq!(list_marked_ranges(run), [(8, 12)]);
+}
+
+#[test]
+fn validator_that_restarts_during_a_stall_marks_the_end_of_that_stall() {
+    let faults = "faults = [{ kind = 'delay', slots = '5-13', amount = '300ms' }]";
+    let mut run = Run::with_scenario(10, "ppppeeeeeeeeepppp", faults, |_, _| {});
+    run.restart_node(3, 7, 7, 3, false);
+    add_failure(&mut run, get_time(7, 0), NodeExit, 3, None);
+    assert_eq!(list_marked_ranges(run), [(4, 10), (14, 14)]);
+}
