@@ -16,3 +16,14 @@ load averages of 49 to 114.
 `checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload` failed once at a load average above 200 on 23 cores. Its summary
 listed 48 of 50 slots as overloaded, and node 6 never saved slot 2. The wall clock waits for nothing, so that is the documented result on such a
 machine. CI used to run three builds and the browser beside these tests, and now starts the tests when those jobs have ended.
+
+## Other failures on an overloaded machine
+
+These failed once or twice at load averages of 130 to 500, and have passed since. Their causes are unconfirmed.
+
+| Test | Failure |
+|---|---|
+| `resumes_after_sigkill_and_after_ctrl_c` | Its ports changed, probably because another run had taken them. |
+| `injected_faults_and_resume_work_on_the_fast_clock`, `old_run_directory_reports_no_expired_payload_as_lost`, `host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes` | A timeout |
+| `interrupted_live_run_continues_from_its_node_data` | The fixture on the wall clock proved no later slot. |
+| `stall_of_every_node_or_of_the_disk_costs_no_slot_on_the_paced_clock` | Fewer than two stalls were recorded with over 4 s. |
