@@ -29,7 +29,6 @@ Independent tests by models saw these once, or read them from the code, during t
 
 - One wall-clock run on several hosts under client load exited without a request.
 - `resume` has no timeout for a disk that hangs before it has read `plan.json`.
-- The disk mode `drop-unsynced` fails on a bad first page.
 - A host's preflight omits the traced entries of its event logs, and the memory estimate omits the 14 further payloads of a replaying builder.
 - The final seal and a failover each read all stores, which has not been timed at 1,000 validators.
 - `slotsim fuzz` names no seed when it is killed for lack of memory.

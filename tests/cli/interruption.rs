@@ -9,6 +9,7 @@ use slotsim_results::{RowOutcome, RunState};
 
 use crate::cluster::{Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
 use crate::hosts::kill_process;
+use crate::resume::read_files;
 
 #[test]
 fn resumes_after_sigkill_and_after_ctrl_c() {
@@ -64,27 +65,26 @@ fn ctrl_c_during_a_stall_of_the_agent_writes_incomplete_results() {
 }
 
 #[test]
-#[should_panic(expected = "the disk mode is applied again")]
 fn disk_mode_is_applied_once_if_the_host_is_killed_before_it_records_that() {
-    let fault = r#"faults = [{ kind = "crash", validators = "6", slots = "2-299", disk = "empty" }]"#;
+    let fault = r#"faults = [{ kind = "crash", validators = "6", slots = "2-299", disk = "corrupt" }]"#;
     let workspace = Workspace::new(330, fault);
     let run = workspace.spawn("run small.toml --output out --clock paced --set timing.slot=1s");
     workspace.wait_for_saved_slot(0, 2);
     kill_process(run);
     // The clock continues with slot 301.
     fs::write(workspace.get_path("out/time-bound.json"), (301 * 1_000_000_000_i64 - 1).to_string()).unwrap();
-    // Opening a FIFO that has no reader blocks, so the validator never starts after its disk is erased.
+    // Opening a FIFO that has no reader blocks, so the validator never starts after its disk is damaged.
     let directory = workspace.get_path("out/nodes/validator-6");
     fs::remove_file(directory.join("stderr.log")).unwrap();
     mkfifo(&directory.join("stderr.log"), Mode::S_IRWXU).unwrap();
-    // Leaves the files of a kill just before the record, and returns whether the disk was erased.
+    // Leaves the files of a kill just before the record, and returns whether the store has changed.
     let resume_until_record = || {
-        fs::write(directory.join("data/marker"), "").unwrap();
+        let previous_files = read_files(&directory.join("data"));
         let run = workspace.spawn("resume out");
         wait_until("the disk mode is recorded", || directory.join("disk-fault.json").exists());
         kill_process(run);
         fs::remove_file(directory.join("disk-fault.json")).unwrap();
-        !directory.join("data/marker").exists()
+        read_files(&directory.join("data")) != previous_files
     };
     assert!(resume_until_record());
     let is_applied_again = resume_until_record();

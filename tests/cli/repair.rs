@@ -58,7 +58,7 @@ fn five_erased_data_directories_are_refused_unless_their_loss_is_recorded_and_th
     // A `crash` fault with `disk = "empty"` leaves this entry.
     for index in 0..5 {
         let path = workspace.get_path(&format!("out/nodes/validator-{index}/events.log"));
-        let time = fs::read_to_string(workspace.get_path("out/time-bound.json")).unwrap().trim().parse().unwrap();
+        let time = slotsim_files::parse_number(&fs::read(workspace.get_path("out/time-bound.json")).unwrap()).unwrap();
         let mut log = EventLogWriter::open(&path).unwrap();
         log.append_entry(&LogEntry { time, item: LogItem::Measurement(Measurement::DiskLost(NodeId(index))) });
         log.write_frames().unwrap();

@@ -16,7 +16,7 @@ use crate::compatibility::extract_run;
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
 
-fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|entry| read_files(&entry.unwrap().path())).collect(),
         Err(_) => [(path.to_owned(), fs::read(path).unwrap_or_default())].into(),
@@ -260,7 +260,7 @@ fn wall_clock_records_the_time_until_its_last_node_exits() {
     let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
     let read_bound = || {
         let text = fs::read_to_string(workspace.get_path("out/time-bound.json")).unwrap_or_default();
-        text.trim().parse::<i64>().unwrap_or(0)
+        slotsim_files::parse_number(text.as_bytes()).unwrap_or(0)
     };
     wait_until("the bound follows the clock", || read_bound() > 1_000_000_000 && workspace.read_pid(0).is_some());
     // The agent waits 10 s for this node, and then kills it.

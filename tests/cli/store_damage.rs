@@ -8,6 +8,7 @@ use slotsim_results::FailureKind;
 
 use crate::cluster::{Process, Workspace, assert_output, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::resume::read_files;
 
 pub const OPTIONS: &str = "--clock fast --set timing.slot=120ms --set prover.cost=1ms";
 
@@ -66,12 +67,26 @@ fn store_whose_changed_files_are_restored_counts_as_one_lost_disk_like_an_erased
 }
 
 #[test]
+fn snapshot_of_a_whole_node_directory_counts_as_one_lost_disk() {
+    let workspace = Workspace::new(1000, "");
+    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {OPTIONS}")));
+    let copies = read_files(&workspace.get_path("out/nodes/validator-1"));
+    interrupt_run(&workspace, workspace.spawn("resume out"));
+    // A snapshot keeps the change time of the files that it does not change.
+    for (path, bytes) in copies.iter().filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes)) {
+        fs::write(path, bytes).unwrap();
+    }
+    interrupt_run(&workspace, workspace.spawn("resume out"));
+    assert_eq!(read_disk_loss_counts(&workspace), [0, 1, 0, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
 fn host_that_restarts_from_a_snapshot_of_its_file_system_counts_as_lost_disks() {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} {OPTIONS}"));
     workspace.wait_for_saved_slot(4, 3);
     // Writing the old contents in place keeps every inode and leaves no sign in the file times, like a snapshot.
-    let paths = ["../../time-bound.json", "events.flushed", "events.log", "data/log-0", "data/log-1"]
+    let paths = ["../../time-bound.json", "../../flush-positions/4", "events.log", "data/log-0", "data/log-1"]
         .map(|name| workspace.get_path("disks/host-4/nodes/validator-4").join(name));
     let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
     let slot = workspace.fetch_json(4, "/v1/status").unwrap()["slot"].as_u64().unwrap();

@@ -18,7 +18,7 @@ use slotsim_store::Reader;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
 use self::node_failure::NodeFailureDetector;
-use crate::layout::{Durability, Layout, iter_nodes, read_json, write_json};
+use crate::layout::{Durability, Layout, iter_nodes, read_number, write_number};
 
 /// A failed read of a store or an event log is repeated for 3 s.
 pub const READ_RETRIES: ConstantBuilder =
@@ -168,12 +168,18 @@ impl Stores for LocalStores {
 
     fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
         let slot = audited_slot.max(self.get_released_slot());
-        let write_file = |path: &PathBuf| write_json(path, &slot.0, Durability::Unsynced);
+        let write_file = |path: &PathBuf| write_number(path, slot.0 as i64, Durability::Unsynced);
         self.audited_slot_paths.iter().try_for_each(write_file).map_err(|error| io::Error::other(format!("{error:#}")))
     }
 
     fn get_released_slot(&self) -> Slot {
-        Slot(self.audited_slot_paths.iter().filter_map(|path| read_json(path).ok()?).max().unwrap_or(0))
+        Slot(
+            self.audited_slot_paths
+                .iter()
+                .filter_map(|path| read_number(path).ok()??.try_into().ok())
+                .max()
+                .unwrap_or(0),
+        )
     }
 
     fn set_parallel(&self, is_parallel: bool) {
@@ -329,12 +335,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a flipped bit has raised the audited slot")]
     fn corrupt_audited_slot_releases_no_unaudited_shard() {
         let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
         let layout = Layout::new(directory.path()).unwrap();
         let stores = LocalStores::open(&config, |_| &layout);
         stores.release_shards(Slot(100)).unwrap();
+        assert_eq!(stores.get_released_slot(), Slot(100));
         let text = std::fs::read_to_string(layout.get_audited_slot_path()).unwrap();
         std::fs::write(layout.get_audited_slot_path(), text.replacen("100", "900", 1)).unwrap();
         assert!(stores.get_released_slot() <= Slot(100), "a flipped bit has raised the audited slot");

@@ -4,10 +4,11 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use slotsim_files::Durability;
+use slotsim_files::{add_checksum, format_number, has_wrong_checksum, parse_number};
 use slotsim_node::NodeArguments;
 use slotsim_types::{Config, NodeId};
 
@@ -44,6 +45,10 @@ impl Layout {
 
     pub fn get_audited_slot_path(&self) -> PathBuf {
         self.root.join("audited-slot.json")
+    }
+
+    pub fn get_flush_position_directory(&self) -> PathBuf {
+        self.root.join("flush-positions")
     }
 
     pub fn get_failure_log_path(&self) -> PathBuf {
@@ -104,6 +109,10 @@ impl Layout {
         self.get_node_directory(config, node).join("disk-fault.json")
     }
 
+    pub fn get_disk_damage_path(&self, config: &Config, node: NodeId) -> PathBuf {
+        self.get_node_directory(config, node).join("disk-damage.bin")
+    }
+
     pub fn get_node_arguments(&self, config: &Config, node: NodeId) -> NodeArguments {
         let directory = self.get_node_directory(config, node);
         NodeArguments {
@@ -112,6 +121,7 @@ impl Layout {
             genesis_cache: None,
             clock_table: None,
             audited_slot_file: Some(self.get_audited_slot_path()),
+            flush_position_file: Some(self.get_flush_position_directory().join(node.0.to_string())),
             api_address: None,
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),
@@ -146,11 +156,35 @@ pub fn write_json(path: &Path, value: &impl Serialize, durability: Durability) -
     replace_file(path, &serde_json::to_vec_pretty(value)?, durability)
 }
 
+/// Like [`write_json`] for a struct, with a checksum that [`read_json`] verifies.
+pub fn write_checked_json(path: &Path, value: &impl Serialize, durability: Durability) -> Result<()> {
+    replace_file(path, add_checksum(&serde_json::to_string_pretty(value)?).as_bytes(), durability)
+}
+
+pub fn write_number(path: &Path, value: i64, durability: Durability) -> Result<()> {
+    replace_file(path, format_number(value).as_bytes(), durability)
+}
+
+/// Returns `None` if the file does not exist.
+pub fn read_number(path: &Path) -> Result<Option<i64>> {
+    let describe_error = || format!("{} is corrupt; delete it to continue without its value", path.display());
+    read_optional_file(path)?.map(|bytes| parse_number(&bytes).with_context(describe_error)).transpose()
+}
+
 /// Returns `None` if the file does not exist.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let Some(bytes) = read_optional_file(path)? else { return Ok(None) };
+    ensure!(
+        !has_wrong_checksum(&bytes),
+        "{} is corrupt or was edited; restore it, or correct it and remove its \"checksum\"",
+        path.display()
+    );
+    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
     match fs::read(path) {
-        Ok(bytes) => serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display())),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
     }
 }

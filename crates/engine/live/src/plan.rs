@@ -12,7 +12,7 @@ use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
 use slotsim_types::{Config, Nanos, NodeId, SECOND, Slot};
 
-use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_json};
+use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_checked_json, write_json};
 use crate::membership::{Acceptance, Membership, list_initial_hosts};
 use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
@@ -119,7 +119,7 @@ impl Plan {
     }
 
     pub fn write(&self, layout: &Layout) -> Result<()> {
-        write_json(&layout.get_plan_path(), self, Durability::Synced)
+        write_checked_json(&layout.get_plan_path(), self, Durability::Synced)
     }
 
     /// Returns a key by which the newer of two copies is the greater.
@@ -375,6 +375,18 @@ mod tests {
             plan.adopt_plan(Plan { is_released: true, ..Plan::default() });
             assert_eq!(plan.is_stop_requested, expected);
         }
+    }
+
+    #[test]
+    fn plan_with_a_changed_digit_is_not_accepted() {
+        let directory = tempfile::tempdir().unwrap();
+        let (layout, plan) =
+            (Layout::new(directory.path()).unwrap(), Plan { interrupted_at: Some(1999), ..Plan::default() });
+        plan.write(&layout).unwrap();
+        assert_eq!(Plan::read(&layout).unwrap(), plan);
+        let text = std::fs::read_to_string(layout.get_plan_path()).unwrap();
+        std::fs::write(layout.get_plan_path(), text.replace(" 1999", " 9999")).unwrap();
+        assert!(Plan::read(&layout).unwrap_err().to_string().contains("plan.json is corrupt"));
     }
 
     #[test]

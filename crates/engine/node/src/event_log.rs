@@ -26,6 +26,12 @@ use std::thread::{self, JoinHandle};
 
 /// The magic number, then the format version. Every entry of version 1 is valid in this one.
 const FILE_HEADER: &[u8; 8] = b"slotlog\x02";
+const _: () = assert!(is_valid_version(FILE_HEADER[7]));
+
+/// Every format version has odd parity (1, 2, 4, 7 and so on), so that no flipped bit turns one into another.
+const fn is_valid_version(version: u8) -> bool {
+    version.count_ones() % 2 == 1
+}
 
 /// A writer ends a frame once it has this many bytes of entries.
 const FRAME_TARGET_BYTES: usize = 32 * 1024;
@@ -201,7 +207,9 @@ impl EventLogReader {
             let header: [u8; 8] = read_array(&mut file)?;
             match header {
                 [magic @ .., version] if magic == FILE_HEADER[..7] && (1..=FILE_HEADER[7]).contains(&version) => {}
-                [magic @ .., 1..=u8::MAX] if magic == FILE_HEADER[..7] => return Err(io::ErrorKind::Unsupported.into()),
+                [magic @ .., version] if magic == FILE_HEADER[..7] && is_valid_version(version) => {
+                    return Err(io::ErrorKind::Unsupported.into());
+                }
                 // A power loss can keep the length of a file and none of its contents. The log is then empty.
                 [0, 0, 0, 0, 0, 0, 0, 0] => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),

@@ -39,6 +39,9 @@ pub struct NodeArguments {
     /// The file with the last slot that the checker has audited. Expired shards of later slots are kept
     #[arg(long, hide = true)]
     pub audited_slot_file: Option<PathBuf>,
+    /// The file that gets the log position of each flush. It is outside the node's directory, so a restore of that keeps it
+    #[arg(long, hide = true)]
+    pub flush_position_file: Option<PathBuf>,
     /// Where to serve the HTTP API, if the node has moved from its host in the genesis file
     #[arg(long, hide = true)]
     pub api_address: Option<SocketAddr>,
@@ -54,13 +57,8 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
-    pub(crate) fn get_flush_position_path(&self) -> PathBuf {
-        self.event_log.with_extension("flushed")
-    }
-
-    pub(crate) fn get_external_store_paths(&self) -> ExternalPaths {
-        let flush_position = Some(self.get_flush_position_path());
-        ExternalPaths { audited_slot: self.audited_slot_file.clone(), flush_position }
+    pub fn get_external_store_paths(&self) -> ExternalPaths {
+        ExternalPaths { audited_slot: self.audited_slot_file.clone(), flush_position: self.flush_position_file.clone() }
     }
 
     /// Returns the arguments that follow `slotsim node`.
@@ -76,6 +74,7 @@ impl NodeArguments {
             ("--genesis-cache", &self.genesis_cache),
             ("--clock-table", &self.clock_table),
             ("--audited-slot-file", &self.audited_slot_file),
+            ("--flush-position-file", &self.flush_position_file),
         ];
         let paths = optional_paths.into_iter().filter_map(|(name, path)| Some((name, path.clone()?.into())));
         let address = self.api_address.map(|address| ("--api-address", address.to_string().into()));

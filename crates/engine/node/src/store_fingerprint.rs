@@ -73,7 +73,8 @@ fn compute_fingerprint(arguments: &NodeArguments) -> io::Result<String> {
 
 /// An incremental restore skips `identity`, which never changes, but not the flush position.
 fn is_store_replaced(arguments: &NodeArguments) -> io::Result<bool> {
-    let is_position_restored = read_metadata(&arguments.get_flush_position_path())?.is_some_and(|file| {
+    let position_metadata = arguments.flush_position_file.as_deref().map(read_metadata).transpose()?.flatten();
+    let is_position_restored = position_metadata.is_some_and(|file| {
         (file.ctime() - file.mtime()).saturating_mul(SECOND)
             > MAX_CHANGE_TIME_LEAD + file.mtime_nsec() - file.ctime_nsec()
     });

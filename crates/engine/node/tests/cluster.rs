@@ -90,6 +90,7 @@ impl Cluster {
             genesis_cache: None,
             clock_table: None,
             audited_slot_file: None,
+            flush_position_file: None,
             api_address: None,
             secrets,
             data_directory,

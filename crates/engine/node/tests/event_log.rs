@@ -95,15 +95,30 @@ fn refuses_another_format_version() {
 }
 
 #[test]
-#[should_panic(expected = "UnknownFormat")]
 fn flipped_bit_that_raises_the_version_does_not_block_the_writer() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("events");
     append_frames(&path, &[create_entry(0)]);
     let mut bytes = fs::read(&path).unwrap();
-    bytes[7] ^= 1;
-    fs::write(&path, bytes).unwrap();
-    EventLogWriter::open(&path).unwrap();
+    let version = bytes[7];
+    for bit_index in 0..8 {
+        bytes[7] = version ^ (1 << bit_index);
+        fs::write(&path, &bytes).unwrap();
+        EventLogWriter::open(&path).unwrap();
+        assert_eq!(read_all(&path), [create_entry(0)]);
+    }
+}
+
+#[test]
+fn later_version_with_valid_frames_is_refused_and_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events");
+    append_frames(&path, &[create_entry(0)]);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[7] = 4;
+    fs::write(&path, &bytes).unwrap();
+    assert!(matches!(EventLogWriter::open(&path), Err(EventLogError::UnknownFormat { .. })));
+    assert_eq!(fs::read(&path).unwrap(), bytes);
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl PagedFile for File {
     }
 }
 
-fn is_media_error(result: &io::Result<()>) -> bool {
+pub(crate) fn is_media_error(result: &io::Result<()>) -> bool {
     result.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
 }
 
@@ -209,6 +209,12 @@ mod tests {
         let file = FailingFile::new(0..4, libc::EIO, usize::MAX);
         write_range(&file, &[7; 200], 4000).unwrap_err();
         assert_eq!(file.written_bytes.take(), [1; FILE_BYTES as usize]);
+    }
+
+    #[test]
+    fn drop_unsynced_keeps_a_file_whose_first_page_is_bad() {
+        let file = FailingFile::new(0..1, libc::EIO, usize::MAX);
+        assert_eq!(crate::table::read_retained_length(&file).unwrap(), FILE_BYTES);
     }
 
     #[test]

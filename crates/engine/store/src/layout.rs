@@ -72,7 +72,8 @@ struct Identity {
 /// The files outside its directory that the store of a supervised node uses.
 #[derive(Clone, Debug, Default)]
 pub struct ExternalPaths {
-    /// Names a slot in decimal. The store keeps the expired shards above it, so that a checker that lags can read them.
+    /// Holds a slot as [`slotsim_files::format_number`] writes it.
+    /// The store keeps the expired shards above it, so that a checker that lags can read them.
     pub audited_slot: Option<PathBuf>,
     /// Gets the log position of each flush, so that recovery can tell an older copy or a corrupt end of the log.
     pub flush_position: Option<PathBuf>,
@@ -114,10 +115,11 @@ impl Layout {
         })
     }
 
-    /// Returns the lowest slot whose shard the checker may still read. An absent or torn file means that it has read none.
+    /// Returns the lowest slot whose shard the checker may still read. An absent or corrupt file means that it has read none.
     pub fn read_first_unaudited_slot(&self) -> Slot {
         let Some(path) = &self.external_paths.audited_slot else { return Slot(u64::MAX) };
-        Slot(fs::read_to_string(path).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)) + 1
+        Slot(fs::read(path).ok().and_then(|bytes| slotsim_files::parse_number(&bytes)?.try_into().ok()).unwrap_or(0))
+            + 1
     }
 
     pub fn get_log_path(&self, file_index: usize) -> PathBuf {

@@ -33,7 +33,7 @@ mod state;
 mod store;
 mod table;
 
-pub use disk_fault::{DiskFault, apply_disk_fault};
+pub use disk_fault::{DamagePlanFile, DiskFault, apply_disk_fault};
 pub use error::StoreError;
 pub use estimate::estimate_disk_bytes;
 pub use flusher::Flusher;

@@ -27,7 +27,7 @@ pub(crate) struct Recovery {
     loss_causes: Vec<String>,
     latest_generation: u64,
     /// The log file with the latest intact checkpoint, which the next generation must not overwrite.
-    checkpoint_file_index: usize,
+    pub checkpoint_file_index: usize,
 }
 
 impl Recovery {

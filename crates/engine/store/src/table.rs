@@ -4,7 +4,7 @@
 //! in the order of their insertion. The checksum of a value covers its slot, so a corrupt index entry finds nothing.
 
 use crate::{
-    bad_sector::{read_range, write_range},
+    bad_sector::{PagedFile, is_media_error, read_range, write_range},
     error::{IoContext, Result, allow_missing},
     layout::{Layout, decode_checked, encode_checked, open_writable},
 };
@@ -240,13 +240,13 @@ pub(crate) fn rewrite_unsynced_values(path: &Path, slots_per_file: u64) -> Resul
 
 /// Truncates a table file to its length at its last sync.
 pub(crate) fn drop_unsynced_values(path: &Path) -> Result<()> {
-    let truncate = || {
-        let file = File::options().read(true).write(true).open(path)?;
-        let (length, mut header) = (file.metadata()?.len(), [0; HEADER_BYTES as usize]);
-        if length >= HEADER_BYTES {
-            file.read_exact_at(&mut header, 0)?;
-        }
-        file.set_len(u64::from_le_bytes(header).min(length))
-    };
-    truncate().add_context("truncate", path)
+    let truncate = |file: File| file.set_len(read_retained_length(&file)?);
+    File::options().read(true).write(true).open(path).and_then(truncate).add_context("truncate", path)
+}
+
+/// Returns the synced length of a table file, or its whole length if a bad sector hides that.
+pub(crate) fn read_retained_length(file: &impl PagedFile) -> io::Result<u64> {
+    let (length, mut header) = (file.get_length()?, [0; HEADER_BYTES as usize]);
+    let result = if length >= HEADER_BYTES { file.read_bytes(&mut header, 0) } else { Ok(()) };
+    if is_media_error(&result) { Ok(length) } else { result.map(|()| u64::from_le_bytes(header).min(length)) }
 }

@@ -3,10 +3,13 @@
 mod common;
 #[path = "recovery/damage.rs"]
 mod damage;
+#[path = "recovery/disk_faults.rs"]
+mod disk_faults;
 #[path = "recovery/loss.rs"]
 mod loss;
 
 use common::*;
+use slotsim_files::format_number;
 use slotsim_store::{
     Damage, DiskFault, ExternalPaths, Reader, Recovered, Store, apply_disk_fault, estimate_disk_bytes,
 };
@@ -121,7 +124,7 @@ impl Disk {
     }
 
     fn apply_fault(&self, fault: DiskFault) {
-        apply_disk_fault(self.directory.path(), &self.config, NODE, fault).unwrap();
+        apply_disk_fault(self.directory.path(), &self.config, NODE, fault, None).unwrap();
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -431,7 +434,10 @@ fn expired_shards_are_kept_until_they_are_audited() {
         [0, 100, 280].map(|index| reader.read_shard(chain[index].get_payload_id()).unwrap().is_some())
     };
     assert_eq!(list_holdings(), [true; 3]);
-    for (text, expected) in [("", [true; 3]), ("100", [false, true, true]), ("300", [false, false, true])] {
+    let [corrupt_text, last_text] = [format_number(100).replace(" 100", " 300"), format_number(300)];
+    for (text, expected) in
+        [("", [true; 3]), (&corrupt_text, [true; 3]), ("100", [false, true, true]), (&last_text, [false, false, true])]
+    {
         fs::write(&path, text).unwrap();
         assert_eq!(list_holdings(), expected, "audited slot {text:?}");
     }

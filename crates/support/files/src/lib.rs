@@ -2,6 +2,9 @@
 
 #![forbid(unsafe_code)]
 
+mod checksum;
+
+pub use checksum::{add_checksum, format_number, has_wrong_checksum, parse_number};
 use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::{self, Write};

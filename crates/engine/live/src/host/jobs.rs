@@ -14,12 +14,12 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use slotsim_node::{Command, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_store::{DiskFault, apply_disk_fault};
+use slotsim_store::{DamagePlanFile, DiskFault, apply_disk_fault};
 use slotsim_switch::Switch;
 use slotsim_types::{Config, Nanos, NodeId};
 
 use super::clock::ProtocolClock;
-use crate::layout::Layout;
+use crate::layout::{Durability, Layout, write_number};
 use crate::process::create_child_command;
 use crate::remote::Bundle;
 use crate::setup::write_node_files;
@@ -108,6 +108,9 @@ impl JobContext {
                 (CommandChannel::Socket(socket), stdin)
             }
         };
+        let position_directory = self.layout.get_flush_position_directory();
+        fs::create_dir_all(&position_directory)
+            .with_context(|| format!("cannot create {}", position_directory.display()))?;
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.genesis_cache_path.clone());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
@@ -130,10 +133,10 @@ impl JobContext {
         node: NodeId,
         time: Nanos,
         outage: Option<Outage>,
-        disk_faults: &[DiskFault],
+        disk_faults: &[(DiskFault, Option<Nanos>)],
     ) -> Result<()> {
         let arguments = self.layout.get_node_arguments(&self.config, node);
-        let is_data_lost = disk_faults.iter().any(|&fault| fault != DiskFault::DropUnsynced);
+        let is_data_lost = disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced);
         let mut log = EventLogWriter::open(&arguments.event_log)?;
         let host = Some(outage.and_then(|outage| outage.previous_host).unwrap_or(self.host_index) as u32);
         let describe_failure =
@@ -151,8 +154,13 @@ impl JobContext {
             log.request_sync();
         }
         log.write_frames()?;
-        for &fault in disk_faults {
-            apply_disk_fault(&arguments.data_directory, &self.config, node, fault)?;
+        let path = &self.layout.get_disk_damage_path(&self.config, node);
+        for &(fault, fault_time) in disk_faults {
+            let plan_file = fault_time.map(|fault_time| DamagePlanFile { path, fault_time });
+            apply_disk_fault(&arguments.data_directory, &self.config, node, fault, plan_file)?;
+            if let Some(time) = fault_time {
+                write_number(&self.layout.get_disk_fault_path(&self.config, node), time, Durability::Synced)?;
+            }
         }
         Ok(())
     }

@@ -90,9 +90,8 @@ pub struct HostedNode {
     pub is_kill_due: bool,
     /// An exit that is not in the event log yet.
     pub outage: Option<Outage>,
-    pub pending_disk_faults: Vec<DiskFault>,
-    /// The time of the last restart whose disk mode is among those.
-    pub disk_fault_time: Option<Nanos>,
+    /// Each has the time of the restart whose disk mode it is, if there is one.
+    pub pending_disk_faults: Vec<(DiskFault, Option<Nanos>)>,
     pub restart_blocker: Option<RestartBlocker>,
     /// Whether the next start is a restart (R1).
     pub has_run: bool,
@@ -112,7 +111,6 @@ impl HostedNode {
             is_kill_due: false,
             outage: None,
             pending_disk_faults: Vec::new(),
-            disk_fault_time: None,
             restart_blocker: None,
             has_run,
             start_count: 0,
@@ -126,14 +124,14 @@ impl HostedNode {
     pub fn add_disk_fault(&mut self, config: &Config, TimedNodeAction { time, action, .. }: TimedNodeAction) {
         let NodeAction::Restart(disk_mode) = action else { return };
         let seed = derive_disk_seed(config, self.id, time);
-        self.pending_disk_faults.push(match disk_mode {
+        let fault = match disk_mode {
             DiskMode::Keep => return,
             DiskMode::DropUnsynced => DiskFault::DropUnsynced,
             DiskMode::Stale => DiskFault::Stale { slot_count: count_stale_slots(seed) },
             DiskMode::Corrupt => DiskFault::Corrupt { seed },
             DiskMode::Empty => DiskFault::Empty,
-        });
-        self.disk_fault_time = Some(time);
+        };
+        self.pending_disk_faults.push((fault, Some(time)));
     }
 
     pub fn apply_action(&mut self, action: NodeAction) {

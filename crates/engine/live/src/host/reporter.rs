@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_node::Genesis;
 use slotsim_types::NodeId;
 
-use crate::layout::{Durability, Layout, get_role_and_index, read_json, write_json};
+use crate::layout::{Durability, Layout, get_role_and_index, read_json, write_checked_json, write_json};
 use crate::membership::Membership;
 use crate::plan::{HostPhase, HostState};
 use crate::remote::HostReport;
@@ -86,7 +86,7 @@ impl Reporter {
                 };
             }
             // Event logs are not synced, so after a power loss `resume` takes the time from this file.
-            write_json(&self.layout.get_host_state_path(self.host_index), &state, Durability::Synced)?;
+            write_checked_json(&self.layout.get_host_state_path(self.host_index), &state, Durability::Synced)?;
             std::thread::sleep(MIN_WRITE_INTERVAL);
         }
         Ok(())

@@ -19,7 +19,7 @@ use super::totals::merge_totals;
 use crate::host::write_endpoints;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
-use crate::layout::{Durability, Layout, iter_nodes, write_json};
+use crate::layout::{Durability, Layout, iter_nodes, write_checked_json};
 use crate::membership::Membership;
 use crate::plan::{HostPhase, HostState};
 use crate::{StartError, resources};
@@ -154,7 +154,7 @@ impl ClusterHosts {
         // Exits decide the exit status, and this copy may be their only one.
         let durability = if state.unexpected_exits.is_empty() { Durability::Unsynced } else { Durability::Synced };
         let state = HostState { time: self.stored_times[index], ..state.clone() };
-        write_json(&self.layout.get_host_state_path(index), &state, durability)
+        write_checked_json(&self.layout.get_host_state_path(index), &state, durability)
     }
 
     /// Returns one warning for all hosts that have come to `reachability` since their last warning.

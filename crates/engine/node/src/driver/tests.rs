@@ -50,6 +50,7 @@ fn run_validator(
         genesis_cache,
         clock_table,
         audited_slot_file,
+        flush_position_file: Some(directory.join("host-flush-position")),
         api_address,
         secrets,
         data_directory,
@@ -143,7 +144,7 @@ fn change_of_the_store_is_logged_once_although_starts_are_interrupted() {
         fs::copy(&identity, &copy).and_then(|_| fs::rename(copy, identity)).unwrap()
     };
     let restore_position: fn(&Path) = |directory| {
-        fs::File::open(directory.join("events.flushed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap()
+        fs::File::open(directory.join("host-flush-position")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap()
     };
     for (change_store, expected) in [
         (delete_log, Some(Measurement::DiskLost(NodeId(1)))),
@@ -173,7 +174,7 @@ fn restore_node_directory(finish_file: fn(&Path)) -> Vec<LogItem> {
     let directory = tempfile::tempdir().unwrap();
     let start_node = || run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
     start_node();
-    let paths = ["events", "events.flushed", "data/log-0", "data/log-1"].map(|name| directory.path().join(name));
+    let paths = ["events", "events.store", "data/log-0", "data/log-1"].map(|name| directory.path().join(name));
     let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
     run_validator(directory.path(), 1, Vec::new(), |driver| {
         let lock = BlockRef { slot: Slot(1), ..BlockRef::default() };
@@ -188,13 +189,11 @@ fn restore_node_directory(finish_file: fn(&Path)) -> Vec<LogItem> {
 }
 
 #[test]
-#[should_panic(expected = "the restored snapshot is not logged")]
 fn restored_file_system_snapshot_of_a_node_is_logged() {
     assert_ne!(restore_node_directory(|_| ()), [], "the restored snapshot is not logged");
 }
 
 #[test]
-#[should_panic(expected = "the lost lock is not logged as a lost disk: [Measurement(DiskReplaced")]
 fn restored_node_directory_that_lacks_only_votes_counts_as_a_lost_disk() {
     let items =
         restore_node_directory(|path| fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());

@@ -38,6 +38,7 @@ fn run_validator(start_output: Output, run_steps: impl FnOnce(&mut Driver)) {
         genesis_cache,
         clock_table,
         audited_slot_file,
+        flush_position_file: None,
         api_address,
         secrets,
         data_directory,

@@ -3,14 +3,13 @@
 //! A new process continues after the last time that its predecessor can have reached, so it skips actions that may never
 //! have been applied. Each node's directory therefore records the last disk mode that was.
 
-use anyhow::Result;
 use slotsim_node::LogItem;
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
-use slotsim_types::{Event, Nanos, NodeId, SECOND};
+use slotsim_types::{Event, Nanos, SECOND};
 
 use super::Agent;
 use crate::host::jobs::JobContext;
-use crate::layout::{Durability, read_json, write_json};
+use crate::layout::read_number;
 use crate::stored_data::iter_log_entries;
 
 /// An action is applied by the time that the host has stored a report from this much later: these slots plus this duration.
@@ -21,15 +20,10 @@ fn has_disk_mode(action: NodeAction) -> bool {
     matches!(action, NodeAction::Restart(mode) if mode != DiskMode::Keep)
 }
 
-/// Records that the disk modes of the restarts of `node` up to `time` are applied.
-pub fn record_disk_fault_time(context: &JobContext, node: NodeId, time: Nanos) -> Result<()> {
-    write_json(&context.layout.get_disk_fault_path(&context.config, node), &time, Durability::Synced)
-}
-
 fn is_applied(context: &JobContext, &TimedNodeAction { time, node, .. }: &TimedNodeAction) -> bool {
     let JobContext { layout, config, .. } = context;
     // Version 0.4.0 and earlier left only the node's start.
-    read_json(&layout.get_disk_fault_path(config, node)).unwrap_or(None) >= Some(time)
+    read_number(&layout.get_disk_fault_path(config, node)).unwrap_or(None) >= Some(time)
         || iter_log_entries(&layout.get_node_arguments(config, node).event_log)
             .any(|entry| entry.time >= time && matches!(entry.item, LogItem::Event(Event::Started { .. })))
 }

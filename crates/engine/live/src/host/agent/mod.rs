@@ -24,7 +24,6 @@ use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction};
 use slotsim_store::DiskFault;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
-use self::disk_faults::record_disk_fault_time;
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
 use super::reporter::Report;
@@ -193,7 +192,7 @@ impl Agent {
         for restart in self.missed_restarts.remove(&id).unwrap_or_default() {
             node.add_disk_fault(&self.context.config, restart);
         }
-        node.pending_disk_faults.extend(is_lost.then_some(DiskFault::Empty));
+        node.pending_disk_faults.extend(is_lost.then_some((DiskFault::Empty, None)));
         let kind = if is_lost { FailureKind::HostLost } else { FailureKind::HostRestart };
         node.outage = restart.map(|(time, wall_time_lost)| {
             let previous_host = self.plan.membership.find_previous_host(id, time);
@@ -282,7 +281,7 @@ impl Agent {
             node.add_disk_fault(config, timed_action);
             // An operator can erase the disk of a node that is down.
             if matches!(action, NodeAction::Restart(_)) && self.context.is_store_missing(node.id) {
-                node.pending_disk_faults.push(DiskFault::Empty);
+                node.pending_disk_faults.push((DiskFault::Empty, None));
             }
             node.update_process(&self.plan);
             if let Some(now) = self.plan.get_time().filter(|_| time > start_time && self.context.clock.is_none()) {
@@ -303,19 +302,16 @@ impl Agent {
                 (NodeState::Down, _) if node.outage.is_some() || !node.pending_disk_faults.is_empty() => {
                     let (outage, mut disk_faults) = (node.outage.take(), mem::take(&mut node.pending_disk_faults));
                     if node.has_run && now > 0 && context.is_store_missing(id) {
-                        disk_faults = vec![DiskFault::Empty];
+                        disk_faults = vec![(DiskFault::Empty, disk_faults.iter().filter_map(|&(_, time)| time).max())];
                     }
-                    if disk_faults.iter().any(|&fault| fault != DiskFault::DropUnsynced) {
+                    if disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced) {
                         self.state.unrepaired_nodes.insert(id);
                     }
                     let (context, events) = (context.clone(), events.clone());
-                    let disk_fault_time = node.disk_fault_time.take();
                     node.state = NodeState::Recording;
                     self.pool.spawn_fifo(move || {
                         let result =
                             context.record_outage(id, outage.map_or(now, |outage| outage.time), outage, &disk_faults);
-                        let record_time = |time| record_disk_fault_time(&context, id, time);
-                        let result = result.and_then(|()| disk_fault_time.map_or(Ok(()), record_time));
                         let _ = events.send(AgentEvent::OutageRecorded(id, result));
                     });
                 }

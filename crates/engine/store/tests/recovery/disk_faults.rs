@@ -1,0 +1,59 @@
+//! A disk fault that is applied again after an interruption leaves the store of a single application.
+
+use super::*;
+use slotsim_store::DamagePlanFile;
+use std::path::Path;
+
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+fn read_files(disk: &Disk) -> Files {
+    let paths = fs::read_dir(disk.directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn apply_planned_fault(disk: &Disk, fault: DiskFault, directory: &Path, fault_time: Nanos) {
+    let plan_file = DamagePlanFile { path: &directory.join("plan"), fault_time };
+    apply_disk_fault(disk.directory.path(), &disk.config, NODE, fault, Some(plan_file)).unwrap();
+}
+
+#[test]
+fn repeated_corruption_changes_each_byte_once() {
+    let (disk, directory, fault) = (Disk::new(None), tempfile::tempdir().unwrap(), DiskFault::Corrupt { seed: 1 });
+    disk.write_proven_history(20, 1000);
+    let intact_files = read_files(&disk);
+    apply_planned_fault(&disk, fault, directory.path(), 1);
+    let expected = read_files(&disk);
+    for corrupted_file_count in 0..=intact_files.len() {
+        for (path, bytes) in intact_files.iter().skip(corrupted_file_count) {
+            assert_eq!(bytes.iter().zip(&expected[path]).filter(|(old, new)| old != new).count(), 4);
+            fs::write(path, bytes).unwrap();
+        }
+        apply_planned_fault(&disk, fault, directory.path(), 1);
+        assert!(read_files(&disk) == expected, "interrupted after {corrupted_file_count} files");
+    }
+}
+
+#[test]
+fn repeated_rollback_loses_no_further_slot_and_a_later_one_does() {
+    let (disk, directory, fault) = (Disk::new(None), tempfile::tempdir().unwrap(), DiskFault::Stale { slot_count: 10 });
+    disk.write_proven_history(60, 2_000_000);
+    let (intact_files, reader) = (read_files(&disk), Reader::open(disk.directory.path(), disk.config.clone(), NODE));
+    let assert_tip_slot = |expected| {
+        assert_eq!(get_tip_slot(&disk.open_store().1), Slot(expected));
+        assert_eq!(reader.iter_blocks(Slot(0)).count() as u64, expected);
+    };
+    apply_planned_fault(&disk, fault, directory.path(), 1);
+    let stale_files = read_files(&disk);
+    let new_log = ["log-0", "log-1"].map(|name| disk.get_path(name)).into_iter().find(|path| path.exists()).unwrap();
+    let (mut before_checkpoint, mut after_checkpoint) = (intact_files.clone(), intact_files.clone());
+    before_checkpoint.remove(&new_log);
+    after_checkpoint.insert(new_log.clone(), stale_files[&new_log].clone());
+    for files in [intact_files, before_checkpoint, after_checkpoint, stale_files] {
+        disk.apply_fault(DiskFault::Empty);
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        apply_planned_fault(&disk, fault, directory.path(), 1);
+        assert_tip_slot(50);
+    }
+    apply_planned_fault(&disk, fault, directory.path(), 2);
+    assert_tip_slot(40);
+}
