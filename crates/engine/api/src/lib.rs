@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod buffers;
+mod client_socket;
 mod descriptors;
 mod error;
 mod events;

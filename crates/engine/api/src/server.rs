@@ -1,14 +1,19 @@
 //! Accepts connections and bounds what each can hold.
 
 use crate::{
+    client_socket::ClientSocket,
     descriptors::count_spare_descriptors,
     error::{ApiError, ErrorCode},
     events,
     handle::{ApiHandle, ApiOptions, Shared},
     routes::create_router,
 };
-use axum::{Router, middleware::map_response, response::Response, routing::get};
-use hyper::server::conn::http1;
+use axum::{Router, http::header::CONTENT_TYPE, middleware::map_response, response::Response, routing::get};
+use hyper::{
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -17,13 +22,14 @@ use socket2::SockRef;
 use std::{
     cell::LazyCell,
     io,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     thread,
     time::Duration,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Semaphore, oneshot},
+    sync::{Notify, Semaphore, oneshot},
 };
 
 /// Clients get at most half of the spare descriptors, so that they cannot make the node's disk or transport fail.
@@ -108,13 +114,41 @@ fn add_chain_header(router: Router, shared: &Shared) -> Router {
     router.layer(map_response(move |response: Response| std::future::ready((headers.clone(), response))))
 }
 
-async fn serve_connection(stream: TcpStream, router: Router, header_timeout: Duration, is_persistent: bool) {
+/// Returns, and so cancels the request in progress, once the client has disconnected.
+async fn serve_connection(mut stream: TcpStream, router: Router, header_timeout: Duration, is_persistent: bool) {
+    let (read_half, write_half) = stream.split();
+    let (socket, subscription) = (&ClientSocket::new(write_half.as_ref()), &Notify::new());
+    let service = &TowerToHyperService::new(router);
+    let handle_request = |request: hyper::Request<Incoming>| async move {
+        let mut handler = pin!(service.call(request));
+        let response = tokio::select! {
+            biased;
+            response = &mut handler => response,
+            () = socket.probe_client() => handler.await,
+        };
+        response.inspect(|response| {
+            if response.headers().get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+                subscription.notify_one();
+            }
+        })
+    };
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(header_timeout)
         .max_buf_size(MAX_BUFFER_BYTES)
         .keep_alive(is_persistent)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    // An error concerns this client alone, and hyper has answered it where HTTP allows.
-    let _ = connection.await;
+        .half_close(true)
+        .serve_connection(TokioIo::new(tokio::io::join(read_half, socket)), service_fn(handle_request));
+    // An idle event stream writes too rarely to free the connection of a subscriber that has left.
+    let wait_for_unsubscription = async {
+        subscription.notified().await;
+        socket.wait_for_end_of_stream().await;
+    };
+    tokio::select! {
+        biased;
+        // An error concerns this client alone, and hyper has answered it where HTTP allows.
+        _ = connection => {}
+        () = socket.wait_for_reset() => {}
+        () = wait_for_unsubscription => {}
+    }
 }

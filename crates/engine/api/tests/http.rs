@@ -248,17 +248,48 @@ fn range_of_several_batches_has_every_record() {
 }
 
 #[test]
-#[should_panic(expected = "the half-closed connection got no response")]
 fn client_that_half_closes_gets_its_payload() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 10);
     let mut client = node.request_payload(&node.payload);
     node.inputs.recv_timeout(TIMEOUT).unwrap();
     client.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
-    // The server cancels the retrieval once it has read the end of the stream.
-    let _ = node.inputs.recv_timeout(TIMEOUT);
-    node.api.complete_retrieval(node.payload.id, Some(node.payload.clone()));
+    // The server sends a first byte once it has read the end of the stream.
     assert!(!client.fill_buf().unwrap().is_empty(), "the half-closed connection got no response");
+    node.api.complete_retrieval(node.payload.id, Some(node.payload.clone()));
+    node.assert_download(client, &node.payload);
+    assert!(node.inputs.try_recv().is_err(), "the retrieval was cancelled");
+}
+
+#[test]
+fn client_that_disconnects_after_a_half_close_cancels_its_retrieval() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 10);
+    let client = node.request_payload(&node.payload);
+    node.inputs.recv_timeout(TIMEOUT).unwrap();
+    client.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(client.get_ref().peek(&mut [0]).unwrap(), 1);
+    drop(client);
+    assert!(matches!(node.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequestCancelled(_))));
+}
+
+#[test]
+fn client_that_half_closes_after_pipelined_requests_gets_each_response_intact() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 30);
+    let (mut stream, payloads) = (TcpStream::connect(node.address).unwrap(), &node.large_payloads[..3]);
+    let format_request = |payload: &Payload| format!("GET /v1/slots/{}/payload HTTP/1.1\r\n\r\n", payload.id.slot);
+    stream.write_all(payloads.iter().map(format_request).collect::<String>().as_bytes()).unwrap();
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    let mut client = BufReader::new(stream);
+    for payload in payloads {
+        node.answer_retrieval(Some(payload.clone()));
+        assert_eq!(read_head(&mut client)[0], "HTTP/1.1 200 OK");
+        let mut body = vec![0; payload.id.length as usize];
+        client.read_exact(&mut body).unwrap();
+        assert!(body == node.backend.get_payload_bytes(payload), "slot {}", payload.id.slot);
+    }
+    assert!(client.fill_buf().unwrap().is_empty());
 }
 
 #[test]
