@@ -1,15 +1,22 @@
-# A node that always answers `overloaded` passes availability (open)
+# Nodes that always answered `overloaded` passed availability
 
-**Found by.** A review of loosened checks, by a model. It was not reproduced on running nodes.
+**Found by.** A review of loosened checks, by a model.
 
-**Symptom.** Availability holds in a live run even if no node answers any request of the run's client. The audits of the disks still apply.
+**Symptom.** Availability held in a live run even if no node answered any request of the run's client. The audits of the disks still applied.
 
-**Cause.** The probe discards a request that gets `overloaded` or times out in a node's queue, so the checker cannot tell it from one that
-was never sent.
+**Cause.** The probe discarded a request that got `overloaded` or `disk_error`, or timed out in a node's queue or backlog, so the checker could not tell it
+from one that was never sent.
 
-**Fix.** None was attempted. It needs a further `RetrievalResult` in the evidence, and a rule for when refusals make availability incomplete.
-One refusal cannot suffice, because a node at its documented limit of subscribers refuses correctly
-([bug-clients-connection-limit-verdict.md](bug-clients-connection-limit-verdict.md)). A fault-free run asks one node in five slots, so the
-probe would also have to ask the same node again.
+**Fix.** The probe records each as `Refused`, and then asks another node. The summary counts them. One refusal cannot decide the verdict, because a node at
+its documented limit of subscribers refuses correctly ([bug-clients-connection-limit-verdict.md](bug-clients-connection-limit-verdict.md)). Availability is
+incomplete if the run ends with 16 refusals after the last returned payload, which is two requests that eight random nodes each refused. It is also incomplete
+if no payload was ever returned, after one refusal or 64 proven slots. A refusal is never a violation.
 
-**Test.** `live_run_in_which_no_node_answers_a_retrieval_leaves_availability_incomplete` is expected to fail. It covers the checker, not the probe.
+**Where else.** The rule on 64 slots also covers what the probe still does not record: requests that are pending at the end, closed ports and `not_saved`.
+One node that refuses for ever beside others that answer shows only in the count.
+
+**Tests.** `live_run_in_which_no_node_answers_a_retrieval_leaves_availability_incomplete` failed before.
+`refusals_are_counted_and_leave_availability_incomplete_only_if_the_answers_end` has the limits and the real violation.
+`refusal_at_a_limit_is_no_failed_retrieval_and_a_lack_of_shards_is_one` now runs the probe against a scripted server.
+
+**Cost.** A run exits with 3 if clients keep every node at its limit until the end, or if the coordinator cannot reach the nodes' HTTP ports.

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SendError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use slotsim_node::Genesis;
@@ -22,15 +22,16 @@ const MIN_REPEAT_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A paused node holds a client until that timeout, so several are needed to keep sampling.
 const CLIENT_COUNT: usize = 8;
-/// Nodes that are drawn for one retrieval, until one is up and has the record.
+/// Nodes that are drawn for one retrieval, until one is up, has the record and does not refuse.
 const ATTEMPT_COUNT: u64 = 8;
 /// Blocks that are searched for a proven one, from the drawn slot on.
 const SEARCHED_BLOCK_COUNT: u32 = 8;
 const MAX_ERROR_BYTES: u64 = 4096;
 const MAX_METRICS_BYTES: u64 = 65_536;
-/// The API's errors that say that the node has no such payload to promise, or has not tried to retrieve it: it is at a
-/// limit of its API, or its disk has failed and it exits.
-const UNPROMISED_ERRORS: [&str; 5] = ["not_saved", "not_ready", "payload_expired", "overloaded", "disk_error"];
+/// The API's errors that say that the node has no such payload to promise.
+const UNPROMISED_ERRORS: [&str; 3] = ["not_saved", "not_ready", "payload_expired"];
+/// Those that say that it has not tried to retrieve it: it is at a limit of its API, or its disk has failed and it exits.
+const REFUSAL_ERRORS: [&str; 2] = ["overloaded", "disk_error"];
 /// A download that was still advancing at its timeout is repeated with this multiple of the timeout.
 const SLOW_DOWNLOAD_TIMEOUT_FACTOR: u32 = 8;
 
@@ -54,16 +55,16 @@ impl RetrievalProbe {
         let (result_sender, receiver) = mpsc::channel();
         let slot_duration = Duration::from_nanos(genesis.config.timing.slot_duration as u64);
         let timeout = MIN_REQUEST_TIMEOUT.max(REQUEST_TIMEOUT_SLOTS * slot_duration);
-        let agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
+        let agent = create_agent();
         let start_client = |_| {
             let ((sender, requests), result_sender) = (mpsc::sync_channel(0), result_sender.clone());
             let (genesis, backend, audit, agent) = (genesis.clone(), backend.clone(), audit.clone(), agent.clone());
             let mut client = Client { genesis, plan: plan.clone(), backend, audit, agent, timeout };
             std::thread::spawn(move || {
-                let mut results = requests.iter().filter_map(|(saved_slot, number)| {
-                    (0..ATTEMPT_COUNT).find_map(|attempt| client.retrieve_payload(saved_slot, [number, attempt]))
-                });
-                results.try_for_each(|result| result_sender.send(result))
+                requests.iter().try_for_each(|(saved_slot, number)| {
+                    let attempts = (0..ATTEMPT_COUNT).map(|attempt| [number, attempt]);
+                    send_results(attempts.filter_map(|it| client.retrieve_payload(saved_slot, it)), &result_sender)
+                })
             });
             sender
         };
@@ -94,6 +95,25 @@ impl RetrievalProbe {
     }
 }
 
+fn create_agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent()
+}
+
+/// Sends the measurements of each of `attempts`, up to the first that is not refused.
+fn send_results(
+    attempts: impl Iterator<Item = Vec<(Nanos, Measurement)>>,
+    sender: &Sender<Vec<(Nanos, Measurement)>>,
+) -> Result<(), SendError<Vec<(Nanos, Measurement)>>> {
+    for measurements in attempts {
+        let is_refused = matches!(measurements[0].1, Measurement::Retrieval { result: RetrievalResult::Refused, .. });
+        sender.send(measurements)?;
+        if !is_refused {
+            break;
+        }
+    }
+    Ok(())
+}
+
 struct Client {
     genesis: Arc<Genesis>,
     plan: Arc<SharedPlan>,
@@ -117,20 +137,33 @@ impl Client {
 
         let plan = self.plan.get_copy();
         let address = plan.membership.list_api_addresses(&self.genesis.addresses)[node.as_usize()];
+        self.request_payload(&plan, node, address, payload)
+    }
+
+    /// Requests `payload` from `node`, whose API is at `address`. Returns the retrieval, followed by the shards at its failure.
+    fn request_payload(
+        &mut self,
+        plan: &Plan,
+        node: NodeId,
+        address: SocketAddr,
+        payload: PayloadId,
+    ) -> Option<Vec<(Nanos, Measurement)>> {
+        let config = self.genesis.config.clone();
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
         let had_queue = has_queued_retrievals(&self.agent, address);
-        let requested_at = self.read_node_time(&plan, address)?;
+        let requested_at = self.read_node_time(plan, address)?;
         let response = fetch_payload(&self.agent, address, payload.slot, size_limit, self.timeout, || plan.get_time());
-        let ended_at = self.read_node_time(&plan, address)?;
+        let ended_at = self.read_node_time(plan, address)?;
         let result = match response {
             Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
             Ok((true, _)) | Err(ureq::Error::BodyExceedsLimit(_)) => RetrievalResult::Wrong,
-            Ok((false, body)) if is_unpromised(&body) => return None,
-            Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed | ureq::Error::Timeout(ureq::Timeout::Connect)) => {
-                return None;
-            }
+            Ok((false, body)) => classify_error(&body)?,
+            Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed) => return None,
+            Err(ureq::Error::Timeout(ureq::Timeout::Connect)) => RetrievalResult::Refused,
             // The request waited behind those of other clients. A node gives its own answer once it has tried.
-            Err(ureq::Error::Timeout(_)) if had_queue || has_queued_retrievals(&self.agent, address) => return None,
+            Err(ureq::Error::Timeout(_)) if had_queue || has_queued_retrievals(&self.agent, address) => {
+                RetrievalResult::Refused
+            }
             _ => RetrievalResult::Failed,
         };
         let slot = payload.slot;
@@ -201,9 +234,7 @@ fn fetch_url(
     timeout: Duration,
     get_time: impl Fn() -> Option<Nanos>,
 ) -> Result<(bool, Vec<u8>), ureq::Error> {
-    let deadline = get_time().map(|time| time + timeout.as_nanos() as Nanos);
-    let mut wall_timeout = timeout;
-    loop {
+    repeat_request(timeout, get_time, |wall_timeout| {
         let (started_at, mut progress_time) = (Instant::now(), None);
         let request =
             agent.get(url).config().timeout_global(Some(wall_timeout)).timeout_connect(Some(wall_timeout * 9 / 10));
@@ -212,8 +243,23 @@ fn fetch_url(
             let reader = response.into_body().into_with_config().limit(size_limit).reader();
             Ok((is_success, read_body(reader, &mut progress_time)?))
         });
+        (response, progress_time.map(|time| time - started_at))
+    })
+}
+
+/// Applies the timeouts of [`fetch_url`]. `send_request` takes a timeout in wall time, and returns the response and how long
+/// after the request its body last advanced.
+fn repeat_request<T>(
+    timeout: Duration,
+    get_time: impl Fn() -> Option<Nanos>,
+    mut send_request: impl FnMut(Duration) -> (Result<T, ureq::Error>, Option<Duration>),
+) -> Result<T, ureq::Error> {
+    let deadline = get_time().map(|time| time + timeout.as_nanos() as Nanos);
+    let mut wall_timeout = timeout;
+    loop {
+        let (response, progress_duration) = send_request(wall_timeout);
         match (&response, deadline.zip(get_time()).map(|(deadline, time)| deadline - time)) {
-            (Err(ureq::Error::Timeout(_)), _) if progress_time > Some(started_at + wall_timeout / 2) => {
+            (Err(ureq::Error::Timeout(_)), _) if progress_duration > Some(wall_timeout / 2) => {
                 wall_timeout *= SLOW_DOWNLOAD_TIMEOUT_FACTOR;
             }
             (Err(ureq::Error::Timeout(_)), Some(remaining @ 1..)) => {
@@ -252,9 +298,12 @@ fn has_queued_retrievals(agent: &ureq::Agent, address: SocketAddr) -> bool {
     text.lines().filter_map(|line| line.strip_prefix("slotsim_http_queued_retrievals ")).any(|count| count != "0")
 }
 
-fn is_unpromised(error_body: &[u8]) -> bool {
+/// Returns the result of a request that got `error_body`; `None` if the node has no such payload to promise.
+fn classify_error(error_body: &[u8]) -> Option<RetrievalResult> {
     let error: serde_json::Value = serde_json::from_slice(error_body).unwrap_or_default();
-    UNPROMISED_ERRORS.iter().any(|code| error["error"] == *code)
+    let code = error["error"].as_str().unwrap_or_default();
+    let result = if REFUSAL_ERRORS.contains(&code) { RetrievalResult::Refused } else { RetrievalResult::Failed };
+    (!UNPROMISED_ERRORS.contains(&code)).then_some(result)
 }
 
 #[cfg(test)]
@@ -263,7 +312,13 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
 
+    use slotsim_clock::ClockTable;
+
     use super::*;
+    use crate::audit::LocalStores;
+    use crate::checking::create_backend;
+    use crate::layout::Layout;
+    use crate::setup::{create_genesis, parse_scenario};
 
     /// Fetches with a timeout of 200 ms from a server that sends `first_response` and stalls, and answers later requests
     /// in full. The run's clock advances by `clock_step` between two readings.
@@ -315,7 +370,7 @@ mod tests {
         for (body, expected) in
             [("slotsim_http_queued_retrievals 7\n", true), ("slotsim_http_queued_retrievals 0\n", false), ("", false)]
         {
-            let (agent, address) = serve_body(body, Duration::ZERO);
+            let (agent, address) = serve_body(body);
             assert_eq!(has_queued_retrievals(&agent, address), expected, "{body}");
         }
     }
@@ -330,41 +385,108 @@ mod tests {
         }
     }
 
-    /// Answers up to three requests with `body`, with `byte_interval` before each of its bytes.
-    fn serve_body(body: &'static str, byte_interval: Duration) -> (ureq::Agent, SocketAddr) {
+    /// Answers each request with the status and the body that `create_response` returns for its path.
+    fn serve_responses(mut create_response: impl FnMut(&str) -> (u16, String) + Send + 'static) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         std::thread::spawn(move || {
-            for mut stream in listener.incoming().flatten().take(3) {
-                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-                _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
-                _ = body.bytes().try_for_each(|byte| {
-                    std::thread::sleep(byte_interval);
-                    stream.write_all(&[byte])
-                });
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head: String = lines.take_while(|line| !line.is_empty()).collect();
+                let (status, body) = create_response(head.split(' ').nth(1).unwrap_or_default());
+                let headers = format!("Connection: close\r\nContent-Length: {}\r\n", body.len());
+                _ = stream.write_all(format!("HTTP/1.1 {status} Status\r\n{headers}\r\n{body}").as_bytes());
             }
         });
-        (ureq::Agent::config_builder().proxy(None).build().new_agent(), address)
+        address
+    }
+
+    fn serve_body(body: &'static str) -> (ureq::Agent, SocketAddr) {
+        (create_agent(), serve_responses(move |_| (200, body.into())))
     }
 
     #[test]
     fn download_that_advances_outlasts_the_timeout_on_both_clocks() {
-        let body = "fifty bytes, which the server sends in 2.5 seconds";
-        let ((agent, address), time) = (serve_body(body, Duration::from_millis(50)), Cell::new(0));
-        let get_time = || Some(time.replace(time.get() + 10_000 * MILLISECOND));
-        let response = fetch_url(&agent, &format!("http://{address}/"), 100, Duration::from_secs(2), get_time);
-        assert_eq!(response.unwrap().1, body.as_bytes());
+        // The download takes 1,000 s, unless it stalls earlier.
+        for (stall_seconds, expected_timeouts) in [(1000, &[2, 16, 128, 1024][..]), (5, &[2, 16]), (1, &[2])] {
+            let (time, mut timeouts) = (Cell::new(0), Vec::new());
+            let get_time = || Some(time.replace(time.get() + 10_000 * MILLISECOND));
+            let response = repeat_request(Duration::from_secs(2), get_time, |timeout| {
+                timeouts.push(timeout.as_secs());
+                let progress_seconds = timeout.as_secs().min(stall_seconds);
+                let response = (progress_seconds == 1000).then_some(());
+                (
+                    response.ok_or(ureq::Error::Timeout(ureq::Timeout::Global)),
+                    Some(Duration::from_secs(progress_seconds)),
+                )
+            });
+            assert_eq!((response.is_ok(), &timeouts[..]), (stall_seconds == 1000, expected_timeouts));
+        }
+    }
+
+    #[test]
+    fn body_advances_only_with_bytes_after_the_first_ones() {
+        for (rest, expected) in [("", false), ("b", true)] {
+            let mut progress_time = None;
+            let body = read_body("a".as_bytes().chain(rest.as_bytes()), &mut progress_time).unwrap();
+            assert_eq!((body, progress_time.is_some()), (format!("a{rest}").into_bytes(), expected));
+        }
+    }
+
+    /// Requests the payload of slot 1 from node 0, which is on another host and answers with the error `code`. The node's time
+    /// is 12,030 ms before the request and 12,700 ms after it. The coordinator's copy of the clock stays at 12,000 ms.
+    fn request_from_remote_node(code: &'static str) -> Option<Vec<(Nanos, Measurement)>> {
+        let mut time_ms = 12_030;
+        let address = serve_responses(move |path| match path {
+            "/v1/slots/1/payload" => {
+                time_ms = 12_700;
+                (503, format!(r#"{{"error": "{code}"}}"#))
+            }
+            _ => (200, format!(r#"{{"run_time_ms": {time_ms}}}"#)),
+        });
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        let scenario = parse_scenario("validators.count = 4\nbuilders.count = 1").unwrap();
+        let genesis = Arc::new(create_genesis(&scenario, Vec::new()).unwrap().0);
+        let mut client = Client {
+            backend: create_backend(&genesis).unwrap(),
+            audit: StoreAudit::new(&genesis.config, Arc::new(LocalStores::open(&genesis.config, |_| &layout))),
+            plan: SharedPlan::create(layout, Plan::default(), None).unwrap(),
+            agent: create_agent(),
+            timeout: Duration::from_secs(600),
+            genesis,
+        };
+        let table = Arc::new(ClockTable::create().unwrap());
+        table.raise_time(12_000 * MILLISECOND);
+        let hosts = vec!["127.0.0.1".into(); 2];
+        let plan = Plan { genesis_unix_nanos: Some(0), clock_table: Some(table), hosts, ..Plan::default() };
+        let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
+        client.request_payload(&plan, NodeId(0), address, payload)
+    }
+
+    #[test]
+    fn failed_retrieval_on_several_hosts_has_the_times_of_its_node() {
+        let (result, requested_at) = (RetrievalResult::Failed, 12_031 * MILLISECOND - 1);
+        let expected = Measurement::Retrieval { node: NodeId(0), slot: Slot(1), result, requested_at };
+        assert_eq!(request_from_remote_node("payload_unavailable").unwrap()[0], (12_701 * MILLISECOND - 1, expected));
     }
 
     #[test]
     fn time_of_a_node_is_not_before_its_reading() {
-        let (agent, address) = serve_body(r#"{"run_time_ms": 1240}"#, Duration::ZERO);
+        let (agent, address) = serve_body(r#"{"run_time_ms": 1240}"#);
         assert_eq!(fetch_run_time(&agent, address), Some(1241 * MILLISECOND - 1));
     }
 
     #[test]
     fn refusal_at_a_limit_is_no_failed_retrieval_and_a_lack_of_shards_is_one() {
-        assert!(is_unpromised(br#"{"error": "overloaded"}"#));
-        assert!(!is_unpromised(br#"{"error": "payload_unavailable"}"#));
+        use RetrievalResult::*;
+        let codes = ["overloaded", "not_ready", "disk_error", "payload_unavailable", "overloaded"];
+        let (sender, receiver) = mpsc::channel();
+        send_results(codes.into_iter().filter_map(request_from_remote_node), &sender).unwrap();
+        let results = receiver.try_iter().flatten().filter_map(|(_, measurement)| match measurement {
+            Measurement::Retrieval { result, .. } => Some(result),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(results), [Refused, Refused, Failed]);
     }
 }

@@ -67,6 +67,8 @@ pub enum RetrievalResult {
     Wrong,
     /// The node returned no payload.
     Failed,
+    /// The node did not try to retrieve the payload: its API was at a limit, or its disk had failed.
+    Refused,
 }
 
 /// The time whose state an [`Audit`] reads.

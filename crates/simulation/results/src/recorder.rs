@@ -297,6 +297,9 @@ impl Recorder {
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.checker.has_open_failure() {
             self.add_entry(Entry::Failures(FrameFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
+            if let Some(sides) = self.schedule.list_quorum_sides(frame.slot) {
+                self.add_entry(Entry::QuorumSides(sides))?;
+            }
         }
         let saved_slot = self.checker.saved_slot;
         self.add_audit_entry(Entry::Frame(Box::new(frame)), audit)?;

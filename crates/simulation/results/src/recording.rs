@@ -45,6 +45,9 @@ pub(crate) enum Entry {
     Economics(SlotEconomics),
     /// The `fault` column of the blocks that [`SlotFaults::label`] of their slot may not describe. It precedes a frame.
     BlockFaults(Vec<(BlockRef, String)>),
+    /// The sets of at least Q validators that no partition separated at some time of a frame. It follows the `Failures` of
+    /// each frame with a partition.
+    QuorumSides(Vec<Bitmap>),
 }
 
 impl Entry {

@@ -143,6 +143,32 @@ impl ScheduleReader {
         self.crashed_nodes.union(&self.full_disk_nodes).copied().collect()
     }
 
+    /// Returns each set of at least Q validators that no partition separates at some time of `slot`; `None` if the slot has no
+    /// partition. Votes can cross a one-way partition, so the sets are listed both with and without those.
+    pub fn list_quorum_sides(&self, slot: Slot) -> Option<Vec<Bitmap>> {
+        let (schedule, mut quorum_sides, mut has_partition) = (self.faults.load(), Vec::new(), false);
+        for time in schedule.iter_change_times(self.config.get_slot_start(slot)..self.config.get_slot_start(slot + 1)) {
+            let mut rules = schedule.list_network_rules(time..time + 1);
+            rules.retain(|rule| rule.effect == NetworkEffect::Partition);
+            has_partition |= !rules.is_empty();
+            quorum_sides.extend(self.find_quorum_side(&rules));
+            rules.retain(|rule| !rule.one_way);
+            quorum_sides.extend(self.find_quorum_side(&rules));
+        }
+        quorum_sides.dedup();
+        has_partition.then_some(quorum_sides)
+    }
+
+    /// Returns the Q or more validators that are in one group of each of `rules`.
+    fn find_quorum_side(&self, rules: &[NetworkRule]) -> Option<Bitmap> {
+        let mut sides: BTreeMap<Vec<u8>, Bitmap> = BTreeMap::new();
+        for validator in self.config.iter_validators() {
+            let groups = rules.iter().map(|rule| Some(rule.node_groups.as_ref()?[validator.as_usize()]));
+            sides.entry(groups.collect::<Option<_>>()?).or_default().insert(validator);
+        }
+        sides.into_values().find(|side| 3 * side.len() >= 2 * self.config.validator_count as usize)
+    }
+
     fn was_paused_since(&self, node: NodeId, time: Nanos) -> bool {
         self.pause_ends.get(&node).is_some_and(|&end| end > time)
     }

@@ -22,6 +22,8 @@ const RECOVERY_SLOTS: u64 = 3;
 pub(super) struct Failures {
     /// Describes the next frame.
     next: FrameFailures,
+    /// The [`crate::recording::Entry::QuorumSides`] of the next frame.
+    pub next_quorum_sides: Option<Vec<Bitmap>>,
     /// In the order of their first reports.
     pub listed: Vec<UnplannedFailure>,
     counts: BTreeMap<FailureKind, usize>,
@@ -86,6 +88,7 @@ impl Checker {
     /// Takes the failures of `frame` once its histories and samples are applied, and marks slots up to its own.
     pub(super) fn update_failures(&mut self, frame: &Frame) {
         let FrameFailures { reports, crashed } = std::mem::take(&mut self.failures.next);
+        let quorum_sides = self.failures.next_quorum_sides.take();
         for (report, saved_slot) in reports {
             // Every host reports the same `resume`.
             let host = report.host.filter(|_| report.kind != FailureKind::Resume);
@@ -95,7 +98,7 @@ impl Checker {
             return;
         }
         let hindered_nodes = self.list_hindered_nodes(frame, &crashed);
-        let needed_validators = self.list_needed_validators(frame, &crashed);
+        let needed_validators = self.list_needed_validators(frame, &crashed, quorum_sides);
         let mut open = std::mem::take(&mut self.failures.open);
         open.retain_mut(|failure| {
             // A node that ends during a pause starts when the pause ends, and changes nothing until then.
@@ -228,19 +231,23 @@ impl Checker {
         }
     }
 
-    /// Returns the validators that no fault stops and whose recovery can change the slot of `frame`: all of them if a
-    /// quorum is short only of them, and otherwise the candidates for proposer.
-    fn list_needed_validators(&self, frame: &Frame, crashed: &Bitmap) -> Bitmap {
+    /// Returns the validators that no fault stops and whose recovery can change the slot of `frame`: the candidates for
+    /// proposer, and all on a side that is short of a quorum only without them.
+    fn list_needed_validators(&self, frame: &Frame, crashed: &Bitmap, quorum_sides: Option<Vec<Bitmap>>) -> Bitmap {
         let running = self.list_validators(|node, _| !crashed.contains(node) && !self.conditions.paused.contains(node));
-        let recovering = self.list_validators(|node, state| running.contains(node) && state.is_absent(frame.slot));
-        let is_partitioned = frame.faults.iter_kinds().any(|kind| kind == "partition");
         if running.len() < self.quorum {
-            Bitmap::default()
-        } else if running.len() - recovering.len() < self.quorum && !is_partitioned {
-            recovering
-        } else {
-            self.config.iter_proposer_candidates(frame.slot).filter(|&node| recovering.contains(node)).collect()
+            return Bitmap::default();
         }
+        let recovering = self.list_validators(|node, state| running.contains(node) && state.is_absent(frame.slot));
+        let signing = running.subtract(&recovering);
+        // A recording before version 5 lacks the sides of its partitions.
+        let is_partitioned = frame.faults.iter_kinds().any(|kind| kind == "partition");
+        let sides = quorum_sides.unwrap_or_else(|| Vec::from_iter((!is_partitioned).then(|| running.clone())));
+        let is_short =
+            |side: &&Bitmap| side.count_common(&running) >= self.quorum && side.count_common(&signing) < self.quorum;
+        let voters = sides.iter().filter(is_short).flat_map(Bitmap::iter);
+        let candidates = self.config.iter_proposer_candidates(frame.slot);
+        voters.chain(candidates).filter(|&node| recovering.contains(node)).collect()
     }
 
     /// Returns the nodes that only a fault keeps from signing, if they do not sign. A fault holds the `crashed` ones down.

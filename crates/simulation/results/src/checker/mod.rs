@@ -184,10 +184,15 @@ impl Checker {
             Entry::Frame(frame) => self.apply_frame(frame),
             Entry::Chain { node, blocks, certificate } => self.extend_chain(*node, blocks, certificate),
             Entry::Failures(failures) => self.failures.prepare_frame(failures),
-            Entry::ShardWrites(writes) => self.apply_shard_writes(writes),
+            Entry::QuorumSides(sides) => self.failures.next_quorum_sides = Some(sides.clone()),
+            Entry::ShardWrites(writes) => {
+                self.apply_shard_writes(writes);
+                self.update_client_presence(writes);
+            }
             Entry::Payload(audit) => {
                 self.audited_slot = self.audited_slot.max(audit.slot);
                 self.postpone_late_audit(audit);
+                self.count_requestable_payload();
                 if let Some(activity) = self.get_activity(audit.slot) {
                     activity.audit = Some(audit.clone());
                 }
@@ -243,6 +248,9 @@ impl Checker {
             self.check_final_records();
             self.check_unobserved_nodes();
             self.check_final_holdings_count();
+            if report.clock.is_some() {
+                self.check_client_answers();
+            }
             self.add_unsaved_rows();
         }
         self.release_rows(true);

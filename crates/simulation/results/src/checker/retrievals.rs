@@ -1,10 +1,12 @@
 //! Judges clients' retrievals. Wrong bytes are always a violation, and so is a failure of a node that could reach W
 //! holders of the payload's shards. Overloaded links are named as a cause, and excuse nothing.
+//!
+//! A refusal is no violation, because other clients can cause it. Refusals without answers leave the promise incomplete.
 
 use super::{Checker, describe_node, nodes::NodeState};
 use crate::{
     RetrievalResult,
-    recording::{CounterKind, Frame, RetrievalAudit},
+    recording::{CounterKind, Frame, RetrievalAudit, ShardWrites},
 };
 use slotsim_types::{NodeId, Slot};
 
@@ -12,6 +14,10 @@ use slotsim_types::{NodeId, Slot};
 const ANSWER_DEVIATION_COUNT: f64 = 3.0;
 /// No retrieval takes longer.
 pub const MAX_RETRIEVAL_SLOTS: u64 = 16;
+/// Availability is incomplete if a run ends with this many refusals after the last returned payload.
+const MAX_REFUSAL_COUNT: u64 = 16;
+/// It is also incomplete if this many payloads were saved beside a live run's client, and none was returned to it.
+const MAX_UNRETURNED_PAYLOAD_COUNT: u64 = 64;
 
 #[derive(Default)]
 pub(super) struct Retrievals {
@@ -21,6 +27,14 @@ pub(super) struct Retrievals {
     disruption_slot: Option<Slot>,
     /// The last slot in which the clock of version 0.3.0 ran without some nodes. Its recording does not name them.
     forced_release_slot: Option<Slot>,
+    /// The last slot in which a client got a payload.
+    answer_slot: Option<Slot>,
+    /// The refusals after that slot.
+    refusal_count: u64,
+    /// The live check had no client during the latest frame, or was too far behind the nodes to request their payloads.
+    is_client_absent: bool,
+    /// The payloads that were saved while the client could request them.
+    requestable_payload_count: u64,
 }
 
 impl Checker {
@@ -32,15 +46,47 @@ impl Checker {
             self.retrievals.forced_release_slot = Some(frame.slot);
         }
         for &(node, slot, result) in frame.retrievals.iter().filter(|(node, ..)| !self.byzantine.contains(*node)) {
-            self.promises.availability.add_examined("client_retrievals", 1);
+            let kind = if result == RetrievalResult::Refused { "refused_retrievals" } else { "client_retrievals" };
+            self.promises.availability.add_examined(kind, 1);
             match result {
-                RetrievalResult::Correct => {}
+                RetrievalResult::Correct => self.retrievals.answer_slot = Some(frame.slot),
+                RetrievalResult::Refused => self.retrievals.refusal_count += 1,
                 RetrievalResult::Failed => self.retrievals.pending_failures.push((node, slot)),
                 RetrievalResult::Wrong => {
                     let message = format!("{} returned a wrong payload to a client", describe_node(&self.config, node));
                     self.promises.availability.add_violation(slot, message);
                 }
             }
+        }
+        if self.retrievals.answer_slot == Some(frame.slot) {
+            self.retrievals.refusal_count = 0;
+        }
+    }
+
+    /// Takes the client's reading of the clock from the `writes` of the next frame.
+    pub(super) fn update_client_presence(&mut self, writes: &ShardWrites) {
+        self.retrievals.is_client_absent =
+            writes.clock_slot.is_none_or(|slot| slot > self.next_frame_slot + MAX_RETRIEVAL_SLOTS / 2);
+    }
+
+    /// Counts a saved payload, unless the retention is so short that it can expire during a request.
+    pub(super) fn count_requestable_payload(&mut self) {
+        let can_expire = self.config.custody_retention_slots.is_some_and(|count| count < MAX_RETRIEVAL_SLOTS);
+        self.retrievals.requestable_payload_count += u64::from(!can_expire && !self.retrievals.is_client_absent);
+    }
+
+    /// The audits of the disks do not show that a node returns a payload, so a live run also needs answers to its client.
+    pub(super) fn check_client_answers(&mut self) {
+        let Retrievals { answer_slot, refusal_count, requestable_payload_count, .. } = self.retrievals;
+        let lacks_answers = match answer_slot {
+            Some(_) => refusal_count >= MAX_REFUSAL_COUNT,
+            None => refusal_count > 0 || requestable_payload_count >= MAX_UNRETURNED_PAYLOAD_COUNT,
+        };
+        if lacks_answers {
+            let message = format!(
+                "no node returned a payload to the run's client from this slot on, and {refusal_count} requests were refused"
+            );
+            self.promises.availability.add_missing_data(answer_slot.unwrap_or_default() + 1, message);
         }
     }
 

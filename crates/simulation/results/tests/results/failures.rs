@@ -254,25 +254,62 @@ fn recovering_validator_that_would_complete_the_quorum_marks_slots() {
     assert_eq!(list_marked_ranges_of_long_recovery("kind = 'pause', validators = '7-9'"), [(3, 18)]);
 }
 
-/// An open bug: the evidence does not say which validators are on one side of a partition.
 #[test]
-#[should_panic(expected = "slots that lack only validator 3 are unmarked")]
 fn recovering_validator_that_would_complete_the_quorum_of_its_side_of_a_partition_marks_slots() {
     let ranges = list_marked_ranges_of_long_recovery("kind = 'partition', groups = [{ validators = '7-9' }]");
     assert_eq!(ranges, [(3, 18)], "slots that lack only validator 3 are unmarked");
+    let fault = "kind = 'partition', one_way = true, groups = [{ validators = '7-9' }]";
+    assert_eq!(list_marked_ranges_of_long_recovery(fault), [(3, 18)]);
 }
 
-/// An open bug: the probe records no request that gets `overloaded` or times out in a node's queue, so this is the
-/// checker's input for a live run in which no node's queue ever drains.
 #[test]
-#[should_panic(expected = "availability holds without an answered retrieval")]
-fn live_run_in_which_no_node_answers_a_retrieval_leaves_availability_incomplete() {
-    let mut run = Run::new(&"p".repeat(100));
+fn recovering_validator_that_decides_no_quorum_of_a_partition_marks_only_its_proposals() {
+    for validators in ["3-5", "8-9", "6-9"] {
+        let fault = format!("kind = 'partition', groups = [{{ validators = '{validators}' }}]");
+        assert_eq!(list_marked_ranges_of_long_recovery(&fault), [(3, 7), (10, 10), (13, 13), (16, 18)], "{validators}");
+    }
+}
+
+/// Returns the availability of a live run with 100 proven slots. Its client gets the nth of `results` in slot n + 5.
+fn check_live_availability(settings: &str, results: &[RetrievalResult]) -> PromiseResult {
+    let mut run = Run::with_scenario(10, &"p".repeat(100), settings, |_, _| {});
+    for (index, &result) in (0..).zip(results) {
+        let (node, requested_at) = (NodeId(index % 10), get_time(u64::from(index) + 5, 0));
+        let retrieval = Measurement::Retrieval { node, slot: Slot(2), result, requested_at };
+        run.add_measurement(requested_at, node.0, retrieval);
+    }
     let mut recorder = Recorder::new_in_memory(run.options.clone());
     run.feed(&mut recorder, 1, u64::from(u32::MAX));
     let report = EngineReport { is_complete: true, clock: Some("paced".into()), ..Default::default() };
-    let status = recorder.finish_with_rows([], &mut run.disks, report).unwrap().0.promises.availability.status;
-    assert_ne!(status, PromiseStatus::Holds, "availability holds without an answered retrieval");
+    recorder.finish_with_rows([], &mut run.disks, report).unwrap().0.promises.availability
+}
+
+#[test]
+fn live_run_in_which_no_node_answers_a_retrieval_leaves_availability_incomplete() {
+    for results in [&[][..], &[RetrievalResult::Refused]] {
+        let status = check_live_availability("", results).status;
+        assert_eq!(status, PromiseStatus::Incomplete, "availability holds without an answered retrieval");
+    }
+}
+
+#[test]
+fn live_run_whose_payloads_expire_during_a_request_needs_no_answer() {
+    assert_eq!(check_live_availability("protocol.custody_retention_slots = 2", &[]).status, PromiseStatus::Holds);
+}
+
+#[test]
+fn refusals_are_counted_and_leave_availability_incomplete_only_if_the_answers_end() {
+    use RetrievalResult::*;
+    for (refusal_count, later_results, expected) in [
+        (15, &[][..], PromiseStatus::Holds),
+        (16, &[], PromiseStatus::Incomplete),
+        (80, &[Correct], PromiseStatus::Holds),
+        (16, &[Failed], PromiseStatus::Violated),
+    ] {
+        let promise =
+            check_live_availability("", &[&[Correct], &[Refused; 80][..refusal_count], later_results].concat());
+        assert_eq!((promise.status, promise.examined["refused_retrievals"]), (expected, refusal_count as u64));
+    }
 }
 
 #[test]
