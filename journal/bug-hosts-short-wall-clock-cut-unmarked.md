@@ -1,12 +1,30 @@
-# On the wall clock, a cut of under a second marks no slot (open)
+# On the wall clock, a cut of under a second marked no slot
+
+It is fixed for cuts of 200 ms or more, and open for shorter ones.
 
 **Found by.** A review of the failover code, by a model.
 
-**Symptom.** A link that is silent for 900 ms is not recorded as cut, although that is most of a standard slot. It was shown by a unit test, not on a
-cluster.
+**Symptom.** A link that was silent for 900 ms was not recorded as cut, although that is most of a standard slot.
 
-**Cause.** Heartbeats come every 250 ms, and a link counts as cut after a second.
+**Cause.** Heartbeats came every 250 ms, and a link counted as cut after a second.
 
-**Fix.** None was tried. A lower threshold would take the scheduling delays of a loaded host for cuts, and mark healthy slots.
+**Fix.** On the wall clock they come every 50 ms, and a link is cut after 200 ms. A cut of up to a second is recorded as `message-loss`, which marks slots
+and excuses no failed retrieval.
 
-**Test.** `cut_that_is_shorter_than_a_second_marks_its_slot` is expected to fail.
+**Measurement.** Four hosts ran in network namespaces on a machine with a load average above 100. One was taken off the bridge nine times in 75 slots.
+No other slot was marked, and no cut changed an outcome.
+
+| Length of the cut | Marked before | Marked now |
+|---|---|---|
+| 600 ms | 2 of 2 | 2 of 2 |
+| 400 ms | 0 of 2 | 2 of 2 |
+| 260 ms | 0 of 2 | 2 of 2 |
+| 110 ms | 0 of 3 | 1 of 3 |
+
+**What remains.** A cut of any length can lose datagrams, so no heartbeat interval finds them all. That would take sequence numbers in the nodes' transport.
+`cut_of_100_ms_marks_its_slot` is expected to fail.
+
+**Tests.** `cut_that_is_shorter_than_a_second_marks_its_slot` failed before. `only_a_cut_of_over_a_second_makes_a_host_unreachable` has the limits.
+`cut_counts_from_the_last_heartbeat_and_the_report_waits_until_it_is_certain` required that a second of silence is no cut, and now requires that of 200 ms.
+
+**Cost.** Each pair of hosts exchanges 20 small messages a second in each direction instead of 4. An agent that gets no core for about 150 ms marks slots.

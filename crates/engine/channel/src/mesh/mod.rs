@@ -23,8 +23,8 @@ use tokio::task::AbortHandle;
 use self::endpoint::{Endpoint, Identity};
 pub use self::session::Peer;
 use self::session::{SequenceNumbers, Session};
+use self::transfer::{HEARTBEAT_INTERVAL, Stream, Transport};
 pub use self::transfer::{MAX_FRAME_BYTES, Traffic};
-use self::transfer::{Stream, TICK_INTERVAL, Transport};
 use crate::ServiceKey;
 use crate::handshakes::HandshakePermit;
 
@@ -58,13 +58,24 @@ impl Mesh {
         own_process_id: u64,
         on_frame: impl Fn(usize, Bytes) + Send + Sync + 'static,
     ) -> Result<Arc<Mesh>> {
+        Mesh::start_with_heartbeats(key, own_index, own_process_id, HEARTBEAT_INTERVAL, on_frame)
+    }
+
+    /// Like [`Mesh::start`]. `heartbeat_interval` sets the resolution of [`Mesh::list_max_silences`].
+    pub fn start_with_heartbeats(
+        key: ServiceKey,
+        own_index: usize,
+        own_process_id: u64,
+        heartbeat_interval: Duration,
+        on_frame: impl Fn(usize, Bytes) + Send + Sync + 'static,
+    ) -> Result<Arc<Mesh>> {
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(THREAD_COUNT)
             .thread_name("mesh")
             .enable_all()
             .build()
             .context("cannot start the mesh threads")?;
-        let transport = Arc::new(Transport::new(Box::new(on_frame)));
+        let transport = Arc::new(Transport::new(Box::new(on_frame), heartbeat_interval));
         runtime.spawn(transport.clone().count_ticks());
         Ok(Arc::new(Mesh {
             runtime: Some(runtime),
@@ -129,7 +140,9 @@ impl Mesh {
         let tasks = self.tasks.read();
         tasks
             .iter()
-            .map(|(&index, task)| (index, self.transport.measure_silence(&task.session) + TICK_INTERVAL))
+            .map(|(&index, task)| {
+                (index, self.transport.measure_silence(&task.session) + self.transport.get_tick_interval())
+            })
             .collect()
     }
 

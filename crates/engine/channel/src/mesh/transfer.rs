@@ -23,8 +23,8 @@ pub const MAX_FRAME_BYTES: usize = 1 << 30;
 pub(super) const BUFFER_BYTES: usize = 128 << 10;
 /// A connection that is silent for this long is replaced, because TCP's retransmission backoff outlasts a partition.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A receiver acknowledges this amount without waiting for a frame or a heartbeat to carry the acknowledgement.
 const ACKNOWLEDGEMENT_INTERVAL_BYTES: usize = 1 << 20;
 const HEADER_BYTES: usize = 20;
@@ -50,6 +50,7 @@ struct Header {
 /// The state that all connections of a mesh share.
 pub(super) struct Transport {
     on_frame: FrameHandler,
+    heartbeat_interval: Duration,
     /// Measures silence. Unlike a clock, it does not advance while this process is stopped.
     tick_count: AtomicU64,
     sent_byte_count: AtomicU64,
@@ -57,13 +58,23 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    pub fn new(on_frame: FrameHandler) -> Transport {
-        Transport { on_frame, tick_count: 0.into(), sent_byte_count: 0.into(), received_byte_count: 0.into() }
+    pub fn new(on_frame: FrameHandler, heartbeat_interval: Duration) -> Transport {
+        Transport {
+            on_frame,
+            heartbeat_interval,
+            tick_count: 0.into(),
+            sent_byte_count: 0.into(),
+            received_byte_count: 0.into(),
+        }
+    }
+
+    pub fn get_tick_interval(&self) -> Duration {
+        self.heartbeat_interval * 2 / 5
     }
 
     pub async fn count_ticks(self: Arc<Self>) {
         loop {
-            sleep(TICK_INTERVAL).await;
+            sleep(self.get_tick_interval()).await;
             self.tick_count.fetch_add(1, Relaxed);
         }
     }
@@ -82,7 +93,7 @@ impl Transport {
 
     pub fn measure_silence(&self, session: &Session) -> Duration {
         let silent_tick_count = self.tick_count.load(Relaxed).saturating_sub(session.last_arrival_tick.load(Relaxed));
-        TICK_INTERVAL * silent_tick_count as u32
+        self.get_tick_interval() * silent_tick_count as u32
     }
 
     pub fn is_silent(&self, session: &Session) -> bool {
@@ -112,7 +123,7 @@ impl Transport {
 
     async fn wait_for_silence(&self, session: &Session) {
         while !self.is_silent(session) {
-            sleep(TICK_INTERVAL).await;
+            sleep(SILENCE_POLL_INTERVAL).await;
         }
     }
 }
@@ -194,7 +205,7 @@ impl Direction<'_, BufWriter<WriteHalf<Stream>>> {
                 self.stream.flush().await?;
                 tokio::select! {
                     () = self.session.frame_queued.notified() => {}
-                    _ = timeout(HEARTBEAT_INTERVAL, self.session.acknowledgement_due.notified()) => {
+                    _ = timeout(self.transport.heartbeat_interval, self.session.acknowledgement_due.notified()) => {
                         self.write_heartbeat().await?;
                     }
                 }

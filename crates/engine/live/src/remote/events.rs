@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
 use slotsim_node::{LogEntry, LogItem};
-use slotsim_results::{EventCollector, FailureKind, Measurement};
+use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::cluster_client::ClusterClient;
@@ -129,7 +129,7 @@ impl RemoteEvents {
         self.buffers.iter().for_each(|buffer| self.link_cuts.add_cuts(std::mem::take(&mut buffer.lock().link_cuts)));
         self.link_cuts.remove_before(slot_start);
         for index in self.link_cuts.list_cut_hosts(slot_start..slot_end) {
-            let (kind, host) = (FailureKind::HostUnreachable, Some(index as u32));
+            let (kind, host) = (self.link_cuts.get_failure_kind(index, slot_start..slot_end), Some(index as u32));
             for node in self.buffers[index].lock().queues.keys().copied().map(Some) {
                 collector.record_measurement(
                     slot_start,

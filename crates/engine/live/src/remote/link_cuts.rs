@@ -10,7 +10,8 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use slotsim_channel::{Mesh, Peer};
-use slotsim_types::{Nanos, SECOND};
+use slotsim_results::FailureKind;
+use slotsim_types::{MILLISECOND, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use crate::host::read_time_bound;
@@ -18,10 +19,13 @@ use crate::layout::{Durability, Layout, read_json, write_json};
 use crate::plan::Plan;
 use crate::supervision::select_cut_hosts;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const STORE_INTERVAL: Duration = Duration::from_millis(250);
 /// A link is cut if it has carried no heartbeat for longer than this.
-const MAX_SILENCE: Nanos = SECOND;
+const MAX_SILENCE: Nanos = 200 * MILLISECOND;
+/// A cut of up to this length only loses messages. It cannot make a retrieval fail, so it must excuse none.
+const MAX_SHORT_CUT: Nanos = SECOND;
 /// The links of one failure break and recover within this time of each other.
 const FAILURE_SPREAD: Nanos = 4 * SECOND;
 
@@ -46,7 +50,7 @@ impl LinkCuts {
     fn read_file(layout: &Layout) -> Result<LinkCuts> {
         let cuts: Vec<(([usize; 2], Nanos), Nanos)> = read_json(&layout.get_link_cuts_path())?.unwrap_or_default();
         let bound = read_time_bound(layout)?;
-        let cuts = cuts.into_iter().filter(|&((_, start), _)| start + MAX_SILENCE < bound);
+        let cuts = cuts.into_iter().filter(|&((_, start), end)| start + MAX_SHORT_CUT < bound || end < bound);
         Ok(LinkCuts { ends: cuts.map(|(key, end)| (key, end.min(bound))).collect() })
     }
 
@@ -77,6 +81,13 @@ impl LinkCuts {
         hosts.retain(|host| links.as_flattened().contains(host));
         hosts
     }
+
+    /// Returns the kind of the failure of `host`, which [`LinkCuts::list_cut_hosts`] lists for `times`.
+    pub fn get_failure_kind(&self, host: usize, times: Range<Nanos>) -> FailureKind {
+        let mut long_cuts = self.clone();
+        long_cuts.ends.retain(|&(link, start), end| link.contains(&host) && *end - start > MAX_SHORT_CUT);
+        if long_cuts.list_links(times).is_empty() { FailureKind::MessageLoss } else { FailureKind::HostUnreachable }
+    }
 }
 
 /// Follows the links of one host.
@@ -101,7 +112,7 @@ impl LinkMonitor {
         plan: Arc<Mutex<Plan>>,
     ) -> Result<(Arc<Mutex<LinkMonitor>>, Arc<Mesh>)> {
         // This mesh carries no frame, so any process of a host can continue its session.
-        let mesh = Mesh::start(cluster.key, host_index, 0, |_, _| {})?;
+        let mesh = Mesh::start_with_heartbeats(cluster.key, host_index, 0, HEARTBEAT_INTERVAL, |_, _| {})?;
         let create_peer = |(index, &address)| (index != host_index).then_some(Peer { address, process_id: 0 });
         mesh.set_peers(&cluster.host_addresses.iter().enumerate().map(create_peer).collect::<Vec<_>>());
         let monitor = Arc::new(Mutex::new(LinkMonitor::new(host_index)));
@@ -126,7 +137,10 @@ impl LinkMonitor {
                 self.report.cuts.ends.insert(([self.host_index, peer], start), time);
             } else {
                 self.cut_starts.remove(&peer);
-                self.report.end_time = self.report.end_time.min(heard_at);
+            }
+            if time - heard_at <= MAX_SHORT_CUT {
+                let start = self.cut_starts.get(&peer).copied().unwrap_or(heard_at);
+                self.report.end_time = self.report.end_time.min(start);
             }
         }
     }
@@ -165,9 +179,12 @@ mod tests {
     #[test]
     fn cut_counts_from_the_last_heartbeat_and_the_report_waits_until_it_is_certain() {
         let mut monitor = LinkMonitor::new(1);
-        monitor.record_silences(11 * SECOND, &[(0, Duration::from_secs(1)), (2, Duration::ZERO)]);
-        let report = monitor.create_report(0);
-        assert_eq!((report.end_time, report.cuts.list_cut_hosts(0..20 * SECOND)), (10 * SECOND, vec![]));
+        for (silence_ms, expected) in [(200, vec![]), (1000, vec![0])] {
+            let silences = [(0, Duration::from_millis(silence_ms)), (2, Duration::ZERO)];
+            monitor.record_silences(10 * SECOND + silence_ms as Nanos * MILLISECOND, &silences);
+            let report = monitor.create_report(0);
+            assert_eq!((report.end_time, report.cuts.list_cut_hosts(0..20 * SECOND)), (10 * SECOND, expected));
+        }
 
         monitor.record_silences(13 * SECOND, &[(0, Duration::from_secs(3)), (2, Duration::ZERO)]);
         monitor.record_silences(15 * SECOND, &[(0, Duration::ZERO), (2, Duration::ZERO)]);
@@ -185,7 +202,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the cut marks no slot")]
     fn cut_that_is_shorter_than_a_second_marks_its_slot() {
         let mut monitor = LinkMonitor::new(1);
         monitor.record_silences(11 * SECOND, &[(0, Duration::from_millis(900))]);
@@ -195,6 +211,29 @@ mod tests {
             [0],
             "the cut marks no slot"
         );
+    }
+
+    /// Returns the failures in second 10 after a link was silent for `silence_ms` until second 11.
+    fn list_failure_kinds(silence_ms: u64) -> Vec<FailureKind> {
+        let mut monitor = LinkMonitor::new(1);
+        monitor.record_silences(11 * SECOND, &[(0, Duration::from_millis(silence_ms))]);
+        let (cuts, times) = (monitor.create_report(0).cuts, 10 * SECOND..11 * SECOND);
+        cuts.list_cut_hosts(times.clone()).into_iter().map(|host| cuts.get_failure_kind(host, times.clone())).collect()
+    }
+
+    #[test]
+    fn only_a_cut_of_over_a_second_makes_a_host_unreachable() {
+        assert_eq!(list_failure_kinds(70), []);
+        assert_eq!(list_failure_kinds(220), [FailureKind::MessageLoss]);
+        assert_eq!(list_failure_kinds(1000), [FailureKind::MessageLoss]);
+        assert_eq!(list_failure_kinds(1020), [FailureKind::HostUnreachable]);
+    }
+
+    /// An open bug: a cut can lose datagrams although the heartbeats cannot tell it from a host's scheduling delay.
+    #[test]
+    #[should_panic(expected = "the cut marks no slot")]
+    fn cut_of_100_ms_marks_its_slot() {
+        assert_eq!(list_failure_kinds(140), [FailureKind::MessageLoss], "the cut marks no slot");
     }
 
     #[test]
