@@ -36,7 +36,9 @@ fn start_trial(slot_count: u64, assignments: &str, options: &str) -> (Workspace,
     let scenario =
         Scenario::parse("unplanned", SCENARIO, &overrides, &slotsim_core::voting::list_rule_names()).unwrap();
     let clock_option = if options.contains("--clock") { "" } else { "--clock paced" };
-    let options = TrialOptions::parse_from(format!("trial --clients 10 {clock_option} {options}").split_whitespace());
+    let overlap_option = if options.contains("--overlap-percent") { "" } else { "--overlap-percent 0" };
+    let arguments = format!("trial --clients 10 {clock_option} {overlap_option} {options}");
+    let options = TrialOptions::parse_from(arguments.split_whitespace());
     let workspace = Workspace::new(slot_count, "");
     let trial = Trial::start(Path::new(SLOTSIM_PATH), &workspace.get_path(""), &scenario, options).unwrap();
     (workspace, trial)
@@ -76,6 +78,16 @@ fn random_failures_on_six_hosts_change_only_marked_slots() {
     let (_workspace, mut trial) = start_trial(450, "seed=2", "--hosts 6 --failover-timeout 4s");
     trial.inject_random_failures(InjectionKind::value_variants(), 14).unwrap();
     assert_trial_passes(trial);
+}
+
+#[test]
+fn overlapping_failures_change_only_marked_slots() {
+    use InjectionKind::*;
+    let (_workspace, mut trial) = start_trial(300, "", "--hosts 4 --overlap-percent 100");
+    trial.inject_random_failures(&[KillNode, RestartHost, EraseHost, KillAll], 4).unwrap();
+    let failures = assert_trial_passes(trial).summary.unplanned_failures;
+    let ranges = Vec::from_iter(failures.iter().flat_map(|failure| &failure.marked_slots.ranges));
+    assert!(ranges.windows(2).any(|pair| pair[1].0 <= pair[0].1), "no marks overlap: {failures:?}");
 }
 
 fn assert_stalls_cost_no_slot(slot_count: u64, assignments: &str, clock: &str) {

@@ -1,5 +1,6 @@
 //! The failures that a trial injects, and their seeded schedule.
 
+use std::fmt;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -124,6 +125,39 @@ impl InjectionKind {
             }
         }
         Ok(Reaction::Wait)
+    }
+}
+
+/// A restart whose recovery the next failure interrupts.
+pub(super) struct EarlierFailure {
+    kind: InjectionKind,
+    host: usize,
+}
+
+impl EarlierFailure {
+    /// Draws one that leaves the agent of `next_host` running, for the next failure.
+    pub fn draw(cluster: &Cluster, next_host: usize, random: &mut Rng) -> EarlierFailure {
+        let other_hosts = Vec::from_iter(cluster.list_running_hosts().into_iter().filter(|&host| host != next_host));
+        let host = random.choice(other_hosts).unwrap_or(next_host);
+        let restarts_host = host != next_host && random.bool();
+        EarlierFailure { kind: if restarts_host { InjectionKind::RestartHost } else { InjectionKind::KillNode }, host }
+    }
+
+    /// Returns while the nodes start, or one slot later.
+    pub fn apply_to_cluster(&self, cluster: &mut Cluster, failover_timeout: Duration, random: &mut Rng) -> Result<()> {
+        self.kind.apply_to_host(cluster, self.host, failover_timeout, random)?;
+        // On one host, the next failure must find the new process of the node.
+        if random.bool() || cluster.list_running_hosts().len() == 1 {
+            let saved_slot = cluster.wait_for_saved_slot(0)?;
+            cluster.wait_for_saved_slot(saved_slot + 1)?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for EarlierFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{} (host {})", self.kind.get_name(), self.host)
     }
 }
 

@@ -19,11 +19,12 @@ use slotsim_scenario::Scenario;
 use slotsim_types::MILLISECOND;
 
 pub use self::cluster::Cluster;
+use self::injection::EarlierFailure;
 pub use self::injection::{InjectionKind, Reaction};
 pub use self::processes::{is_running, send_signal, stall_syncs, stop_processes};
 pub use self::report::{Injection, TrialReport};
 
-/// The next failure waits for this many saved slots, so that each marked slot belongs to one failure.
+/// The next failure waits for this many saved slots, so that each marked slot belongs to one injection.
 const SETTLING_SLOTS: u64 = 10;
 /// The clients stop with the run, however long it takes.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -46,6 +47,9 @@ pub struct TrialOptions {
     /// The engine of the undisturbed run.
     #[arg(long, default_value = "virtual", value_parser = ["virtual", "live"])]
     pub reference_engine: String,
+    /// The chance that a failure begins while a killed node or a restarted host is still recovering.
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub overlap_percent: u8,
 }
 
 pub struct Trial {
@@ -121,7 +125,16 @@ impl Trial {
             self.cluster.wait_until_ready(1)?;
             let host = kind.draw_host(&self.cluster, &mut random)?;
             let name = format!("{} (host {host})", kind.get_name());
-            self.inject_failure(&name, slot, |cluster| kind.apply_to_host(cluster, host, timeout, &mut random))?;
+            if self.random.u8(..100) >= self.options.overlap_percent {
+                self.inject_failure(&name, slot, |cluster| kind.apply_to_host(cluster, host, timeout, &mut random))?;
+                continue;
+            }
+            let earlier = EarlierFailure::draw(&self.cluster, host, &mut self.random);
+            self.inject_failure(&format!("{earlier}, {name}"), slot, |cluster| {
+                earlier.apply_to_cluster(cluster, timeout, &mut random)?;
+                kind.apply_to_host(cluster, host, timeout, &mut random)
+            })?;
+            self.injections.last_mut().expect("a failure was injected").has_earlier_restart = true;
         }
         Ok(())
     }
@@ -144,7 +157,14 @@ impl Trial {
             cluster.wait_for_saved_slot(saved_slot + 1)?;
             let outage = start_time..SystemTime::UNIX_EPOCH.elapsed()?;
             cluster.wait_until_ready(saved_slot + SETTLING_SLOTS)?;
-            Ok(Injection { name: name.into(), slot, reaction, outage, marked_slots: Vec::new() })
+            Ok(Injection {
+                name: name.into(),
+                slot,
+                reaction,
+                outage,
+                marked_slots: Vec::new(),
+                has_earlier_restart: false,
+            })
         };
         self.injections.push(observe_failure().with_context(|| format!("{name} after slot {slot}"))?);
         Ok(())

@@ -28,6 +28,8 @@ pub struct Injection {
     /// The Unix times from its start until a slot was saved after its end.
     pub outage: Range<Duration>,
     pub marked_slots: Vec<u64>,
+    /// It began during the recovery from a restart, whose marks `marked_slots` includes.
+    pub has_earlier_restart: bool,
 }
 
 impl Injection {
@@ -92,10 +94,10 @@ impl TrialReport {
 
 impl fmt::Display for TrialReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(formatter, "{:<30} after slot  outage, s  marked slots", "failure")?;
+        writeln!(formatter, "{:<50} after slot  outage, s  marked slots", "failure")?;
         for injection @ Injection { name, slot, marked_slots, .. } in &self.injections {
             let seconds = injection.get_outage_duration().as_secs_f64();
-            writeln!(formatter, "{name:<30} {slot:>10} {seconds:>10.1} {:>13}", marked_slots.len())?;
+            writeln!(formatter, "{name:<50} {slot:>10} {seconds:>10.1} {:>13}", marked_slots.len())?;
         }
         write!(formatter, "{}", self.history)?;
         if let Some((usual_ms, failover_ms)) = self.p99_latencies_ms {
@@ -144,8 +146,9 @@ fn attribute_marks(rows: &[SlotRow], injections: &mut [Injection]) -> Vec<String
             }
         }
     }
-    for Injection { name, slot, reaction, marked_slots, .. } in injections {
-        let expected = if *reaction == Reaction::Wait { 0..=0 } else { 1..=MAX_MARKED_SLOT_COUNT };
+    for Injection { name, slot, reaction, marked_slots, has_earlier_restart, .. } in injections {
+        let restart_count = usize::from(*reaction != Reaction::Wait) + usize::from(*has_earlier_restart);
+        let expected = restart_count.min(1)..=restart_count * MAX_MARKED_SLOT_COUNT;
         if !expected.contains(&marked_slots.len()) {
             violations.push(format!("{name} after slot {slot} marked {marked_slots:?}; expected {expected:?} slots"));
         }
@@ -191,15 +194,24 @@ mod tests {
         let invalid_cases =
             [(Wait, 6..7), (Restart, 6..13), (Restart, 0..0), (Restart, 4..7)].map(|case| (case, false));
         for ((reaction, marked_slots), is_valid) in valid_cases.into_iter().chain(invalid_cases) {
-            let injection = Injection {
-                name: "failure".into(),
-                slot: 5,
-                reaction,
-                outage: Range::default(),
-                marked_slots: Vec::new(),
-            };
-            let violations = attribute_marks(&create_rows(RowOutcome::Proven, marked_slots.clone()), &mut [injection]);
+            let violations = list_mark_violations(reaction, false, marked_slots.clone());
             assert_eq!(violations.is_empty(), is_valid, "{marked_slots:?}: {violations:?}");
+        }
+    }
+
+    fn list_mark_violations(reaction: Reaction, has_earlier_restart: bool, marked_slots: Range<u64>) -> Vec<String> {
+        let (name, outage) = ("failure".into(), Range::default());
+        let injection = Injection { name, slot: 5, reaction, outage, marked_slots: Vec::new(), has_earlier_restart };
+        attribute_marks(&create_rows(RowOutcome::Proven, marked_slots), &mut [injection])
+    }
+
+    #[test]
+    fn overlapping_failures_mark_at_most_the_sum_of_their_limits() {
+        for (reaction, max_count) in [(Reaction::Wait, 6), (Reaction::Restart, 12)] {
+            for (count, is_valid) in [(0, false), (1, true), (max_count, true), (max_count + 1, false)] {
+                let violations = list_mark_violations(reaction.clone(), true, 6..6 + count);
+                assert_eq!(violations.is_empty(), is_valid, "{reaction:?}, {count}: {violations:?}");
+            }
         }
     }
 
