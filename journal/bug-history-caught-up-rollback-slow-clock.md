@@ -8,7 +8,7 @@
 
 **Fix.** The tip must also reach the highest verified certificate that the node had to fetch (R3). That slot is fixed when the tip first passes r, so a slow node follows no moving bound.
 
-**Where else.** Validators share the code, also for `ready`. A wiped node with a slow clock that has received only old certificates still cannot tell that they are old. The manual's condition on clocks therefore stays. `wiped_node_with_a_slow_clock_is_not_caught_up_by_old_certificates` shows it with delayed messages, and is expected to fail. A peer with an old chain did not trigger it without those messages.
+**Where else.** Validators share the code, also for `ready`. Delayed certificates still caused the rollback. [Their fix](bug-rules-caught-up-by-old-certificates.md) has replaced this one and its mutant.
 
 **Test.** `wiped_node_with_a_slow_clock_is_not_caught_up_below_its_reported_slot`, for both roles. The mutant `r3-fetched-slot` fails it. The script passes.
 

@@ -2,6 +2,7 @@
 
 use crate::chain::{Chain, ChainChange};
 use crate::demand::{self, RequestedSlots};
+use crate::head_query::HeadQuery;
 use crate::payloads::{Payloads, Requester};
 use crate::proof_receiver::{ProofInput, ProofReceiver};
 use crate::{Protocol, proofs};
@@ -24,8 +25,8 @@ pub struct Follower {
     restart_slot: Option<Slot>,
     /// The end of the lease (V7) on disk at the restart, which is the lower bound of r.
     stored_lease_slot: Slot,
-    /// R3: the visible tip that ends the catch-up, once the tip is above r.
-    required_tip_slot: Option<Slot>,
+    /// R3: present from a restart until the visible tip has reached the heads of the validators.
+    head_query: Option<Box<HeadQuery>>,
     /// The slot of the pending deadline timer.
     deadline_slot: Slot,
     pub requested_observations: RequestedSlots,
@@ -41,7 +42,7 @@ impl Follower {
             certified_snapshot_slot: Slot::GENESIS,
             restart_slot: None,
             stored_lease_slot: Slot::GENESIS,
-            required_tip_slot: None,
+            head_query: None,
             deadline_slot: Slot::GENESIS,
             requested_observations: RequestedSlots::default(),
         }
@@ -52,6 +53,7 @@ impl Follower {
             self.chain.restore(&stored.working_set);
             self.stored_lease_slot = stored.working_set.safety.lease_slot;
             self.restart_slot = Some(self.compute_restart_slot(context));
+            self.head_query = Some(Box::new(HeadQuery::new(context)));
         }
         context.report(Event::Started { saved_slot: self.get_status().saved_slot, is_restart: stored.is_some() });
         self.payloads.gossip.start(context);
@@ -75,9 +77,10 @@ impl Follower {
     }
 
     pub fn get_status(&self) -> Status {
+        let is_caught_up = self.restart_slot.is_none() && self.head_query.is_none();
         Status {
-            is_caught_up: self.restart_slot.is_none(),
-            is_ready: self.restart_slot.is_none(),
+            is_caught_up,
+            is_ready: is_caught_up,
             saved_slot: self.chain.get_visible_tip_slot() - 1,
             missing_shard_count: 0,
             buffered_item_count: self.chain.get_buffered_item_count() + self.payloads.get_buffered_item_count(),
@@ -85,19 +88,17 @@ impl Follower {
     }
 
     pub fn update_readiness(&mut self) {
-        let Some(restart_slot) = self.restart_slot else { return };
-        let tip_slot = self.chain.get_visible_tip_slot();
-        let required_slot = recovery::find_required_tip_slot(restart_slot, tip_slot, self.chain.get_fetched_slot());
-        self.required_tip_slot = self.required_tip_slot.or(required_slot);
-        if self.required_tip_slot.is_some_and(|slot| tip_slot >= slot) {
-            self.restart_slot = None;
-        }
+        self.restart_slot.take_if(|slot| recovery::is_caught_up(*slot, self.chain.get_visible_tip_slot()));
+        self.head_query.take_if(|query| query.confirms_tip(self.chain.get_visible_tip_slot()));
     }
 
     /// Does the work of every observation deadline that does not depend on the role.
     pub fn handle_deadline(&mut self, context: &mut Context) {
         // A clock that was ahead at the restart has put r too high. A correct clock at any later time gives a valid r.
         self.restart_slot = self.restart_slot.map(|slot| slot.min(self.compute_restart_slot(context)));
+        if let Some(query) = &mut self.head_query {
+            query.send_requests(context, self.restart_slot.is_none());
+        }
         let slot = context.get_slot();
         self.chain.prune(slot);
         self.chain.discard_stale_blocks(context);
@@ -233,6 +234,16 @@ impl Follower {
                 self.chain.serve_sync_request(context, from, after_slot, &target)
             }
             Message::SyncResponse(segment) => self.chain.handle_sync_response(context, from, &segment, received_at),
+            Message::HeadRequest { started_at } => {
+                let certificate = self.chain.tree.get_head_certificate().clone();
+                context.send(from, Message::HeadResponse { started_at, certificate });
+            }
+            Message::HeadResponse { started_at, certificate } => {
+                if let Some(query) = &mut self.head_query {
+                    query.add_response(context, from, started_at, &certificate);
+                }
+                self.update_readiness();
+            }
             Message::ProofRequest(block) => self.chain.serve_proof_request(context, from, &block),
             Message::ProofQuery(block) => proofs::handle_query(context, &mut self.chain, from, &block),
             Message::ProofGossip(gossip) => self.receive_proof(context, from, received_at, ProofInput::Gossip(gossip)),

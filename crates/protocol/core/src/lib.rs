@@ -11,6 +11,7 @@ mod builder;
 mod chain;
 mod demand;
 mod follower;
+mod head_query;
 mod payloads;
 mod proof_receiver;
 mod proofs;

@@ -33,16 +33,29 @@ pub fn find_recovery_slot(
     observer_counts.into_iter().find(|&(_, count)| count >= config.get_quorum()).map(|(slot, _)| slot)
 }
 
-/// R3: a node is caught up once it shows the records of a vote certificate above r.
+/// R3: a node is caught up only once it shows the records of a vote certificate above r.
 pub fn is_caught_up(restart_slot: Slot, visible_tip_slot: Slot) -> bool {
     visible_tip_slot > restart_slot
 }
 
-/// R3: returns the tip that a node must also show before it is caught up. `fetched_slot` is the slot of the highest
-/// certificate whose block it had to fetch. Unlike r, that bounds what the node has reported even if its clock is
-/// behind. The result is fixed once the tip is above r, so that a slow node does not follow a moving bound.
-pub fn find_required_tip_slot(restart_slot: Slot, visible_tip_slot: Slot, fetched_slot: Slot) -> Option<Slot> {
-    is_caught_up(restart_slot, visible_tip_slot).then_some(fetched_slot)
+/// R3: the validators that a restarted node asks for their heads at first. If every node asked every validator, a
+/// restart of all 1,000 would take two million messages.
+pub const MIN_HEAD_SAMPLE_SIZE: usize = 64;
+
+/// R3: returns whether two thirds of the sample have responded. Those are Q if it has every validator.
+pub fn has_enough_heads(sample_size: usize, response_count: usize) -> bool {
+    3 * response_count >= 2 * sample_size
+}
+
+/// R3: the second condition for being caught up, which reads no clock. Q validators have locked every tip that the node
+/// reported before its start, so one of Q later responses has a head that is at least as high.
+pub fn confirms_tip(
+    sample_size: usize,
+    response_count: usize,
+    highest_head_slot: Slot,
+    visible_tip_slot: Slot,
+) -> bool {
+    has_enough_heads(sample_size, response_count) && visible_tip_slot >= highest_head_slot
 }
 
 /// R4: returns the view of a block that was stored as `timely`, together with its proof.

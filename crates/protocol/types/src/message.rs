@@ -2,7 +2,7 @@
 
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, GossipMode, Header, NodeId, PayloadId, Proof, ProofGossipMessage, RepairMessage, Slot,
+    GossipMessage, GossipMode, Header, Nanos, NodeId, PayloadId, Proof, ProofGossipMessage, RepairMessage, Slot,
     SnapshotCertificate, SnapshotPage, Statement, Transfer, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -127,6 +127,15 @@ pub enum Message {
     ObservationDemand(Slot),
     /// F6: gossip of a large proof.
     ProofGossip(Box<ProofGossipMessage>),
+    /// R3: from a restarted node to a validator. `started_at` is the sender's clock at its start.
+    HeadRequest {
+        started_at: Nanos,
+    },
+    /// The prevote certificate of the sender's head, with `started_at` of the request.
+    HeadResponse {
+        started_at: Nanos,
+        certificate: Arc<Aggregate>,
+    },
 }
 
 /// The queue of a link that a message uses.
@@ -217,6 +226,8 @@ impl Message {
                     gossip.message.get_wire_size(config) + gossip.proof.as_ref().map_or(0, |_| Proof::WIRE_SIZE)
                 }
                 Message::SyncRequest { .. } => size_of::<Slot>() + size_of::<BlockRef>(),
+                Message::HeadRequest { .. } => size_of::<Nanos>(),
+                Message::HeadResponse { certificate, .. } => size_of::<Nanos>() + certificate.get_wire_size(),
                 Message::SyncResponse(segment) => {
                     let paddings = segment.blocks.iter().map(|block| config.get_proof_padding(block));
                     segment.get_wire_size() + paddings.sum::<usize>()

@@ -57,8 +57,8 @@ fn summarize_message(message: &Message) -> MessageSummary {
             GossipMessage::Chunk(chunk) => summarize_fragment("proof_chunk", chunk),
             message => create_summary("proof_gossip_control", message.get_payload_id().map(|id| id.slot)),
         },
-        Message::SyncRequest { .. } => create_summary("sync_request", None),
-        Message::SyncResponse(_) => create_summary("sync_response", None),
+        Message::SyncRequest { .. } | Message::HeadRequest { .. } => create_summary("sync_request", None),
+        Message::SyncResponse(_) | Message::HeadResponse { .. } => create_summary("sync_response", None),
         Message::SnapshotRequest { .. }
         | Message::Snapshot(_)
         | Message::SnapshotAttestation(_)

@@ -47,7 +47,7 @@ pub trait Node: Send {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
-    /// False from a restart until the node has a vote certificate above its restart slot (R3).
+    /// False from a restart until the node has a vote certificate above its restart slot and at its peers' heads (R3).
     pub is_caught_up: bool,
     /// The node is caught up, and its disk has every unexpired shard of a payload that is not lost (P5). Another
     /// node's disk may then be replaced. Nothing else waits for it.

@@ -54,8 +54,6 @@ pub struct Synchronizer {
     /// The slot of the last block of the previous response, while responses keep extending the chain.
     cursor: Slot,
     request_id: u64,
-    /// The slot of the highest certificate that has been a target.
-    fetched_slot: Slot,
     /// C6: the slot in which a long catch-up started, and the bytes that were missing then.
     catch_up_start: Option<(Slot, u64)>,
     read_ahead: ReadAhead,
@@ -88,11 +86,6 @@ impl Synchronizer {
 }
 
 impl Chain {
-    /// Returns the slot of the highest verified certificate whose block this node has had to fetch since its start.
-    pub fn get_fetched_slot(&self) -> Slot {
-        self.synchronizer.fetched_slot
-    }
-
     pub fn is_syncing(&self) -> bool {
         self.synchronizer
             .targets
@@ -122,12 +115,8 @@ impl Chain {
 
     /// Fetches the block that `aggregate` names: first from `peer`, then from its signers.
     pub(super) fn fetch_block(&mut self, context: &mut Context, peer: NodeId, aggregate: Arc<Aggregate>) {
-        let Synchronizer { targets, fetched_slot, .. } = &mut self.synchronizer;
-        let target = Target { aggregate, peer, failure_count: 0, is_answered: false };
-        if target.is_certificate() {
-            *fetched_slot = target.aggregate.statement.block.slot.max(*fetched_slot);
-        }
-        targets.push(target);
+        let targets = &mut self.synchronizer.targets;
+        targets.push(Target { aggregate, peer, failure_count: 0, is_answered: false });
         targets[1..]
             .sort_by_key(|target| std::cmp::Reverse((target.is_certificate(), target.aggregate.statement.block.slot)));
         targets.truncate(MAX_TARGETS);

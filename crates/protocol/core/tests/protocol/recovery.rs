@@ -1,7 +1,7 @@
 //! Restarts with kept and lost disks (R1 to R4).
 
 use crate::support::*;
-use slotsim_core::testing::Disk;
+use slotsim_core::testing::{Cluster, Disk};
 use slotsim_types::{Aggregate, Announcement, BlockRef, Input, Message, NodeId, Slot, Statement, StatementKind, View};
 use std::sync::Arc;
 
@@ -123,9 +123,8 @@ fn wiped_node_with_a_slow_clock_is_not_caught_up_below_its_reported_slot() {
     }
 }
 
-/// An open bug: the node gets delayed certificates above r, and reaches only a peer whose chain is old too.
+/// R3: the node gets delayed certificates above r, and reaches only a peer whose chain is old too.
 #[test]
-#[should_panic(expected = "is caught up below its reported slot")]
 fn wiped_node_with_a_slow_clock_is_not_caught_up_by_old_certificates() {
     let (mut cluster, node, stale_peer) = (create_cluster(7, 2), NodeId(3), NodeId(4));
     cluster.run_until_slot(16);
@@ -158,4 +157,70 @@ fn wiped_node_with_a_slow_clock_is_not_caught_up_by_old_certificates() {
         !status.is_caught_up || status.saved_slot >= reported_slot,
         "node {node} is caught up below its reported slot {reported_slot}: {status:?}"
     );
+    drop_messages(&mut cluster, |_, _, _, _| false);
+    cluster.run_until_slot(48);
+    assert!(cluster.get_status(node).is_caught_up);
+}
+
+/// R3: the second start receives every message of the first one again, 21 slots later, and no other.
+#[test]
+fn responses_to_an_earlier_start_do_not_confirm_a_tip() {
+    for node in [NodeId(3), NodeId(7)] {
+        let mut cluster = create_cluster(7, 2);
+        let restart_with_empty_disk = |cluster: &mut Cluster| {
+            cluster.crash_node(node);
+            cluster.hosts[node.as_usize()].disk = Disk::default();
+            cluster.restart_node(node);
+        };
+        cluster.run_until_slot(10);
+        let (sender, delayed_messages) = std::sync::mpsc::channel();
+        cluster.filter = Box::new(move |now, from, to, message| {
+            if to == node {
+                sender.send((now, from, message.clone())).unwrap();
+            }
+            Some(0)
+        });
+        restart_with_empty_disk(&mut cluster);
+        cluster.run_until_slot(16);
+        assert!(cluster.get_status(node).is_caught_up);
+        drop_messages(&mut cluster, move |slot, _, to, _| slot >= 28 && to == node);
+        cluster.run_until_slot(30);
+        let delay = 21 * cluster.protocol.config.timing.slot_duration;
+        cluster.hosts[node.as_usize()].clock_offset = -delay;
+        restart_with_empty_disk(&mut cluster);
+        for (sent_at, from, message) in delayed_messages {
+            cluster.run_until(sent_at + delay);
+            cluster.deliver_input(node, Input::Message { from, received_at: cluster.now, message });
+        }
+        cluster.run_until_slot(38);
+        let status = cluster.get_status(node);
+        assert_eq!((status.saved_slot, status.is_caught_up), (Slot(14), false), "node {node}");
+    }
+}
+
+/// R3: about half of the first samples have too few validators that are up.
+#[test]
+fn restarted_builders_catch_up_with_exactly_a_quorum_of_many_validators_up() {
+    let mut cluster = create_cluster(150, 8);
+    cluster.run_until_slot(4);
+    let builders: Vec<_> = cluster.protocol.config.iter_builders().collect();
+    let down = list_non_proposers(&cluster, 4..=10)[..50].to_vec();
+    down.iter().chain(&builders).for_each(|&node| cluster.crash_node(node));
+    builders.iter().for_each(|&node| cluster.restart_node(node));
+    cluster.run_until_slot(8);
+    assert!(builders.iter().all(|&node| cluster.get_status(node).is_caught_up));
+}
+
+#[test]
+fn forged_head_does_not_delay_the_catch_up() {
+    let (mut cluster, node) = (create_cluster(4, 1), NodeId(3));
+    cluster.run_until_slot(4);
+    cluster.crash_node(node);
+    cluster.restart_node(node);
+    let statement = Statement::new_prevote(BlockRef { slot: Slot(1000), ..BlockRef::default() });
+    let certificate = Aggregate { statement, ..Aggregate::clone(&find_proposed_block(&cluster, 3).parent_certificate) };
+    let message = Message::HeadResponse { started_at: cluster.now, certificate: Arc::new(certificate) };
+    cluster.deliver_input(node, Input::Message { from: NodeId(0), received_at: cluster.now, message });
+    cluster.run_until_slot(9);
+    assert!(cluster.get_status(node).is_caught_up);
 }

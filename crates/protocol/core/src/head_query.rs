@@ -1,0 +1,72 @@
+//! R3: asks the validators for their heads after a restart. Unlike r, those bound what the node has reported whatever
+//! its clock reads, and however long other messages were delayed.
+
+use slotsim_spec::{blocks, recovery};
+use slotsim_types::{Aggregate, Bitmap, Context, Message, Nanos, NodeId, Slot, StatementKind, derive_random};
+
+pub struct HeadQuery {
+    /// The clock at this start. It tells the responses from those to an earlier start.
+    started_at: Nanos,
+    /// Every validator, in an order that is drawn for this node. The sample is a prefix.
+    validators: Vec<NodeId>,
+    sample_size: usize,
+    responders: Bitmap,
+    highest_head_slot: Slot,
+}
+
+impl HeadQuery {
+    pub fn new(context: &Context) -> HeadQuery {
+        let (config, node) = (context.config, context.node);
+        let mut validators: Vec<_> = config.iter_validators().collect();
+        validators.sort_by_cached_key(|peer| derive_random(config.seed, "head query", &[node.0.into(), peer.0.into()]));
+        HeadQuery {
+            started_at: context.now,
+            sample_size: recovery::MIN_HEAD_SAMPLE_SIZE.min(validators.len()),
+            validators,
+            responders: Bitmap::default(),
+            highest_head_slot: Slot::GENESIS,
+        }
+    }
+
+    fn has_enough_responses(&self) -> bool {
+        recovery::has_enough_heads(self.sample_size, self.responders.len())
+    }
+
+    pub fn confirms_tip(&self, visible_tip_slot: Slot) -> bool {
+        recovery::confirms_tip(self.sample_size, self.responders.len(), self.highest_head_slot, visible_tip_slot)
+    }
+
+    /// Asks the validators of the sample that have not responded. `is_quorum_up` first enlarges the sample, of which
+    /// more than a third may be down.
+    pub fn send_requests(&mut self, context: &mut Context, is_quorum_up: bool) {
+        if self.has_enough_responses() {
+            return;
+        }
+        if is_quorum_up {
+            self.sample_size = (4 * self.sample_size).min(self.validators.len());
+        }
+        for &peer in self.validators[..self.sample_size].iter().filter(|&&peer| !self.responders.contains(peer)) {
+            context.send(peer, Message::HeadRequest { started_at: self.started_at });
+        }
+    }
+
+    /// Ignores responses beyond the required number, so that a slow node does not follow a moving bound.
+    pub fn add_response(&mut self, context: &mut Context, from: NodeId, started_at: Nanos, certificate: &Aggregate) {
+        if started_at != self.started_at
+            || self.has_enough_responses()
+            || !self.validators[..self.sample_size].contains(&from)
+        {
+            return;
+        }
+        let head_slot = certificate.statement.block.slot;
+        if head_slot > self.highest_head_slot {
+            if certificate.statement.kind != StatementKind::Prevote
+                || blocks::validate_certificate(context, certificate, None).is_err()
+            {
+                return;
+            }
+            self.highest_head_slot = head_slot;
+        }
+        self.responders.insert(from);
+    }
+}
