@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use slotsim_channel::generate_random_bytes;
@@ -30,7 +30,7 @@ const MAX_NAMED_CAUSE_COUNT: usize = 3;
 /// A wait of the clock that is in progress.
 struct Stall {
     time: Nanos,
-    duration: Duration,
+    wall_duration: Duration,
     /// What the user was last told, and at which duration.
     shown_cause: (String, Duration),
     /// `None` if it waits for no particular host.
@@ -42,6 +42,8 @@ pub struct ProtocolSupervisor {
     stopwatch: Stopwatch,
     healths: Vec<HostHealth>,
     clock_timer: ChangeTimer<Nanos>,
+    /// When the clock was last seen to move. Unlike `stopwatch`, it counts the time in which this thread got no core.
+    moved_at: Instant,
     /// Increases while the checker works.
     checker_step_count: Arc<AtomicU64>,
     /// Follows the clock, the checker and the provers. A wait for something that is merely slow has no timeout.
@@ -94,7 +96,7 @@ impl Supervisor for ProtocolSupervisor {
             .then(|| FailoverCase::new(&self.config, &plan, states, &members));
         let is_failover_safe = self.failover_check.poll_approval(case.zip(hosts.get_cluster()), &plan, now);
         if self.has_proposed && lost_hosts.is_empty() && members.iter().all(is_current) {
-            self.start_epoch(states, &plan, shared_plan, wait_duration)?;
+            self.start_epoch(states, &plan, shared_plan, self.moved_at.elapsed())?;
         } else if are_members_available
             && (lost_hosts.is_empty() || is_failover_safe)
             && self.propose_epoch(states, shared_plan, plan.revision, &members, &lost_hosts)?
@@ -120,6 +122,7 @@ impl ProtocolSupervisor {
             stopwatch: Stopwatch::start(),
             healths: vec![HostHealth::default(); host_count],
             clock_timer: ChangeTimer::default(),
+            moved_at: Instant::now(),
             checker_step_count,
             progress_timer: ChangeTimer::default(),
             stall: None,
@@ -237,13 +240,14 @@ impl ProtocolSupervisor {
         if let Some(stall) =
             self.stall.take_if(|stall| stall.time != time).filter(|_| self.restart_counts == restart_counts)
         {
-            let (host, wall_time_lost) = (stall.host.map(|index| index as u32), stall.duration.as_nanos() as Nanos);
+            let (host, wall_time_lost) =
+                (stall.host.map(|index| index as u32), stall.wall_duration.as_nanos() as Nanos);
             let measurement =
                 Measurement::UnplannedFailure { kind: FailureKind::Stall, node: None, host, wall_time_lost };
             reactions.push(Reaction::Record(stall.time, measurement));
         }
         if duration.is_zero() {
-            self.restart_counts = restart_counts;
+            (self.restart_counts, self.moved_at) = (restart_counts, Instant::now());
         }
         let checker_step_count = self.checker_step_count.load(Ordering::Relaxed);
         let wait = (duration >= MIN_STALL_DURATION).then(|| self.find_wait_cause(states, plan, time));
@@ -255,7 +259,8 @@ impl ProtocolSupervisor {
         else {
             return reactions;
         };
-        let stall = self.stall.get_or_insert(Stall { time, duration, shown_cause: Default::default(), host });
+        let wall_duration = self.moved_at.elapsed();
+        let stall = self.stall.get_or_insert(Stall { time, wall_duration, shown_cause: Default::default(), host });
         if has_timed_out {
             let refusal = self.failover_check.get_refusal().filter(|_| !self.timed_out_hosts.is_empty());
             let refusal = refusal.iter().map(|cause| format!("; no nodes were moved, because {cause}"));
@@ -265,7 +270,7 @@ impl ProtocolSupervisor {
             stall.shown_cause = (cause.clone(), duration);
             reactions.push(Reaction::Notify(Notification::Waiting(cause)));
         }
-        (stall.duration, stall.host) = (duration, stall.host.or(host));
+        (stall.wall_duration, stall.host) = (wall_duration, stall.host.or(host));
         reactions
     }
 
@@ -376,6 +381,19 @@ mod tests {
                 _ => None,
             }
         })
+    }
+
+    #[test]
+    fn stall_includes_the_wall_time_that_the_stopwatch_has_missed() {
+        let (mut supervisor, plan) = create_supervisor();
+        let states = vec![HostState { wait_cause: Some("validator 1".into()), ..HostState::default() }; HOST_COUNT];
+        supervisor.moved_at -= Duration::from_secs(6);
+        supervisor.follow_stall(&states, &plan, 0, MIN_STALL_DURATION, MIN_STALL_DURATION);
+        let reaction = supervisor.follow_stall(&states, &plan, 1, Duration::ZERO, MIN_STALL_DURATION).pop();
+        let Some(Reaction::Record(0, Measurement::UnplannedFailure { wall_time_lost, .. })) = reaction else {
+            panic!("the stall is not recorded");
+        };
+        assert!(wall_time_lost >= 6 * slotsim_types::SECOND, "{wall_time_lost}");
     }
 
     #[test]
