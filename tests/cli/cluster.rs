@@ -162,10 +162,16 @@ impl Workspace {
         serde_json::from_slice(&self.fetch_bytes(node_index, path)?).ok()
     }
 
+    /// The timeout applies to each further slot, so it does not limit the speed of the run.
     pub fn wait_for_saved_slot(&self, node_index: usize, slot: u64) {
-        wait_until(&format!("node {node_index} saves slot {slot}"), || {
-            self.fetch_json(node_index, "/v1/status").is_some_and(|status| status["saved_slot"].as_u64() >= Some(slot))
-        });
+        let mut saved_slot = None;
+        while saved_slot < Some(slot) {
+            let previous_slot = saved_slot;
+            wait_until(&format!("node {node_index}, which has saved {previous_slot:?}, saves slot {slot}"), || {
+                saved_slot = self.fetch_json(node_index, "/v1/status").and_then(|status| status["saved_slot"].as_u64());
+                saved_slot > previous_slot
+            });
+        }
     }
 
     /// Asserts that `output` is that of a complete run in `out` in which every promise holds, and returns its rows.
