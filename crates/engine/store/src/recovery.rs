@@ -25,6 +25,8 @@ pub(crate) struct Recovery {
     pub archive: Archive,
     /// Why flushed data is lost, if any is.
     loss_causes: Vec<String>,
+    /// The lowest slot whose shard this recovery was the first to find missing.
+    pub lost_shard_slot: Option<Slot>,
     latest_generation: u64,
     /// The log file with the latest intact checkpoint, which the next generation must not overwrite.
     pub checkpoint_file_index: usize,
@@ -44,7 +46,14 @@ impl Recovery {
         // Positions must increase also after a loss, or a later restore of a copy could go unnoticed.
         let latest_generation = log_end.max(flushed_end).generation;
         let (state, archive, loss_causes) = (State::default(), Archive::new(layout), Vec::new());
-        let mut recovery = Recovery { state, archive, loss_causes, latest_generation, checkpoint_file_index: 1 };
+        let mut recovery = Recovery {
+            state,
+            archive,
+            loss_causes,
+            lost_shard_slot: None,
+            latest_generation,
+            checkpoint_file_index: 1,
+        };
         recovery.archive.snapshots.recover_custody()?;
         let mut has_lost_data = false;
         for (file_index, generation) in generations {
@@ -142,8 +151,10 @@ impl Recovery {
         }
         let tip_slot = self.state.get_tip_slot();
         for slot in ((tip_slot - VERIFIED_SHARD_SLOTS).0 + 1..tip_slot.0).map(Slot) {
-            if let Finding::MissingShard(payload) = self.archive.verify_slot(slot, tip_slot)? {
-                self.state.missing_shards.insert(payload);
+            if let Finding::MissingShard(payload) = self.archive.verify_slot(slot, tip_slot)?
+                && self.state.missing_shards.insert(payload)
+            {
+                self.lost_shard_slot.get_or_insert(slot);
             }
         }
         Ok(())

@@ -62,6 +62,7 @@ pub struct Store {
     /// The coded snapshot whose shard was lost at the latest verification.
     lost_snapshot: Option<PayloadId>,
     loss_description: Option<String>,
+    lost_shard_slot: Option<Slot>,
     found_shards: Vec<PayloadId>,
     /// Last, so that it is released after the maintenance thread has stopped.
     _lock: File,
@@ -88,7 +89,7 @@ impl Store {
         }
         let flusher = recovery.write_checkpoint()?;
         sync_path(&directory.join(".."))?;
-        let Recovery { state, mut archive, .. } = recovery;
+        let Recovery { state, mut archive, lost_shard_slot, .. } = recovery;
         let recovered = Recovered {
             working_set: state.working_set.clone(),
             missing_shards: state.missing_shards.iter().copied().collect(),
@@ -112,11 +113,27 @@ impl Store {
                 is_custody_verified,
                 lost_snapshot: None,
                 loss_description: read_loss(&layout)?,
+                lost_shard_slot,
                 found_shards: Vec::new(),
                 _lock: lock,
             },
             recovered,
         ))
+    }
+
+    /// Returns the lowest slot whose payload shard was found corrupt or deleted since the previous call, or by the opening.
+    pub fn take_lost_shard_slot(&mut self) -> Option<Slot> {
+        self.lost_shard_slot.take()
+    }
+
+    /// Returns the highest slot from the tip to `max_slot` that has a shard in the archive. Damage to the chain leaves those.
+    pub fn find_kept_shard_slot(&mut self, max_slot: Slot) -> Result<Option<Slot>> {
+        for slot in (self.state.get_tip_slot().0..=max_slot.0).rev().map(Slot) {
+            if self.archive.get_slot_shard(slot)?.is_some() {
+                return Ok(Some(slot));
+            }
+        }
+        Ok(None)
     }
 
     /// Describes the flushed data that this or an earlier opening found lost, until [`Store::acknowledge_loss`].
@@ -222,6 +239,7 @@ impl Store {
                     break;
                 }
                 Finding::MissingShard(payload) if self.state.missing_shards.insert(payload) => {
+                    self.lost_shard_slot = Some(self.lost_shard_slot.unwrap_or(slot).min(slot));
                     damage.push(Damage::Shard(payload));
                 }
                 _ => {}

@@ -121,6 +121,7 @@ impl EventCollector {
             Event::ShardRepaired(payload) => {
                 frame.shard_writers.entry(*payload).or_default().insert(node);
                 frame.repairs.entry(payload.slot).or_default().insert(node);
+                frame.last_repair_times.insert(node, time);
                 frame.add_count(frame.slot, CounterKind::RepairedShards, 1)
             }
             &Event::EvidenceFormed { slot, block, view } => {
@@ -157,6 +158,9 @@ impl EventCollector {
             Measurement::NodeDown(node)
             | Measurement::DiskLost(node)
             | Measurement::DiskReplaced(node)
+            | Measurement::ShardLost { node, .. }
+            | Measurement::ShardsKept { node, .. }
+            | Measurement::DiskUnreadable(node)
             | Measurement::NodeUnobserved(node)
             | Measurement::CaughtUp { node, .. }
             | Measurement::SkippedStart(node) => self.find_node_frame(node, time),
@@ -219,7 +223,13 @@ impl EventCollector {
             }
             Measurement::NodeDown(node) => frame.add_action(node, Action::Down, 0),
             Measurement::DiskReplaced(node) => frame.add_action(node, Action::DiskReplaced, 0),
-            Measurement::DiskLost(node) => frame.add_action(node, Action::DiskLost, 0),
+            Measurement::DiskLost(node) => {
+                frame.disk_loss_times.push(time);
+                frame.add_action(node, Action::DiskLost, 0)
+            }
+            Measurement::ShardLost { node, slot } => frame.add_action(node, Action::ShardLost { slot }, 0),
+            Measurement::ShardsKept { node, slot } => frame.add_action(node, Action::ShardsKept { slot }, 0),
+            Measurement::DiskUnreadable(node) => frame.add_action(node, Action::DiskUnreadable, 0),
             Measurement::NodeUnobserved(node) => frame.add_action(node, Action::Unobserved, 0),
         }
     }

@@ -7,9 +7,10 @@ use crate::{
     Audit,
     auditor::list_snapshots,
     checker::{Checker, DiskLoss, MAX_RETRIEVAL_SLOTS},
+    open_frame::OpenFrame,
     recording::{CustodyAudit, PayloadAudit},
 };
-use slotsim_types::{Bitmap, PayloadId, Slot};
+use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -57,10 +58,20 @@ impl CustodyAuditor {
             self.cursors.entry(Slot(1)).or_default().union_with(&damaged);
             lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
         }
+        checker.iter_shard_losses().for_each(|(validator, slot)| self.rewind_cursor(validator, slot));
         self.advance_cursors(checker, audit);
         let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
         (unrepaired != checker.custody.unrepaired || !lost_payloads.is_empty())
             .then_some(CustodyAudit { unrepaired, lost_payloads })
+    }
+
+    /// Puts the cursor of `validator` at `slot`, unless it is at an earlier one.
+    fn rewind_cursor(&mut self, validator: NodeId, slot: Slot) {
+        if !self.cursors.range(..=slot).any(|(_, validators)| validators.contains(validator)) {
+            let rewound = Bitmap::from_iter([validator]);
+            self.cursors.values_mut().for_each(|validators| *validators = validators.subtract(&rewound));
+            self.cursors.entry(slot).or_default().insert(validator);
+        }
     }
 
     /// A restarted validator may have repaired shards by the time of the audit, from a payload that a node still had
@@ -130,6 +141,19 @@ impl CustodyAuditor {
             pending.entry(slot + 1).or_default().union_with(&holders);
         }
     }
+}
+
+/// Returns the validators that were certainly unrepaired at the first disk loss of `frame`, the next one of `checker`; `None` if
+/// no repair can have ended by then. The audit after the frame lists the others again unless they have all their shards.
+pub(crate) fn find_early_repairs(checker: &Checker, frame: &OpenFrame) -> Option<CustodyAudit> {
+    let loss_time = frame.disk_loss_times.iter().min()?;
+    let saved_slot = checker.saved_slot.max(frame.find_saved_slot(*loss_time));
+    let is_unrepaired = |validator: &NodeId| {
+        checker.get_disk_loss_slot(*validator) > saved_slot || frame.last_repair_times.get(validator) >= Some(loss_time)
+    };
+    let unrepaired: Bitmap = checker.custody.unrepaired.iter().filter(is_unrepaired).collect();
+    (unrepaired.len() < checker.custody.unrepaired.len())
+        .then_some(CustodyAudit { unrepaired, lost_payloads: Vec::new() })
 }
 
 /// Returns whether the disks, which may be ahead of the checker, have saved the slot that ends the custody of `slot`.

@@ -57,6 +57,13 @@ pub enum Measurement {
     /// The files of the node's store are not those of its previous start, so they may be an old copy. It precedes the
     /// `Event::Started` that shows whether they are.
     DiskReplaced(NodeId),
+    /// The validator has found its shard of `slot`, and perhaps later ones, corrupt or deleted.
+    ShardLost { node: NodeId, slot: Slot },
+    /// The store of a validator that has lost data still has shards up to `slot`, which its chain no longer reaches. It precedes
+    /// the `Event::Started`.
+    ShardsKept { node: NodeId, slot: Slot },
+    /// The audit of this slot cannot read the node's disk, whose host is lost only in a later slot. No event log holds this variant.
+    DiskUnreadable(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -41,6 +41,8 @@ pub(crate) struct OpenFrame {
     pub holders_at_failure: BTreeMap<(Slot, Nanos), Bitmap>,
     /// By the payload's slot, the validators that repaired their shard.
     pub repairs: BTreeMap<Slot, Bitmap>,
+    pub last_repair_times: BTreeMap<NodeId, Nanos>,
+    pub disk_loss_times: Vec<Nanos>,
     pub timely_views: Vec<(NodeId, FrozenView)>,
     /// By the block's slot, the validators that froze a view without its payload.
     pub viewers_without_payload: BTreeMap<Slot, Bitmap>,
@@ -89,10 +91,13 @@ impl OpenFrame {
     /// Returns [`crate::recording::FrameFailures::reports`].
     pub fn take_failure_reports(&mut self) -> Vec<(FailureReport, Slot)> {
         self.failures.sort();
-        let find_saved_slot = |time| self.first_save_times.iter().rfind(|&(_, &saved_at)| saved_at < time);
-        let add_saved_slot =
-            |report: FailureReport| (report, find_saved_slot(report.time).map_or(Slot::GENESIS, |(&slot, _)| slot));
-        self.failures.drain(..).map(add_saved_slot).collect()
+        let reports = std::mem::take(&mut self.failures);
+        reports.into_iter().map(|report| (report, self.find_saved_slot(report.time))).collect()
+    }
+
+    /// Returns the highest slot that a node reported as saved during this frame and before `time`.
+    pub fn find_saved_slot(&self, time: Nanos) -> Slot {
+        self.first_save_times.iter().rfind(|&(_, &saved_at)| saved_at < time).map_or(Slot::GENESIS, |(&slot, _)| slot)
     }
 
     pub fn merge_from(&mut self, other: OpenFrame) {
@@ -108,6 +113,8 @@ impl OpenFrame {
         self.retrievals.extend(other.retrievals);
         self.failed_retrievals.extend(other.failed_retrievals);
         merge_bitmaps(&mut self.repairs, other.repairs);
+        self.last_repair_times.extend(other.last_repair_times);
+        self.disk_loss_times.extend(other.disk_loss_times);
         self.timely_views.extend(other.timely_views);
         merge_bitmaps(&mut self.viewers_without_payload, other.viewers_without_payload);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);

@@ -6,7 +6,7 @@ use crate::{
     attacks::list_attack_targets,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
-    custody_auditor::CustodyAuditor,
+    custody_auditor::{CustodyAuditor, find_early_repairs},
     economics::list_slot_economics,
     error::WithPath,
     files::RunFiles,
@@ -268,6 +268,9 @@ impl Recorder {
         failed_retrievals.sort();
         let holders_at_failure = std::mem::take(&mut open_frame.holders_at_failure);
         self.custody_auditor.add_repairs(open_frame.slot, std::mem::take(&mut open_frame.repairs));
+        if let Some(custody) = find_early_repairs(&self.checker, &open_frame) {
+            self.add_entry(Entry::Custody(custody))?;
+        }
         let reports = open_frame.take_failure_reports();
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
             let writers = std::mem::take(&mut open_frame.shard_writers);

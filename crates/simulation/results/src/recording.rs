@@ -25,6 +25,7 @@ pub(crate) enum Entry {
     Holdings(Vec<(Slot, Bitmap)>),
     /// The run ended, with this [`crate::EngineReport`] as JSON.
     End(String),
+    /// It follows a frame. One that precedes a frame with a disk loss leaves out the repairs that may have ended before that loss.
     Custody(CustodyAudit),
     /// It precedes the frame that it describes, unless it is the default.
     Conditions(Box<SlotConditions>),
@@ -178,6 +179,13 @@ pub(crate) enum Action {
         is_replayed: bool,
     },
     DiskReplaced,
+    ShardLost {
+        slot: Slot,
+    },
+    ShardsKept {
+        slot: Slot,
+    },
+    DiskUnreadable,
 }
 
 impl Action {
@@ -189,6 +197,9 @@ impl Action {
             | Action::Down
             | Action::DiskLost
             | Action::DiskReplaced
+            | Action::ShardLost { .. }
+            | Action::ShardsKept { .. }
+            | Action::DiskUnreadable
             | Action::Unobserved
             | Action::QueueFull
             | Action::Unreachable => Slot::GENESIS,

@@ -2,6 +2,7 @@
 
 use super::{Driver, TimedInput};
 use crate::{NodeError, sys};
+use slotsim_results::Measurement;
 use slotsim_store::Damage;
 use slotsim_types::Input;
 use std::mem;
@@ -25,7 +26,11 @@ impl Driver<'_> {
         for measurement in self.process.network.take_traffic().chain(self.host_delays.take_measurements()) {
             self.log_measurement(measurement);
         }
-        for damage in self.store.take_damage().map_err(|error| NodeError::Disk(error.into()))? {
+        let damages = self.store.take_damage().map_err(|error| NodeError::Disk(error.into()))?;
+        if let Some(slot) = self.store.take_lost_shard_slot() {
+            self.log_measurement(Measurement::ShardLost { node: id, slot });
+        }
+        for damage in damages {
             match damage {
                 // It bypasses the queue, in which a deadline could precede it and replace the stored snapshot.
                 Damage::Shard(payload) => {

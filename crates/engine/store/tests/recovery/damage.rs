@@ -11,6 +11,7 @@ fn scrub_finds_each_new_corruption_without_a_read_or_a_checkpoint() {
     for payload in [4, 290].map(|index| chain[index].get_payload_id()) {
         disk.corrupt_first_occurrence("shards-0000000000", &payload.commitment.0);
         assert_eq!(wait_for_damage(&mut store), [Damage::Shard(payload)]);
+        assert_eq!(store.take_lost_shard_slot(), Some(payload.slot));
     }
 }
 
@@ -31,6 +32,21 @@ fn custody_is_unverified_from_the_first_damage_until_every_lost_shard_is_reporte
     let lost_blocks = [&chain[3000..3001], &chain[4095..4109]].concat();
     assert_eq!(damage.len(), lost_blocks.len());
     assert!(lost_blocks.iter().all(|block| damage.contains(&Damage::Shard(block.get_payload_id()))));
+}
+
+#[test]
+fn opening_names_a_lost_shard_once_and_the_shards_that_outlast_their_chain() {
+    let disk = Disk::new(None);
+    let chain = disk.write_proven_history(200, 1_000_000);
+    let list_findings = || {
+        let mut store = disk.open_store().0;
+        (store.take_lost_shard_slot(), store.find_kept_shard_slot(Slot(5000)).unwrap())
+    };
+    (0..2).for_each(|_| assert_eq!(list_findings(), (None, None)));
+    disk.corrupt_first_occurrence("shards-0000000000", &chain[4].commitment.0);
+    assert_eq!(list_findings(), (Some(chain[4].slot), None));
+    disk.corrupt_first_occurrence("chain-0000000000", &chain[19].commitment.0);
+    assert_eq!(list_findings(), (None, Some(chain[198].slot)));
 }
 
 #[test]

@@ -29,11 +29,24 @@ impl Checker {
             .collect()
     }
 
+    /// Iterates over the validators that found lost shards during the latest frame, each with the lowest slot of those.
+    pub fn iter_shard_losses(&self) -> impl Iterator<Item = (NodeId, Slot)> {
+        self.config.iter_validators().zip(&self.nodes).filter_map(|(validator, state)| {
+            (state.shard_loss_slot == Some(self.current_slot)).then_some((validator, state.lost_shard_slot))
+        })
+    }
+
+    /// Returns the last slot in which `validator` lost any contents of its disk.
     pub fn get_disk_loss_slot(&self, validator: NodeId) -> Slot {
-        self.nodes[validator.as_usize()].disk_loss_slot.unwrap_or_default()
+        let state = &self.nodes[validator.as_usize()];
+        state.disk_loss_slot.max(state.shard_loss_slot).unwrap_or_default()
     }
 
     pub(super) fn apply_custody_audit(&mut self, audit: &CustodyAudit) {
+        if !audit.unrepaired.subtract(&self.custody.unrepaired).is_empty() {
+            self.custody.unrepaired.union_with(&audit.unrepaired);
+            self.check_fault_model();
+        }
         self.custody.unrepaired = audit.unrepaired.clone();
         let occasion = format!("after the disk losses of slot {}", self.current_slot);
         for (slot, holders) in &audit.lost_payloads {

@@ -323,8 +323,10 @@ impl Checker {
 
         // Votes come first, because the records of this frame may rest on them.
         let reporters = self.group_reporters(frame);
-        if let Some(index) = frame.actions.iter().position(|action| *action == Action::Unobserved) {
-            self.unobserved.union_with(&reporters[index]);
+        for (action, nodes) in frame.actions.iter().zip(&reporters) {
+            if matches!(action, Action::Unobserved | Action::DiskUnreadable) {
+                self.unobserved.union_with(nodes);
+            }
         }
         // A power loss can erase every report of a quorum's votes. Their certificate is verified in any case.
         if self.unobserved.iter().filter(|&node| self.config.is_validator(node)).count() >= self.quorum {

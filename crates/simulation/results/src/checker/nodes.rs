@@ -38,6 +38,11 @@ pub(super) struct NodeState {
     pub disk_loss_slot: Option<Slot>,
     /// When the node restarted after that loss, its disk had nothing of this slot or a later one.
     pub first_absent_slot: Option<Slot>,
+    /// The last slot whose shard has survived the loss that precedes the next start.
+    kept_shard_slot: Slot,
+    /// The last slot in which the validator found single shards lost, and the lowest slot of those shards.
+    pub shard_loss_slot: Option<Slot>,
+    pub lost_shard_slot: Slot,
     /// The last slot in which an unplanned failure stopped the node, or its host was unreachable.
     pub cut_off_slot: Option<Slot>,
     /// The last slot in which a queue of the node's modelled link dropped a message.
@@ -233,6 +238,12 @@ impl Checker {
             }
             Action::DiskLost => state.record_disk_loss(self.current_slot, self.clock_offset.contains(node)),
             Action::DiskReplaced => state.is_disk_replaced = true,
+            Action::DiskUnreadable => state.is_unobserved = true,
+            Action::ShardsKept { slot } => state.kept_shard_slot = slot,
+            Action::ShardLost { slot } => {
+                let is_first = state.shard_loss_slot.replace(self.current_slot) != Some(self.current_slot);
+                state.lost_shard_slot = if is_first { slot } else { slot.min(state.lost_shard_slot) };
+            }
             Action::Started { saved_slot, is_restart } => {
                 // A higher slot is no gap: a crash can fall between a record's flush and its report.
                 let reported_slot = std::mem::replace(&mut state.saved_slot, saved_slot);
@@ -244,10 +255,12 @@ impl Checker {
                 if std::mem::take(&mut state.is_disk_replaced) && has_lost_records {
                     state.record_disk_loss(self.current_slot, self.clock_offset.contains(node));
                 }
+                let kept_shard_slot = std::mem::take(&mut state.kept_shard_slot);
                 if std::mem::take(&mut state.has_pending_disk_loss) {
                     state.disk_loss_slot = Some(self.current_slot);
                     // A chain that is not empty ends with the block that follows `saved_slot`.
-                    state.first_absent_slot = Some(saved_slot + 1 + u64::from(saved_slot > Slot::GENESIS));
+                    let tip_slot = saved_slot + u64::from(saved_slot > Slot::GENESIS);
+                    state.first_absent_slot = Some(tip_slot.max(kept_shard_slot) + 1);
                 } else if has_lost_records && is_honest {
                     let name = describe_node(&self.config, node);
                     let message = format!(

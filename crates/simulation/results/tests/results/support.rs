@@ -27,6 +27,8 @@ pub struct Disks {
     pub final_holders: BTreeMap<Slot, Bitmap>,
     /// Validators whose shards `get_shard_holders` leaves out.
     pub working_set_holders: Bitmap,
+    /// Validators that `filter_shard_holders` leaves out.
+    pub unrepaired: Bitmap,
     pub corrupt_slot: Option<Slot>,
     /// The time whose state they have, if they are ahead of the checker.
     pub time: Option<Nanos>,
@@ -44,7 +46,7 @@ impl Audit for Disks {
     }
 
     fn filter_shard_holders(&mut self, validators: &Bitmap, _payload: PayloadId) -> Bitmap {
-        validators.clone()
+        validators.subtract(&self.unrepaired)
     }
 
     fn release_shards(&mut self, audited_slot: Slot) -> std::io::Result<()> {

@@ -1,0 +1,78 @@
+//! Lost disks and shards: the payloads that they destroy, and the slots in which they exceed the fault model.
+
+use crate::support::*;
+use slotsim_results::*;
+use slotsim_types::*;
+
+fn create_run() -> Run {
+    Run::new(&"p".repeat(12))
+}
+
+fn list_excess_ranges(run: Run) -> Vec<(u64, u64)> {
+    run.check().0.fault_model_excesses.into_iter().flat_map(|excess| excess.slots.ranges).collect()
+}
+
+#[test]
+fn shards_that_outlast_a_damaged_chain_keep_only_their_own_payloads() {
+    // Seven of ten validators restart at slot 2, after slot 8 was saved.
+    for (kept_slot, expected_count) in [(None, 5), (Some(6), 2), (Some(8), 0)] {
+        let mut run = create_run();
+        for node in (0..7).map(NodeId) {
+            run.restart_node(node.0, 10, 10, 2, true);
+            if let Some(slot) = kept_slot.map(Slot) {
+                run.add_measurement(get_time(10, 1), node.0, Measurement::ShardsKept { node, slot });
+            }
+        }
+        assert_eq!(run.check().0.lost_payload_count, expected_count, "{kept_slot:?}");
+    }
+}
+
+#[test]
+fn repair_that_ends_before_the_next_loss_of_the_same_slot_does_not_count_with_it() {
+    // Slot 5, in which three disks are lost, is saved 200 ms into slot 6. A fourth disk is lost in slot 6.
+    for (repair_ms, loss_ms, lacks_shards, expected) in
+        [(100, 500, false, None), (600, 500, false, Some(6)), (100, 150, false, Some(6)), (100, 500, true, Some(6))]
+    {
+        let mut run = create_run();
+        for node in 0..3 {
+            run.restart_node(node, 5, 5, 0, true);
+            run.add_event(get_time(6, repair_ms), node, Event::ShardRepaired(run.disks.blocks[1].get_payload_id()));
+        }
+        run.disks.unrepaired = create_bitmap((0..3).filter(|_| lacks_shards));
+        run.add_measurement(get_time(6, loss_ms), 3, Measurement::DiskLost(NodeId(3)));
+        assert_eq!(run.check().0.fault_model_exceeded_in_slot, expected, "{repair_ms}, {loss_ms}, {lacks_shards}");
+    }
+}
+
+#[test]
+fn corrupt_shard_makes_its_validator_faulty_until_it_is_repaired() {
+    for (last_loss_slot, lacks_shards, expected) in
+        [(5, false, vec![(5, 6)]), (9, false, vec![]), (9, true, vec![(9, 10)])]
+    {
+        let mut run = create_run();
+        for (node, loss_slot) in (0..).map(NodeId).zip([5, 5, 5, last_loss_slot]) {
+            run.add_measurement(get_time(loss_slot, 900), node.0, Measurement::ShardLost { node, slot: Slot(2) });
+        }
+        run.disks.unrepaired = create_bitmap((0..3).filter(|_| lacks_shards));
+        assert_eq!(list_excess_ranges(run), expected);
+    }
+}
+
+#[test]
+fn corrupt_shard_excuses_no_rollback() {
+    let mut run = create_run();
+    run.restart_node(3, 8, 8, 2, false);
+    run.add_measurement(get_time(8, 1), 3, Measurement::ShardLost { node: NodeId(3), slot: Slot(2) });
+    assert_eq!(run.check().0.promises.order.status, PromiseStatus::Violated);
+}
+
+#[test]
+fn validators_whose_disks_the_audit_cannot_read_are_not_down() {
+    let mut run = Run::new("pppeeepppp");
+    for (slot, node) in (2..=8).flat_map(|slot| (0..4).map(move |node| (slot, node))) {
+        run.add_measurement(get_time(slot + 1, 0) - 1, node, Measurement::DiskUnreadable(NodeId(node)));
+    }
+    let ((summary, rows), (expected_summary, expected_rows)) = (run.check(), Run::new("pppeeepppp").check());
+    assert_eq!((summary.stalls, summary.promises), (expected_summary.stalls, expected_summary.promises));
+    assert_eq!(rows, expected_rows);
+}
