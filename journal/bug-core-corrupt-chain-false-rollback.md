@@ -11,7 +11,7 @@ deletes the file. The checker's rule is unchanged: a rollback without such an en
 
 **Where else.** The count of faulty validators and the rules on locks and views use the same entry. A corrupt last frame looked like a torn write, and
 [the flush position](bug-operator-rsync-restore-false-rollback.md) now tells them apart. `disk_loss_count` counts one loss for each start, since
-the agent and the node can both report it. A corrupt shard alone is still no lost disk in `fault_model_excesses`.
+the agent and the node can both report it. [A corrupt shard alone](bug-corrupt-shard-omitted-from-fault-model.md) has an entry of its own.
 
 **Tests.** `corrupt_chain_entry_is_a_loss`, `corrupt_frame_is_a_loss_also_at_the_end_of_the_log`, and their twin `writes_that_were_never_flushed_are_no_loss`.
 They do not compile without the fix. The script passes.

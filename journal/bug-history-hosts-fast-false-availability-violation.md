@@ -12,13 +12,17 @@ the lower limit.
 
 **Where else.** The start is exact too, so an earlier fault no longer excuses a real failure.
 
-**Test.** `time_of_a_node_is_not_before_its_reading`, which covers only the reading of the time.
-`retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_the_fast_clock` has the script's offsets and conditions, no violation
-and at least one excused failure, with partitions of 12 slots. The tests were not run without the fix. The second would probably pass without
-it: a retrieval that fails after 8 slots overlaps its partition even if its time is a slot early.
+**Tests.** `failed_retrieval_on_several_hosts_has_the_times_of_its_node` runs the probe against a scripted node whose time is ahead of the coordinator's.
+With the fix reverted it fails, with the start of the slot for both times.
+`retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_the_fast_clock` runs the script's scenario with partitions of 12 slots.
 
-**Script.** The script no longer reaches its trigger and ends with a harness error: nodes now continue a retrieval for 8 slots, so none
-fails in a partition of one slot. With partitions of 12 slots it gave 151 retrievals, 28 excused failures and no violation in one run. That
-variant was not run without the fix.
+**Script.** The unchanged script ends with a harness error: nodes now continue a retrieval for 8 slots, so none fails in a partition of one slot.
+A copy with partitions of 12 slots passes even without the fix, because a retrieval of 8 slots overlaps its partition although its time is a slot early.
+We therefore also ran the unchanged script on a build whose retrievals fail at the next deadline. Each cell is one run.
+
+| Partitions | Retrievals fail | With the fix | With the fix reverted |
+|---|---|---|---|
+| 12 slots | After 8 slots | No violation, 27 excused | No violation, 26 excused |
+| The script's | At the next deadline | No violation, 65 excused | 29 violations, 39 excused |
 
 **Cost.** Two more requests for each sampled retrieval on several hosts.

@@ -19,4 +19,6 @@ One node that refuses for ever beside others that answer shows only in the count
 `refusals_are_counted_and_leave_availability_incomplete_only_if_the_answers_end` has the limits and the real violation.
 `refusal_at_a_limit_is_no_failed_retrieval_and_a_lack_of_shards_is_one` now runs the probe against a scripted server.
 
+**Runs.** A build whose API refuses every payload request reported availability as incomplete, with 37 refusals. The scripts of the `clients` bugs still pass.
+
 **Cost.** A run exits with 3 if clients keep every node at its limit until the end, or if the coordinator cannot reach the nodes' HTTP ports.

@@ -20,7 +20,6 @@ Independent tests by models saw these once, or read them from the code, during t
 
 - `time_to_save_ms` contradicts the rows if all clocks are 9 s ahead.
 - A `clock-offset` or a `pause` alone counts as exceeding the delay bound.
-- A corrupt shard alone does not count toward `fault_model_excesses`.
 - On the wall clock, a host whose disk had stalled for over two slots when it ended counts as replaced, which excuses missing records.
 - The nodes of a host that is lost while the check catches up count as down in the unchecked slots, which once gave a stall the wrong cause.
 - A sweep validates only its first seed, although the validity of `groups` can depend on the seed.
