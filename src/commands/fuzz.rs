@@ -12,6 +12,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use slotsim_fuzz::{check_case, generate_case, shrink_case};
 
+use super::fuzz_worker::{SupervisorConnection, supervise_worker};
+
 /// Without a terminal, a progress line is printed after this many seeds.
 const SEEDS_PER_LOG_LINE: u64 = 10_000;
 
@@ -40,6 +42,9 @@ pub struct Arguments {
     /// Print a minimal scenario that fails the same check as this file
     #[arg(long, value_name = "FILE", exclusive = true)]
     shrink: Option<PathBuf>,
+    /// Run the seeds in this process, which another `slotsim fuzz` has started
+    #[arg(long, hide = true)]
+    worker: bool,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
@@ -49,9 +54,24 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         println!("{}", case.trim_end());
         return Ok(ExitCode::SUCCESS);
     }
+    if arguments.replay.is_empty() && !arguments.worker {
+        return run_worker(arguments.output.as_deref());
+    }
     let failure_count =
         if arguments.replay.is_empty() { check_seeds(&arguments)? } else { check_files(&arguments.replay)? };
     Ok(ExitCode::from(u8::from(failure_count > 0)))
+}
+
+fn run_worker(output_directory: Option<&Path>) -> Result<ExitCode> {
+    let (status, running_seeds) = supervise_worker().context("cannot run the worker process")?;
+    if let Some(code) = status.code() {
+        return Ok(ExitCode::from(code as u8));
+    }
+    for &seed in &running_seeds {
+        report_failure(seed, &format!("it was running when the process ended with {status}"), output_directory);
+    }
+    println!("the process ended with {status}; running seeds: {}", running_seeds.len());
+    Ok(ExitCode::FAILURE)
 }
 
 fn read_case(path: &Path) -> Result<String> {
@@ -82,13 +102,14 @@ fn check_seeds(arguments: &Arguments) -> Result<u64> {
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     }
     install_panic_hook(arguments.output.clone());
+    let supervisor = SupervisorConnection::open().context("cannot connect to the parent process")?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads.map_or(0, usize::from)).build()?;
     let bar = ProgressBar::new(seed_count)
         .with_style(ProgressStyle::with_template("{bar:20} {pos}/{len} seeds, {eta} left")?);
     let started_at = Instant::now();
     let check_seed = |seed| {
         CURRENT_SEED.set(Some(seed));
-        let failure = check_case(&generate_case(seed)).err();
+        let failure = supervisor.track_seed(seed, || check_case(&generate_case(seed)).err());
         if let Some(failure) = &failure {
             bar.suspend(|| report_failure(seed, failure, arguments.output.as_deref()));
         }

@@ -4,6 +4,7 @@ mod check;
 mod diff;
 mod explain;
 mod fuzz;
+mod fuzz_worker;
 mod report;
 mod resume;
 mod run;
