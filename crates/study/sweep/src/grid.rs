@@ -138,7 +138,7 @@ pub struct Grid {
 }
 
 impl Grid {
-    /// Loads and validates the scenario of every point.
+    /// Loads the scenario of every point, and validates it with every seed.
     pub fn new(options: GridOptions) -> Result<Grid> {
         check_keys(&options)?;
         let GridOptions { scenario, engine, overrides, dimensions, seed_count, voting_rules } = options;
@@ -181,6 +181,12 @@ impl Grid {
             let run = Run { point_index, seed: grid.manifest.first_seed };
             let digest = run.compute_point_digest(&grid.create_scenario(run)?.to_toml());
             grid.manifest.point_digests.push(digest);
+        }
+        // The seed places nodes in regions and classes and draws selections, so it can make a scenario invalid.
+        for run in grid.manifest.list_runs().into_iter().filter(|run| run.seed != grid.manifest.first_seed) {
+            let describe_run =
+                || format!("in the run with {}, seed {}", grid.manifest.describe_point(run.point_index), run.seed);
+            grid.create_scenario(run).with_context(describe_run)?;
         }
         Ok(grid)
     }

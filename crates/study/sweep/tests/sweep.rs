@@ -468,3 +468,12 @@ fn seed_with_an_unknown_arrival_percentile_leaves_the_mean_and_differences_unkno
         }
     }
 }
+
+#[test]
+fn grid_whose_later_seed_is_invalid_is_refused() {
+    let faults = "faults=[{ kind = 'partition', slots = '2', groups = [{ validators = 'random:2' }, \
+                  { validators = 'region:europe' }, { validators = 'random:3' }] }]";
+    assert!(create_grid(&[COSTS], &[faults], 3).is_ok());
+    let error = format!("{:#}", create_grid(&[COSTS], &[faults], 4).err().expect("seed 8 is invalid"));
+    assert!(error.contains("prover.cost=100ms, seed 8") && error.contains("only 2 are available"), "{error}");
+}
