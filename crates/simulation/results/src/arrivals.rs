@@ -3,7 +3,7 @@
 
 use crate::{histogram::Histogram, recording::SampleKind};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Bitmap, BlockRef, Digest, NodeId, Slot};
+use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, Slot};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,10 @@ pub(crate) struct Arrival {
     pub bin: u16,
     /// The bin of the true time of the report. `bin` is on the validator's clock.
     pub report_bin: u16,
+    /// On the validator's clock.
+    pub received_at: Nanos,
+    /// The true time of the report, unless that was a frozen view, which follows the arrival by any time.
+    pub reported_at: Option<Nanos>,
     /// A frozen view reported it, or it is on time for one, so it cannot be part of a catch-up.
     pub is_for_view: bool,
 }
@@ -57,6 +61,18 @@ pub(crate) struct Arrivals {
     /// The payload commitment of each block that was proposed.
     pub commitments: BTreeMap<BlockRef, Digest>,
 }
+
+/// An arrival on a clock with an injected offset. A delay must not include that offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OffsetArrival {
+    /// Its sample in the [`ArrivalGroup`].
+    pub bin: u16,
+    /// Its time from the start of the slot without the offset, rounded up like a sample. It may be negative.
+    pub time: Nanos,
+}
+
+/// The number of validators for each such arrival of a payload or a proof during one frame.
+pub(crate) type OffsetArrivals = BTreeMap<ArrivalKey, BTreeMap<OffsetArrival, u32>>;
 
 /// How often a running, honest validator reported no arrival of a published item. These rank last in every percentile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]

@@ -1,6 +1,8 @@
-//! Follows the injected clock offsets, and finds the views that were timely only on a clock that was behind.
+//! Follows the injected clock offsets, and converts the arrival times on such clocks to true time.
 
-use crate::recording::{Frame, MilestoneKind};
+use crate::arrivals::{Arrival, ArrivalKey, Arrivals, OffsetArrival, OffsetArrivals};
+use crate::histogram::BinScale;
+use crate::recording::{Frame, MilestoneKind, SampleKind};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
 use std::collections::{BTreeMap, VecDeque};
@@ -77,6 +79,40 @@ impl ClockHistory {
                 let released_at = release.map_or(Nanos::MIN, |release| release.2);
                 reading.is_some_and(|reading| self.find_true_time(validator, reading, released_at) > limit)
             })
+    }
+
+    /// Returns those `reports` of a frame that are among its `samples`, and whose clock had an injected offset.
+    pub fn list_offset_arrivals(
+        &self,
+        config: &Config,
+        reports: &[(ArrivalKey, Vec<Arrival>)],
+        samples: &Arrivals,
+    ) -> OffsetArrivals {
+        let (scale, mut counts) = (BinScale::new(config.timing.slot_duration), OffsetArrivals::new());
+        for (key, arrivals) in reports {
+            let kind = match key.kind {
+                SampleKind::PayloadArrival => MilestoneKind::PayloadPublished,
+                SampleKind::ProofArrival => MilestoneKind::ProofPublished,
+                _ => continue,
+            };
+            let release = self.releases.iter().find(|release| (release.0.slot, release.1) == (key.slot, kind));
+            let mut validators = Bitmap::default();
+            for arrival in arrivals.iter().filter(|arrival| self.steps.contains_key(&arrival.validator)) {
+                let (validator, skew) = (arrival.validator, self.scenario.get_clock_skew(arrival.validator));
+                let convert_reading = || Some(self.find_true_time(validator, arrival.received_at, release?.2));
+                if samples.groups[key].validators.contains(validator)
+                    && validators.insert(validator)
+                    && let Some(time) = arrival.reported_at.or_else(convert_reading)
+                    && self
+                        .iter_intervals(validator)
+                        .any(|(step, end)| (step.start..end).contains(&time) && step.error != skew)
+                {
+                    let time = scale.round_time_up(time + skew - config.get_slot_start(key.slot));
+                    *counts.entry(*key).or_default().entry(OffsetArrival { bin: arrival.bin, time }).or_default() += 1;
+                }
+            }
+        }
+        counts
     }
 
     /// Returns the first true time from `min_time` on at which the clock showed `reading`, or else `min_time`. A clock

@@ -41,6 +41,8 @@ impl EventCollector {
             validator: node,
             bin: get_bin(slot, received_at),
             report_bin: get_bin(slot, time),
+            received_at,
+            reported_at: Some(time),
             is_for_view: false,
         };
         let create_milestone = |block: BlockRef, kind| Milestone { time, block, kind };
@@ -90,7 +92,8 @@ impl EventCollector {
                     (SampleKind::PayloadArrival, sampled_at),
                 ] {
                     let Some(time) = time else { continue };
-                    let arrival = Arrival { is_for_view: true, ..create_arrival(view.block.slot, time) };
+                    let arrival =
+                        Arrival { is_for_view: true, reported_at: None, ..create_arrival(view.block.slot, time) };
                     frame.add_arrival(ArrivalKey::from_block(view.block, kind), arrival);
                 }
                 if view.payload_received_at.is_none() {

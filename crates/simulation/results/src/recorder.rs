@@ -277,6 +277,7 @@ impl Recorder {
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
         }
+        let arrival_reports = open_frame.arrivals.clone();
         let (mut frame, arrivals) =
             open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
         frame.faults = self.schedule.describe_faults(&frame, self.checker.find_proposed_builder(frame.slot));
@@ -296,6 +297,11 @@ impl Recorder {
         }
         for economics in list_slot_economics(&self.options.config, &self.workload, &frame) {
             self.add_entry(Entry::Economics(economics))?;
+        }
+        let offset_arrivals =
+            self.schedule.clocks.list_offset_arrivals(&self.options.config, &arrival_reports, &arrivals);
+        if !offset_arrivals.is_empty() {
+            self.add_entry(Entry::OffsetArrivals(offset_arrivals))?;
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.checker.has_open_failure() {

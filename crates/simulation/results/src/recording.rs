@@ -49,6 +49,8 @@ pub(crate) enum Entry {
     /// The sets of at least Q validators that no partition separated at some time of a frame. It follows the `Failures` of
     /// each frame with a partition.
     QuorumSides(Vec<Bitmap>),
+    /// It precedes the frame that it describes, unless it is empty.
+    OffsetArrivals(crate::arrivals::OffsetArrivals),
 }
 
 impl Entry {

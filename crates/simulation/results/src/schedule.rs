@@ -33,7 +33,7 @@ pub(crate) struct ScheduleReader {
     /// The schedule whose Byzantine validators an earlier frame already lists.
     described_schedule: Option<Arc<FaultSchedule>>,
     node_actions: NodeActionCursor,
-    clocks: ClockHistory,
+    pub clocks: ClockHistory,
     /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
     pause_ends: BTreeMap<NodeId, Nanos>,
     crashed_nodes: BTreeSet<NodeId>,

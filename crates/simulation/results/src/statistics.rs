@@ -118,17 +118,15 @@ impl Statistics {
         slots.outcomes.add_outcome(row.outcome);
         slots.late_proofs_accepted += u64::from(row.reason == Reason::LateProofAccepted);
         slots.timely_proofs_dropped += u64::from(row.reason == Reason::TimelyProofDropped);
+        let is_proven = row.outcome == RowOutcome::Proven;
+        if is_proven && self.noop_run_length > 0 {
+            *self.noop_run_counts.entry(std::mem::take(&mut self.noop_run_length)).or_default() += 1;
+        }
         if row.is_marked() {
             slots.marked_outcomes.add_outcome(row.outcome);
             return slots.marked_slots.push(row.slot);
         }
-        let is_proven = row.outcome == RowOutcome::Proven;
         match row.outcome {
-            RowOutcome::Proven => {
-                if self.noop_run_length > 0 {
-                    *self.noop_run_counts.entry(std::mem::take(&mut self.noop_run_length)).or_default() += 1;
-                }
-            }
             RowOutcome::Noop => {
                 *slots.noop_reasons.entry(row.reason).or_default() += 1;
                 self.noop_run_length += 1;
@@ -138,7 +136,7 @@ impl Statistics {
                 slots.lost_slots.proposer_down += u64::from(row.proposer_down);
                 slots.lost_slots.proposer_up += u64::from(!row.proposer_down);
             }
-            RowOutcome::Unsaved => {}
+            RowOutcome::Proven | RowOutcome::Unsaved => {}
         }
         row.loss_cause.into_iter().for_each(|cause| *slots.loss_causes.entry(cause).or_default() += 1);
         if row.is_fault_free() {
@@ -244,4 +242,17 @@ pub fn compute_percentiles(counts: impl Iterator<Item = (f64, u64)> + Clone) -> 
     let count = counts.clone().map(|(_, count)| count).sum();
     let find_percentile = |percent| find_rank(counts.clone(), get_percentile_rank(count, percent));
     Some(Percentiles { count, p50: find_percentile(50)?, p99: find_percentile(99)?, max: find_percentile(100)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marked_proven_slot_ends_a_run_of_noops() {
+        let noop = SlotRow { outcome: RowOutcome::Noop, ..SlotRow::default() };
+        let marked = SlotRow { outcome: RowOutcome::Proven, unplanned_failure: "node-exit".into(), ..noop.clone() };
+        let statistics = SlotStatistics::from_rows(&Config::new_uniform(4, 1), &[noop.clone(), marked, noop]);
+        assert_eq!(statistics.noop_run_lengths, [RunLength { length: 1, count: 2 }]);
+    }
 }

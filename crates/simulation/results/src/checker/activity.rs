@@ -3,7 +3,7 @@
 use super::Checker;
 use crate::{
     FailureKind,
-    arrivals::{ArrivalGroup, ArrivalKey, Arrivals},
+    arrivals::{ArrivalGroup, ArrivalKey, Arrivals, OffsetArrival},
     economics::SlotEconomics,
     histogram::{BinScale, Histogram},
     recording::{Action, CounterKind, Frame, HostDelay, Milestone, MilestoneKind, PayloadAudit, SampleKind},
@@ -46,6 +46,8 @@ pub(super) struct SlotActivity {
     pub blocks: Vec<BlockActivity>,
     /// By kind and item, until `select_arrivals` adds those of one block to `samples`.
     pub arrivals: BTreeMap<(SampleKind, Digest), ArrivalGroup>,
+    /// Each with its count. `select_arrivals` keeps those of one block.
+    offset_arrivals: Vec<(ArrivalKey, OffsetArrival, u32)>,
     pub samples: [Histogram; SampleKind::COUNT],
     pub counters: [u64; CounterKind::COUNT],
     pub audit: Option<PayloadAudit>,
@@ -74,6 +76,22 @@ impl SlotActivity {
         for (&(kind, _), group) in self.arrivals.iter().filter(|((_, item), _)| items.contains(&Some(*item))) {
             self.samples[kind as usize].merge(&group.times);
         }
+        self.offset_arrivals.retain(|(key, ..)| items.contains(&Some(key.item)));
+    }
+
+    /// Returns the number of arrivals of `kind` at each time, without injected clock offsets. Call after [`Self::select_arrivals`].
+    pub fn count_arrivals_by_time(&self, kind: SampleKind, scale: BinScale) -> BTreeMap<Nanos, u64> {
+        let mut counts = BTreeMap::<Nanos, u64>::new();
+        for &(bin, count) in &self.samples[kind as usize].0 {
+            *counts.entry(scale.get_time(bin)).or_default() += u64::from(count);
+        }
+        for &(_, arrival, count) in self.offset_arrivals.iter().filter(|(key, ..)| key.kind == kind) {
+            let sample_count = counts.entry(scale.get_time(arrival.bin)).or_default();
+            let count = u64::from(count).min(*sample_count);
+            *sample_count -= count;
+            *counts.entry(arrival.time).or_default() += count;
+        }
+        counts
     }
 
     /// Counts the viewers of the main block that reported its payload on time apart from their views. A validator can have
@@ -183,6 +201,11 @@ impl Checker {
         for (&block, &commitment) in &arrivals.commitments {
             if let Some(block) = self.get_block_activity(block) {
                 block.commitment = Some(commitment);
+            }
+        }
+        for (key, counts) in std::mem::take(&mut self.next_offset_arrivals) {
+            if let Some(activity) = self.get_activity(key.slot) {
+                activity.offset_arrivals.extend(counts.into_iter().map(|(arrival, count)| (key, arrival, count)));
             }
         }
         for (key, group) in &arrivals.groups {

@@ -1,11 +1,11 @@
 //! The delays that are compared with the delay bound. Each starts when an honest node first holds the data, so that the
-//! time for which a builder holds it back is not the network's. Nor is the delay that hosts added.
+//! time for which a builder holds it back is not the network's. Nor is the delay that hosts added, or a `clock-offset`.
 
 use super::Checker;
 use super::activity::{BlockActivity, SlotActivity};
 use crate::SlotRow;
 use crate::arrivals::MissingArrivals;
-use crate::histogram::{BinScale, to_milliseconds};
+use crate::histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds};
 use crate::recording::{MilestoneKind, SampleKind};
 use slotsim_types::{Availability, Bitmap, Nanos, Slot};
 
@@ -50,7 +50,10 @@ impl Checker {
         let (slot, scale) = (Slot(row.slot), BinScale::new(self.config.timing.slot_duration));
         let slot_start = self.config.get_slot_start(slot);
         let get_samples = |kind: SampleKind| &activity.samples[kind as usize];
-        let get_ranked_time = |kind, rank| get_samples(kind).get_bin_at_rank(rank).map(|bin| scale.get_time(bin));
+        let get_ranked_time = |kind, rank| find_rank(activity.count_arrivals_by_time(kind, scale), rank);
+        let get_delay_end = |kind, missing_count: u64, percent| {
+            get_ranked_time(kind, get_percentile_rank(get_samples(kind).get_count() + missing_count, percent))
+        };
         let get_p99 = |kind| get_samples(kind).get_percentile(99).map(|bin| scale.get_time(bin));
         let get_offset = |kind| block.get_milestone_time(kind).map(|time| time - slot_start);
         let get_delay = |start: Option<Nanos>, end: Option<Nanos>, host_delay: Option<Nanos>| {
@@ -92,8 +95,8 @@ impl Checker {
         // reported ones, which gives a lower limit of the delay. Within the bound that limit says nothing.
         let timing = &self.config.timing;
         let get_arrival_delay = |kind, missing_count, start, report_end: Nanos, host_delay| {
-            get_delay(start, get_arrival(kind, missing_count, 99), host_delay).or_else(|| {
-                get_delay(start, get_arrival(kind, 0, 100).max(Some(report_end)), host_delay)
+            get_delay(start, get_delay_end(kind, missing_count, 99), host_delay).or_else(|| {
+                get_delay(start, get_delay_end(kind, 0, 100).max(Some(report_end)), host_delay)
                     .filter(|&delay| missing_count > 0 && delay > to_milliseconds(self.config.get_delay_bound()))
             })
         };

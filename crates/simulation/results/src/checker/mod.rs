@@ -107,6 +107,7 @@ pub(crate) struct Checker {
     conditions: SlotConditions,
     next_conditions: SlotConditions,
     next_arrivals: Arrivals,
+    next_offset_arrivals: crate::arrivals::OffsetArrivals,
     /// In the order of their first slots.
     excesses: Vec<ModelExcess>,
     pub custody: Custody,
@@ -158,6 +159,7 @@ impl Checker {
             conditions: SlotConditions::default(),
             next_conditions: SlotConditions::default(),
             next_arrivals: Arrivals::default(),
+            next_offset_arrivals: Default::default(),
             excesses: Vec::new(),
             custody: Custody::default(),
             audited_slot: Slot::GENESIS,
@@ -216,6 +218,7 @@ impl Checker {
                 }
             }
             Entry::AttackTargets(targets) => self.attacks.add_targets(targets),
+            Entry::OffsetArrivals(arrivals) => self.next_offset_arrivals = arrivals.clone(),
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),
             Entry::End(_) | Entry::Seal(_) => {}

@@ -15,11 +15,15 @@ use slotsim_spec::ProposerRules;
 use slotsim_types::{BlockRef, Nanos, NodeId, Outcome, Slot};
 
 impl Checker {
-    /// Makes the rows of the verified slots final that were saved during `saved_in_slot` or before.
+    /// Makes the rows of the verified slots final that both began and were saved during `saved_in_slot` or before.
     pub(super) fn finalize_rows(&mut self, saved_in_slot: Slot) {
         while let Some(entry) = self.activities.first_entry() {
             let slot = *entry.key();
             if slot > self.chain.get_last_slot() || entry.get().saved_in_slot.is_none_or(|slot| slot > saved_in_slot) {
+                return;
+            }
+            // Clocks that are ahead can save a slot before its frame, which has its fault label and its traffic.
+            if slot > saved_in_slot && slot.0 <= self.slot_count {
                 return;
             }
             self.revise_frame_cause(slot);

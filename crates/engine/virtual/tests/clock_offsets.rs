@@ -1,0 +1,56 @@
+//! Labels and figures under `clock-offset`.
+
+mod common;
+
+use common::{create_scenario, format_fault};
+use slotsim_results::{SlotRow, Summary};
+
+fn run_faults(faults: &[(&str, &str, &str)]) -> (Summary, Vec<SlotRow>) {
+    let faults: String = faults.iter().map(|(kind, slots, parameters)| format_fault(kind, slots, parameters)).collect();
+    let outcome = slotsim_virtual::run_in_memory(&create_scenario(1, 7, &faults), Default::default()).unwrap();
+    (outcome.summary, outcome.rows)
+}
+
+const ALL_CLOCKS_AHEAD: &str = "validators = 'all'\nbuilders = 'all'\namount = '9s'";
+
+#[test]
+fn slot_that_is_saved_before_it_begins_has_its_fault_label_and_traffic() {
+    let (summary, rows) = run_faults(&[("clock-offset", "1-40", ALL_CLOCKS_AHEAD)]);
+    for row in rows {
+        assert!(row.fault == "clock-offset" && row.bytes > 0, "{row:?}");
+    }
+    assert_eq!(summary.slots.fault_free.slot_count, 0);
+}
+
+#[test]
+fn rows_have_every_time_to_save_of_the_summary_if_all_clocks_are_ahead() {
+    let (summary, rows) = run_faults(&[
+        ("clock-offset", "6-21", ALL_CLOCKS_AHEAD),
+        ("crash", "15-21", "validators = '0'"),
+        ("partition", "22-25", "groups = [{ validators = '0' }]"),
+    ]);
+    let row_max_ms = rows.iter().filter_map(|row| row.time_to_save_max_ms).reduce(f64::max);
+    assert!(row_max_ms > Some(0.0));
+    assert_eq!(summary.time_to_save_ms.map(|times| times.max), row_max_ms);
+}
+
+#[test]
+fn clock_offset_is_no_delay() {
+    for parameters in ["validators = '0'\namount = '400ms'", ALL_CLOCKS_AHEAD] {
+        let bound = run_faults(&[("clock-offset", "1-40", parameters)]).0.slots.delay_bound;
+        for delay in [&bound.payload, &bound.proof] {
+            assert!((5.0..bound.bound_ms).contains(&delay.max_ms.unwrap()), "{parameters}: {bound:?}");
+        }
+    }
+}
+
+#[test]
+fn clock_that_is_behind_hides_no_delay() {
+    let (_, rows) = run_faults(&[
+        ("clock-offset", "1-40", "validators = '0'\namount = '-400ms'"),
+        ("delay", "1-40", "groups = [{ validators = '0' }]\namount = '400ms'"),
+    ]);
+    for row in rows.iter().filter(|row| row.block_id.is_some()) {
+        assert!(row.payload_delay_ms > Some(395.0) && row.proof_delay_ms > Some(395.0), "{row:?}");
+    }
+}
