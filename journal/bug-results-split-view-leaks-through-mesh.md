@@ -13,6 +13,13 @@ open:** on the `lan` profile all validators become timely, unless `clock_skew` i
 to 4 ms before the deadline of one that is behind, and that mesh needs less, so no timing by the builder can help. The summary reports the
 miss. The similar leak under `segmented` on `lan` is unchanged.
 
-**Tests.** `split_view_does_not_leak_through_a_mesh`, and its variant for `lan`, which is expected to fail. The finder's script passes.
+Common margins of 0.001, 0.5, 1, 2 and 3 ms on `lan` gave 37, 53, 61, 84 and 100 timely validators instead of 20.
+
+The same cause adds one validator on `global`, in 5 of 80 random scenarios, all with 20 kB proofs and at least 100 validators. In one trace a
+hop took 1.9 ms between two validators whose deadlines were 3.5 ms apart. Without skew, 3 of their 61 misses remain, and without jitter too, none.
+No fix is possible in the builder, because the recipients are honest and forward the proof. The manual states the condition.
+
+**Tests.** `split_view_does_not_leak_through_a_mesh`. Its variant for `lan` and `split_view_does_not_leak_to_a_near_mesh_peer_whose_clock_is_behind`
+are expected to fail. The finder's script passes.
 
 **Cost.** None.

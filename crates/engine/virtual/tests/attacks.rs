@@ -119,3 +119,20 @@ fn split_view_does_not_leak_through_a_mesh() {
 fn split_view_does_not_leak_through_a_mesh_that_is_faster_than_the_clock_skew() {
     assert_split_view_through_mesh("lan");
 }
+
+/// Open: journal/bug-results-split-view-leaks-through-mesh.md
+#[test]
+#[should_panic(expected = "the attack missed")]
+fn split_view_does_not_leak_to_a_near_mesh_peer_whose_clock_is_behind() {
+    let outcome = run_scenario(
+        "seed = 9\nslots = 2\nvalidators.count = 100\nbuilders.count = 3\npayload.size = '20kB'\n\
+         network.gossip = 'announced'\nprover.proof_wire_size = '20kB'\nfaults = [{ kind = 'split-view', slots = '2' }]",
+    );
+    assert_eq!(outcome.rows[1].timely_count, 50, "the attack missed");
+}
+
+#[test]
+fn builder_that_will_vanish_still_omits_the_proof_from_its_bid() {
+    let outcome = run_faults("256B", "{ kind = 'vanish', slots = '2' }, { kind = 'omit-proof', slots = '2' }");
+    assert_eq!(outcome.rows[1].reason, slotsim_results::Reason::OutcomeRejected);
+}
