@@ -1,7 +1,7 @@
 //! What a builder's API knows of accounts and transfers.
 
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use slotsim_types::{SharedTransferPool, Slot, Snapshot, Status};
+use slotsim_types::{Nanos, SECOND, SharedTransferPool, Slot, Snapshot, Status};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -19,8 +19,8 @@ pub(crate) struct Ledger {
     /// A state that includes a slot which is not saved yet.
     next_state: Option<Snapshot>,
     pub pool: SharedTransferPool,
-    /// The times of the latest accepted submissions, the most recent first.
-    submissions: VecDeque<Instant>,
+    /// The times of the latest accepted submissions on the wall clock and on the run's, the most recent first.
+    submissions: VecDeque<(Instant, Nanos)>,
 }
 
 impl Ledger {
@@ -49,15 +49,20 @@ impl Ledger {
         self.saved_state.clone().filter(|snapshot| self.status.is_caught_up && snapshot.slot >= self.min_state_slot)
     }
 
-    pub fn add_submission(&mut self, now: Instant) {
+    pub fn add_submission(&mut self, now: Instant, run_time: Nanos) {
         self.submissions.truncate(MAX_TRANSFERS_PER_SECOND - 1);
-        self.submissions.push_front(now);
+        self.submissions.push_front((now, run_time));
     }
 
-    pub fn check_rate(&self, now: Instant) -> ApiResult<()> {
+    /// Each transfer uses the modelled uplink, so the limit also applies on the run's clock, which may stand still.
+    pub fn check_rate(&self, now: Instant, run_time: Nanos) -> ApiResult<()> {
         let oldest_in_window = self.submissions.get(MAX_TRANSFERS_PER_SECOND - 1);
-        if oldest_in_window.is_some_and(|submitted_at| now - *submitted_at < Duration::from_secs(1)) {
-            let message = format!("a builder accepts at most {MAX_TRANSFERS_PER_SECOND} transfers a second");
+        let is_recent =
+            |&(instant, time): &(Instant, Nanos)| now - instant < Duration::from_secs(1) || run_time - time < SECOND;
+        if oldest_in_window.is_some_and(is_recent) {
+            let message = format!(
+                "a builder accepts at most {MAX_TRANSFERS_PER_SECOND} transfers a second, also on the run's clock"
+            );
             return Err(ApiError::new(ErrorCode::RateLimited, message));
         }
         Ok(())
@@ -68,18 +73,23 @@ impl Ledger {
 mod tests {
     use super::*;
     use axum::{http::StatusCode, response::IntoResponse};
+    use slotsim_types::MILLISECOND;
 
     #[test]
     fn rate_limit_accepts_500_transfers_in_any_second() {
-        let (mut ledger, start) = (Ledger::default(), Instant::now());
-        let mut submit_at = |milliseconds| {
-            let now = start + Duration::from_millis(milliseconds);
-            ledger.check_rate(now).map_err(|error| error.into_response().status())?;
-            ledger.add_submission(now);
-            Ok(())
-        };
-        (0..500).for_each(|milliseconds| assert_eq!(submit_at(milliseconds), Ok(())));
-        let rejected = Err(StatusCode::TOO_MANY_REQUESTS);
-        assert_eq!([499, 999, 1000, 1000, 1001].map(submit_at), [rejected, rejected, Ok(()), rejected, Ok(())]);
+        // Either clock alone limits the rate.
+        for (wall_factor, run_factor) in [(1, 1), (1, 10_000), (10_000, 1)] {
+            let (mut ledger, start) = (Ledger::default(), Instant::now());
+            let mut submit_at = |milliseconds: u64| {
+                let now = start + Duration::from_millis(wall_factor * milliseconds);
+                let run_time = run_factor * milliseconds as Nanos * MILLISECOND;
+                ledger.check_rate(now, run_time).map_err(|error| error.into_response().status())?;
+                ledger.add_submission(now, run_time);
+                Ok(())
+            };
+            (0..500).for_each(|milliseconds| assert_eq!(submit_at(milliseconds), Ok(())));
+            let rejected = Err(StatusCode::TOO_MANY_REQUESTS);
+            assert_eq!([499, 999, 1000, 1000, 1001].map(submit_at), [rejected, rejected, Ok(()), rejected, Ok(())]);
+        }
     }
 }

@@ -149,7 +149,7 @@ pub(crate) async fn submit_transfer(
         let message = format!("amount is {amount}; the saved balance of account {from} is {}", sender.balance);
         return Err(ApiError::new(ErrorCode::InsufficientBalance, message));
     }
-    shared.ledger.lock().check_rate(Instant::now())?;
+    shared.ledger.lock().check_rate(Instant::now(), (shared.options.get_time)())?;
     let pool = shared.ledger.lock().pool.clone();
     if !pool.lock().insert_transfer(transfer, TransferOrigin::Client, &snapshot) {
         let message = format!(
@@ -158,7 +158,7 @@ pub(crate) async fn submit_transfer(
         );
         return Err(ApiError::new(ErrorCode::Overloaded, message));
     }
-    shared.ledger.lock().add_submission(Instant::now());
+    shared.ledger.lock().add_submission(Instant::now(), (shared.options.get_time)());
     // If the node's queue is full, the pool's next retransmission forwards the transfer.
     let _ = shared.submit_input(Input::TransferSubmitted(transfer));
     Ok((StatusCode::ACCEPTED, ReceiptBody::new(id, None)))
