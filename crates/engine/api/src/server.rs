@@ -56,7 +56,7 @@ pub fn start_server(listener: std::net::TcpListener, options: ApiOptions) -> io:
     socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
     socket.listen(MAX_CONNECTIONS as i32)?;
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = create_runtime()?;
     let listener = {
         let _guard = runtime.enter();
         TcpListener::from_std(listener)?
@@ -73,6 +73,12 @@ pub fn start_server(listener: std::net::TcpListener, options: ApiOptions) -> io:
         })
     })?;
     Ok(ApiHandle { shared, _stop_sender: stop_sender })
+}
+
+/// Tasks that the node's thread has woken alternate with the others. By default only one runs for every 31 polls, so that the
+/// node's answer to a retrieval could time out behind its subscribers.
+fn create_runtime() -> io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().global_queue_interval(2).enable_all().build()
 }
 
 async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
@@ -150,5 +156,25 @@ async fn serve_connection(mut stream: TcpStream, router: Router, header_timeout:
         _ = connection => {}
         () = socket.wait_for_reset() => {}
         () = wait_for_unsubscription => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::task::Poll;
+
+    #[test]
+    fn busy_task_runs_once_for_each_task_that_another_thread_has_scheduled() {
+        let runtime = create_runtime().unwrap();
+        let subscribers: Vec<_> = (0..1000).map(|_| runtime.spawn(async {})).collect();
+        let mut poll_count = 0;
+        let download = std::future::poll_fn(move |context| {
+            poll_count += 1;
+            context.waker().wake_by_ref();
+            if subscribers[999].is_finished() { Poll::Ready(poll_count) } else { Poll::Pending }
+        });
+        let poll_count = runtime.block_on(async { tokio::spawn(download).await.unwrap() });
+        assert!((900..=1100).contains(&poll_count), "{poll_count}");
     }
 }
