@@ -24,8 +24,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-/// The magic number, then the format version. Every entry of version 1 is valid in this one.
-const FILE_HEADER: &[u8; 8] = b"slotlog\x02";
+/// The magic number, then the format version. Every entry of an earlier version is valid in this one.
+const FILE_HEADER: &[u8; 8] = b"slotlog\x04";
 const _: () = assert!(is_valid_version(FILE_HEADER[7]));
 
 /// Every format version has odd parity (1, 2, 4, 7 and so on), so that no flipped bit turns one into another.
@@ -206,9 +206,10 @@ impl EventLogReader {
         if self.offset == 0 {
             let header: [u8; 8] = read_array(&mut file)?;
             match header {
-                [magic @ .., version] if magic == FILE_HEADER[..7] && (1..=FILE_HEADER[7]).contains(&version) => {}
                 [magic @ .., version] if magic == FILE_HEADER[..7] && is_valid_version(version) => {
-                    return Err(io::ErrorKind::Unsupported.into());
+                    if version > FILE_HEADER[7] {
+                        return Err(io::ErrorKind::Unsupported.into());
+                    }
                 }
                 // A power loss can keep the length of a file and none of its contents. The log is then empty.
                 [0, 0, 0, 0, 0, 0, 0, 0] => return Ok(()),
