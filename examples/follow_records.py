@@ -4,7 +4,7 @@
 # ///
 """Follow the saved records of a live run, verify each one, and switch node on any failure.
 
-The client trusts only the genesis, which it takes from the first node that answers.
+The client trusts only the genesis, which it takes from the first node that answers for the run's chain.
 docs/reference/api.md specifies the encodings.
 """
 
@@ -140,7 +140,7 @@ def iter_urls(endpoints_path: Path) -> Iterator[str]:
         yield endpoints[index]["url"]
 
 
-def follow_records(urls: Iterator[str]) -> Iterator[Json]:
+def follow_records(urls: Iterator[str], chain_id: str | None) -> Iterator[Json]:
     """Yield every saved record once and in order, from whichever of `urls` answers correctly."""
     verifier, last_slot, last_record_time = None, 0, time.monotonic()
     for url in urls:
@@ -148,7 +148,10 @@ def follow_records(urls: Iterator[str]) -> Iterator[Json]:
             sys.exit(f"no node has served slot {last_slot + 1} for {RUN_TIMEOUT_SECONDS} s")
         try:
             with httpx.Client(base_url=url, timeout=STALL_TIMEOUT_SECONDS, trust_env=False) as client:
-                verifier = verifier or Verifier(client.get("/v1/genesis").raise_for_status().json())
+                if verifier is None:
+                    genesis = client.get("/v1/genesis").raise_for_status().json()
+                    require(chain_id in (None, genesis["chain_id"]), "another run has taken this address")
+                    verifier = Verifier(genesis)
                 with client.stream("GET", "/v1/events", headers={"Last-Event-ID": str(last_slot)}) as response:
                     response.raise_for_status()
                     print(f"following {url} from slot {last_slot + 1}", file=sys.stderr)
@@ -176,7 +179,8 @@ def main() -> None:
     endpoints_path = arguments.run_directory / "endpoints.json"
     if not endpoints_path.is_file():
         parser.error(f"{endpoints_path} does not exist; a live run writes it once its nodes listen")
-    for record in islice(follow_records(iter_urls(endpoints_path)), arguments.slots):
+    chain_id = json.loads(endpoints_path.read_text())[0].get("chain_id")
+    for record in islice(follow_records(iter_urls(endpoints_path), chain_id), arguments.slots):
         print(f"slot {record['slot']}: {record['outcome']}, state {record['post_state'][:16]}, verified", flush=True)
 
 

@@ -131,18 +131,33 @@ async fn follow_endpoints(transport: &Transport, options: &RecordOptions) {
     }
 }
 
+/// An entry of `endpoints.json`.
+#[derive(Deserialize)]
+struct Endpoint {
+    url: String,
+    /// Absent before version 0.5.0.
+    chain_id: Option<Digest>,
+}
+
+fn read_endpoints(path: &Path) -> Result<Vec<Endpoint>> {
+    Ok(serde_json::from_slice(&std::fs::read(path)?)?)
+}
+
+/// Returns whether `genesis`, a body of `/v1/genesis`, is that of the run whose `endpoints.json` is at `path`. The file outlasts
+/// its nodes, and another run may have taken their ports.
+fn is_own_genesis(path: &Path, genesis: &[u8]) -> Result<bool> {
+    let chain_id = Verifier::new(genesis)?.genesis.chain_id;
+    let is_own_chain = |endpoint: &Endpoint| endpoint.chain_id.is_none_or(|id| id == chain_id);
+    Ok(read_endpoints(path).is_ok_and(|endpoints| endpoints.iter().all(is_own_chain)))
+}
+
 fn read_addresses(path: &Path, allow_remote: bool) -> Result<Vec<Cell<SocketAddr>>> {
-    #[derive(Deserialize)]
-    struct Endpoint {
-        url: String,
-    }
-    let endpoints: Vec<Endpoint> = serde_json::from_slice(&std::fs::read(path)?)?;
-    let parse_url = |Endpoint { url }: &Endpoint| {
+    let parse_url = |Endpoint { url, .. }: &Endpoint| {
         let address: SocketAddr = url.trim_start_matches("http://").parse().with_context(|| format!("url is {url}"))?;
         ensure!(allow_remote || address.ip().is_loopback(), "{url} is not on loopback; pass --allow-remote");
         Ok(address.into())
     };
-    endpoints.iter().map(parse_url).collect()
+    read_endpoints(path)?.iter().map(parse_url).collect()
 }
 
 /// Returns the state from which the history at `path` continues. Fails if it is that of another chain.
@@ -179,6 +194,7 @@ async fn open_session(options: &RecordOptions) -> Result<(Rc<Session>, Checkpoin
             let request = transport.fetch_body(fastrand::u32(..node_count), "/v1/genesis", None);
             if let Ok(Ok(body)) = timeout(Duration::from_secs(2), request).await
                 && read_addresses(&path, options.allow_remote).is_ok_and(|addresses| addresses == transport.addresses)
+                && is_own_genesis(&path, &body)?
             {
                 let verifier = Verifier::new(&body)?;
                 let expected_count = verifier.genesis.validator_count + verifier.genesis.builder_count;
@@ -199,6 +215,16 @@ async fn open_session(options: &RecordOptions) -> Result<(Rc<Session>, Checkpoin
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn genesis_of_another_run_on_the_same_ports_is_not_accepted() {
+        let (directory, genesis) = (tempfile::tempdir().unwrap(), include_bytes!("../fixtures/genesis.json"));
+        let (path, own_id) = (directory.path().join(ENDPOINTS_FILE), Verifier::new(genesis).unwrap().genesis.chain_id);
+        for (chain_id, expected) in [(Some(own_id), true), (None, true), (Some(Digest([9; 32])), false)] {
+            std::fs::write(&path, serde_json::json!([{"url": "", "chain_id": chain_id}]).to_string()).unwrap();
+            assert_eq!(is_own_genesis(&path, genesis).unwrap(), expected);
+        }
+    }
 
     #[test]
     fn history_continues_from_its_checkpoint_and_only_on_its_own_chain() {
