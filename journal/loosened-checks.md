@@ -52,9 +52,9 @@ With the restored checks, seeds 0 to 3,999 and 30,000 to 33,999 pass under `view
 | A percentile of arrivals may be unknown although it has samples. | The old check required the wrong figure. An unknown value must now fall among the validators without an arrival. Such a row can no longer refute the reason `block-late`. |
 | The checker excuses an unflushed record after an earlier one. | The lost range must now match exactly, and the test has the real violation. |
 | `slow_recovery_marks_slots_unless_a_fault_explains_it`, the tests of `honest_blocks.rs`, the check of stored chains, and `compatibility.rs` | Stricter. |
-| Under a weaker rule, an interval's last block may be a no-op. | Right, because a slot outside the interval decides it. 67 of 4,689 seeds need it, and 0.4.0 has the same no-op in 65. It proves the block of seed 1804, so the allowance can hide a regression. |
+| Under a weaker rule, an interval's last block may be a no-op. | Right, because a slot outside the interval decides it. 67 of 4,689 seeds need it, and 0.4.0 has the same no-op in 65. It proves the block of seed 1804, so the allowance could hide a regression. It [now needs](bug-weaker-rules-lose-honest-blocks.md) an empty next slot and a fault after the interval. |
 | So may a block that a Byzantine proposer extends after an empty slot. | Right. One of those seeds needs it, with the same no-op on 0.4.0. |
-| So may any block under `committee` while validators lie. | **Not settled.** None of those seeds needed it, and it does not check that the liars suffice for evidence. |
+| So may any block under `committee` while validators lie. | Wrong, and [replaced](bug-weaker-rules-lose-honest-blocks.md): the liars in the block's committee must alone reach the threshold. |
 | An event log that was replaced counts as lost. | The rule for an erased log. A missing log of a running node is an error. |
 | The live probe discarded `overloaded`, `disk_error`, a connect timeout, and a timeout while the node has queued retrievals. | **Weaker, and replaced.** The old check blamed the protocol for the load of other clients. These refusals are now counted, and [leave availability incomplete if the answers end](bug-probe-discards-overloaded-requests.md). |
 | The time of a failed retrieval on several hosts | As strict. [A test fails](bug-history-hosts-fast-false-availability-violation.md) if the probe does not use the node's time. |

@@ -7,7 +7,6 @@ Independent tests by models saw these once, or read them from the code, during t
 - Under `skip-absent`, two undisturbed live runs differed in 3 proposers and 1 outcome of 150 slots. Live runs also differed from each other
   with a `delay` and a builder's `slow-disk`, and after a builder's crash.
 - `equivocate` with `disk-full` differed between the engines in one slot.
-- A restart of all nodes drops the last timely proof under `view-merge-unsigned` and `frozen-only`, in 10 of 10 virtual runs, as on 0.4.0.
 - With `peer_count = 4` and a third down, `whole` gossip left a validator never timely.
 - `split-view` occasionally makes one validator too many timely.
 - Two scenarios with overloaded links exit with 0 on 0.4.0, where nearly every slot is a no-op or empty. Both have 24 slots and 40 builders.

@@ -2,6 +2,7 @@
 
 use crate::chain::{Chain, ChainChange};
 use crate::demand::{self, RequestedSlots};
+use crate::early_proof_chunks::EarlyProofChunks;
 use crate::head_query::HeadQuery;
 use crate::payloads::{Payloads, Requester};
 use crate::proof_receiver::{ProofInput, ProofReceiver};
@@ -19,6 +20,7 @@ pub struct Follower {
     pub chain: Chain,
     pub payloads: Payloads,
     pub proof_receiver: ProofReceiver,
+    early_proof_chunks: EarlyProofChunks,
     /// The slot of the highest snapshot that a validator knows to be certified (C3).
     pub certified_snapshot_slot: Slot,
     /// R1: the slot r, until the node shows the records of a vote certificate above it.
@@ -39,6 +41,7 @@ impl Follower {
             chain: Chain::new(&protocol.genesis),
             payloads: Payloads::new(PayloadGossip::new(protocol.overlay.clone(), &protocol.config, node)),
             proof_receiver: ProofReceiver::new(protocol, node),
+            early_proof_chunks: EarlyProofChunks::default(),
             certified_snapshot_slot: Slot::GENESIS,
             restart_slot: None,
             stored_lease_slot: Slot::GENESIS,
@@ -104,6 +107,7 @@ impl Follower {
         self.chain.discard_stale_blocks(context);
         if let Some(gossip) = &mut self.proof_receiver.gossip {
             gossip.prune(context, slot - 1);
+            self.early_proof_chunks.prune(slot);
         }
         self.payloads.prune(context, slot, &self.chain.tree.get_head().block.get_payload_id());
         self.schedule_next_deadline(context);
@@ -157,6 +161,9 @@ impl Follower {
                 }
                 if let Some(gossip) = &mut self.proof_receiver.gossip {
                     gossip.expect_proof(context, block, builder);
+                    for (from, chunk) in self.early_proof_chunks.take_chunks(block) {
+                        self.receive_proof(context, from, context.now, ProofInput::Gossip(chunk));
+                    }
                 }
                 if self.chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some()) {
                     proofs::schedule_forwarding(context, payload.slot);
@@ -246,7 +253,14 @@ impl Follower {
             }
             Message::ProofRequest(block) => self.chain.serve_proof_request(context, from, &block),
             Message::ProofQuery(block) => proofs::handle_query(context, &mut self.chain, from, &block),
-            Message::ProofGossip(gossip) => self.receive_proof(context, from, received_at, ProofInput::Gossip(gossip)),
+            Message::ProofGossip(gossip) => match gossip.proof.as_ref().map(|proof| proof.claim.block) {
+                Some(block)
+                    if block.slot > self.chain.get_tip_slot() && self.chain.tree.find_entry(&block).is_none() =>
+                {
+                    self.early_proof_chunks.add_chunk(context, block, from, gossip)
+                }
+                _ => self.receive_proof(context, from, received_at, ProofInput::Gossip(gossip)),
+            },
             Message::ProofOffer(block) => {
                 proofs::handle_offer(context, &self.protocol.groups, &mut self.chain, from, &block)
             }

@@ -10,6 +10,7 @@ mod aggregation;
 mod builder;
 mod chain;
 mod demand;
+mod early_proof_chunks;
 mod follower;
 mod head_query;
 mod payloads;

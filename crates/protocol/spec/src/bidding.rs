@@ -17,6 +17,12 @@ pub struct HeadStatus {
     pub is_conclusive: bool,
     /// Whether a block that proves the head was the only block of an earlier slot, and is not certified.
     pub has_failed_proving_child: bool,
+    /// Whether W validators have reported `timely` before a slot with the fallback to `noop`.
+    pub has_timely_witness: bool,
+    /// Whether N - Q + 1 validators have reported `late` before such a slot.
+    pub has_late_witness: bool,
+    /// Whether the proposer of such a slot published observations, and then no block.
+    pub has_refused_bids: bool,
 }
 
 pub struct BidOutcomes {
@@ -28,6 +34,8 @@ pub struct BidOutcomes {
 pub fn choose_outcomes(config: &Config, rule: &'static dyn VotingRule, head: &HeadStatus) -> BidOutcomes {
     let arrivals = head.arrivals;
     let may_prove = match (head.has_timely_evidence, head.has_late_evidence) {
+        // An honest validator had the proof on time. The builder's own arrival times do not survive its restart.
+        _ if head.has_timely_witness => true,
         _ if !rule.has_evidence(config) => {
             // If `late` validators accept a proof, then every validator does, so any proof is the safe choice.
             let ballot =
@@ -43,10 +51,10 @@ pub fn choose_outcomes(config: &Config, rule: &'static dyn VotingRule, head: &He
     // A2 reads this bid as an offer of shards, and the post-state can be known without the payload.
     let bids_proven = head.can_extend_proof && head.has_payload && may_prove;
     // A2: without conclusive evidence, a proposer that lacks a large proof signs no block that could fail.
-    let may_lack_proof = !config.has_small_proofs() && !rule.has_evidence(config);
+    let may_lack_data = (is_open || !config.has_small_proofs()) && (head.has_late_witness || head.has_refused_bids);
     // The validators may have refused `proven` for lack of the shards or the proof (V3, V6). After any other empty slot,
     // this bid would only let a proposer drop the proof.
-    let needs_fallback =
-        rule.has_noop_fallback(config, arrivals, head.bid_slot) && (head.has_failed_proving_child || may_lack_proof);
-    BidOutcomes { bids_proven, bids_noop: is_open || needs_fallback || !bids_proven }
+    let needs_fallback = head.has_late_evidence || head.has_failed_proving_child || may_lack_data;
+    let needs_noop = if rule.has_noop_fallback(config, arrivals, head.bid_slot) { needs_fallback } else { is_open };
+    BidOutcomes { bids_proven, bids_noop: needs_noop || !bids_proven }
 }

@@ -4,7 +4,10 @@ use crate::check::{Failure, check_completeness, check_progress, check_statuses, 
 use crate::consistency::find_contradiction;
 use crate::generator::GRACE_SLOTS;
 use crate::requirement::Requirement;
-use slotsim_results::{RowOutcome, SlotRow};
+use slotsim_core::voting::find_rule;
+use slotsim_results::{Reason, RowOutcome, SlotRow};
+use slotsim_scenario::Scenario;
+use slotsim_types::{Digest, Slot, View};
 
 const LATE_PROOF_VIOLATION: &str = "late proof accepted";
 
@@ -32,16 +35,11 @@ fn check_second_run(text: &str, requirements: Vec<Requirement>) -> Result<(), Fa
         if requirement.has_faulty_builders {
             requirement.grace_slots = requirement.grace_slots.max(GRACE_SLOTS as usize);
         }
-        // The faults after the interval decide its last block, and these rules may then drop a timely proof.
         let mut rows = outcome.rows.clone();
-        let has_block = |row: &SlotRow| matches!(row.outcome, RowOutcome::Proven | RowOutcome::Noop);
-        if let Some(row) = rows.iter_mut().rfind(|row| row.slot <= requirement.last_slot && has_block(row)) {
-            row.outcome = RowOutcome::Proven;
-        }
-        // The liars in a committee can suffice for `late` evidence.
-        if scenario.get_settings().protocol.voting_rule == "committee" {
-            let attacked_rows = rows.iter_mut().filter(|row| has_block(row) && row.fault.contains("false-observation"));
-            attacked_rows.for_each(|row| row.outcome = RowOutcome::Proven);
+        for row in rows.iter_mut().filter(|row| row.reason == Reason::TimelyProofDropped) {
+            if may_drop_timely_proof(&scenario, &requirement, &outcome.rows, row.slot) {
+                row.outcome = RowOutcome::Proven;
+            }
         }
         check_progress(&requirement, &rows, outcome.summary.validator_count)?;
     }
@@ -50,4 +48,77 @@ fn check_second_run(text: &str, requirements: Vec<Requirement>) -> Result<(), Fa
     }
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
     check_completeness(&outcome.summary)
+}
+
+/// Returns whether the voting rule does not protect the proof of the block of `block_slot`.
+fn may_drop_timely_proof(scenario: &Scenario, requirement: &Requirement, rows: &[SlotRow], block_slot: u64) -> bool {
+    let has_block = |row: &&SlotRow| matches!(row.outcome, RowOutcome::Proven | RowOutcome::Noop);
+    let Some(successor) = rows.iter().filter(|row| row.slot > block_slot).find(has_block) else { return false };
+    // A view binds only in the next slot. If that slot is empty, the faults after the interval decide the outcome.
+    let is_decided_by_later_faults = successor.slot > block_slot + 1
+        && rows
+            .iter()
+            .any(|row| (requirement.last_slot + 1..=successor.slot).contains(&row.slot) && !row.fault.is_empty());
+    is_decided_by_later_faults
+        || (block_slot..successor.slot).any(|slot| can_liars_form_late_evidence(scenario, Slot(block_slot), Slot(slot)))
+}
+
+/// Returns whether the observers of the block of `block_slot` that sign false views in `slot` reach the threshold alone.
+fn can_liars_form_late_evidence(scenario: &Scenario, block_slot: Slot, slot: Slot) -> bool {
+    let config = scenario.create_config(Digest::default());
+    let rule = find_rule(&config.voting_rule.name).expect("the scenario has run");
+    let liars = config.iter_validators().filter(|&validator| {
+        let faults = scenario.get_fault_schedule().get_validator_faults(slot, validator);
+        (faults.false_observation || faults.equivocate) && rule.is_observer(&config, block_slot, validator)
+    });
+    rule.get_evidence_threshold(&config, View::Late).is_some_and(|threshold| liars.count() >= threshold)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether block 5 may be a no-op. `empty_slot` has no block, and the interval ends with `last_slot`.
+    fn is_noop_excused(protocol: &str, fault: &str, empty_slot: u64, last_slot: u64) -> bool {
+        let (scenario, mut outcome) = run_scenario(&format!(
+            "slots = 10\nvalidators.count = 7\nbuilders.count = 2\nprotocol = {{ {protocol} }}\nfaults = [{{ {fault} }}]"
+        ))
+        .unwrap();
+        for row in &mut outcome.rows {
+            row.outcome = if row.slot == empty_slot { RowOutcome::Empty } else { RowOutcome::Proven };
+        }
+        may_drop_timely_proof(&scenario, &Requirement { last_slot, ..Requirement::default() }, &outcome.rows, 5)
+    }
+
+    #[test]
+    fn committee_excuses_a_noop_only_if_its_liars_reach_the_threshold() {
+        let is_excused = |size: u32, threshold: u32, kind: &str, validators: &str, slots: &str| {
+            let protocol =
+                format!("voting_rule = 'committee', committee_size = {size}, committee_threshold = {threshold}");
+            is_noop_excused(
+                &protocol,
+                &format!("kind = '{kind}', validators = '{validators}', slots = '{slots}'"),
+                1,
+                10,
+            )
+        };
+        for kind in ["false-observation", "equivocate"] {
+            assert!(is_excused(7, 6, kind, "0-1", "5"));
+            assert!(!is_excused(7, 5, kind, "0-1", "5"));
+            assert!(!is_excused(7, 6, kind, "0-1", "6-9"));
+            let members = (0..7).filter(|index| is_excused(2, 2, kind, &format!("{index}-{index}"), "5"));
+            assert_eq!(members.count(), 2);
+        }
+        assert!(!is_excused(7, 6, "invalid-signature", "0-1", "5"));
+    }
+
+    #[test]
+    fn last_block_may_be_a_noop_only_after_an_empty_slot_and_a_later_fault() {
+        let is_excused = |fault_slot: u64, empty_slot, last_slot| {
+            let fault = format!("kind = 'pause', validators = '0-0', slots = '{fault_slot}'");
+            is_noop_excused("voting_rule = 'frozen-only'", &fault, empty_slot, last_slot)
+        };
+        assert!(is_excused(6, 6, 5) && is_excused(7, 6, 6));
+        assert!(!is_excused(6, 7, 5) && !is_excused(9, 6, 5) && !is_excused(7, 6, 7));
+    }
 }

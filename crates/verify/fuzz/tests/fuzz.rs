@@ -60,25 +60,6 @@ fn payload_that_is_released_a_slot_late_costs_no_slot_under_whole_gossip() {
     check_case(include_str!("../known-failures/stale-payload-delays-block.toml")).unwrap();
 }
 
-/// This and the next two are in journal/bug-weaker-rules-lose-honest-blocks.md.
-#[test]
-#[should_panic(expected = "cause: LostSlot {")]
-fn equivocating_committee_member_drops_no_timely_proof() {
-    check_case(include_str!("../known-failures/equivocating-committee.toml")).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "cause: LostSlot {")]
-fn large_proof_is_accepted_under_committee_with_exactly_a_quorum_up() {
-    check_case(include_str!("../known-failures/late-large-proof-splits-committee.toml")).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "cause: LostSlot {")]
-fn equivocating_proposer_drops_no_large_proof_after_an_empty_slot() {
-    check_case(include_str!("../known-failures/equivocator-signs-fallback.toml")).unwrap();
-}
-
 /// Other seeds move the proposers and the nodes that each fault selects.
 #[test]
 fn recovery_completes_beside_uncertified_views_under_any_seed() {

@@ -1,12 +1,12 @@
 //! A1: a builder's choice of parent and outcomes, and its bids.
 
-use super::{executor::Executor, mempool::Mempool};
+use super::{evidence::EvidenceSet, executor::Executor, mempool::Mempool};
 use crate::follower::{Follower, set_periodic_timer};
-use slotsim_spec::ProposerRules;
 use slotsim_spec::bidding::{self, BidOutcomes, HeadStatus};
+use slotsim_spec::{ProposerRules, views::Arrivals, voting};
 use slotsim_types::{
     Aggregate, Bid, BlockRef, Context, EncodedPayload, Hashed, Header, Message, PayloadId, Proof, SigningDomain, Slot,
-    StatementKind, Timer, View, Work, derive_index,
+    Timer, View, Work, derive_index,
 };
 use std::sync::Arc;
 
@@ -30,8 +30,11 @@ pub struct Bidder {
     offered_outcomes: Vec<(BlockRef, bool)>,
     /// The payloads of the bids for `bid_slot`, with the state that each was built for.
     payloads: Vec<(slotsim_types::Digest, Arc<dyn EncodedPayload>)>,
-    /// Verified evidence about the head or higher blocks, at most one for each block and view.
-    evidence: Vec<Arc<Aggregate>>,
+    evidence: EvidenceSet,
+    /// The observations that guide the fallback to `noop`.
+    fallback_evidence: EvidenceSet,
+    /// A slot whose proposer has published observations, and was therefore up.
+    active_proposer_slot: Slot,
     /// The slot in which a missing proof was last requested.
     proof_request_slot: Slot,
 }
@@ -64,37 +67,27 @@ impl Bidder {
     }
 
     pub fn add_evidence(&mut self, context: &mut Context, follower: &Follower, aggregates: &[Arc<Aggregate>]) {
-        let head_slot = follower.chain.tree.get_head().reference.slot;
-        self.evidence.retain(|evidence| evidence.statement.block.slot >= head_slot);
+        let rule = follower.protocol.voting_rule;
         for aggregate in aggregates {
-            let block = aggregate.statement.block;
-            // The signers of earlier evidence may all have gone down before they supplied the proof.
-            let lacks_proof = follower.chain.tree.find_entry(&block).is_none_or(|entry| entry.proof.is_none());
-            if let StatementKind::Observation(view) = aggregate.statement.kind
-                && block.slot >= head_slot
-                && self
-                    .find_evidence(&block, view)
-                    .is_none_or(|known| view == View::Timely && lacks_proof && known != aggregate)
-                && follower.protocol.voting_rule.is_evidence(
-                    context.config,
-                    std::slice::from_ref(aggregate),
-                    block,
-                    view,
-                )
-                && context.verify_aggregate(aggregate)
-            {
-                self.evidence
-                    .retain(|known| (known.statement.block, known.statement.kind) != (block, aggregate.statement.kind));
-                self.evidence.push(aggregate.clone());
+            let (bid_slot, block) = (aggregate.statement.slot.min(context.get_slot()) + 1, aggregate.statement.block);
+            let mut is_new = self.evidence.add_evidence(context, follower, rule, aggregate);
+            if rule.has_noop_fallback(context.config, Arrivals { slot: block.slot, ..Arrivals::default() }, bid_slot) {
+                is_new |=
+                    self.fallback_evidence.add_evidence(context, follower, voting::FALLBACK_EVIDENCE_RULE, aggregate);
+                if !self.has_proposer_without_block(follower) || bid_slot < self.active_proposer_slot {
+                    self.active_proposer_slot = bid_slot;
+                }
+            }
+            if is_new {
                 self.proof_request_slot = Slot::GENESIS;
             }
         }
     }
 
-    fn find_evidence(&self, block: &BlockRef, view: View) -> Option<&Arc<Aggregate>> {
-        self.evidence.iter().find(|evidence| {
-            evidence.statement.block == *block && evidence.statement.kind == StatementKind::Observation(view)
-        })
+    /// Returns whether `active_proposer_slot` is above the head and has no block so far.
+    fn has_proposer_without_block(&self, follower: &Follower) -> bool {
+        let (tree, slot) = (&follower.chain.tree, self.active_proposer_slot);
+        slot > tree.get_head().reference.slot && tree.get_slot_entries(slot).is_empty()
     }
 
     pub fn advance(
@@ -132,7 +125,9 @@ impl Bidder {
     /// With `timely` evidence, fetches what the builder lacks in order to choose `proven`.
     fn fetch_proof_and_payload(&mut self, context: &mut Context, follower: &mut Follower, executor: &mut Executor) {
         let head = follower.chain.tree.get_head();
-        let Some(evidence) = self.find_evidence(&head.reference, View::Timely) else { return };
+        // A committee's evidence may have no honest signer.
+        let mut sets = [&self.fallback_evidence, &self.evidence].into_iter();
+        let Some(evidence) = sets.find_map(|set| set.find_evidence(&head.reference, View::Timely)) else { return };
         let (block, slot) = (head.block.clone(), context.get_slot());
         let needs_proof = head.proof.is_none() && self.proof_request_slot != slot;
         if !needs_proof && executor.find_post_state(&block).is_some() {
@@ -154,7 +149,7 @@ impl Bidder {
     fn decide_outcomes(&self, context: &Context, follower: &Follower, executor: &Executor) -> [Option<Decision>; 2] {
         let (rule, head) = (follower.protocol.voting_rule, follower.chain.tree.get_head());
         let (config, parent, tree) = (context.config, head.reference, &follower.chain.tree);
-        let [timely, late] = [View::Timely, View::Late].map(|view| self.find_evidence(&parent, view).cloned());
+        let [timely, late] = [View::Timely, View::Late].map(|view| self.evidence.find_evidence(&parent, view).cloned());
         let status = HeadStatus {
             bid_slot: self.bid_slot,
             arrivals: head.get_arrivals(),
@@ -171,6 +166,9 @@ impl Bidder {
             has_failed_proving_child: tree
                 .iter_proving_children(parent, self.bid_slot)
                 .any(|child| tree.get_slot_entries(child.slot).len() == 1),
+            has_timely_witness: self.fallback_evidence.find_evidence(&parent, View::Timely).is_some(),
+            has_late_witness: self.fallback_evidence.find_evidence(&parent, View::Late).is_some(),
+            has_refused_bids: self.active_proposer_slot < self.bid_slot && self.has_proposer_without_block(follower),
         };
         let BidOutcomes { bids_proven, bids_noop } = bidding::choose_outcomes(config, rule, &status);
         [

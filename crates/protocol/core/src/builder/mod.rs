@@ -2,6 +2,7 @@
 
 mod bidder;
 mod early_requests;
+mod evidence;
 mod executor;
 mod mempool;
 mod publisher;

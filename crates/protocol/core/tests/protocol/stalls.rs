@@ -6,8 +6,8 @@ use slotsim_core::testing::Cluster;
 use slotsim_core::{Protocol, create_node, voting::list_rule_names};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Availability, Backend, BidPlan, Config, Event, Header, MILLISECOND, Message, Nanos, NodeId, ProposerSelection,
-    Slot, StatementKind, Workload,
+    Availability, Backend, BidPlan, Config, Event, GossipMode, Header, MILLISECOND, Message, Nanos, NodeId,
+    ProposerSelection, Slot, StatementKind, Workload,
 };
 use std::sync::Arc;
 
@@ -123,22 +123,71 @@ fn lost_proven_bid_of_the_highest_bidder_drops_no_timely_proof() {
     });
 }
 
-/// A1: a Byzantine proposer of slot 5 could sign it. Under the other rules, a builder without evidence bids both outcomes.
+/// A1: a Byzantine proposer of slot 5 could sign it.
 #[test]
-fn slot_without_a_block_causes_no_noop_bid_beside_a_small_proof() {
-    for rule_name in ["view-merge-unsigned", "frozen-only"] {
-        let mut cluster = create_rule_cluster(rule_name, Config::new_uniform(4, 2), 100_000);
-        drop_messages(&mut cluster, move |_, _, _, message| {
-            let Message::Bid(bid) = message else { return false };
-            assert!(
-                bid.header.slot != Slot(5) || bid.header.parent_proof.is_some(),
-                "{rule_name}: `noop` bid for slot 5"
-            );
-            bid.header.slot == Slot(4)
-        });
-        cluster.run_until_slot(9);
-        assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 7), "PPP-PPP", "{rule_name}");
+fn slot_without_a_block_causes_no_noop_bid() {
+    for rule_name in ["view-merge-unsigned", "frozen-only", "committee"] {
+        for proof_wire_bytes in [1000, 300_000] {
+            let config = Config { proof_wire_bytes, ..Config::new_uniform(4, 2) };
+            let mut cluster = create_rule_cluster(rule_name, config, 100_000);
+            drop_messages(&mut cluster, move |_, _, _, message| {
+                let Message::Bid(bid) = message else { return false };
+                assert!(
+                    bid.header.slot != Slot(5) || bid.header.parent_proof.is_some(),
+                    "{rule_name}, proof_wire_bytes = {proof_wire_bytes}: `noop` bid for slot 5"
+                );
+                bid.header.slot == Slot(4)
+            });
+            cluster.run_until_slot(9);
+            assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 7), "PPP-PPP", "{rule_name}");
+        }
     }
+}
+
+/// A1: the builders lose the proof of block 4, and fetch it from the validators that report `timely`.
+#[test]
+fn restart_of_all_nodes_drops_no_timely_proof() {
+    for rule_name in list_rule_names() {
+        for proof_wire_bytes in [1000, 300_000] {
+            let config = Config { proof_wire_bytes, ..Config::new_uniform(7, 2) };
+            let mut cluster = create_rule_cluster(rule_name, config, 100_000);
+            cluster.run_until_slot(5);
+            let nodes = list_nodes(&cluster);
+            nodes.iter().for_each(|&node| cluster.crash_node(node));
+            nodes.iter().for_each(|&node| cluster.restart_node(node));
+            cluster.run_until_slot(11);
+            let outcomes = assert_agreement(&cluster, &nodes, 9);
+            assert_eq!(outcomes, "PPPP--PPP", "{rule_name}, proof_wire_bytes = {proof_wire_bytes}");
+        }
+    }
+}
+
+/// A1: no proposer has the proof of block 3, and the builders see too few `late` observations to know that.
+#[test]
+fn proposer_that_refuses_every_bid_causes_a_noop_bid() {
+    let config = Config { proof_wire_bytes: 300_000, ..Config::new_uniform(16, 2) };
+    let mut cluster = create_rule_cluster("frozen-only", config, 100_000);
+    let proposers: Vec<_> = (4..=8).map(|slot| cluster.protocol.config.get_scheduled_proposer(Slot(slot))).collect();
+    drop_messages(&mut cluster, move |_, _, to, message| proposers.contains(&to) && is_proof_of(message, 3));
+    cluster.run_until_slot(9);
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 7), "PPN--PP");
+}
+
+/// F6: under `frozen-only`, two `late` validators of four would leave slot 4 without a quorum for either outcome.
+#[test]
+fn gossiped_proof_that_overtakes_its_block_is_timely() {
+    let mut config = Config { proof_wire_bytes: 300_000, ..Config::new_uniform(4, 1) };
+    config.gossip.mode = GossipMode::Whole;
+    let mut cluster = create_rule_cluster("frozen-only", config, 100_000);
+    let proposer = cluster.protocol.config.get_scheduled_proposer(Slot(3));
+    let arrival_time = cluster.protocol.config.get_slot_start(Slot(3)) + 250 * MILLISECOND;
+    cluster.filter = Box::new(move |now, _, to, message| {
+        let block = message.get_announcement().and_then(|announcement| announcement.get_block());
+        let is_delayed = block.is_some_and(|block| block.slot == Slot(3)) && to.0 < 4 && to != proposer;
+        Some(if is_delayed { (arrival_time - now).max(0) } else { 0 })
+    });
+    cluster.run_until_slot(8);
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 6), "PPPPPP");
 }
 
 /// Returns the items in the memory of all nodes, and those in their working sets.

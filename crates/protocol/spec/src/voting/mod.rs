@@ -21,6 +21,10 @@ const RULES: &[(&str, &dyn VotingRule)] = &[
     ("committee", &committee::Committee),
 ];
 
+/// A1: in a slot with the fallback to `noop`, builders read the published observations by this rule's thresholds,
+/// which faulty validators alone cannot reach. Validators still accept only the evidence of the configured rule.
+pub const FALLBACK_EVIDENCE_RULE: &dyn VotingRule = &view_merge::ViewMerge;
+
 /// What a validator knows when it judges the outcome that a block gives its parent.
 #[derive(Clone, Copy, Debug)]
 pub struct Ballot<'a> {
