@@ -46,9 +46,7 @@ fn outcomes_on_slow_disks_do_not_depend_on_microseconds_of_fsync_time() {
     assert!(outcomes.iter().all(|other| *other == outcomes[0]), "the outcomes depend on the fsync time");
 }
 
-/// Open: journal/bug-results-equivocation-split-view-outcomes-differ.md
 #[test]
-#[should_panic(expected = "the outcomes depend on the CPU time")]
 fn outcomes_of_a_split_view_beside_equivocators_do_not_depend_on_cpu_time() {
     let [modelled, slower] = [0.1, 0.2].map(|factor| {
         list_outcomes(&format!(
@@ -58,4 +56,31 @@ fn outcomes_of_a_split_view_beside_equivocators_do_not_depend_on_cpu_time() {
         ))
     });
     assert!(modelled == slower, "the outcomes depend on the CPU time");
+}
+
+#[test]
+fn outcomes_of_equivocation_beside_full_disks_do_not_depend_on_cpu_time() {
+    let [modelled, slower] = [0.1, 0.13].map(|factor| {
+        list_outcomes(&format!(
+            "seed = 4\nslots = 100\nvalidators.count = 7\nbuilders.count = 3\npayload.size = '5kB'\nprover.cost = '2ms'\n\
+             virtual.work_time_factor = {factor}\nfaults = [{{ kind = 'equivocate', validators = '0-1' }}, \
+             {{ kind = 'disk-full', validators = 'random:1', slots = '3-4', every = 5, offset = '751ms' }}]"
+        ))
+    });
+    assert!(modelled == slower, "the outcomes depend on the CPU time");
+}
+
+/// Open: journal/bug-link-draws-amplify-differences.md
+#[test]
+#[should_panic(expected = "the outcomes depend on an earlier restart")]
+fn restart_changes_no_later_outcome_under_message_loss() {
+    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0', slots = '2' }"].map(|crash| {
+        let text = format!(
+            "slots = 100\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
+             faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
+        );
+        list_outcomes(&text).split_off(10)
+    });
+    assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven));
+    assert!(undisturbed == restarted, "the outcomes depend on an earlier restart");
 }

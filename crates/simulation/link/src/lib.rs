@@ -17,6 +17,7 @@ mod conditions;
 mod congestion;
 mod connection;
 mod connection_table;
+mod draws;
 mod fair_queue;
 mod profile;
 mod queue;

@@ -3,6 +3,7 @@
 use crate::{
     NetworkConditions, Topology,
     conditions::Impairment,
+    draws::MessageCounters,
     tcp::{TcpSender, Transmission},
 };
 use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
@@ -26,8 +27,7 @@ pub struct Uplink {
     /// The messages that need no connection: all under `ideal`, and otherwise those that always fit in a window. It
     /// also has the flights of [`crate::SocketQueues`].
     pub(crate) backlog: Backlog,
-    /// The counter from which jitter and loss are drawn.
-    message_count: u64,
+    counters: MessageCounters,
     /// When the last byte in `tcp` leaves the uplink. After that, a control message does not touch `tcp`.
     tcp_finish: Nanos,
     tcp: Box<TcpSender>,
@@ -110,12 +110,14 @@ fn is_sparse(wire_size: usize, priority: Priority) -> bool {
 
 impl Uplink {
     pub fn new(node: NodeId) -> Uplink {
-        Uplink { node, backlog: Backlog::EMPTY, message_count: 0, tcp_finish: Nanos::MIN, tcp: Box::default() }
+        let counters = MessageCounters::new();
+        Uplink { node, backlog: Backlog::EMPTY, counters, tcp_finish: Nanos::MIN, tcp: Box::default() }
     }
 
     /// Call when the node's process ends. Its next messages start on new connections.
     pub fn close_connections(&mut self) {
         *self.tcp = TcpSender::default();
+        self.counters.restart_slot();
     }
 
     /// Returns the number of connections whose state is in memory.
@@ -135,7 +137,7 @@ impl Uplink {
         wire_size: usize,
         priority: Priority,
     ) -> Result<Nanos, DropCause> {
-        let (message, impairment) = self.draw_transmission(topology, conditions, to, wire_size, priority)?;
+        let (message, impairment) = self.draw_transmission(topology, conditions, now, to, wire_size, priority)?;
         let arrival = if topology.is_host_network() {
             now
         } else if needs_connection(topology, self.node, to, wire_size, priority) {
@@ -161,12 +163,13 @@ impl Uplink {
         &mut self,
         topology: &Topology,
         conditions: &NetworkConditions,
+        now: Nanos,
         to: NodeId,
         wire_size: usize,
         priority: Priority,
     ) -> Result<(Transmission, Impairment), DropCause> {
-        let random_bits = topology.derive_message_bits(self.node, self.message_count);
-        self.message_count += 1;
+        let key = self.counters.count_message(topology.slot_duration, now, to, wire_size);
+        let random_bits = topology.derive_message_bits(self.node, key);
         let impairment = conditions.get_impairment(self.node, to, random_bits);
         if impairment.is_partitioned {
             return Err(DropCause::Fault);

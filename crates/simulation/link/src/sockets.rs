@@ -69,7 +69,8 @@ impl<T> SocketQueues<T> {
         (to, wire_size, priority): (NodeId, usize, Priority),
         value: T,
     ) -> Result<(), DropCause> {
-        let (transmission, impairment) = uplink.draw_transmission(topology, conditions, to, wire_size, priority)?;
+        let (transmission, impairment) =
+            uplink.draw_transmission(topology, conditions, now, to, wire_size, priority)?;
         if self.sockets.len() >= self.sweep_count {
             self.close_idle_sockets(now);
         }

@@ -61,6 +61,8 @@ pub struct Topology {
     min_access_latencies: Vec<Option<Nanos>>,
     pair_key: u64,
     message_key: u64,
+    /// See [`Topology::restart_draws_each_slot`].
+    pub(crate) slot_duration: Option<Nanos>,
     pair_spread: i64,
     jitter: i64,
     pub(crate) max_queue_delay: Nanos,
@@ -142,6 +144,7 @@ impl Topology {
             region_latencies: profile.round_trip_times.iter().flatten().map(|time| count_ticks(time / 2)).collect(),
             pair_key: derive_random(options.seed, "link-pair", &[]),
             message_key: derive_random(options.seed, "link-message", &[]),
+            slot_duration: None,
             pair_spread: convert_share(options.pair_spread),
             jitter: convert_share(options.jitter),
             max_queue_delay: options.max_queue_delay,
@@ -298,10 +301,15 @@ impl Topology {
         self.transport == TransportModel::Tcp
     }
 
-    /// Returns the random bits of the message that `from` sends after `message_count` others.
+    /// Makes the jitter and loss of a message independent of the messages of earlier slots.
+    pub fn restart_draws_each_slot(&mut self, slot_duration: Nanos) {
+        self.slot_duration = Some(slot_duration);
+    }
+
+    /// Returns the random bits of the message of `from` that has `key`.
     #[inline]
-    pub(crate) fn derive_message_bits(&self, from: NodeId, message_count: u64) -> u64 {
-        mix_bits(self.message_key ^ (u64::from(from.0) << 40) ^ message_count)
+    pub(crate) fn derive_message_bits(&self, from: NodeId, key: u64) -> u64 {
+        mix_bits(self.message_key ^ (u64::from(from.0) << 40) ^ key)
     }
 
     /// Returns the one-way latency of a pair with the highest jitter.

@@ -178,3 +178,23 @@ fn cloned_uplink_repeats_the_jitter_of_its_seed() {
     assert_ne!(first_arrivals, later_arrivals);
     assert_ne!(first_arrivals, send_messages(&mut Uplink::new(NodeId(0)), 2));
 }
+
+#[test]
+fn losses_depend_on_the_slot_and_not_on_other_messages() {
+    let mut topology = create_uniform_topology(EXACT_OPTIONS);
+    topology.restart_draws_each_slot(SECOND);
+    let effect = NetworkEffect::Loss { parts_per_billion: 500_000_000 };
+    let conditions = NetworkConditions { rules: vec![NetworkRule { effect, node_groups: None, one_way: false }] };
+    let list_losses = |time, other_messages: &[(Nanos, u32, usize)]| {
+        let mut uplink = Uplink::new(NodeId(0));
+        let is_lost = |&(now, to, wire_size): &(Nanos, u32, usize)| {
+            uplink.send_message(&topology, &conditions, now, NodeId(to), wire_size, Priority::Control).is_err()
+        };
+        Vec::from_iter(other_messages.iter().chain(&[(time, 1, 100); 1000]).map(is_lost))
+            .split_off(other_messages.len())
+    };
+    let losses = list_losses(SECOND, &[]);
+    assert!((450..550).contains(&losses.iter().filter(|&&is_lost| is_lost).count()));
+    assert!(losses != list_losses(2 * SECOND, &[]));
+    assert!(losses == list_losses(SECOND, &[(0, 1, 100), (SECOND, 2, 100), (SECOND, 1, 200)]));
+}

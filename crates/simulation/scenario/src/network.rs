@@ -56,7 +56,11 @@ pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingR
         packet_loss: resolve_packet_loss(network.packet_loss, config)?,
         uplink_buffer: network.uplink_buffer.map(|time| resolve_uplink_buffer(time, config)).transpose()?,
     };
-    Ok((Topology::new(&profile, &labels.assignments, options), labels))
+    let mut topology = Topology::new(&profile, &labels.assignments, options);
+    if settings.format_version >= 4 {
+        topology.restart_draws_each_slot(slot_duration);
+    }
+    Ok((topology, labels))
 }
 
 fn resolve_packet_loss(packet_loss: Share, config: &Config) -> SettingResult<f64> {
