@@ -12,7 +12,8 @@ itself, which never arrives.
 
 **Where else.** With one remaining host, such packets stayed in the outbox and were lost; the same change delivers them. By the code, a host
 that skipped an epoch could wait for ever for the data of a packet from a host that had failed since. It now handles those frames before it
-cancels the waits for failed hosts. That case was not reproduced, and has no test.
+cancels the waits for failed hosts. That case was not reproduced on a cluster. Its test is
+`packet_of_a_skipped_epoch_holds_the_clock_only_if_its_host_is_still_a_member`.
 
 **Test.** `message_that_is_sent_between_two_epochs_reaches_a_node_that_moves_to_the_same_host`, which fails without the fix.
 

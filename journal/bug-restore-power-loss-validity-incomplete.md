@@ -13,6 +13,10 @@ no validator synced its event log, because the sync would make it late.
 **Where else.** No fix is possible for events that an earlier version did not sync, as in a run of 0.3.0 that lost all since slot 1. The
 manual prescribes `incomplete` for them. `validity_is_decided_after_a_power_loss_in_a_version_that_synced_no_view` is expected to fail.
 
+Validity needs the time at which a proof arrived, and only the event `ViewFrozen` holds it. A store's `TimelyView` is the proof alone, and blocks and certificates hold no time.
+A correct run, and one whose validators took a late proof for timely, therefore leave equal stores once those events are erased. A checker that passed the first would pass the
+second, so `incomplete` is the only true verdict.
+
 **Test.** `frozen_views_survive_a_power_loss_on_the_wall_clock`, which fails without the fix. Ten runs on the wall clock with 24 power losses
 kept all five promises.
 

@@ -14,3 +14,4 @@ If it is over two slots earlier, the stores count as replaced, which explains on
 **Tests.** `restart_counts_as_a_replacement_only_if_the_bound_precedes_the_last_report`, which does not compile without the fix. The script passes.
 
 **Cost.** The stores of a host whose disk had stalled for over two slots when it ended also count as replaced.
+[Flush positions](bug-storage-stalled-disk-counts-as-replaced.md) have since replaced this comparison and its test.

@@ -24,16 +24,19 @@ pub struct Arguments {
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
+    let read_timer = arguments.live.start_read_timer(&arguments.directory);
     let directory = RunDirectory::open(&arguments.directory)?;
     let _lock = lock_directory(directory.get_path())?;
     if directory.read_manifest()?.state == RunState::Complete {
+        drop(read_timer);
         eprintln!("The run is already complete.");
         return finish_run(&directory, Ok(directory.read_summary()?));
     }
     let thread_count = arguments.threads.map(usize::from);
     let result = match Engine::read_from(&directory)? {
-        Engine::Live => arguments.live.execute(&directory),
+        Engine::Live => arguments.live.execute(&directory, read_timer),
         Engine::Virtual => {
+            drop(read_timer);
             arguments.live.refuse_live_options()?;
             resume_virtual(&directory, thread_count)
         }

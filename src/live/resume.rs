@@ -1,9 +1,9 @@
 //! `slotsim resume` for a live run.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use slotsim_live::DeploymentChanges;
+use slotsim_live::{DeploymentChanges, ExitTimer};
 use slotsim_results::{RunDirectory, Summary};
 
 use super::display::drive_live;
@@ -46,8 +46,12 @@ impl ResumeArguments {
         Ok(())
     }
 
-    pub fn execute(self, directory: &RunDirectory) -> Result<Summary> {
-        drive_live(directory, |options| slotsim_live::resume(directory, self.into_changes(), options))
+    pub fn start_read_timer(&self, directory: &Path) -> ExitTimer {
+        slotsim_live::start_read_timer(directory, self.limits.host_timeout)
+    }
+
+    pub fn execute(self, directory: &RunDirectory, read_timer: ExitTimer) -> Result<Summary> {
+        drive_live(directory, |options| slotsim_live::resume(directory, self.into_changes(), read_timer, options))
     }
 
     fn into_changes(self) -> DeploymentChanges {

@@ -23,6 +23,13 @@ pub struct RunArguments {}
 #[derive(clap::Args)]
 pub struct ResumeArguments {}
 
+pub struct ExitTimer;
+
+/// The caller cancels the timer by dropping it.
+impl Drop for ExitTimer {
+    fn drop(&mut self) {}
+}
+
 impl Command {
     pub fn is_node(&self) -> bool {
         match *self {}
@@ -53,7 +60,11 @@ impl ResumeArguments {
         Ok(())
     }
 
-    pub fn execute(self, _: &RunDirectory) -> Result<Summary> {
+    pub fn start_read_timer(&self, _: &Path) -> ExitTimer {
+        ExitTimer
+    }
+
+    pub fn execute(self, _: &RunDirectory, _: ExitTimer) -> Result<Summary> {
         bail!(LiveEngineUnavailable)
     }
 }

@@ -88,9 +88,8 @@ fn old_host_data_is_refused_before_the_results_are_removed() {
 }
 
 #[test]
-#[should_panic(expected = "the refusal has changed a file")]
 fn refusal_on_several_hosts_keeps_the_start_files_and_the_event_logs() {
-    assert_host_refusal_keeps_files(&["plan.json", "bundle.json", "../disks/host-0/nodes/validator-0/events.log"]);
+    assert_host_refusal_keeps_files(&[".", "../disks"]);
 }
 
 #[test]
@@ -118,19 +117,46 @@ fn validity_is_decided_after_a_power_loss_in_a_version_that_synced_no_view() {
     assert!(text.contains("validity      holds"), "{text}");
 }
 
+#[test]
+fn views_that_version_0_4_0_did_not_flush_are_restored() {
+    let (_lock, (host_options, _ports)) = (lock_machine(), create_host_options());
+    let port = host_options.rsplit(' ').next().unwrap();
+    for (name, options) in [("live", String::new()), ("hosts", format!(" --first-port {port} --launcher ./launch"))] {
+        let workspace = extract_run("0.4.0", &format!("{name}-volatile-interrupted"));
+        write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+        let rows = workspace.assert_promises_hold_after_outage(&workspace.execute(&format!("resume out{options}")));
+        assert_eq!(rows[2].outcome, slotsim_results::RowOutcome::Proven, "{name}");
+    }
+}
+
 /// `names` are relative to the run directory.
 fn assert_host_refusal_keeps_files(names: &[&str]) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
     interrupt_run(&workspace, run, 10);
     hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
-    let read_results =
-        || Vec::from_iter(names.iter().map(|name| fs::read(workspace.get_path("out").join(name)).unwrap()));
-    let expected_results = read_results();
+    let read_results = || {
+        BTreeMap::from_iter(
+            names.iter().flat_map(|name| read_files(&workspace.get_path("out").join(name).canonicalize().unwrap())),
+        )
+    };
     fs::write(workspace.get_path("disks/host-2/time-bound.json"), "239999999").unwrap();
+    let expected_results = read_results();
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_output(&workspace.execute("resume out"), 2, "host-2 is an old copy: its clock ends in slot 1,");
-    assert!(read_results() == expected_results, "the refusal has changed a file");
+    let results = read_results();
+    let paths = results.keys().chain(expected_results.keys());
+    let changed_paths = Vec::from_iter(paths.filter(|path| results.get(*path) != expected_results.get(*path)));
+    assert!(changed_paths.is_empty(), "the refusal has changed {changed_paths:?}");
+}
+
+#[test]
+fn resume_times_out_if_the_read_of_the_plan_hangs() {
+    let workspace = extract_run("0.3.0", "live-interrupted");
+    // Opening a FIFO that has no writer blocks.
+    fs::remove_file(workspace.get_path("out/plan.json")).unwrap();
+    mkfifo(&workspace.get_path("out/plan.json"), Mode::S_IRWXU).unwrap();
+    assert_output(&workspace.execute("resume out --host-timeout 1s"), 3, "the coordinator hangs in a read");
 }
 
 #[test]
@@ -297,11 +323,25 @@ fn launcher_keeps_its_working_directory_and_an_old_copy_finds_the_hosts_at_their
 
 #[test]
 fn resume_waits_for_stalled_hosts_instead_of_beginning_an_attempt() {
+    assert_resume_waits_for_stalled_hosts(false);
+}
+
+#[test]
+fn resume_from_a_backup_of_the_stopped_run_waits_for_stalled_hosts() {
+    assert_resume_waits_for_stalled_hosts(true);
+}
+
+fn assert_resume_waits_for_stalled_hosts(is_stop_recorded: bool) {
     let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
     workspace.wait_for_saved_slot(0, 3);
     kill_process(run);
     let slot = workspace.open_run().read_rows().unwrap().len() as u64 + 12;
+    if is_stop_recorded {
+        let mut plan = read_json(&workspace, "out/plan.json");
+        (plan["is_interrupted"], plan["is_released"], plan["revision"]) = (true.into(), true.into(), 0.into());
+        fs::write(workspace.get_path("out/plan.json"), plan.to_string()).unwrap();
+    }
     hosts.iter().for_each(|host| host.send_signal(Signal::SIGSTOP));
     let log_path = workspace.get_path("resume.log");
     let mut command = workspace.create_command("resume out");
@@ -311,4 +351,22 @@ fn resume_waits_for_stalled_hosts_instead_of_beginning_an_attempt() {
     hosts.iter().for_each(|host| host.send_signal(Signal::SIGCONT));
     workspace.wait_for_saved_slot(0, slot);
     assert_eq!(read_json(&workspace, "out/plan.json")["attempt"], 0);
+}
+
+#[test]
+fn replaced_coordinator_on_the_wall_clock_exits_and_accepts_no_fault() {
+    let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
+    let (old_run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    let read_host_file = |name: &str| read_json(&workspace, &format!("disks/host-0/{name}"));
+    wait_until("the clock runs", || read_host_file("hosts/0/state.json")["phase"] == "Running");
+    old_run.send_signal(Signal::SIGSTOP);
+    // A write that is in progress may still rename its temporary file.
+    let copy_run = || Command::new("cp").args(["-aT", "out", "copy"]).current_dir(workspace.get_path("")).status();
+    wait_until("the run directory is copied", || copy_run().unwrap().success());
+    let _new_run = workspace.spawn("resume copy");
+    wait_until("the new coordinator has taken over", || read_host_file("plan.json")["membership"]["epoch"] != 0);
+    old_run.send_signal(Signal::SIGCONT);
+    assert_output(&workspace.execute("fault out withhold-proof --slots 9000"), 2, "");
+    assert_output(&old_run.wait_for_output(), 3, "another coordinator has taken over");
+    assert_eq!(read_json(&workspace, "out/plan.json")["fault_commands"], serde_json::json!([]));
 }

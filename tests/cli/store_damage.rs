@@ -82,11 +82,21 @@ fn snapshot_of_a_whole_node_directory_counts_as_one_lost_disk() {
 
 #[test]
 fn host_that_restarts_from_a_snapshot_of_its_file_system_counts_as_lost_disks() {
+    assert_host_snapshot_is_one_lost_disk("../../time-bound.json");
+}
+
+#[test]
+fn host_snapshot_with_a_current_time_bound_counts_as_lost_disks() {
+    assert_host_snapshot_is_one_lost_disk("events.store");
+}
+
+/// Restores the logs and the flush position of the only node of host 4, and the file `name` in that node's directory.
+fn assert_host_snapshot_is_one_lost_disk(name: &str) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} {OPTIONS}"));
     workspace.wait_for_saved_slot(4, 3);
     // Writing the old contents in place keeps every inode and leaves no sign in the file times, like a snapshot.
-    let paths = ["../../time-bound.json", "../../flush-positions/4", "events.log", "data/log-0", "data/log-1"]
+    let paths = [name, "../../flush-positions/4", "events.log", "data/log-0", "data/log-1"]
         .map(|name| workspace.get_path("disks/host-4/nodes/validator-4").join(name));
     let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
     let slot = workspace.fetch_json(4, "/v1/status").unwrap()["slot"].as_u64().unwrap();
@@ -98,4 +108,5 @@ fn host_that_restarts_from_a_snapshot_of_its_file_system_counts_as_lost_disks() 
     copies.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     let _host = spawn_host(&workspace, 4);
     interrupt_run(&workspace, run);
+    assert_eq!(read_disk_loss_counts(&workspace), [0, 0, 0, 0, 1, 0, 0, 0, 0]);
 }

@@ -67,9 +67,10 @@ impl StreamingCheck {
         let RecorderOptions { config, backend, faults, .. } = options.clone();
         let watermark = recorder.get_watermark();
         let (tail, stores): (Box<dyn EventSource + Send>, Arc<dyn Stores>) = match cluster_client {
-            Some(cluster_client) => {
-                (Box::new(RemoteEvents::start(cluster_client.clone(), &config, watermark)?), cluster_client.clone())
-            }
+            Some(cluster_client) => (
+                Box::new(RemoteEvents::start(cluster_client.clone(), &layout, &config, watermark)?),
+                cluster_client.clone(),
+            ),
             None => (
                 Box::new(LogTail::open(&layout, &config, iter_nodes(&config), watermark)?),
                 Arc::new(LocalStores::open(&config, |_| &layout)),

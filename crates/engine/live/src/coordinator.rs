@@ -1,5 +1,6 @@
 //! The coordinator: starts the hosts, chooses the start time, checks the run as it goes and ends it.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
@@ -27,7 +28,7 @@ use crate::stopwatch::Stopwatch;
 use crate::supervision::{
     DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, Supervisor, WallSupervisor, run_with_timeout,
 };
-use crate::{Notification, RunOptions, StartError};
+use crate::{DEFAULT_HOST_TIMEOUT, Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long hosts get to stop their nodes, after a failure has ended the run.
@@ -84,8 +85,8 @@ impl ObservedHosts {
 }
 
 /// Returns a timer that ends this process, and with it the nodes of a run on one machine. Several hosts wait for `resume`.
-fn start_exit_timer(layout: &Layout, host_timeout: Duration) -> ExitTimer {
-    let path = layout.get_root().display().to_string();
+fn start_exit_timer(directory: &Path, host_timeout: Duration) -> ExitTimer {
+    let path = directory.display().to_string();
     ExitTimer::start(Duration::MAX, move || {
         // The standard streams may be files on the same disk, so the exit neither waits for them nor flushes them.
         run_with_timeout(EXIT_MESSAGE_TIMEOUT, move || {
@@ -98,10 +99,18 @@ fn start_exit_timer(layout: &Layout, host_timeout: Duration) -> ExitTimer {
     })
 }
 
+/// Ends this process if `resume` hangs in `directory` before it has read the run's own `--host-timeout` from the plan.
+pub fn start_read_timer(directory: &Path, host_timeout: Option<Duration>) -> ExitTimer {
+    let host_timeout = host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT);
+    let timer = start_exit_timer(directory, host_timeout);
+    timer.reset_timeout(host_timeout.saturating_add(DISK_PROBE_INTERVAL));
+    timer
+}
+
 /// Ends this process if the disk of the run directory hangs before the result is dropped.
 pub fn start_disk_probe(layout: &Layout, host_timeout: Duration) -> DiskProbe {
     let timeout = host_timeout + CHECKER_STOP_TIMEOUT - DISK_PROBE_INTERVAL;
-    let timer = start_exit_timer(layout, host_timeout);
+    let timer = start_exit_timer(layout.get_root(), host_timeout);
     DiskProbe::start(layout.get_root().join("disk-probe"), DISK_PROBE_INTERVAL, timeout, timer)
 }
 
@@ -223,23 +232,35 @@ impl Coordinator<'_> {
         self.options.interrupt.load(Ordering::Relaxed)
     }
 
+    /// Fails if several hosts do not fit on a file system that they share. Returns false until all have reported.
+    fn check_host_disks(&self, plan: &Plan) -> Result<bool> {
+        let Some(client) = &self.cluster_client else { return Ok(true) };
+        let reports =
+            Vec::from_iter(plan.iter_remaining_hosts().map(|index| (index, client.get_contact(index).report.clone())));
+        if reports.iter().any(|(_, report)| report.state.process_id == 0) {
+            return Ok(false);
+        }
+        let (first_slot, root) = (self.check.get_open_slot(), self.layout.get_root());
+        let result_bytes = slotsim_results::estimate_remaining_bytes(&self.scenario, first_slot, root);
+        check_shared_disks(&reports, root, result_bytes).map_err(StartError::from)?;
+        Ok(true)
+    }
+
     /// Chooses the start time once every node listens. Returns false if the run was interrupted first.
     fn start_clock(&mut self, shared_plan: &SharedPlan, hosts: &mut ObservedHosts) -> Result<bool> {
-        let mut plan = shared_plan.get_copy();
+        let (mut plan, mut are_disks_checked) = (shared_plan.get_copy(), false);
         while !plan.iter_remaining_hosts().all(|index| hosts.states[index].get_phase(&plan) == HostPhase::Listening) {
             if self.is_interrupted() {
                 return Ok(false);
             }
-            hosts.hosts.advance_start(shared_plan)?;
+            are_disks_checked = are_disks_checked || self.check_host_disks(&plan)?;
+            hosts.hosts.advance_start(shared_plan, are_disks_checked)?;
             plan = shared_plan.get_copy();
             sleep(POLL_INTERVAL);
             hosts.read_states(self.options.on_notification)?;
         }
-        if let Some(client) = &self.cluster_client {
-            let reports = plan.iter_remaining_hosts().map(|index| (index, client.get_contact(index).report.clone()));
-            let (first_slot, root) = (self.check.get_open_slot(), self.layout.get_root());
-            let result_bytes = slotsim_results::estimate_remaining_bytes(&self.scenario, first_slot, root);
-            check_shared_disks(&Vec::from_iter(reports), root, result_bytes).map_err(StartError::from)?;
+        if !are_disks_checked {
+            self.check_host_disks(&plan)?;
         }
         let config = &self.genesis.config;
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.
@@ -265,7 +286,7 @@ impl Coordinator<'_> {
     fn follow_slots(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
         let (config, plan, interrupt) = (&self.genesis.config, shared_plan.get_copy(), &**self.options.interrupt);
         let (step_count, exit_timeout) = (self.check.get_step_count(), plan.host_timeout + FAILED_STOP_TIMEOUT);
-        let exit_timer = start_exit_timer(&self.layout, plan.host_timeout);
+        let exit_timer = start_exit_timer(self.layout.get_root(), plan.host_timeout);
         let mut supervisor: Box<dyn Supervisor> = match plan.clock {
             ClockMode::Wall => {
                 Box::new(WallSupervisor::open(&self.layout, config.clone(), &plan, self.check.get_open_slot())?)

@@ -21,8 +21,9 @@ pub trait Hosts {
     /// Replaces `states` with the latest reports, and returns warnings for the user.
     fn read_states(&mut self, states: &mut [HostState]) -> Result<Vec<String>>;
 
-    /// Gives starting hosts what they wait for, and fails if one cannot start.
-    fn advance_start(&mut self, plan: &SharedPlan) -> Result<()>;
+    /// Gives starting hosts what they wait for, and fails if one cannot start. Their data is not accepted before
+    /// `are_disks_checked`.
+    fn advance_start(&mut self, plan: &SharedPlan, are_disks_checked: bool) -> Result<()>;
 
     /// Returns whether every host that is not lost has stopped its nodes.
     fn have_stopped(&mut self) -> Result<bool>;
@@ -91,7 +92,7 @@ impl Hosts for LocalHost {
         Ok(vec![format!("the host agent ended unexpectedly ({status}); its nodes start again")])
     }
 
-    fn advance_start(&mut self, _plan: &SharedPlan) -> Result<()> {
+    fn advance_start(&mut self, _plan: &SharedPlan, _are_disks_checked: bool) -> Result<()> {
         match self.child.try_wait()? {
             Some(status) => bail!("`slotsim host` ended before the run started ({status})"),
             None => Ok(()),

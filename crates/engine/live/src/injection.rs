@@ -17,7 +17,7 @@ use crate::fault_socket::{RequestServer, Response, send_request, serve_requests}
 use crate::layout::{Layout, read_json};
 use crate::membership::Membership;
 use crate::plan::Plan;
-use crate::remote::{Bundle, ClusterClient, ClusterSettings, deliver_plan};
+use crate::remote::{Bundle, ClusterClient, ClusterSettings, check_ownership, deliver_plan};
 use crate::supervision::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
 
 /// The JSON of all commands of a run on several hosts, each of which gets the whole plan in one request.
@@ -133,6 +133,9 @@ pub fn serve_fault_changes(
     let get_command_index = move || offered_plan.get_copy().fault_commands.len();
     serve_requests(&plan.layout.get_control_directory(), get_command_index, move |change: FaultChange| {
         let Plan { clock, clock_table, fault_commands, .. } = plan.get_copy();
+        let wall_cluster =
+            plan.cluster_client.as_ref().filter(|_| clock == ClockMode::Wall).map(|client| &client.cluster);
+        wall_cluster.into_iter().try_for_each(|cluster| check_ownership(cluster, &plan.get_copy()))?;
         // Returns the time up to which the clock may run before every host has `count` commands.
         let set_command_count = |count| match &plan.cluster_client {
             Some(cluster_client) => cluster_client.update_checker_limit(|limit| limit.fault_command_count = count),
@@ -166,8 +169,8 @@ pub fn serve_fault_changes(
             result = plan.update(|_| Ok(()));
         }
         let confirmation = format!("accepted; the schedule changes during slot {}", config.get_slot_at(command.time));
-        Ok(match plan.cluster_client.as_ref().filter(|_| clock == ClockMode::Wall) {
-            Some(cluster_client) => deliver_commands(&cluster_client.cluster, &plan.get_copy(), &confirmation),
+        Ok(match wall_cluster {
+            Some(cluster) => deliver_commands(cluster, &plan.get_copy(), &confirmation),
             None => confirmation,
         })
     })

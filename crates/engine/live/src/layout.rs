@@ -51,6 +51,10 @@ impl Layout {
         self.root.join("flush-positions")
     }
 
+    pub fn get_flush_history_path(&self) -> PathBuf {
+        self.root.join("flush-history.json")
+    }
+
     pub fn get_failure_log_path(&self) -> PathBuf {
         self.root.join("failures.log")
     }

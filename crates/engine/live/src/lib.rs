@@ -40,6 +40,7 @@ mod stopwatch;
 mod stored_data;
 mod supervision;
 mod tail;
+mod volatile_views;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -53,6 +54,7 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Backend, Slot};
 
 use crate::checking::{StreamingCheck, create_backend, create_recorder_options};
+pub use crate::coordinator::start_read_timer;
 use crate::coordinator::{Coordinator, start_disk_probe};
 use crate::duration::estimate_duration;
 pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
@@ -66,6 +68,7 @@ pub use crate::recheck::check;
 use crate::remote::{Bundle, ClusterClient, ClusterSettings, Launcher, assign_addresses};
 pub use crate::resume::{DeploymentChanges, resume};
 use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
+pub use crate::supervision::ExitTimer;
 pub use slotsim_clock::ClockMode;
 
 pub use slotsim_results::LIVE_ENGINE_NAME as ENGINE_NAME;

@@ -16,6 +16,7 @@ use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_
 use crate::membership::{Acceptance, Membership, list_initial_hosts};
 use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
+use crate::volatile_views::EncodedProof;
 
 /// The most slots that a run continues past its `extra_slots` while nodes still save blocks or recover.
 const MAX_SETTLING_SLOTS: u64 = 30;
@@ -93,6 +94,9 @@ pub struct Restart {
     pub lost_hosts: Vec<usize>,
     /// Until every host has reported its last time, `interrupted_at` is not set for this attempt and no node starts.
     pub is_interruption_time_pending: bool,
+    /// The proofs in the hosts' reports, from which they restore the views of `on-demand-volatile`.
+    #[serde(default)]
+    pub latest_proofs: Vec<EncodedProof>,
 }
 
 impl Plan {
@@ -158,6 +162,11 @@ impl Plan {
     /// Returns the restart of this attempt until its slot clock starts.
     pub fn get_pending_restart(&self) -> Option<&Restart> {
         self.restart.as_ref().filter(|_| self.genesis_unix_nanos.is_none())
+    }
+
+    /// Returns whether the coordinator may still refuse the data of restarted hosts. They write no file until then.
+    pub fn is_validation_pending(&self) -> bool {
+        self.restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending)
     }
 
     pub fn begin_attempt(&mut self) {

@@ -26,7 +26,7 @@ use sysinfo::System;
 use self::advice::list_fitting_options;
 use self::memory::get_address_space_limit;
 pub use self::memory::limit_allocator_arenas;
-pub use self::shared_disk::check_shared_disks;
+pub use self::shared_disk::{DiskRequirement, check_shared_disks};
 use self::usage::HostWorkload;
 use crate::cgroup::{CgroupQuotas, RemainingQuota};
 use crate::duration::SlotWork;

@@ -7,6 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation, Secrets};
 use slotsim_results::{FailureKind, Measurement, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
@@ -20,10 +21,13 @@ use crate::migration::{is_evidence_unwritten, restore_builder_states};
 use crate::plan::{HostState, Plan, Restart};
 use crate::preflight::check_coordinator_disk;
 use crate::remote::{
-    Bundle, ClusterClient, Launcher, are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts,
+    Bundle, ClusterClient, Launcher, StartFiles, are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts,
+    take_over_hosts,
 };
 use crate::setup::{parse_scenario, reserve_loopback_ports};
 use crate::stored_data::HostData;
+use crate::supervision::ExitTimer;
+use crate::volatile_views::restore_views;
 use crate::{
     DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
     check_local_host,
@@ -69,8 +73,13 @@ impl DeploymentChanges {
 ///
 /// The interruption becomes a crash of every node: the slot clock continues with the slot after the last one that any
 /// node saw, and every node recovers (R1 to R3). Several hosts also run without a coordinator, and while they do this
-/// only continues the check.
-pub fn resume(directory: &RunDirectory, changes: DeploymentChanges, options: RunOptions) -> Result<Summary> {
+/// only continues the check. `read_timer` is the result of [`crate::start_read_timer`].
+pub fn resume(
+    directory: &RunDirectory,
+    changes: DeploymentChanges,
+    read_timer: ExitTimer,
+    options: RunOptions,
+) -> Result<Summary> {
     let (layout, started_at) = (Layout::new(directory.get_path())?, Instant::now());
     let has_hosts = layout.get_launcher_path().exists() || layout.get_bundle_path().exists();
     if changes.has_host_options() && !has_hosts {
@@ -88,6 +97,7 @@ pub fn resume(directory: &RunDirectory, changes: DeploymentChanges, options: Run
     let mut plan = Plan::read(&layout).map_err(StartError::from)?;
     changes.update_plan(&mut plan);
     let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
+    drop(read_timer);
     if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
         return prepare_again(directory, &plan).map_err(StartError::from)?.run(directory, options);
     }
@@ -95,7 +105,17 @@ pub fn resume(directory: &RunDirectory, changes: DeploymentChanges, options: Run
     check_scenario_file(directory, &genesis).map_err(StartError::from)?;
     let scenario = parse_scenario(&genesis.get_effective_scenario()).map_err(StartError::from)?;
     let run = InterruptedRun { directory, layout, scenario, genesis, plan, options, started_at };
-    if run.plan.hosts.is_empty() { run.resume_locally() } else { run.resume_on_hosts(&changes) }
+    if run.plan.hosts.is_empty() {
+        return run.resume_locally();
+    }
+    let start_files = StartFiles::read_files(&run.layout, run.plan.attempt + 1).map_err(StartError::from)?;
+    let result = run.resume_on_hosts(&changes);
+    if result.is_err()
+        && let Err(error) = start_files.restore_files()
+    {
+        eprintln!("warning: {error:#}");
+    }
+    result
 }
 
 /// The nodes run the scenario in `genesis`, and the report describes `scenario.toml`.
@@ -173,6 +193,7 @@ impl InterruptedRun<'_, '_> {
         let data = self.validate_local_run(get_evidence_end(&recorder)).map_err(StartError::from)?;
         restore_builder_states(self.directory, &self.layout, &self.genesis)?;
         let config = self.genesis.config.clone();
+        restore_views(&self.layout, &config, &data.nodes, &data.latest_proofs)?;
         record_log_ends(&self.layout, &config, &data)?;
         let mut check = StreamingCheck::open(self.directory, recorder, None)?;
         let ports = match PortReservation::reclaim(&self.genesis.addresses) {
@@ -213,7 +234,7 @@ impl InterruptedRun<'_, '_> {
         let mut bundle = Bundle::read_file(&self.layout.get_bundle_path()).map_err(StartError::from)?;
         let launcher = Launcher::select(&self.layout, changes);
         self.follow_relocated_hosts(&mut bundle, changes)?;
-        self.wait_for_silent_hosts(&bundle);
+        self.wait_for_silent_hosts(&bundle, changes);
         if let Some(running_plan) = find_running_plan(&bundle.cluster) {
             // The run directory may be a copy that is older than the hosts' plan.
             if running_plan.get_precedence() > self.plan.get_precedence() {
@@ -227,13 +248,16 @@ impl InterruptedRun<'_, '_> {
                 if changes.has_host_options() {
                     self.warn("the run's hosts are still running, so the options that start them are ignored");
                 }
+                let (faults, recorder) = self.read_evidence()?;
+                if self.plan.clock == ClockMode::Wall && self.plan.genesis_unix_nanos.is_some() {
+                    take_over_hosts(&bundle.cluster, &mut self.plan)?;
+                }
                 let cluster_client = ClusterClient::new(
                     bundle.cluster,
                     &self.plan,
                     &self.genesis.config,
                     self.options.interrupt.clone(),
                 )?;
-                let (faults, recorder) = self.read_evidence()?;
                 let check = StreamingCheck::open(self.directory, recorder, Some(&cluster_client))?;
                 return self.run_plan(faults, check, Some(cluster_client), None);
             }
@@ -260,6 +284,7 @@ impl InterruptedRun<'_, '_> {
             saved_slot,
             lost_hosts: changes.lost_hosts.clone(),
             is_interruption_time_pending: true,
+            latest_proofs: Vec::new(),
         });
         // An old copy that was restored over the run directory leaves the clock file of an abandoned attempt.
         self.plan.write_clock(&self.layout)?;
@@ -293,9 +318,12 @@ impl InterruptedRun<'_, '_> {
     }
 
     /// Waits for hosts that may only be stalled or cut off, because a new attempt would make them exit.
-    fn wait_for_silent_hosts(&mut self, bundle: &Bundle) {
+    fn wait_for_silent_hosts(&mut self, bundle: &Bundle, changes: &DeploymentChanges) {
         let (started_at, timeout) = (Instant::now(), self.plan.host_timeout);
-        if self.plan.is_interrupted || self.plan.is_released || !are_hosts_silent(&bundle.cluster, &self.plan) {
+        // A stop alone does not rule them out, because the plan may be from a backup that predates their attempt.
+        let is_moving = (self.plan.is_interrupted || self.plan.is_released)
+            && changes.hosts.as_ref().is_some_and(|hosts| *hosts != self.plan.hosts);
+        if is_moving || !are_hosts_silent(&bundle.cluster, &self.plan) {
             return;
         }
         self.warn(&format!("no host answers; they count as ended after --host-timeout ({timeout:?})"));

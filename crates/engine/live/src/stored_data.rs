@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
-use slotsim_store::{Reader, read_store_progress};
+use slotsim_store::{Reader, StorePosition, read_store_progress};
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
 use crate::host::read_time_bound;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
+use crate::volatile_views::{EncodedProof, read_latest_proofs};
 
 const READ_ENTRY_LIMIT: usize = 1024;
 const READ_BLOCK_LIMIT: u32 = 256;
@@ -32,6 +33,7 @@ pub struct NodeData {
     /// The slot of the lock or of the tip in its store, whichever is higher.
     pub lock_slot: Slot,
     pub is_store_intact: bool,
+    pub store_log_end: Option<StorePosition>,
     /// The slot of the last loss of its disk that the log records.
     pub disk_loss_slot: Option<Slot>,
 }
@@ -45,6 +47,7 @@ impl NodeData {
             saved_slot: store.tip_slot - 1,
             lock_slot: store.lock_slot.max(store.tip_slot),
             is_store_intact: store.is_intact,
+            store_log_end: store.log_end,
             ..NodeData::default()
         };
         for LogEntry { time, item } in iter_log_entries(&arguments.event_log) {
@@ -95,6 +98,7 @@ pub struct HostData {
     /// By validator index: the slot of its last certificate in the host's longest chain. It is read only for one of several
     /// hosts without a `clock_limit`.
     pub certified_slots: BTreeMap<u32, Slot>,
+    pub latest_proofs: Vec<EncodedProof>,
 }
 
 impl HostData {
@@ -111,6 +115,7 @@ impl HostData {
         {
             data.certified_slots = read_certified_slots(layout, config, latest.node);
         }
+        data.latest_proofs = read_latest_proofs(layout, config, &data.nodes);
         Ok(data)
     }
 

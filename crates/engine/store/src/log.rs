@@ -32,6 +32,16 @@ pub(crate) struct LogPosition {
     pub offset: u64,
 }
 
+/// The generation and the offset of a position in the log. Later positions are greater.
+pub type StorePosition = (u64, u64);
+
+impl LogPosition {
+    /// Returns `None` for the position of an absent log.
+    pub fn to_store_position(self) -> Option<StorePosition> {
+        (self.generation > 0).then_some((self.generation, self.offset))
+    }
+}
+
 fn get_frame_seed(seed: u64, offset: u64) -> u64 {
     derive_random(seed, "log", &[offset])
 }

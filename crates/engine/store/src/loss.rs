@@ -4,7 +4,7 @@ use crate::{
     bad_sector::read_file,
     error::{IoContext, Result, allow_missing},
     layout::{ExternalPaths, Layout, decode_checked, encode_checked, open_writable, sync_path},
-    log::{Generation, LogPosition, read_log_file},
+    log::{Generation, LogPosition, StorePosition, read_log_file},
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_types::{Config, NodeId};
@@ -42,6 +42,17 @@ impl FlushPositionFile {
 pub(crate) fn read_flush_position(layout: &Layout) -> Result<LogPosition> {
     let bytes = layout.external_paths.flush_position.as_deref().map(read_file).transpose()?.flatten();
     Ok(bytes.and_then(|bytes| decode_checked(layout.seed, &bytes)).unwrap_or_default())
+}
+
+/// Returns the position in [`ExternalPaths::flush_position`]; `None` if it is absent, unreadable or being written.
+pub fn read_latest_flush(
+    directory: &Path,
+    config: Arc<Config>,
+    node: NodeId,
+    external_paths: ExternalPaths,
+) -> Option<StorePosition> {
+    let position = read_flush_position(&Layout::new_audited(directory, config, node, external_paths));
+    position.ok()?.to_store_position()
 }
 
 /// Returns whether a store that no process has open records a loss, or has a log that ends before its latest flush.

@@ -3,7 +3,7 @@
 use crate::{
     error::Result,
     layout::Layout,
-    log::{Generation, read_log_file},
+    log::{Generation, StorePosition, read_log_file},
 };
 use slotsim_types::{Config, NodeId, Slot, Write};
 use std::{fs, path::Path, sync::Arc};
@@ -15,6 +15,8 @@ pub struct StoreProgress {
     pub lock_slot: Slot,
     /// False if the log is absent, unreadable or corrupt, so that the node may have reached higher slots.
     pub is_intact: bool,
+    /// `None` if the log is absent or unreadable.
+    pub log_end: Option<StorePosition>,
 }
 
 /// Reads the store of `node` in `directory`. It fails only for a store that the node would refuse to open.
@@ -24,11 +26,12 @@ pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId)
     let decode_file = |file_index| Ok(Generation::decode(layout.seed, &read_log_file(&layout, file_index)?));
     let mut generations = (0..2).map(decode_file).collect::<Result<Vec<_>>>().unwrap_or_default();
     generations.sort_by_key(|generation| generation.number);
-    let mut progress = StoreProgress::default();
+    let log_end = generations.last().and_then(|generation| generation.get_end().to_store_position());
+    let mut progress = StoreProgress { log_end, ..StoreProgress::default() };
     for generation in generations {
         if let Some(state) = generation.checkpoint {
             let (tip_slot, lock_slot) = (state.get_tip_slot(), state.working_set.safety.lock.slot);
-            progress = StoreProgress { tip_slot, lock_slot, is_intact: true };
+            progress = StoreProgress { tip_slot, lock_slot, is_intact: true, log_end };
         }
         progress.is_intact &= !generation.has_gap;
         for write in generation.writes {

@@ -261,3 +261,44 @@ impl CurrentEpoch {
         is_due.then_some(table_limit.min(pace).max(time))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Body, Route, Sharing, SwitchSettings};
+    use slotsim_clock::{ClockTable, Impact, Window};
+    use slotsim_types::{Digest, NodeId};
+
+    struct SilentHosts;
+
+    impl RemoteHosts for SilentHosts {
+        fn send_frame(&self, _host_index: usize, _parts: Vec<Bytes>) {}
+    }
+
+    #[test]
+    fn packet_of_a_skipped_epoch_holds_the_clock_only_if_its_host_is_still_a_member() {
+        for (members, expected_count) in [(vec![0, 1, 2], 1), (vec![0, 1], 0)] {
+            let settings = SwitchSettings {
+                window: Arc::new(Window::new(10, vec![50; 3])),
+                slot_duration: 1000,
+                is_paced: false,
+                core_count: 1,
+                host_index: 0,
+                table: Arc::new(ClockTable::create().unwrap()),
+                on_barrier: Box::new(|| {}),
+            };
+            let mut bridge = HostBridge::new(Switch::start(settings, None).unwrap(), Box::new(SilentHosts));
+            let create_epoch = |number, members: &[usize]| {
+                let members = members.iter().map(|&index| (index, 1)).collect();
+                Arc::new(Epoch { number, members, node_hosts: [0, 1, 1].into() })
+            };
+            bridge.begin_epoch(create_epoch(1, &[0, 1, 2]));
+            let route = Route { from: NodeId(2), to: NodeId(0), arrival: 100, host_delay: 0, impact: Impact::High };
+            let mut body = Body::new(vec![0], Bytes::new(), Sharing::OnDemand);
+            body.reference = Some(Digest([1; 32]));
+            bridge.handle_frame(2, ((2, Vec::new()), vec![Packet { route, body: Arc::new(body) }]));
+            bridge.begin_epoch(create_epoch(3, &members));
+            assert_eq!(bridge.cache.iter_waiting_packets().count(), expected_count);
+        }
+    }
+}

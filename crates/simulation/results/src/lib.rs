@@ -57,7 +57,7 @@ pub use recorder::{Recorder, RecorderOptions};
 pub use row::*;
 pub use save_times::{FrameReader, SaveTimes, read_save_times};
 pub use schedule::{DISRUPTED_RETRIEVAL_COUNT, is_disrupted};
-pub use size_estimate::{estimate_remaining_bytes, estimate_result_bytes};
+pub use size_estimate::{estimate_remaining_bytes, estimate_result_bytes, estimate_trace_bytes};
 pub use slotsim_scenario::TraceFilter;
 pub use statistics::compute_percentiles;
 pub use summary::*;

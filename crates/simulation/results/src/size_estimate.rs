@@ -39,7 +39,7 @@ pub fn estimate_remaining_bytes(scenario: &Scenario, first_slot: Slot, directory
 }
 
 /// Returns the bytes of the trace from `first_slot` on, without the limit [`MAX_TRACE_BYTES`].
-fn estimate_trace_bytes(scenario: &Scenario, first_slot: Slot) -> u64 {
+pub fn estimate_trace_bytes(scenario: &Scenario, first_slot: Slot) -> u64 {
     let Some(filter) = scenario.get_trace_filter() else { return 0 };
     let node_count = count_nodes(scenario);
     let traced_slot_count =

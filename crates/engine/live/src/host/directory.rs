@@ -80,16 +80,20 @@ impl<'a> HostDirectory<'a> {
         Layout::new(&self.root)
     }
 
-    /// Writes the keys, the genesis file and `plan`, and keeps the node data of an earlier start in this run. The
-    /// caller holds the host's lock.
-    pub fn unpack_bundle(&self, layout: &Layout, plan: &Plan) -> Result<()> {
-        let Bundle { genesis, secrets, .. } = self.bundle;
+    /// Removes the files of another run, which ended before its start. The caller holds the host's lock.
+    pub fn remove_other_run(&self, layout: &Layout) -> Result<()> {
         if self.read_stored_plan()?.is_none() && layout.get_plan_path().exists() {
-            // These are of another run, which ended before its start.
             fs::remove_dir_all(layout.get_nodes_directory())?;
             fs::remove_file(layout.get_plan_path())?;
             sync_path(layout.get_root())?;
         }
+        Ok(())
+    }
+
+    /// Writes the keys, the genesis file and `plan`, and keeps the node data of an earlier start in this run. The
+    /// caller holds the host's lock.
+    pub fn unpack_bundle(&self, layout: &Layout, plan: &Plan) -> Result<()> {
+        let Bundle { genesis, secrets, .. } = self.bundle;
         let nodes = plan.list_host_nodes(&genesis.config, self.host_index);
         write_node_files(layout, genesis, nodes.into_iter().map(|node| (node, &secrets[node.as_usize()])))?;
         plan.write_clock(layout)?;

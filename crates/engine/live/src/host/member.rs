@@ -9,20 +9,21 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
+use super::Host;
 use super::agent::AgentEvent;
 use super::directory::HostDirectory;
 use super::interruption::{record_log_ends, record_outages};
-use super::{Host, read_time_bound};
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
-use crate::preflight::{self, Preflight};
+use crate::preflight::{self, DiskRequirement, Preflight};
 use crate::remote::{
     Bundle, ClusterSettings, DataService, EXCLUSION_POLL_INTERVAL, HostReport, PlanClient, poll_exclusion,
-    report_failure,
+    report_failure, truncate_stored_cuts,
 };
 use crate::setup::parse_scenario;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
 use crate::stored_data::HostData;
+use crate::volatile_views::restore_views;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -56,7 +57,7 @@ fn report_exclusion(plan: &Plan, host_index: usize) -> bool {
 
 /// Waits for the interruption time of the plan's restart. Returns false if the plan or `events` request a stop first.
 fn wait_for_interruption_time(plan: &Mutex<Plan>, events: &Receiver<AgentEvent>) -> Result<bool> {
-    while plan.lock().restart.as_ref().is_some_and(|restart| restart.is_interruption_time_pending) {
+    while plan.lock().is_validation_pending() {
         match events.recv_timeout(POLL_INTERVAL) {
             _ if plan.lock().is_stop_requested => return Ok(false),
             Ok(AgentEvent::StopRequested) => return Ok(false),
@@ -123,17 +124,28 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     let mut host = Host::open(layout.clone(), host_index, bundle.genesis.clone(), Some(bundle.clone()), &mut plan)?;
     host.state.estimated_time_ratio = preflight.estimate_time_ratio();
     shared_plan.lock().clock_table.clone_from(&plan.clock_table);
-    directory.unpack_bundle(&layout, &plan)?;
-    write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
+    directory.remove_other_run(&layout)?;
     let stored_data = plan.has_started().then(|| HostData::read(&layout, config, &plan, host_index)).transpose()?;
-    // This truncates the event logs that a power loss has torn, so it precedes the service that reads them.
-    stored_data.iter().try_for_each(|data| record_log_ends(&layout, config, data))?;
-    let stored_data = stored_data.filter(|_| plan.get_pending_restart().is_some());
+    let write_start_files = |plan: &Plan| {
+        directory.unpack_bundle(&layout, plan)?;
+        write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
+        if plan.clock_table.is_none() {
+            truncate_stored_cuts(&layout)?;
+        }
+        // This truncates the event logs that a power loss has torn, so the service reads them only afterwards.
+        stored_data.iter().try_for_each(|data| record_log_ends(&layout, config, data))
+    };
+    let restart_data = stored_data.as_ref().filter(|_| plan.get_pending_restart().is_some());
+    if restart_data.is_none() {
+        write_start_files(&plan)?;
+    }
+    let nodes = stored_data.iter().flat_map(|data| &data.nodes);
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),
         state: host.state.clone(),
-        stored_data: stored_data.clone(),
-        initial_time_bound: host.context.clock.is_none().then(|| read_time_bound(&layout)).transpose()?,
+        stored_data: restart_data.cloned(),
+        initial_log_ends: nodes.filter_map(|data| Some((data.node.0, data.store_log_end?))).collect(),
+        disk_requirement: DiskRequirement::new(&preflight.requirements, layout.get_root()),
         ..HostReport::default()
     }));
     let service = DataService::start(
@@ -150,15 +162,20 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         watch_for_exclusion(service.clone(), cluster.clone(), host_index, shared_plan.clone());
     }
     let event_sender = host.event_sender.clone();
-    plan_client
+    let start_storing_plan = plan_client
         .start_following(layout.clone(), move |figures| event_sender.send(AgentEvent::ClockMeasured(figures)).is_ok());
-    if let Some(data) = stored_data {
+    if let Some(data) = restart_data {
         if !wait_for_interruption_time(&shared_plan, &host.events)? {
             return Ok(());
         }
         let plan = shared_plan.lock().clone();
-        record_outages(&host.context, &plan, &data)?;
+        write_start_files(&plan)?;
+        record_outages(&host.context, &plan, data)?;
+        plan.restart
+            .iter()
+            .try_for_each(|restart| restore_views(&layout, config, &data.nodes, &restart.latest_proofs))?;
     }
+    start_storing_plan();
     let plan = shared_plan.lock().clone();
     let (_lock, events) = host.run_agent(plan, Some(report))?;
     if report_exclusion(&shared_plan.lock(), host_index) {

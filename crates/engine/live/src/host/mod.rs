@@ -76,9 +76,7 @@ impl Host {
         fs::create_dir_all(layout.get_host_directory(index))?;
         let lock = slotsim_results::lock_directory(&layout.get_host_directory(index))?;
         raise_soft_limits()?;
-        // Every start writes it again, so neither a power loss nor another version can leave an invalid one.
         let genesis_cache_path = layout.get_genesis_cache_path(index);
-        DecodedGenesis::decode(genesis.clone())?.write_cache(&genesis_cache_path)?;
         let genesis = Arc::new(genesis);
         let (event_sender, events) = mpsc::channel();
         let ready_pipe = forward_ready_lines(event_sender.clone())?;
@@ -105,6 +103,8 @@ impl Host {
         published_report: Option<Arc<Mutex<HostReport>>>,
     ) -> Result<(fs::File, Receiver<AgentEvent>)> {
         let Host { lock, state, genesis, scenario, context, event_sender, events } = self;
+        // Every start writes it again, so neither a power loss nor another version can leave an invalid one.
+        DecodedGenesis::decode(Genesis::clone(&genesis))?.write_cache(&context.genesis_cache_path)?;
         forward_signals(event_sender.clone())?;
         let (report_sender, reports) = mpsc::channel();
         let coordinator_pid: Option<Pid> = plan.hosts.is_empty().then(getppid);

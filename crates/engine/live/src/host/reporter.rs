@@ -82,7 +82,7 @@ impl Reporter {
                     pids: raw_pids,
                     sample: latest_sample.clone(),
                     stored_data: None,
-                    initial_time_bound: report.initial_time_bound,
+                    ..std::mem::take(&mut *report)
                 };
             }
             // Event logs are not synced, so after a power loss `resume` takes the time from this file.

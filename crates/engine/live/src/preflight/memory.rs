@@ -21,6 +21,10 @@ const BUFFERED_PROOF_COUNT: f64 = 3.0;
 const SAMPLING_TOTAL_PAYLOAD_COUNT: f64 = 100.0;
 /// What a validator adds when it rebuilds the payloads that it missed in an outage.
 const REBUILT_PAYLOAD_COUNT: f64 = 1.5;
+/// The shards in a validator's working set, log buffer and checkpoint. Among few validators each is nearly a payload.
+const BUFFERED_SHARD_COUNT: f64 = 10.0;
+/// What a builder adds to itself, to the validators and to the switch while it replays payloads after a crash.
+const REPLAYED_PAYLOAD_COUNT: f64 = 20.0;
 /// What a validator adds for verifying and coding a snapshot (journal/retention.md).
 const SNAPSHOT_BYTES: f64 = 8e6;
 /// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
@@ -64,6 +68,9 @@ impl MemoryEstimate {
                 FaultKind::Crash | FaultKind::Pause | FaultKind::Partition | FaultKind::Delay | FaultKind::Loss
             )
         });
+        let has_builder_crash = (scenario.get_settings().faults.iter())
+            .any(|fault| fault.kind == FaultKind::Crash && fault.builders.is_some());
+        let replay_bytes = if has_builder_crash { REPLAYED_PAYLOAD_COUNT * payload_bytes } else { 0.0 };
         let proof_count = if config.gossip.mode == GossipMode::Whole { 0.0 } else { BUFFERED_PROOF_COUNT };
         let proof_bytes = proof_count * f64::from(config.proof_wire_bytes);
         let scenario_text = scenario.to_toml();
@@ -71,6 +78,7 @@ impl MemoryEstimate {
             validator_bytes: VALIDATOR_BASE_BYTES
                 + proof_bytes
                 + validator_payload_bytes
+                + BUFFERED_SHARD_COUNT * f64::from(config.get_shard_length(config.max_payload_bytes))
                 + if has_outages { REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 }
                 + if scenario.get_final_slot().0 < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_BYTES }
                 + remove_workload_tables(&scenario_text).len() as f64 * BYTES_PER_SCENARIO_BYTE,
@@ -78,9 +86,11 @@ impl MemoryEstimate {
                 + proof_bytes
                 + gossip_bytes
                 + BUILDER_PAYLOAD_COUNT * payload_bytes
+                + replay_bytes
                 + scenario_text.len() as f64 * BYTES_PER_SCENARIO_BYTE,
             supervisor_bytes: SUPERVISOR_BASE_BYTES + SUPERVISOR_PAYLOAD_COUNT * payload_bytes,
             switch_bytes_per_node: SWITCH_BASE_BYTES_PER_NODE
+                + replay_bytes * f64::from(config.builder_count) / config.get_node_count() as f64
                 + in_flight_bytes.min(SWITCH_PAYLOADS_PER_NODE * payload_bytes),
         }
     }
@@ -206,6 +216,29 @@ mod tests {
         let scenario = crate::setup::parse_scenario(text).unwrap();
         let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_total_bytes(100.0, 3.0);
         assert!((1.4e9..2.1 * 1.4e9).contains(&bytes), "{bytes}");
+    }
+
+    #[test]
+    fn estimate_covers_the_measured_peaks_with_large_shards_and_replaying_builders() {
+        let crash = "{ kind = 'crash', builders = 'all', slots = '31', disk = 'empty' }";
+        for (validator_count, builder_count, megabytes, fault, peak_bytes) in [
+            (3, 2, 8, "", 0.85e9),
+            (3, 2, 8, crash, 1.21e9),
+            (4, 12, 8, "", 1.44e9),
+            (4, 12, 8, crash, 2.94e9),
+            (16, 8, 8, crash, 2.88e9),
+            (4, 40, 2, crash, 2.67e9),
+            (30, 40, 2, crash, 3.74e9),
+        ] {
+            let text = format!(
+                "slots = 42\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}\nfaults = [{fault}]\n\
+                 payload = {{ size = '{megabytes}MB', max_size = '{megabytes}MB' }}"
+            );
+            let scenario = crate::setup::parse_scenario(&text).unwrap();
+            let estimate = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario));
+            let bytes = estimate.get_total_bytes(validator_count.into(), builder_count.into());
+            assert!((peak_bytes..2.1 * peak_bytes).contains(&bytes), "{text}: {bytes}");
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use slotsim_clock::ClockMode;
-use slotsim_results::estimate_remaining_bytes;
+use slotsim_results::{MAX_TRACE_BYTES, estimate_remaining_bytes, estimate_trace_bytes};
 use slotsim_scenario::Scenario;
 use slotsim_switch::{MAX_MEMORY_FILE_COUNT, count_workers};
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
@@ -21,6 +21,8 @@ const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
 /// `whole` gossip delivers about this many copies of a payload to each node.
 const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
 const EVENT_LOG_BYTES_PER_SLOT: f64 = 270.0;
+/// The bytes of traced entries in the event logs divided by the estimate of their trace. A run measured 1/15.
+const TRACED_ENTRY_SHARE: f64 = 0.1;
 /// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
 const THREADS_PER_NODE: f64 = 3.05;
 const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
@@ -114,10 +116,19 @@ impl HostWorkload {
         };
         // Nodes fetch what they lack of the earlier slots, and what they store beyond its estimate frees nothing later.
         let existing_bytes = estimate_disk_bytes(first_slot.min(scenario.get_final_slot())).min(stored_bytes);
-        // A host with every node writes into the run directory. The margin of the trace covers its entries in the event logs.
+        // A host with every node writes into the run directory.
         let has_results = node_count == config.get_node_count() as f64;
         let result_bytes =
             if has_results { estimate_remaining_bytes(scenario, first_slot, &self.directory) as f64 } else { 0.0 };
+        // Nodes log these entries also once the trace has reached its limit, and all traced nodes may be on this host.
+        let traced_entry_bytes = scenario.get_trace_filter().map_or(0.0, |filter| {
+            let host_share = (node_count / filter.nodes.len() as f64).min(1.0);
+            // The margin of the trace file's estimate covers its own entries.
+            let covered_bytes = if has_results { MAX_TRACE_BYTES } else { 0 };
+            host_share
+                * TRACED_ENTRY_SHARE
+                * estimate_trace_bytes(scenario, first_slot).saturating_sub(covered_bytes) as f64
+        });
         let (threads_per_node, descriptors_per_node) = match clock {
             ClockMode::Wall => (WALL_CLOCK_THREADS_PER_NODE, WALL_CLOCK_DESCRIPTORS_PER_NODE),
             _ => (THREADS_PER_NODE, DESCRIPTORS_PER_NODE),
@@ -134,7 +145,9 @@ impl HostWorkload {
             memory_bytes: memory.get_total_bytes(validator_count, builder_count),
             address_space_bytes: memory
                 .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
-            disk_bytes: estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes + result_bytes,
+            disk_bytes: estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
+                + result_bytes
+                + traced_entry_bytes,
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
             descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
             thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,
@@ -154,4 +167,20 @@ fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
     let get_proving_time = |cost| workload.get_proving_time(builder, cost).min(config.timing.slot_duration) as f64;
     let proving_time: f64 = plans.iter().map(|plan| get_proving_time(plan.proving_cost)).sum();
     (payload_bytes / plans.len() as f64, proving_time / SECOND as f64 / plans.len() as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disk_estimate_of_one_of_several_hosts_covers_its_measured_traced_entries() {
+        let [untraced_bytes, traced_bytes] = ["", "[trace]"].map(|trace| {
+            let text = format!("slots = 60\nvalidators.count = 16\nbuilders.count = 3\n{trace}");
+            let (scenario, nodes) = (crate::setup::parse_scenario(&text).unwrap(), Vec::from_iter((1..19).map(NodeId)));
+            let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
+            workload.estimate_usage(&scenario).disk_bytes
+        });
+        assert!((1.15e6..2.3e6).contains(&(traced_bytes - untraced_bytes)), "{traced_bytes} - {untraced_bytes}");
+    }
 }

@@ -21,7 +21,8 @@ use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
 use crate::layout::{Durability, Layout, iter_nodes, write_checked_json};
 use crate::membership::Membership;
-use crate::plan::{HostPhase, HostState};
+use crate::plan::{HostPhase, HostState, Restart};
+use crate::volatile_views::select_latest_proofs;
 use crate::{StartError, resources};
 
 const FILE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -110,6 +111,20 @@ impl ClusterHosts {
         launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
     }
 
+    /// Fails if hosts that did not answer at first are running their clock. That is no [`StartError`], which would end them.
+    fn check_running_hosts(&self) -> Result<()> {
+        let attempt = self.cluster_client.get_plan().attempt;
+        let has_started = |index| self.cluster_client.get_contact(index).report.state.phase >= HostPhase::Running;
+        let running_plan =
+            (0..self.hosts.len()).any(has_started).then(|| find_running_plan(&self.cluster_client.cluster));
+        if running_plan.flatten().is_some_and(|plan| plan.attempt >= attempt && plan.genesis_unix_nanos.is_some()) {
+            bail!(
+                "the hosts answer again and are still running the run; the next `slotsim resume` continues beside them"
+            );
+        }
+        Ok(())
+    }
+
     /// Returns whether a host of a restart may still bring a later membership than the run directory has.
     fn is_membership_pending(&self) -> bool {
         let plan = self.cluster_client.get_plan();
@@ -150,6 +165,9 @@ impl ClusterHosts {
     }
 
     fn store_state(&mut self, index: usize, state: &HostState) -> Result<()> {
+        if self.cluster_client.get_plan().is_validation_pending() {
+            return Ok(());
+        }
         self.stored_times[index] = self.stored_times[index].max(state.time);
         // Exits decide the exit status, and this copy may be their only one.
         let durability = if state.unexpected_exits.is_empty() { Durability::Unsynced } else { Durability::Synced };
@@ -225,7 +243,8 @@ impl Hosts for ClusterHosts {
         Ok(reachabilities.into_iter().filter_map(|reachability| self.take_warning(reachability)).collect())
     }
 
-    fn advance_start(&mut self, shared_plan: &SharedPlan) -> Result<()> {
+    fn advance_start(&mut self, shared_plan: &SharedPlan, are_disks_checked: bool) -> Result<()> {
+        self.check_running_hosts()?;
         if let Some(membership) = self.find_newer_membership(shared_plan.get_copy().membership.epoch) {
             shared_plan.adopt_membership(membership)?;
         }
@@ -237,10 +256,18 @@ impl Hosts for ClusterHosts {
                 Err(StartError::from(error).into())
             };
         }
-        if let Some(restart) = shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending) {
+        if let Some(restart) =
+            shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending && are_disks_checked)
+        {
             let time = find_interruption_time(&self.cluster_client, &self.genesis.config, &restart, &self.stored_times);
             if let Some(time) = time.map_err(StartError::from)? {
-                shared_plan.update(|plan| Ok(plan.set_interruption_time(time)))?;
+                let reports = (0..self.hosts.len())
+                    .filter_map(|index| self.cluster_client.get_contact(index).report.stored_data.clone());
+                let latest_proofs = select_latest_proofs(reports.flat_map(|data| data.latest_proofs));
+                shared_plan.update(|plan| {
+                    plan.restart = Some(Restart { latest_proofs, ..restart });
+                    Ok(plan.set_interruption_time(time))
+                })?;
             }
         }
         Ok(())

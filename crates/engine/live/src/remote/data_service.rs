@@ -11,11 +11,13 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
 use slotsim_scenario::Scenario;
+use slotsim_store::read_latest_flush;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::exclusion::start_lease_renewal;
+use super::flush_history::StorePositions;
 use super::link_cuts::LinkMonitor;
 use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
@@ -180,6 +182,15 @@ impl DataService {
         }
     }
 
+    fn read_flush_positions(&self, plan: &Plan) -> StorePositions {
+        let read_position = |node| {
+            let arguments = self.layout.get_node_arguments(&self.config, node);
+            let paths = arguments.get_external_store_paths();
+            Some((node.0, read_latest_flush(&arguments.data_directory, self.config.clone(), node, paths)?))
+        };
+        plan.list_host_nodes(&self.config, self.host_index).into_iter().filter_map(read_position).collect()
+    }
+
     fn read_events(&self, cursor: EventCursor) -> Result<EventBatch> {
         let plan = self.plan.lock().clone();
         let mut reader = self.reader.lock();
@@ -195,9 +206,11 @@ impl DataService {
         let known_nodes: HashSet<_> = reader.iter().flat_map(|reader| reader.tail.iter_nodes()).collect();
         let new_nodes =
             plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(|node| !known_nodes.contains(node));
-        let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time)?;
         // The report is read first, so that a batch of a stopped host never misses a later entry.
         let report = Json(self.report.lock().clone());
+        // The host marks the ends of its event logs only once the coordinator has accepted its data.
+        let new_nodes = new_nodes.filter(|_| report.0.stored_data.is_none());
+        let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time)?;
         let time = plan.get_time();
         let now = time.map_or(Nanos::MIN, |time| match &plan.clock_table {
             // The clock has stopped with the nodes, whose logs are complete.
@@ -217,8 +230,16 @@ impl DataService {
         reader.take().into_iter().for_each(|reader| tail.add_logs(reader.tail));
         let has_later_entries = tail.take_entries(end_time, |node, entry| entries.push((node, entry)));
         let links = self.link_monitor.as_ref().map(|monitor| monitor.lock().create_report(cursor.time));
-        let batch =
-            EventBatch { plan_version: plan.get_version(), report, entries, end_time, has_later_entries, time, links };
+        let batch = EventBatch {
+            plan_version: plan.get_version(),
+            report,
+            entries,
+            flush_positions: self.read_flush_positions(&plan),
+            end_time,
+            has_later_entries,
+            time,
+            links,
+        };
         *reader = Some(EventReader { tail, cursor, batch: batch.clone() });
         Ok(batch)
     }

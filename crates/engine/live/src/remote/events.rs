@@ -15,10 +15,11 @@ use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::cluster_client::ClusterClient;
 use super::exclusion::announce_exclusion;
+use super::flush_history::{FlushHistories, FlushHistory};
 use super::link_cuts::LinkCuts;
 use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
 use crate::check_loop::MAX_UNCHECKED_SLOTS;
-use crate::host::is_time_bound_outdated;
+use crate::layout::Layout;
 use crate::plan::{HostPhase, Plan};
 use crate::tail::{EventSource, record_entry};
 
@@ -39,6 +40,7 @@ struct HostBuffer {
     needed_time: Nanos,
     has_later_entries: bool,
     is_loss_recorded: bool,
+    flush_history: FlushHistory,
 }
 
 impl HostBuffer {
@@ -60,15 +62,6 @@ impl HostBuffer {
         }
     }
 
-    /// Notes a new process of the host, whose previous one had reached `reported_time`. On the wall clock the host cannot
-    /// tell a restored `initial_time_bound` from a long outage.
-    fn record_restart(&mut self, config: &Config, reported_time: Nanos, initial_time_bound: Option<Nanos>) {
-        self.add_measurement(Measurement::NodeUnobserved);
-        if initial_time_bound.is_some_and(|bound| is_time_bound_outdated(config, bound, reported_time)) {
-            self.add_measurement(Measurement::DiskReplaced);
-        }
-    }
-
     /// Queues a measurement for every node, after all that was gathered.
     fn add_measurement(&mut self, create_measurement: fn(NodeId) -> Measurement) {
         for (&node, queue) in &mut self.queues {
@@ -78,6 +71,7 @@ impl HostBuffer {
 }
 
 pub struct RemoteEvents {
+    layout: Layout,
     cluster_client: Arc<ClusterClient>,
     buffers: Vec<Arc<Mutex<HostBuffer>>>,
     latest_time: Nanos,
@@ -87,10 +81,16 @@ pub struct RemoteEvents {
 
 impl RemoteEvents {
     /// Starts one thread for each host, which gathers its reports and its entries from `watermark` on.
-    pub fn start(cluster_client: Arc<ClusterClient>, config: &Config, watermark: Nanos) -> Result<RemoteEvents> {
+    pub fn start(
+        cluster_client: Arc<ClusterClient>,
+        layout: &Layout,
+        config: &Config,
+        watermark: Nanos,
+    ) -> Result<RemoteEvents> {
         let cursor = EventCursor { reader_id: generate_random_bytes()?, batch_index: 0, time: watermark };
         let plan = cluster_client.get_plan();
-        let start_host = |host_index| {
+        let flush_histories = FlushHistories::read_file(layout, watermark).hosts;
+        let start_host = |host_index: usize| {
             // The checker still needs to learn of the end of a host that was lost at or after the watermark.
             let is_loss_unchecked = plan
                 .membership
@@ -108,19 +108,34 @@ impl RemoteEvents {
                 needed_time: watermark,
                 has_later_entries: true,
                 is_loss_recorded: false,
+                flush_history: flush_histories.get(host_index).cloned().unwrap_or_default(),
             }));
-            let (cluster_client, config, shared_buffer) = (cluster_client.clone(), config.clone(), buffer.clone());
-            thread::spawn(move || gather_events(&cluster_client, &config, host_index, &shared_buffer, cursor));
+            let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
+            thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
             buffer
         };
         let buffers = (0..cluster_client.get_host_count()).map(start_host).collect();
         Ok(RemoteEvents {
+            layout: layout.clone(),
             cluster_client,
             buffers,
             latest_time: Nanos::MIN,
             slot_duration: config.timing.slot_duration,
             link_cuts: LinkCuts::default(),
         })
+    }
+
+    /// Records the stores that were found lost before `watermark`, and stores the flush positions ahead of the evidence.
+    fn record_lost_stores(&self, watermark: Nanos, collector: &mut EventCollector) -> Result<()> {
+        let mut hosts = Vec::new();
+        for buffer in &self.buffers {
+            let history = &mut buffer.lock().flush_history;
+            for (time, node) in history.take_losses(watermark) {
+                collector.record_measurement(time, Measurement::DiskLost(node));
+            }
+            hosts.push(history.clone());
+        }
+        FlushHistories { hosts }.write_file(&self.layout)
     }
 
     /// Records a failure of the hosts that were cut off from others in the slot that ends at `slot_end`.
@@ -142,14 +157,12 @@ impl RemoteEvents {
 
 fn gather_events(
     cluster_client: &ClusterClient,
-    config: &Config,
     host_index: usize,
     buffer: &Mutex<HostBuffer>,
     mut cursor: EventCursor,
 ) {
     let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
     let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count());
-    let mut reported_time = 0;
     while !cluster_client.is_closed() && !cluster_client.is_excluded(host_index) {
         let is_full = |buffer: &HostBuffer| {
             buffer.queues.values().map(VecDeque::len).sum::<usize>() > max_entry_count
@@ -177,9 +190,14 @@ fn gather_events(
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
                 if process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id) && cursor.time >= 0 {
-                    buffer.record_restart(config, reported_time, batch.report.0.initial_time_bound);
+                    buffer.add_measurement(Measurement::NodeUnobserved);
                 }
-                reported_time = batch.report.0.state.time;
+                // A host that the user has declared lost records that itself, at the time of the interruption.
+                if plan.get_pending_restart().is_some_and(|restart| restart.lost_hosts.contains(&host_index)) {
+                    buffer.flush_history.clear_positions();
+                }
+                let log_ends = &batch.report.0.initial_log_ends;
+                buffer.flush_history.record_report(cursor.time, batch_process_id, log_ends, batch.flush_positions);
                 for (node, entry) in batch.entries {
                     buffer.queues.entry(node).or_default().push_back(entry);
                 }
@@ -230,6 +248,7 @@ impl EventSource for RemoteEvents {
             "the check was waiting for a host that does not answer"
         );
         self.record_link_cuts(watermark, collector);
+        self.record_lost_stores(watermark, collector)?;
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
         let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
@@ -269,7 +288,6 @@ impl EventSource for RemoteEvents {
 #[cfg(test)]
 mod tests {
     use slotsim_clock::ClockTable;
-    use slotsim_types::Slot;
 
     use super::*;
 
@@ -282,18 +300,7 @@ mod tests {
             needed_time: 0,
             has_later_entries: true,
             is_loss_recorded: false,
-        }
-    }
-
-    #[test]
-    fn restart_counts_as_a_replacement_only_if_the_bound_precedes_the_last_report() {
-        let config = Config::new_uniform(4, 1);
-        let get_time = |slot| config.get_slot_start(Slot(slot));
-        for (bound_slot, expected) in [(Some(6), true), (Some(20), false), (None, false)] {
-            let mut buffer = create_buffer();
-            buffer.record_restart(&config, get_time(20), bound_slot.map(get_time));
-            let item = LogItem::Measurement(Measurement::DiskReplaced(NodeId(0)));
-            assert_eq!(buffer.queues[&NodeId(0)].iter().any(|entry| entry.item == item), expected);
+            flush_history: FlushHistory::default(),
         }
     }
 

@@ -133,7 +133,7 @@ mod tests {
         let (plan, config) =
             (create_plan_without_host_0(), Arc::new(create_unkeyed_config(&parse_scenario("slots = 1").unwrap())));
         let cluster_client = ClusterClient::new(cluster, &plan, &config, Arc::default()).unwrap();
-        let _events = RemoteEvents::start(cluster_client.clone(), &config, 0).unwrap();
+        let _events = RemoteEvents::start(cluster_client.clone(), &Default::default(), &config, 0).unwrap();
         assert_eq!(plans.recv_timeout(Duration::from_secs(120)).unwrap(), plan);
         cluster_client.close_connections();
     }

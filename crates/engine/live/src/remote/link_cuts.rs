@@ -153,11 +153,15 @@ impl LinkMonitor {
     }
 }
 
+/// Ends the stored cuts with the time bound. It must precede the next increase of that bound.
+pub fn truncate_stored_cuts(layout: &Layout) -> Result<()> {
+    LinkCuts::read_file(layout)?.write_file(layout)
+}
+
 /// Gives `monitor` the stored cuts, and starts a thread that stores its new ones, which no coordinator may have checked when
 /// this process ends.
 fn start_cut_writer(layout: Layout, monitor: Arc<Mutex<LinkMonitor>>) -> Result<()> {
     let mut stored_cuts = LinkCuts::read_file(&layout)?;
-    stored_cuts.write_file(&layout)?;
     monitor.lock().report.cuts.add_cuts(stored_cuts.clone());
     thread::spawn(move || {
         loop {

@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 use slotsim_node::LogEntry;
 use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
 
+use super::flush_history::StorePositions;
 use super::link_cuts::LinkReport;
 use crate::audit::ShardSearch;
 use crate::layout::Layout;
 use crate::plan::{HostState, Plan, PlanVersion};
+use crate::preflight::DiskRequirement;
 use crate::resources::ResourceSample;
 use crate::stored_data::HostData;
 
@@ -74,6 +76,8 @@ pub struct EventBatch {
     pub plan_version: PlanVersion,
     pub report: Json<HostReport>,
     pub entries: Vec<(NodeId, LogEntry)>,
+    /// Read after `entries`, so that it covers every flush that precedes one of them.
+    pub flush_positions: StorePositions,
     /// The time of the next request's cursor.
     pub end_time: Nanos,
     pub has_later_entries: bool,
@@ -94,8 +98,9 @@ pub struct HostReport {
     pub sample: Option<ResourceSample>,
     /// Where the previous attempt ended on this host, while it waits for the plan's `interrupted_at`.
     pub stored_data: Option<HostData>,
-    /// On the wall clock: the bound in the host's directory when this process started.
-    pub initial_time_bound: Option<Nanos>,
+    /// Where the stores ended when this process started.
+    pub initial_log_ends: StorePositions,
+    pub disk_requirement: Option<DiskRequirement>,
 }
 
 /// Sends a type that already has a JSON form, because it is also a file.

@@ -15,12 +15,14 @@ mod cluster_client;
 mod data_service;
 mod events;
 mod exclusion;
+mod flush_history;
 mod launcher;
 mod link_cuts;
 mod messages;
 mod plan_client;
 mod plan_delivery;
 mod restart;
+mod start_files;
 mod survey_client;
 mod totals;
 
@@ -31,10 +33,12 @@ pub use data_service::{DataService, serve_plan};
 pub use events::RemoteEvents;
 pub use exclusion::{EXCLUSION_POLL_INTERVAL, poll_exclusion};
 pub use launcher::Launcher;
+pub use link_cuts::truncate_stored_cuts;
 pub use messages::HostReport;
 #[cfg(test)]
 pub use messages::{Json, Request};
 pub use plan_client::{ClockFigures, PlanClient, report_failure};
-pub use plan_delivery::deliver_plan;
+pub use plan_delivery::{check_ownership, deliver_plan, take_over_hosts};
 pub use restart::{are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts};
+pub use start_files::StartFiles;
 pub use survey_client::SurveyClient;

@@ -102,13 +102,13 @@ impl PlanClient {
         Ok(plan_client)
     }
 
-    /// Follows on new threads and keeps the plan's files in `layout` current. Passes the figures or an error to
-    /// `report` until that returns false.
+    /// Follows on new threads, and keeps the plan's files in `layout` current after a call of the result. Passes the
+    /// figures or an error to `report` until that returns false.
     pub fn start_following(
         mut self,
         layout: Layout,
         report: impl Fn(Result<ClockFigures>) -> bool + Clone + Send + 'static,
-    ) {
+    ) -> impl FnOnce() {
         let (shared_plan, report_error) = (self.plan.clone(), report.clone());
         let poller = thread::spawn(move || {
             loop {
@@ -134,11 +134,13 @@ impl PlanClient {
             Ok(())
         };
         // The agent reads the files, and needs a pushed plan also while the poller waits for a source that does not answer.
-        thread::spawn(move || {
-            while !poller.is_finished() && store_plan().err().is_none_or(|error| report_error(Err(error))) {
-                sleep(POLL_INTERVAL / 2);
-            }
-        });
+        move || {
+            _ = thread::spawn(move || {
+                while !poller.is_finished() && store_plan().err().is_none_or(|error| report_error(Err(error))) {
+                    sleep(POLL_INTERVAL / 2);
+                }
+            })
+        }
     }
 
     /// Asks the coordinator, or else one of the first `host_count` hosts.

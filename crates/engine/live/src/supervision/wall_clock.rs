@@ -52,6 +52,8 @@ impl WallSupervisor {
 impl Supervisor for WallSupervisor {
     fn supervise_hosts(&mut self, hosts: &dyn Hosts, states: &[HostState], plan: &SharedPlan) -> Result<Vec<Reaction>> {
         let (plan, now, mut entries) = (plan.get_copy(), self.stopwatch.read_time(), Vec::new());
+        let is_replaced = hosts.find_newer_membership(plan.membership.epoch).is_some();
+        anyhow::ensure!(!is_replaced, "another coordinator has taken over the run");
         let Some(time @ 0..) = plan.get_time() else { return Ok(Vec::new()) };
         if std::mem::replace(&mut self.slot, self.config.get_slot_at(time)) != self.slot {
             self.recorded_nodes.clear();
@@ -103,7 +105,7 @@ mod tests {
             Ok(Vec::new())
         }
 
-        fn advance_start(&mut self, _plan: &SharedPlan) -> Result<()> {
+        fn advance_start(&mut self, _plan: &SharedPlan, _are_disks_checked: bool) -> Result<()> {
             Ok(())
         }
 

@@ -1,0 +1,69 @@
+//! Takes back what `resume` has written to start several hosts, if it then refuses their data.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use nix::unistd::Uid;
+use slotsim_files::replace_file_with_mode;
+
+use crate::layout::{Durability, Layout};
+use crate::plan::Plan;
+
+/// The contents and the metadata of a file; `None` if it is absent.
+type FileCopy = Option<(Vec<u8>, fs::Metadata)>;
+
+/// The files from which hosts start, as they were before a new attempt.
+pub struct StartFiles {
+    layout: Layout,
+    copies: Vec<(PathBuf, FileCopy)>,
+}
+
+impl StartFiles {
+    pub fn read_files(layout: &Layout, next_attempt: u32) -> Result<StartFiles> {
+        let mut copies = Vec::new();
+        // They are restored in the reverse order of their writes.
+        for path in [
+            layout.get_plan_path(),
+            layout.get_launcher_path(),
+            layout.get_endpoints_path(),
+            layout.get_genesis_path(),
+            layout.get_bundle_path(),
+            layout.get_clock_path(next_attempt),
+        ] {
+            let copy = read_copy(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            copies.push((path, copy));
+        }
+        Ok(StartFiles { layout: layout.clone(), copies })
+    }
+
+    /// Restores the files, unless the hosts' data was accepted, after which they may have started nodes.
+    pub fn restore_files(&self) -> Result<()> {
+        if Plan::read(&self.layout)?.is_validation_pending() {
+            for (path, copy) in &self.copies {
+                restore_copy(path, copy).with_context(|| format!("cannot restore {}", path.display()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_copy(path: &Path) -> io::Result<FileCopy> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => Ok(Some((result?, fs::symlink_metadata(path)?))),
+    }
+}
+
+fn restore_copy(path: &Path, copy: &FileCopy) -> io::Result<()> {
+    match copy {
+        // The launcher command of another user must not become that of this one.
+        Some((bytes, metadata)) if metadata.is_file() && metadata.uid() == Uid::effective().as_raw() => {
+            replace_file_with_mode(path, bytes, Durability::Synced, metadata.mode())
+        }
+        None if path.exists() => fs::remove_file(path),
+        _ => Ok(()),
+    }
+}
