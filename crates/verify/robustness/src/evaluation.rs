@@ -3,11 +3,13 @@
 use crate::Case;
 use slotsim_results::{ExcessCause, PromiseStatus, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Digest, NodeId, Slot};
+use slotsim_types::{Digest, NodeId, ProposerSelection, Slot};
 use std::ops::RangeInclusive;
 
 /// Slots within which finality resumes after a fault, and within which a restarted validator signs again.
 const RECOVERY_LIMIT_SLOTS: u64 = 5;
+/// The limit on finality is promised unless this many scheduled proposers in a row are down.
+const MIN_DOWN_PROPOSER_COUNT: u64 = 3;
 
 #[derive(Debug, Default)]
 pub struct Evaluation {
@@ -76,16 +78,23 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
         missed_limits.push(format!("empty with a working proposer: {}", slots.join(", ")));
     }
     let mut max_resume_slots = None;
+    let mut signing_limit_slots = RECOVERY_LIMIT_SLOTS;
+    let is_scheduled = scenario.create_config(Digest::default()).proposer_selection == ProposerSelection::Scheduled;
+    let is_proposer_down = |slot| rows.iter().any(|row| row.slot == slot && row.proposer_down);
     for &slot in case.healing_slots {
         let save_slot = rows.iter().filter_map(|row| row.saved_in_slot).filter(|&save_slot| save_slot >= slot).min();
         let resume_slots = save_slot.map(|save_slot| save_slot - slot);
         max_resume_slots = max_resume_slots.max(resume_slots);
-        if resume_slots.is_none_or(|slot_count| slot_count > RECOVERY_LIMIT_SLOTS) {
+        let last_slot =
+            if is_scheduled { find_last_recovery_slot(slot, is_proposer_down) } else { slot + RECOVERY_LIMIT_SLOTS };
+        // A validator has nothing to prevote until there is a block.
+        signing_limit_slots = signing_limit_slots.max(last_slot - slot);
+        if save_slot.is_none_or(|save_slot| save_slot > last_slot) {
             missed_limits.push(format!("after slot {slot}, finality resumed in slot {save_slot:?}"));
         }
     }
     let max_signing_slots = summary.recovery_slots.signing.as_ref().map(|percentiles| percentiles.max);
-    if let Some(slot_count) = max_signing_slots.filter(|&slot_count| slot_count > RECOVERY_LIMIT_SLOTS as f64) {
+    if let Some(slot_count) = max_signing_slots.filter(|&slot_count| slot_count > signing_limit_slots as f64) {
         missed_limits.push(format!("a validator signed again {slot_count} slots after its restart"));
     }
     let outcomes = summary.slots.outcomes;
@@ -99,6 +108,14 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
         max_signing_slots,
         history: None,
     }
+}
+
+/// Returns the slot by which a block must be saved after `healing_slot`. If the proposers of the last three slots
+/// within the limit are down, that is the slot of the next running proposer.
+fn find_last_recovery_slot(healing_slot: u64, is_proposer_down: impl Fn(u64) -> bool) -> u64 {
+    let limit_slot = healing_slot + RECOVERY_LIMIT_SLOTS;
+    let first_slot = limit_slot + 1 - MIN_DOWN_PROPOSER_COUNT;
+    limit_slot.max(first_slot + (first_slot..).take_while(|&slot| is_proposer_down(slot)).count() as u64)
 }
 
 fn list_unexpected_empty_rows<'a>(case: &Case, scenario: &Scenario, rows: &'a [SlotRow]) -> Vec<&'a SlotRow> {
@@ -125,4 +142,19 @@ fn list_unexpected_empty_rows<'a>(case: &Case, scenario: &Scenario, rows: &'a [S
     rows.iter()
         .filter(|row| row.outcome == RowOutcome::Empty && !is_exempt(row.slot) && has_working_proposer(row))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_three_consecutive_down_proposers_at_the_limit_extend_it() {
+        let find_last_slot = |down_slots: &[u64]| find_last_recovery_slot(29, |slot| down_slots.contains(&slot));
+        assert_eq!(find_last_slot(&[31, 32, 33, 34, 35, 37]), 36);
+        assert_eq!(find_last_slot(&[32, 33, 34]), 35);
+        for down_slots in [&[][..], &[33, 34], &[34, 35], &[30, 31, 32], &[31, 32, 33], &[31, 33, 34], &[34, 35, 36]] {
+            assert_eq!(find_last_slot(down_slots), 34, "with the proposers of {down_slots:?} down");
+        }
+    }
 }

@@ -22,7 +22,6 @@ fn catch_up_finds_a_peer_when_half_of_the_signers_are_down() {
 
 /// See journal/bug-thirds-seed-4.md.
 #[test]
-#[should_panic(expected = "after slot 29, finality resumed in slot Some(36)")]
-fn finality_resumes_in_five_slots_although_the_scheduled_proposers_are_down() {
+fn finality_resumes_with_the_first_running_scheduled_proposer() {
     assert_case_passes(4, "scheduled");
 }
