@@ -4,15 +4,19 @@ mod graph;
 
 pub(crate) use graph::Graph;
 
-use crate::router::Entry;
+use crate::{members::Members, router::Entry};
 use graph::Connection;
-use slotsim_types::{Context, GossipMessage, Message, NodeId, PayloadId, Slot, derive_random};
+use slotsim_types::{Context, GossipMessage, Message, NodeId, PayloadId, Slot, derive_index, derive_random};
 
 /// Slots for which a pruned peer is not grafted: gossipsub's 60 s, in slots of 12 s.
 const BACKOFF_SLOT_COUNT: u64 = 5;
 
 /// New peers that a node grafts after a slot whose payload did not reach it.
 const RECONNECT_PEER_COUNT: usize = 2;
+
+/// With a third of the relays down, all of this many are down once in 59,049 times. A node that is connected to fewer
+/// dials another one after a missed payload.
+const SUFFICIENT_RELAY_COUNT: usize = 10;
 
 pub(crate) struct Mesh {
     peers: Vec<Peer>,
@@ -24,6 +28,8 @@ struct Peer {
     node: NodeId,
     is_in_mesh: bool,
     is_graftable: bool,
+    /// The connection is not part of the [`Graph`], and closes once the peer has left the mesh.
+    is_temporary: bool,
     /// When the peer last sent a control message or was grafted.
     active_in: Slot,
     pruned_in: Option<Slot>,
@@ -35,6 +41,7 @@ impl Mesh {
             node: peer,
             is_in_mesh,
             is_graftable,
+            is_temporary: false,
             active_in: Slot::GENESIS,
             pruned_in: None,
         };
@@ -75,6 +82,9 @@ impl Mesh {
 
     /// Call for every control message. Handles GRAFT and PRUNE, and returns whether `from` is connected to this node.
     pub fn handle_control(&mut self, context: &mut Context, from: NodeId, message: &GossipMessage) -> bool {
+        if *message == GossipMessage::Graft && Members::new(context.config).contains(from) {
+            self.open_connection(context, from);
+        }
         let Some(index) = self.peers.iter().position(|peer| peer.node == from) else { return false };
         let is_refused = *message == GossipMessage::Graft
             && self.iter_mesh_peers().filter(|&peer| peer != from).count()
@@ -95,6 +105,7 @@ impl Mesh {
     /// Replaces the mesh peers that have been silent since before the previous slot, if this node holds that slot's
     /// payload. Gossipsub would detect their failure by a closed connection, which a node here cannot see.
     pub fn handle_deadline<State>(&mut self, context: &mut Context, entries: &[Entry<State>], slot: Slot) {
+        self.peers.retain(|peer| peer.is_in_mesh || !peer.is_temporary);
         let is_previous = |entry: &Entry<State>| entry.assembly.id.slot + 1 == slot && entry.builder.is_some();
         if entries.iter().any(|entry| is_previous(entry) && entry.assembly.is_complete() && !entry.is_missed) {
             for peer in self.peers.iter_mut().filter(|peer| peer.is_in_mesh && peer.active_in + 1 < slot) {
@@ -109,7 +120,9 @@ impl Mesh {
     /// Call when gossip missed a payload. A partition may have lost the peers' PRUNEs, or have left two complete meshes
     /// with no link between them, so this grafts the mesh again and moves a few of its links to other peers.
     fn reconnect(&mut self, context: &mut Context) {
-        let added = self.sample_non_mesh(context, "gossip/reconnect", RECONNECT_PEER_COUNT, |peer| peer.is_graftable);
+        let mut added =
+            self.sample_non_mesh(context, "gossip/reconnect", RECONNECT_PEER_COUNT, |peer| peer.is_graftable);
+        added.extend(self.dial_relay(context));
         let mut kept: Vec<&mut Peer> = self.peers.iter_mut().filter(|peer| peer.is_in_mesh).collect();
         kept.sort_by_key(|peer| peer.active_in);
         let surplus_count = (kept.len() + added.len()).saturating_sub(context.config.gossip.mesh_degree as usize);
@@ -117,6 +130,30 @@ impl Mesh {
             if rank < surplus_count { peer.prune(context) } else { peer.graft(context) }
         }
         added.into_iter().for_each(|index| self.peers[index].graft(context));
+    }
+
+    /// Connects a node with few peers to a random relay, and returns that peer's index. Without it, the nodes whose
+    /// peers are down could remain a separate component.
+    fn dial_relay(&mut self, context: &Context) -> Option<usize> {
+        let relays = Members::new(context.config).relays;
+        if self.peers.iter().filter(|peer| relays.contains(&peer.node.0)).count() >= SUFFICIENT_RELAY_COUNT {
+            return None;
+        }
+        let counters = [context.node.0.into(), context.get_slot().0];
+        let index = derive_index(context.config.seed, "gossip/redial", &counters, relays.len());
+        self.open_connection(context, NodeId(relays.start + index as u32))
+    }
+
+    /// Adds `node` as a temporary peer and returns its index, unless it is connected or may not be grafted.
+    fn open_connection(&mut self, context: &Context, node: NodeId) -> Option<usize> {
+        let config = context.config;
+        let is_graftable = !config.has_builder_majority() || config.is_builder(node) == config.is_builder(context.node);
+        if !is_graftable || node == context.node || self.peers.iter().any(|peer| peer.node == node) {
+            return None;
+        }
+        let active_in = context.get_slot();
+        self.peers.push(Peer { node, is_in_mesh: false, is_graftable, is_temporary: true, active_in, pruned_in: None });
+        Some(self.peers.len() - 1)
     }
 
     /// Grafts random peers up to `mesh_degree` if the mesh is below `mesh_degree_low`.
