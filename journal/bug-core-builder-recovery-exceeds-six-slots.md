@@ -28,7 +28,7 @@ Step 1 is from the unreleased work. The table has the empty slots after a crash 
 
 Step 2 first opened the window at once. Seven of about 2,300 fuzz seeds then failed, because retrievals of expired payloads kept out those of the snapshot.
 
-**Still open: packet loss.** With 0.1% loss, 4 validators and 2 MB payloads, one builder needs 35 slots, and 40 need 380. Nodes do not know the loss, so their delays are too short.
+**Packet loss.** With 0.1% loss, 4 validators and 2 MB payloads, one builder needs 35 slots, and 40 need 380. Nodes do not know the loss, so their delays are too short.
 We tried to let a builder pause after four slots of slow replay. That only moves the stall to the case in which the earlier builders are down, so we did not keep it.
 
 | Pause in slots | All 40 builders up | Only builder 39 up |
@@ -37,7 +37,7 @@ We tried to let a builder pause after four slots of slow replay. That only moves
 | 4 x log2(index + 1) | 291 | 282 |
 | 8 x index | 129 | Over 590 |
 
-A fix needs evidence that an earlier builder progresses, which a Byzantine builder must not be able to fake. `many_builders_recover_as_fast_as_one_under_packet_loss` is expected to fail.
+Heartbeats later made [such a pause](bug-builders-replay-under-packet-loss.md) work.
 
 **Tests.** `crates/engine/virtual/tests/builder_recovery.rs`. The cases `builders-recover-at-once`, `builders-replay-at-once`, `chain-from-one-slow-peer` and `repair-delays-slow-sync` fail on 0.4.0.
 Their mutants are `c6-order`, `c6-replay-order`, `r3-read-ahead`, `r3-timeout` and `p4-after-sync`. The script passes.

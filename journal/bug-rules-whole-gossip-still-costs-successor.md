@@ -14,8 +14,7 @@
 | Only counted | 48 | 5 |
 | Paced | 240 | 1 |
 
-**Still open.** That one slot is `outcome-rejected`, with 50 validators and seed 8, and is also lost without the fix. The summary reports that the proof's delay exceeds the bound
-in 29 of its 34 slots, attacked or not. We did not trace it. `late_proof_whose_gossip_exceeds_the_delay_bound_costs_no_successor` is expected to fail.
+That one slot had [another cause](bug-proof-copies-delay-bids.md).
 
 **Where else.** Copies to builders were already paced. The other gossip modes have priority queues.
 

@@ -1,16 +1,19 @@
-# No evidence forms beside a lying third and a slow validator
+# No evidence formed beside a lying third and a slow validator
 
-**Found by.** The [unreleased work](unreleased-fixes.md) after 0.4.0, by a model. It suspected a defect of the protocol.
+**Found by.** The [unreleased work](unreleased-fixes.md) after 0.4.0, by a model. Fuzz seed 23005737 is of the same kind.
 
-**Symptom.** An honest proposer's slot is lost as `no-evidence`, also on 0.4.0. `crates/verify/fuzz/known-failures/no-evidence-forms.toml` repeats the attack of the original case.
+**Symptom.** An honest proposer's slot was lost as `no-evidence`, also on 0.4.0.
 
-**Cause.** Of ten validators, three sign observations of a block that does not exist. A fourth is outside the delay bound in both directions, and lacks the parent at the deadline. The builder
-gives its payload to three of the other six. Evidence needs four equal views, and the proposer has three of each. If a liar claims `timely` instead, only `proven` has evidence.
-Three shards do not rebuild the payload, so that slot is lost too, as `parent-shard-late`.
+**Cause.** Of ten validators, three sign observations of a block that does not exist. A fourth is slow, and lacks the parent at the deadline. The builder gives its payload to three of
+the other six. Evidence needs four equal views, and the proposer had three of each. If the liars claim `timely` instead, only `proven` has evidence, and three shards do not rebuild the payload.
 
-**No rule closes it.** Three `timely` views may all be false, so they must not make `late` validators accept a proof. Three `late` views may all be false too, beside Q `timely` validators, so they
-must not drop one. The mutants `o3-timely-threshold` and `o3-late-threshold` show both violations in the exhaustive model. The proposer cannot wait for the seventh view, which does not arrive within its slot.
-Four of ten validators are faulty or outside the bound, so only six can be counted on, and a quorum is seven. The parent is decided once the seventh view arrives, and every promise holds.
+**A wrong conclusion.** We first held that no rule closes this, because the thresholds cannot be lower and the seventh view "does not arrive within its slot". The thresholds are indeed
+minimal, as the mutants `o3-timely-threshold` and `o3-late-threshold` show. But the slow validator gets the block shortly after the deadline, and merely signed nothing before the next one.
 
-**Test.** `split_views_beside_a_lying_third_and_a_slow_validator_cost_no_slot` is expected to fail.
-Fuzz seed 23005737 drew the second form: its trace shows three `late` views, six `timely` views of which three are false, and three shards. Long fuzz runs can therefore report this kind.
+**Fix.** A validator that had no block of the slot at its deadline signs a `late` uncertified view when one arrives (O4). That view is true, and the validator would sign the same one at the next deadline.
+
+**What no rule closes.** If that validator's view cannot reach the proposer in time, only six validators are honest and connected, and progress needs seven. Three `timely` views may all be false, and so may three `late` ones.
+
+**Test.** The case `no-evidence-forms` fails without the fix. Its mutant is `o4-late-block`. The shrunk seed passes too. The exhaustive models pass, but they leave uncertified blocks out.
+
+**Cost.** One more flush and signature for a block that arrives after its deadline.

@@ -8,9 +8,9 @@ A model that wrote none of these changes reviewed them. It put each old check of
 |---|---|---|
 | A measured delay under `whole` gossip excused a lost slot. | None of 480 seeds and 14 stored cases needs the exemption. Seed 12774 fails with and without it. | Restored: the exemption is deleted. |
 | The bounded generator left two relay timeouts of slack. | All 1,068 seeds pass without it. | Restored. |
-| A slow validator needed a second builder. | 52 of 749 seeds with one builder fail. 49 are the no-op under `sampling` that the manual describes. Three have `full` availability: two no-ops, and a slot lost as `no-evidence`. | Restored under `full`, where it shows an open bug. |
+| A slow validator needed a second builder. | 52 of 749 seeds with one builder fail. 49 are the no-op under `sampling` that the manual describes. Three have `full` availability: two no-ops, and a slot lost as `no-evidence`. | Restored under `full`, where it showed [a bug](bug-sole-builder-vetoed.md). |
 | No builder omitted a proof beside a slow validator. | One of 255 seeds fails, by the same no-op under `sampling`. | Restored under `full`. |
-| Observations passed the slow validator in time. | One of 223 seeds fails, seed 745. | **Not settled.** The old check was right, and shows an open bug. The generator stays narrow, because that seed is among the default 1,000. |
+| Observations passed the slow validator in time. | One of 223 seeds fails, seed 745. | Restored. The old check was right, and showed [a bug](bug-slow-relay-delays-observations.md). |
 | `bids-refused` required a slot without a block. | Seed 70 has a block whose outcome was rejected, although a bid for the outcome with evidence had arrived. The manual defines the cause so. | The old check was wrong. The new one still needs evidence and a refusal. |
 | Every validator had to prevote. | Seeds 4, 152, 242, 275 and 289 fail, and each shrinks to a case without any fault. V4 needs no own prevote. | The old check was wrong. |
 | `gossip-overload` attacked at 7 s. | With 300 validators and seeds 1 to 3, 15 attacks cost 1 successor at 7 s and 9 at 8 s. | 8 s stays. It is the stronger attack, so the test that `view-merge` loses no slot became stricter. |
@@ -22,15 +22,9 @@ A model that wrote none of these changes reviewed them. It put each old check of
 
 **Not settled either:** at its own 1,000 validators, `gossip-overload` still costs no attacked block its successor. Seeds 101 to 103 lose one slot, and it follows no attack. The study says so.
 
-## Open bugs that this found
+## Bugs that this found
 
-Each has a case in `crates/verify/fuzz/known-failures/` and a test that is expected to fail. No promise is broken. We tried no fix, because each needs a change of the protocol.
-
-| Case | Seed | What we know |
-|---|---|---|
-| `sole-builder-vetoed` | 179330 | Nine of ten validators are timely, and the block is a no-op. Without another `proven` bid, A2 needs nearly conclusive observations or the proposer's own early payload. We did not trace it. |
-| `slow-relay-delays-observations` | 745 | The trace shows that the next proposer gets four `late` observations, but only three `timely` ones before it proposes. The slow validator is a relay. The case passes if observations are not delayed. |
-| `stale-payload-delays-block` | 12774 | Exactly Q validators are up, and they forward a payload of the slot before last. The block reaches one of them after 336 ms, with a prevote deadline of 300 ms. A6 paces each uplink, but nothing limits the copies that one validator receives. |
+[A sole builder's veto](bug-sole-builder-vetoed.md), [a slow relay](bug-slow-relay-delays-observations.md) and [a stale payload](bug-stale-payload-delays-block.md) are fixed.
 
 With the restored checks, seeds 0 to 3,999 and 30,000 to 33,999 pass under `view-merge`. Six fail the second run, by a no-op under a `committee` of at most three:
 1726, 2956, 30066, 30785, 32865 and 33166. Version 0.4.0 has the same no-op in all but the first. We neither traced nor excused them.

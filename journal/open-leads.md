@@ -7,13 +7,7 @@ Independent tests by models saw these once, or read them from the code, during t
 - Under `skip-absent`, two undisturbed live runs differed in 3 proposers and 1 outcome of 150 slots. Live runs also differed from each other
   with a `delay` and a builder's `slow-disk`, and after a builder's crash.
 - `equivocate` with `disk-full` differed between the engines in one slot.
-- With `peer_count = 4` and a third down, `whole` gossip left a validator never timely.
 - `split-view` occasionally makes one validator too many timely.
-- Two scenarios with overloaded links exit with 0 on 0.4.0, where nearly every slot is a no-op or empty. Both have 24 slots and 40 builders.
-  - Seed 3000040 proves more blocks now, and exits with 1 for a failed retrieval. It has 4 validators with uplinks of 5 Mbit/s, downlinks of
-    20 Mbit/s and 10 ms of access latency, `sampling` with 2 samples, and payloads of 8 MB.
-  - Seed 3000203 saves nothing after slot 13. It has 3 validators, 30% of them at 25 Mbit/s and the rest at 1 Gbit/s, `committee`, proofs of
-    1.5 MB over `whole` gossip, a deadline of 45%, a proving cost of 30% and 1% packet loss.
 
 ## Verdicts and figures
 

@@ -196,9 +196,8 @@ fn direct_copies_of_a_late_proof_cost_no_successor_under_whole_gossip() {
     }
 }
 
-/// See journal/bug-rules-whole-gossip-still-costs-successor.md.
+/// F5 and A6. Copies of the proof must not keep the `noop` bids from the proposer.
 #[test]
-#[should_panic(expected = "OutcomeRejected")]
 fn late_proof_whose_gossip_exceeds_the_delay_bound_costs_no_successor() {
     assert_no_lost_slot(&[8], &format_late_proof_scenario(50, ""));
 }
@@ -214,4 +213,37 @@ fn late_large_proof_costs_no_successor_under_whole_gossip() {
         );
         assert_no_lost_slot(&[1, 2], &text);
     }
+}
+
+/// With four peers a node, the validators that are down cut some of the others off from the mesh.
+#[test]
+fn validators_with_few_peers_rejoin_gossip_while_a_third_is_down() {
+    for (mode, seed) in [("whole", 1), ("whole", 6), ("announced", 6)] {
+        let rows = run_scenario(&format!(
+            "seed = {seed}\nslots = 30\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '20kB'
+             network.gossip = '{mode}'
+             network.mesh = {{ peer_count = 4, degree = 3, degree_low = 2, degree_high = 4, lazy_degree = 2 }}
+             faults = [{{ kind = 'crash', validators = 'random:33', slots = '1-30' }}]"
+        ));
+        assert_no_row(&rows[15..], |row| !row.proposer_down && row.timely_count != 67);
+    }
+}
+
+/// F6. Under packet loss, a second copy of each proof kept the validators' connections busy for the whole run.
+#[test]
+fn relays_leave_lossy_connections_the_capacity_for_finality() {
+    let count_saved_slots = |seed| {
+        let rows = run_scenario(&format!(
+            "seed = {seed}\nslots = 24\nvalidators.count = 3\ntiming.observation_deadline = '45%'
+             protocol.voting_rule = 'committee'\nprover = {{ cost = '30%', proof_wire_size = '1.5MB' }}
+             network.gossip = 'whole'\nnetwork.packet_loss = '1%'
+             network.classes = [
+                 {{ name = 'home', share = '30%', uplink = '25Mbit/s', downlink = '25Mbit/s', access_latency = '10ms' }},
+                 {{ name = 'hosted', share = '70%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' }},
+             ]"
+        ));
+        rows.iter().filter(|row| row.outcome != RowOutcome::Unsaved).count()
+    };
+    let saved_counts = [8, 30, 45].map(count_saved_slots);
+    assert!(saved_counts.iter().sum::<usize>() >= 48, "saved slots of 24: {saved_counts:?}");
 }

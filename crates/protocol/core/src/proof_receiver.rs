@@ -6,8 +6,8 @@ use crate::{Protocol, proofs};
 use slotsim_gossip::ProofGossip;
 use slotsim_spec::blocks;
 use slotsim_types::{
-    Blob, Block, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer, Slot,
-    Timer,
+    Blob, Block, BlockRef, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage,
+    ProofTimer, Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -120,6 +120,7 @@ impl ProofReceiver {
         if let ProofInput::Published(proof) | ProofInput::Assembled(proof) | ProofInput::Forwarded(proof) = &input {
             self.report_pruned_proof(context, chain, proof, received_at);
         }
+        let first_output_index = context.outputs.len();
         match input {
             ProofInput::Published(proof) => proofs::relay_published_proof(context, groups, chain, proof, received_at),
             ProofInput::Assembled(proof) => proofs::receive_proof(context, groups, chain, from, proof, received_at),
@@ -143,6 +144,7 @@ impl ProofReceiver {
                 }
             }
         }
+        proofs::record_recipients(context, chain, first_output_index);
     }
 
     /// Passes `message` to gossip unless it is a chunk of an invalid proof, and returns the proof that it completes.
@@ -155,6 +157,12 @@ impl ProofReceiver {
         message: ProofGossipMessage,
     ) -> Option<(Arc<Proof>, Nanos)> {
         let (gossip, proof) = (self.gossip.as_mut()?, message.proof.clone());
+        if proofs::tracks_holders(context.config)
+            && let GossipMessage::IDontWant(id) = &message.message
+            && let Some(entry) = chain.tree.find_entry_mut(&BlockRef { slot: id.slot, id: id.commitment })
+        {
+            entry.forwarding.add_holder(from);
+        }
         if let Some(proof) = proof.as_ref().filter(|&proof| gossip.find_proof(proof.claim.block) != Some(proof)) {
             let entry = chain.tree.find_entry_mut(&proof.claim.block)?;
             if blocks::validate_proof(context, proof, &entry.block).is_err() {

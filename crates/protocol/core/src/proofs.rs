@@ -6,9 +6,10 @@
 
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
-use slotsim_spec::ProposerRules;
+use slotsim_spec::{ProposerRules, auction::list_timeouts};
 use slotsim_types::{
-    Announcement, BlockRef, Config, Context, Message, Nanos, NodeId, Proof, ProofTimer, Slot, Timer, derive_index,
+    Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Output, Proof, ProofTimer,
+    Slot, Timer, derive_index,
 };
 use std::sync::Arc;
 
@@ -29,6 +30,37 @@ pub struct Forwarding {
     /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
     offering_peers: Vec<NodeId>,
     is_request_scheduled: bool,
+    /// If [`tracks_holders`], the peers that have sent an IDONTWANT for the proof or have been sent a copy.
+    holders: Bitmap,
+}
+
+impl Forwarding {
+    /// F6: sends `peer` no direct copy unless it asks again. Blocks and votes would wait behind that copy.
+    pub fn add_holder(&mut self, peer: NodeId) {
+        self.waiting_peers.retain(|&waiting_peer| waiting_peer != peer);
+        self.holders.insert(peer);
+    }
+}
+
+/// F6: returns whether relays omit the members that have a copy. If builders outnumber the validators, the builder sends
+/// several validators the proof at once, and they exchange copies over the connections that blocks and votes need.
+pub fn tracks_holders(config: &Config) -> bool {
+    config.gossip.mode == GossipMode::Whole && config.has_gossiped_proofs() && config.has_builder_majority()
+}
+
+/// F6: spares the recipients of proofs in the outputs after `first_index` a relay's second copy.
+pub fn record_recipients(context: &Context, chain: &mut Chain, first_index: usize) {
+    if !tracks_holders(context.config) {
+        return;
+    }
+    for output in &context.outputs[first_index..] {
+        let Output::Send { to, message } = output else { continue };
+        let proof =
+            if let Message::ProofGossip(gossip) = message { gossip.proof.as_ref() } else { message.get_proof() };
+        if let Some(entry) = proof.and_then(|proof| chain.tree.find_entry_mut(&proof.claim.block)) {
+            entry.forwarding.holders.insert(*to);
+        }
+    }
 }
 
 /// F1: relays a proof for its builder. It is sent before its signature is checked, as it may precede its block.
@@ -49,7 +81,7 @@ pub fn relay_published_proof(
     if is_redundant {
         return;
     }
-    send_to_group(context, groups, &proof);
+    send_to_group(context, groups, &proof, &Bitmap::default());
     chain.import_proof(context, proof.clone(), received_at);
     if let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) {
         answer_queries(context, entry);
@@ -107,7 +139,7 @@ fn forward_proof(context: &mut Context, groups: &Groups, chain: &mut Chain, bloc
     }
     let proof = proof.clone();
     if is_relay {
-        send_to_group(context, groups, &proof);
+        send_to_group(context, groups, &proof, &forwarding.holders);
     } else {
         let group_index = groups.get_group_index(context.node).unwrap_or(context.node.as_usize() % groups.groups.len());
         for relay in list_relays(groups, chain, group_index, block.slot) {
@@ -127,9 +159,9 @@ fn find_relay_index(context: &Context, groups: &Groups, chain: &Chain, slot: Slo
     relays.iter().position(|&relay| relay == context.node)
 }
 
-fn send_to_group(context: &mut Context, groups: &Groups, proof: &Arc<Proof>) {
+fn send_to_group(context: &mut Context, groups: &Groups, proof: &Arc<Proof>, holders: &Bitmap) {
     for &member in &groups.get_group(context.node).members {
-        if member != context.node {
+        if member != context.node && !holders.contains(member) {
             context.send(member, Message::Announcement(Announcement::Proof(proof.clone())));
         }
     }
@@ -203,11 +235,23 @@ pub fn query_proof(context: &mut Context, entry: &Entry) {
         (node.0 + 1, VALIDATOR_QUERY_COUNT.min(validator_count - 1))
     } else {
         let index = derive_index(config.seed, "proof source", &[node.0.into(), block.slot.0], validator_count as usize);
-        (index as u32, URGENT_QUERY_COUNT.min(validator_count))
+        (index as u32, get_urgent_query_count(config, node).min(validator_count))
     };
     for index in first_index..first_index + query_count {
         context.send(NodeId(index % validator_count), Message::ProofQuery(block));
     }
+}
+
+/// Under `whole` gossip the bids reach a proposer behind the answers, so those may take half of the time until A4's
+/// timeout for bids. A node knows only the rate of its uplink, which stands for that of its downlink.
+fn get_urgent_query_count(config: &Config, node: NodeId) -> u32 {
+    if config.gossip.mode != GossipMode::Whole || config.is_builder(node) {
+        return URGENT_QUERY_COUNT;
+    }
+    let copy_time = config.get_upload_time(node, config.proof_wire_bytes as usize).max(1);
+    let [_, bid_timeout] = list_timeouts(config);
+    let copy_count = (config.get_delay_bound() + bid_timeout) / 2 / copy_time;
+    copy_count.clamp(VALIDATOR_QUERY_COUNT.into(), URGENT_QUERY_COUNT.into()) as u32
 }
 
 /// Returns whether `node` has no time for an offer and a request, because its bid or its block must follow the proof of

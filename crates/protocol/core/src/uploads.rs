@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 
 /// A message is written while the earlier ones need at most the delay bound divided by this: a tenth of one hop's share.
 const BACKLOG_DIVISOR: Nanos = 30;
+/// A client's retrieval has five slots left when it starts to collect shards.
+const MAX_RETRIEVAL_WAIT_SLOTS: Nanos = 3;
 
 #[derive(Default)]
 pub struct UploadQueue {
@@ -41,26 +43,61 @@ impl UploadQueue {
         }
     }
 
-    /// Drops `message` if it is already waiting, or would wait for more than a slot.
+    /// Drops `message` if it is already waiting, or would wait too long.
     fn send_or_enqueue(&mut self, context: &mut Context, peer: NodeId, message: Message, pacing_start: Nanos) {
-        if self.update_burst_end(context) <= pacing_start {
-            return self.send_message(context, peer, message);
+        let (config, slot, burst_end) = (context.config, context.get_slot(), self.update_burst_end(context));
+        let is_retrieved = matches!(&message, Message::Shard(shard) if shard.payload.slot + 1 < slot);
+        // On an overloaded uplink, the retrievals of validators take turns with those of builders.
+        let must_wait = is_retrieved && burst_end > context.now + config.get_delay_bound();
+        if burst_end <= pacing_start && !must_wait {
+            // A sample counts only within its slot. Later ones would leave an overloaded uplink no time for retrievals.
+            let is_late_sample = is_shard_of(&message, slot)
+                && burst_end > context.now
+                && burst_end + get_upload_time(context, &message) > config.get_slot_start(slot + 1);
+            if !is_late_sample {
+                self.send_message(context, peer, message);
+            }
+            return;
         }
         // The bids for which the builders requested the previous slot's shards have passed.
         if is_shard_of(&message, context.get_slot()) {
-            for (_, stale) in self.waiting.iter().filter(|(_, waiting)| is_shard_of(waiting, context.get_slot() - 1)) {
-                self.waiting_duration -= get_upload_time(context, stale);
-            }
-            self.waiting.retain(|(_, waiting)| !is_shard_of(waiting, context.get_slot() - 1));
+            self.remove_messages(context, |_, waiting| is_shard_of(waiting, context.get_slot() - 1));
         }
+        // The requests of a slot can fill the queue, and must not keep out a retrieval's shard.
+        let max_duration = config.timing.slot_duration * if is_retrieved { MAX_RETRIEVAL_WAIT_SLOTS } else { 1 };
         let upload = (peer, message);
-        if self.waiting_duration <= context.config.timing.slot_duration && !self.waiting.contains(&upload) {
+        if self.waiting_duration <= max_duration && !self.waiting.contains(&upload) {
             self.waiting_duration += get_upload_time(context, &upload.1);
             let is_chunk = upload.1.is_gossip_chunk();
             let index = self.waiting.partition_point(|(_, earlier)| is_chunk || !earlier.is_gossip_chunk());
             self.waiting.insert(index, upload);
             self.send_due_messages(context);
         }
+    }
+
+    /// If `message` is an IDONTWANT for a payload past its deadline under `whole` gossip, drops that payload's chunks for
+    /// `peer`. The next block would share their connection, which can be much slower than the uplink.
+    #[inline]
+    pub fn cancel_unwanted_uploads(&mut self, context: &Context, peer: NodeId, message: &Message) {
+        if let (GossipMode::Whole, Message::Gossip(GossipMessage::IDontWant(id))) =
+            (context.config.gossip.mode, message)
+            && context.now > context.config.get_observation_deadline(id.slot)
+        {
+            self.remove_messages(context, |recipient, waiting| {
+                recipient == peer
+                    && matches!(waiting, Message::Gossip(GossipMessage::Chunk(chunk)) if chunk.payload == *id)
+            });
+        }
+    }
+
+    fn remove_messages(&mut self, context: &Context, should_remove: impl Fn(NodeId, &Message) -> bool) {
+        self.waiting.retain(|(peer, message)| {
+            let is_removed = should_remove(*peer, message);
+            if is_removed {
+                self.waiting_duration -= get_upload_time(context, message);
+            }
+            !is_removed
+        });
     }
 
     pub fn handle_timer(&mut self, context: &mut Context) {

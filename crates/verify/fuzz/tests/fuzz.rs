@@ -34,32 +34,6 @@ fn regression_cases_pass() {
     );
 }
 
-/// See journal/bug-unreleased-no-evidence-forms.md.
-#[test]
-#[should_panic(expected = "Stall {")]
-fn split_views_beside_a_lying_third_and_a_slow_validator_cost_no_slot() {
-    check_case(include_str!("../known-failures/no-evidence-forms.toml")).unwrap();
-}
-
-/// This and the next two are in journal/loosened-checks.md.
-#[test]
-#[should_panic(expected = "LostSlot {")]
-fn lying_third_and_a_slow_validator_veto_no_block_of_a_sole_builder() {
-    check_case(include_str!("../known-failures/sole-builder-vetoed.toml")).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "LostSlot {")]
-fn lying_third_and_a_slow_relay_of_observations_veto_no_block() {
-    check_case(include_str!("../known-failures/slow-relay-delays-observations.toml")).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "Stall {")]
-fn payload_that_is_released_a_slot_late_costs_no_slot_under_whole_gossip() {
-    check_case(include_str!("../known-failures/stale-payload-delays-block.toml")).unwrap();
-}
-
 /// Other seeds move the proposers and the nodes that each fault selects.
 #[test]
 fn recovery_completes_beside_uncertified_views_under_any_seed() {

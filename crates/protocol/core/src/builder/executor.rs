@@ -57,8 +57,15 @@ pub struct Executor {
     /// Committed blocks to execute again. The pre-state of the first is `saved`.
     replay_blocks: VecDeque<Arc<Block>>,
     is_replay_read_blocked: bool,
+    /// The missing payloads of the next `replay_blocks`, whose retrievals may be running.
+    replay_retrievals: Vec<PayloadId>,
     /// The payloads that were replayed in the previous slot, and in this one.
     replayed_counts: [usize; 2],
+    /// The slots of this recovery in which the replay has waited for a payload, and whether it has in this slot.
+    replay_slot_count: usize,
+    has_replay_waited: bool,
+    /// The payloads that were replayed in this recovery, up to the latest deadline.
+    total_replayed_count: usize,
     pub snapshot_server: SnapshotServer,
     pub snapshot_search: SnapshotSearch,
 }
@@ -147,6 +154,8 @@ impl Executor {
     pub fn handle_deadline(&mut self, context: &Context) {
         self.lagging_slot_count += u32::from(std::mem::take(&mut self.has_lagged));
         self.peer_download.take_if(|peer| !peer.download.is_progressing(context));
+        self.replay_slot_count += usize::from(std::mem::take(&mut self.has_replay_waited));
+        self.total_replayed_count += self.replayed_counts[1];
         self.replayed_counts = [self.replayed_counts[1], 0];
         self.requested_payloads.clear();
         self.is_replay_read_blocked = false;
@@ -169,6 +178,7 @@ impl Executor {
         self.update_unflushed_states(context, follower);
         let Some(state_slot) = self.execute_unsaved_blocks(context, follower) else {
             (self.lagging_slot_count, self.peer_download) = (0, None);
+            (self.replay_slot_count, self.total_replayed_count) = (0, 0);
             follower.payloads.set_snapshots(context, &[]);
             follower.payloads.reserve_cache_entries(0);
             return;
@@ -208,7 +218,17 @@ impl Executor {
             && elapsed_slots >= self.get_replay_delay_slots(context, follower)
         {
             self.replay_saved_blocks(context, follower);
+        } else if self.is_replay_slow() {
+            // Each of its retrievals would go on to request a copy from every rebuilder.
+            for payload in std::mem::take(&mut self.replay_retrievals) {
+                follower.payloads.cancel_local_request(&payload);
+            }
         }
+    }
+
+    /// Returns whether this recovery has replayed less than one full window a slot.
+    fn is_replay_slow(&self) -> bool {
+        self.total_replayed_count < self.replay_slot_count * REPLAY_WINDOW_RANGE.1
     }
 
     /// Returns the further delay for the payloads that remain to be replayed, whose mean length is that of `replay_blocks`.
@@ -218,7 +238,13 @@ impl Executor {
         let slot_count = follower.chain.get_tip_slot().0 - first.slot.0;
         // Validators send each payload twice: as shards to a rebuilder, and whole to this builder.
         let total_bytes = 2 * slot_count * read_bytes / self.replay_blocks.len() as u64;
-        follower.chain.recovery_order.get_delay_slots(context, total_bytes / u64::from(context.config.validator_count))
+        let order = &follower.chain.recovery_order;
+        let delay_slots = order.get_delay_slots(context, total_bytes / u64::from(context.config.validator_count));
+        // Packet loss makes links slower than their rates show. A builder that measures that leaves its predecessors the
+        // time for a replay of one minimal window a slot.
+        let slow_replay_slots =
+            if self.is_replay_slow() { (slot_count / REPLAY_WINDOW_RANGE.0 as u64) as u32 } else { 0 };
+        delay_slots.max(order.count_earlier_rounds(context) * slow_replay_slots)
     }
 
     /// Keeps the pre-state of the latest snapshot block for the validators, if the builder has it now.
@@ -345,6 +371,7 @@ impl Executor {
         while let (Some(block), Some(child)) = (self.replay_blocks.front().cloned(), self.replay_blocks.get(1).cloned())
         {
             if child.parent_proof.is_some() && self.execute_or_fetch(context, follower, &block, &[]).is_none() {
+                self.has_replay_waited = true;
                 return self.request_next_payloads(context, follower);
             }
             self.replayed_counts[1] += usize::from(child.parent_proof.is_some());
@@ -380,9 +407,10 @@ impl Executor {
         follower.payloads.reserve_cache_entries(2 * max_window);
         payloads.truncate(2 * window);
         payloads.retain(|payload| follower.payloads.get_payload(payload).is_none());
-        for payload in payloads.into_iter().take(window) {
+        for &payload in payloads.iter().take(window) {
             self.request_payload(context, follower, payload, &[]);
         }
+        self.replay_retrievals = payloads;
     }
 
     /// A read that yields no two blocks is repeated only in the next slot.

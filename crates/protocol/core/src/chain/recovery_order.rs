@@ -45,15 +45,23 @@ impl RecoveryOrder {
 
     /// Returns the slots that this node waits before it downloads `byte_count` bytes from one validator.
     pub fn get_delay_slots(&self, context: &Context, byte_count: u64) -> u32 {
+        get_recovery_delay_slots(context.config, self.count_predecessors(context), byte_count)
+    }
+
+    /// Returns how many rounds of slow replays precede this builder's. The first has three builders, because one alone may
+    /// have the worst connections, and each further round has four times as many.
+    pub fn count_earlier_rounds(&self, context: &Context) -> u32 {
+        (self.count_predecessors(context) + 1).ilog(4)
+    }
+
+    fn count_predecessors(&self, context: &Context) -> u32 {
         let (config, recovery) = (context.config, self.find_active_recovery(context));
-        let predecessor_count =
-            if recovery.is_some_and(|recovery| context.has_timed_out(recovery.started_at, config.get_delay_bound())) {
-                self.heartbeat_times.values().filter(|&&time| is_heartbeat_recent(context, time)).count() as u32
-            } else {
-                // Heartbeats may still be in transit, so every lower index counts. A validator has none.
-                context.node.0.saturating_sub(config.validator_count)
-            };
-        get_recovery_delay_slots(config, predecessor_count, byte_count)
+        if recovery.is_some_and(|recovery| context.has_timed_out(recovery.started_at, config.get_delay_bound())) {
+            self.heartbeat_times.values().filter(|&&time| is_heartbeat_recent(context, time)).count() as u32
+        } else {
+            // Heartbeats may still be in transit, so every lower index counts. A validator has none.
+            context.node.0.saturating_sub(config.validator_count)
+        }
     }
 
     fn find_active_recovery(&self, context: &Context) -> Option<&Recovery> {

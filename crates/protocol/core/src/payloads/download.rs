@@ -1,6 +1,6 @@
 //! Requests for a payload or a shard to one node after another.
 
-use slotsim_types::{Context, Fragment, Message, Nanos, NodeId, Payload, PayloadId, PayloadPart, derive_index};
+use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, Payload, PayloadId, PayloadPart, derive_index};
 
 /// With a third of the validators down, none of this many answers once in 729 payloads.
 const REBUILDER_COUNT: usize = 6;
@@ -64,8 +64,8 @@ impl Download {
         }
     }
 
-    /// Returns false if this node should rebuild the payload itself instead.
-    pub fn ask_next_source(&mut self, context: &mut Context, payload: PayloadId) -> bool {
+    /// Returns false if this node should rebuild the payload itself instead. Rebuilders in `slow_sources` are skipped.
+    pub fn ask_next_source(&mut self, context: &mut Context, payload: PayloadId, slow_sources: &[Bitmap]) -> bool {
         self.sources.retain(|&source| source != context.node);
         let source = self.sources.get(self.requests.len()).copied().or_else(|| {
             let rank = self.requests.len() - self.sources.len();
@@ -73,6 +73,12 @@ impl Download {
             let index = derive_index(context.config.seed, "rebuilder", &[payload.slot.0, rank as u64], validator_count);
             (rank < REBUILDER_COUNT).then_some(NodeId(index as u32))
         });
+        if let Some(rebuilder) = source.filter(|_| self.requests.len() >= self.sources.len())
+            && slow_sources.iter().any(|sources| sources.contains(rebuilder))
+        {
+            self.requests.push((rebuilder, None));
+            return self.ask_next_source(context, payload, slow_sources);
+        }
         (self.latest_source, self.is_acknowledged) = (source.filter(|&source| source != context.node), false);
         self.requests.extend(self.latest_source.map(|source| (source, Some(context.now))));
         self.latest_source
@@ -87,6 +93,10 @@ impl Download {
         let sent_at = sent_at.take().filter(|_| !self.is_acknowledged)?;
         (self.latest_source, self.is_acknowledged) = (Some(source), true);
         Some(now - sent_at)
+    }
+
+    pub fn get_acknowledged_source(&self) -> Option<NodeId> {
+        self.latest_source.filter(|_| self.is_acknowledged)
     }
 
     pub fn is_latest_source(&self, node: NodeId) -> bool {

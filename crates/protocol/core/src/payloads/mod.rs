@@ -13,8 +13,8 @@ use download::Download;
 use rebuild::Rebuild;
 use slotsim_gossip::PayloadGossip;
 use slotsim_types::{
-    Context, EncodedPayload, Fragment, Message, Nanos, NodeId, Output, Payload, PayloadId, PayloadPart, ShardPart,
-    Slot, Timer,
+    Bitmap, Context, EncodedPayload, Fragment, Message, Nanos, NodeId, Output, Payload, PayloadId, PayloadPart,
+    ShardPart, Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -86,6 +86,11 @@ pub struct Payloads {
     timer_count: u64,
     /// From the latest acknowledged request to its acknowledgement.
     round_trip_time: Nanos,
+    /// The nodes whose acknowledged upload to this builder timed out in the previous slot, and in this one. A further
+    /// request would only lengthen the backlog of their connection.
+    slow_sources: [Bitmap; 2],
+    /// When the ages of clients' requests last increased.
+    aged_at: Option<Nanos>,
 }
 
 impl Payloads {
@@ -98,6 +103,8 @@ impl Payloads {
             snapshots: Vec::new(),
             timer_count: 0,
             round_trip_time: 0,
+            slow_sources: Default::default(),
+            aged_at: None,
         }
     }
 
@@ -151,10 +158,17 @@ impl Payloads {
         }
         self.cache.prune(slot, head_payload);
         self.gossip.prune(context, slot - 1);
+        self.slow_sources = [std::mem::take(&mut self.slow_sources[1]), Bitmap::default()];
         self.expire_client_requests(context);
     }
 
     fn expire_client_requests(&mut self, context: &mut Context) {
+        // Clock steps add deadlines. On a clock that is before genesis, each step adds one to every later slot.
+        let min_interval = context.config.timing.slot_duration * 7 / 8;
+        if self.aged_at.is_some_and(|aged_at| !context.has_timed_out(aged_at, min_interval)) {
+            return;
+        }
+        self.aged_at = Some(context.now);
         let mut expired_payloads = Vec::new();
         self.retrievals.retain_mut(|retrieval| {
             retrieval.client_age_slots = retrieval.client_age_slots.map(|age_slots| age_slots + 1);
@@ -170,6 +184,13 @@ impl Payloads {
         if let Some(index) = self.find_retrieval_index(payload) {
             self.retrievals[index].client_age_slots = None;
         }
+    }
+
+    /// Ends the retrieval of `payload` if only this node's builder waits for it.
+    pub fn cancel_local_request(&mut self, payload: &PayloadId) {
+        self.retrievals.retain(|retrieval| {
+            retrieval.payload != *payload || retrieval.requesters != [Requester::Local(PayloadPart::Whole)]
+        });
     }
 
     /// Obtains this validator's shard of `payload` from `sources` or a rebuilder, even if it could derive it. A third
@@ -400,7 +421,14 @@ impl Payloads {
         let stage = &mut self.retrievals[index].stage;
         match stage {
             Stage::Download(download) => {
-                if client_age_slots < Some(CLIENT_DOWNLOAD_SLOTS) && download.ask_next_source(context, payload) {
+                if let Some(source) =
+                    download.get_acknowledged_source().filter(|_| context.config.is_builder(context.node))
+                {
+                    self.slow_sources[1].insert(source);
+                }
+                if client_age_slots < Some(CLIENT_DOWNLOAD_SLOTS)
+                    && download.ask_next_source(context, payload, &self.slow_sources)
+                {
                     let timeout = download.get_timeout(context, self.round_trip_time);
                     self.set_timer(context, index, timeout);
                 } else {

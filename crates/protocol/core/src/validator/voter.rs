@@ -18,6 +18,8 @@ pub struct Voter {
     state: SigningState,
     /// O5: the observation of the latest deadline, if it is not signed.
     omitted_observation: Option<Statement>,
+    /// O4: the slot of the latest deadline, while this validator has no block of it to sign a view of.
+    missed_slot: Option<Slot>,
     recovery: Option<Box<Recovery>>,
     /// The latest reason for not prevoting each block of the current slot.
     refusals: Vec<(BlockRef, PrevoteRefusal)>,
@@ -73,7 +75,22 @@ impl Voter {
         if let Some(observation) = self.omitted_observation.take_if(is_requested) {
             self.flush_decision(context, follower, custody, [FlushAction::Attest(observation)]);
         }
+        self.observe_late_block(context, follower, custody);
         prevote
+    }
+
+    /// O4: signs the `late` view of a block that has arrived after its deadline. The other validators may be split so
+    /// evenly that the successor has no evidence without it.
+    fn observe_late_block(&mut self, context: &mut Context, follower: &mut Follower, custody: &mut Custody) {
+        if let Some(slot) = self.missed_slot
+            && (context.config.get_observation_deadline(slot)..context.config.get_prevote_deadline(slot + 1))
+                .contains(&context.now)
+            && let Some(view) = self.create_uncertified_view(follower, slot)
+        {
+            self.missed_slot = None;
+            self.state.freeze_views(slot);
+            self.flush_decision(context, follower, custody, [FlushAction::Attest(view)]);
+        }
     }
 
     /// Makes the blocks, the certificates, the shards and the safety state durable, then carries out `actions`.
@@ -172,8 +189,11 @@ impl Voter {
         if !is_omitted && views::is_observation_needed(config, rule, context.node, &observation, tip_slot) {
             actions.push(FlushAction::Attest(observation));
         }
+        self.missed_slot = None;
         if views::needs_uncertified_view(config, rule, context.node, &observation) {
-            actions.extend(self.create_uncertified_view(follower, slot).map(FlushAction::Attest));
+            let view = self.create_uncertified_view(follower, slot);
+            self.missed_slot = view.is_none().then_some(slot);
+            actions.extend(view.map(FlushAction::Attest));
         }
         if !actions.is_empty() {
             self.flush_decision(context, follower, custody, actions);

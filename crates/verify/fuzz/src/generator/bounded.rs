@@ -41,10 +41,14 @@ impl Schedule<'_> {
             let amount = settings.format_time((settings.observation_percent * 10 - 2 * hop_delay - 40) as i64);
             let group = format!("{}, builders = \"all\"", format_nodes("validators", &others).trim_end());
             let keys = format!("amount = {amount}\ngroups = [{{ {group} }}]\none_way = true\n");
-            // Observations pass it in time, because their path is part of the bound.
-            let duration = settings.format_time((settings.observation_percent * 10 - 20) as i64);
-            let repetition = format!("duration = {duration}\nevery = 1\nuntil = {}\n", slots.end());
-            self.tables += &format_fault("delay", 1..=1, &(keys + &repetition));
+            // In half of the cases the delay ends before each deadline, so that it relays observations in time.
+            self.tables += &if slot_count.is_multiple_of(2) {
+                format_fault("delay", all_slots, &keys)
+            } else {
+                let duration = settings.format_time((settings.observation_percent * 10 - 20) as i64);
+                let repetition = format!("duration = {duration}\nevery = 1\nuntil = {}\n", slots.end());
+                format_fault("delay", 1..=1, &(keys + &repetition))
+            };
         } else if !absent.is_empty() {
             self.tables += &format_fault("crash", all_slots, &format_nodes("validators", &absent));
         }

@@ -1,14 +1,12 @@
 //! A2 and A4: how sure a proposer is that a quorum will prevote the outcome that a bid gives its parent.
 
+use super::observations::{ObservationCollection, create_timely_claim};
 use super::supply::{self, is_payload_early};
-use super::{auction::Auction, observations::ObservationCollection, proof_supply::ProofSupply};
+use super::{auction::Auction, proof_supply::ProofSupply};
 use crate::chain::Entry;
 use crate::follower::Follower;
 use slotsim_spec::auction::{self, OutcomeStatus, Support, list_timeouts};
-use slotsim_types::{
-    Aggregate, Availability, Bitmap, BlsSignature, Config, Context, Evidence, Header, Nanos, Slot, Statement,
-    StatementKind, View,
-};
+use slotsim_types::{Aggregate, Availability, Bitmap, Config, Context, Evidence, Header, Nanos, Slot, View};
 
 /// What a proposer knows besides the bids.
 #[derive(Clone, Copy)]
@@ -114,11 +112,11 @@ impl<'a> BidAssessment<'a> {
             {
                 true
             }
-            0 if config.availability == Availability::Full => is_payload_early(config, self.parent),
-            0 => {
-                self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
-                    && self.can_send_shards(context)
+            0 if config.availability == Availability::Full => {
+                is_payload_early(config, self.parent)
+                    || (self.parent.view == View::Timely && self.can_send_shards(context))
             }
+            0 => self.can_send_shards(context),
             holder_count => {
                 holder_count + 1 == config.builder_count as usize
                     || is_payload_early(config, self.parent)
@@ -156,12 +154,17 @@ impl<'a> BidAssessment<'a> {
         let (config, mut viewers) = (context.config, self.get_viewers(View::Timely));
         viewers.insert(context.node);
         self.is_half_timely(config)
-            && self.follower.protocol.voting_rule.is_conclusive(config, &self.create_timely_claim(viewers))
+            && self
+                .follower
+                .protocol
+                .voting_rule
+                .is_conclusive(config, &create_timely_claim(self.parent.reference, viewers))
     }
 
-    /// Returns whether this proposer, once it has rebuilt the payload, can send the `late` validators their shards.
+    /// Returns whether this proposer holds the payload and can send the `late` validators their shards.
     fn can_send_shards(&self, context: &Context) -> bool {
-        supply::can_send_shards(context, self.parent, self.get_viewers(View::Late).len())
+        self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
+            && supply::can_send_shards(context, self.parent, self.get_viewers(View::Late).len())
     }
 
     /// Returns the builders, other than the parent's, that have bid the outcome for which `view` stands.
@@ -178,16 +181,6 @@ impl<'a> BidAssessment<'a> {
         self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
             && (is_timely || is_payload_early(config, self.parent) || self.is_conclusive_with_own_view(context))
             && self.can_quorum_have_proof(config)
-    }
-
-    /// Returns whether this proposer had the parent's data early, and outstanding observations can still let `proven`
-    /// outrank `late` evidence. False `late` observations can arrive before the `timely` ones.
-    fn expects_timely_observations(&self, config: &Config) -> bool {
-        let rule = self.follower.protocol.voting_rule;
-        let possibly_timely = config.iter_validators().collect::<Bitmap>().subtract(&self.get_viewers(View::Late));
-        self.parent.get_arrivals().is_complete_at(supply::get_early_arrival_deadline(config, self.parent))
-            && !possibly_timely.subtract(&self.get_viewers(View::Timely)).is_empty()
-            && rule.meets_threshold(config, &self.create_timely_claim(possibly_timely), View::Timely)
     }
 
     /// V6: returns whether Q observers have the proof, or can receive it by the prevote deadline.
@@ -230,14 +223,7 @@ impl<'a> BidAssessment<'a> {
     pub fn is_conclusive(&self, config: &Config) -> bool {
         let rule = self.follower.protocol.voting_rule;
         self.bid_evidence.is_some_and(|evidence| rule.is_conclusive(config, evidence))
-            || rule.is_conclusive(config, &self.create_timely_claim(self.get_viewers(View::Timely)))
-    }
-
-    /// Returns unsigned `timely` observations of the parent by `signers`, for comparison with a threshold.
-    fn create_timely_claim(&self, signers: Bitmap) -> Aggregate {
-        let block = self.parent.reference;
-        let statement = Statement { kind: StatementKind::Observation(View::Timely), slot: block.slot, block };
-        Aggregate { statement, signers, signature: BlsSignature([0; 48]) }
+            || rule.is_conclusive(config, &create_timely_claim(self.parent.reference, self.get_viewers(View::Timely)))
     }
 
     /// A4: returns how long into its slot the proposer waits for a better bid or for evidence, before it takes this.
@@ -252,7 +238,9 @@ impl<'a> BidAssessment<'a> {
             Support::None if self.has_noop_fallback(config) => evidence_timeout,
             _ if !self.follower.protocol.voting_rule.has_evidence(config) => 0,
             Support::LateEvidence if self.lacks_only_shard_source(context) => evidence_timeout,
-            Support::LateEvidence if self.expects_timely_observations(config) => evidence_timeout,
+            Support::LateEvidence if observations.expects_timely_observations(config, self.follower, self.parent) => {
+                evidence_timeout
+            }
             Support::LateEvidence | Support::EvidenceWithData => 0,
             Support::EvidenceWithoutData if !self.has_late_evidence() => {
                 // Without a source of shards, liars may have completed this evidence, and `late` evidence may follow.
