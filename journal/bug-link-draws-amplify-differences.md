@@ -22,9 +22,9 @@ other losses. Every race of that size then went either way, for the rest of the 
 
 The last variant was not taken. It does not make the engines equal either, and the live engine would no longer measure its CPU time.
 
-**What stays open.** The remaining slots were traced to races that no draw decides. [The manual](../docs/concepts/clock.md#when-two-runs-differ) lists them.
+**What stays open.** Four of the six slots had [another cause](bug-late-noop-bid-overtakes-proven-bid.md), which is fixed. The others are races that no draw decides.
+[The manual](../docs/concepts/clock.md#when-two-runs-differ) lists them.
 
-- Under a `delay` of 300 ms, bids arrive after the proposer's last timeout, so it takes the first. A builder's two bids arrived 0.13 ms apart, in either order.
 - A restarted builder finishes its replay near the close of bidding. A payload that a client's request had left in a validator's cache came 11 ms earlier.
 - Under `skip-absent`, the proposer depends on which Q prevotes came first. The outcomes of these slots were equal.
 

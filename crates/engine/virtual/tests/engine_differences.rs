@@ -84,3 +84,17 @@ fn restart_changes_no_later_outcome_under_message_loss() {
     assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven));
     assert!(undisturbed == restarted, "the outcomes depend on an earlier restart");
 }
+
+/// A proposer whose clock is this far ahead receives every bid after its last timeout.
+#[test]
+fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {
+    for factor in [0.0, 0.06, 0.1] {
+        let rows = list_rows(&format!(
+            "seed = 51\nslots = 100\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\nprover.cost = '2ms'\n\
+             virtual.work_time_factor = {factor}\n\
+             faults = [{{ kind = 'clock-offset', slots = '3-6', every = 10, validators = 'random:2', amount = '390ms' }}]"
+        ));
+        let rejected_row = rows.iter().find(|row| row.reason == slotsim_results::Reason::OutcomeRejected);
+        assert!(rejected_row.is_none(), "factor {factor}: {rejected_row:?}");
+    }
+}

@@ -19,8 +19,9 @@ const MAX_BIDS_PER_BUILDER: usize = 6;
 struct Offer {
     bid: Arc<Bid>,
     has_valid_evidence: bool,
-    /// A4: the earliest time at which the proposer takes a `noop` bid in a slot with the fallback.
+    /// A4: until then, a `proven` bid that this `noop` bid has overtaken may still arrive.
     reordering_deadline: Option<Nanos>,
+    is_fallback: bool,
 }
 
 #[derive(Default)]
@@ -69,11 +70,11 @@ impl Auction {
             && follower.chain.tree.find_entry(&parent).is_some_and(|entry| {
                 follower.protocol.voting_rule.has_noop_fallback(context.config, entry.get_arrivals(), header.slot)
             });
-        let reordering_deadline = is_fallback.then(|| context.now + get_reordering_timeout(context.config));
+        let reordering_deadline = (view == View::Late).then(|| context.now + get_reordering_timeout(context.config));
         if let Some(deadline) = reordering_deadline.filter(|&time| time > context.config.get_slot_start(header.slot)) {
             context.set_timer(deadline, Timer::SlotStart(header.slot));
         }
-        self.offers.push(Offer { bid, has_valid_evidence, reordering_deadline });
+        self.offers.push(Offer { bid, has_valid_evidence, reordering_deadline, is_fallback });
     }
 
     /// Iterates over the builders of the bids that give `parent` the outcome for which `view` stands.
@@ -119,9 +120,11 @@ impl Offer {
         let (config, header) = (context.config, &self.bid.header);
         let assessment = BidAssessment::new(inputs, auction, parent, header, self.has_valid_evidence);
         let support = assessment.get_support(context);
+        let prefers_proven =
+            self.is_fallback || (support == Support::None && inputs.observations.has_evidence(parent.reference));
         let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
             && context.now >= config.get_slot_start(header.slot) + assessment.get_waiting_time(context, support)
-            && self.reordering_deadline.is_none_or(|deadline| context.now >= deadline)
+            && self.reordering_deadline.is_none_or(|deadline| !prefers_proven || context.now >= deadline)
             && !assessment.lacks_proof(config);
         is_acceptable.then_some(support)
     }
