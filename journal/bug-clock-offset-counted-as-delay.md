@@ -15,4 +15,5 @@ view can be `late` for that reason. The manual now says so. The delays of votes 
 
 **Tests.** `clock_offset_is_no_delay` and `clock_that_is_behind_hides_no_delay` failed without the fix.
 
-**Cost.** `evidence.bin` has one more entry in a slot with an offset. Stored runs keep their figures.
+**Cost.** `evidence.bin` has one more entry in a slot with an offset, of 3 kB with 3,000 such clocks. The disk estimates include it.
+Stored runs keep their figures.

@@ -10,7 +10,8 @@ the live one. 22 slots differed in six scenarios, even with [equal jitter](bug-l
 `noop`, 0.06 ms apart on the virtual engine and together on the live one, so jitter swapped them more often there.
 
 **Fix.** A `noop` bid that contradicts both the proposer's view and its evidence waits a sixteenth of the prevote deadline after its arrival, as a
-fallback bid already did. One slot of those six scenarios still differs, in which the bids arrive just before the prevote deadline.
+fallback bid already did. One slot of those six scenarios still differs. There only the `noop` bid had evidence, and the proposer takes
+whichever arrives first.
 
 **Test.** `late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot`. Without the fix, its three runs lose 12, 8 and 4 slots in this way.
 

@@ -96,8 +96,8 @@ pub fn list_timeouts(config: &Config) -> [Nanos; 2] {
     [config.timing.prevote_deadline / 4, config.timing.prevote_deadline / 2]
 }
 
-/// A4: returns how long after its arrival a `noop` bid waits in a slot with the fallback, because it may have overtaken
-/// its builder's `proven` bid.
+/// A4: returns how long after its arrival a `noop` bid waits in a slot with the fallback or against evidence, because
+/// it may have overtaken its builder's `proven` bid.
 pub fn get_reordering_timeout(config: &Config) -> Nanos {
     config.timing.prevote_deadline / 16
 }

@@ -1,7 +1,7 @@
 //! Predicts the size of the result files, for the preflight of a run or a sweep.
 
 use crate::{MAX_TRACE_BYTES, TRACE_FILE};
-use slotsim_scenario::Scenario;
+use slotsim_scenario::{FaultKind, Scenario};
 use slotsim_types::Slot;
 use std::path::Path;
 
@@ -10,6 +10,9 @@ const BYTES_PER_RUN: u64 = 100_000;
 const BYTES_PER_SLOT: u64 = 3_000;
 const BYTES_PER_NODE: u64 = 300;
 const BYTES_PER_NODE_AND_SLOT: u64 = 2;
+/// The true times of a payload and a proof under `clock-offset`. Many nodes share them, so they add up to a limit.
+const OFFSET_BYTES_PER_NODE_AND_SLOT: u64 = 28;
+const MAX_OFFSET_BYTES_PER_SLOT: u64 = 5_000;
 const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 15_000;
 /// A builder sends a message to every validator.
 const TRACE_BYTES_PER_PEER_AND_SLOT: u64 = 300;
@@ -22,7 +25,10 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
     // The scenario is in `scenario.toml`, in the recording's seal and in the report.
     let data_bytes: usize = settings.data_files.iter().map(|file| file.bytes.len()).sum();
     let scenario_bytes = (3 * scenario.to_toml().len() + data_bytes) as u64;
-    let slot_bytes = slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT);
+    let has_clock_offset = settings.faults.iter().any(|fault| fault.kind == FaultKind::ClockOffset);
+    let offset_bytes =
+        u64::from(has_clock_offset) * (node_count * OFFSET_BYTES_PER_NODE_AND_SLOT).min(MAX_OFFSET_BYTES_PER_SLOT);
+    let slot_bytes = slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT + offset_bytes);
     BYTES_PER_RUN + scenario_bytes + node_count * BYTES_PER_NODE + slot_bytes + trace_bytes
 }
 
