@@ -75,11 +75,13 @@ fn outcomes_of_equivocation_beside_full_disks_do_not_depend_on_cpu_time() {
 #[should_panic(expected = "the outcomes depend on an earlier restart")]
 fn restart_changes_no_later_outcome_under_message_loss() {
     let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0', slots = '2' }"].map(|crash| {
-        let text = format!(
-            "slots = 100\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
+        let format_scenario = |seed| {
+            format!(
+                "seed = {seed}\nslots = 100\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
              faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
-        );
-        list_outcomes(&text).split_off(10)
+            )
+        };
+        Vec::from_iter((1..=20).flat_map(|seed| list_outcomes(&format_scenario(seed)).split_off(10)))
     });
     assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven));
     assert!(undisturbed == restarted, "the outcomes depend on an earlier restart");
