@@ -88,6 +88,19 @@ fn buffers_early_chunks_and_forwards_them_once_expected() {
 }
 
 #[test]
+fn requests_a_chunk_whose_announcement_overtook_its_block() {
+    let mut fixture = Fixture::new(GossipMode::Announced);
+    let id = fixture.build_payload(5, 1000).id;
+    fixture.receive_message(PEER, GossipMessage::ChunkAnnouncement { payload: id, index: 0 });
+    assert!(fixture.outputs.is_empty());
+    fixture.expect_payload(id);
+    let is_request = |output: &Output| {
+        matches!(output, Output::Send { to: PEER, message: Message::Gossip(GossipMessage::Request { .. }) })
+    };
+    assert!(fixture.outputs.iter().any(is_request), "{:?}", fixture.outputs);
+}
+
+#[test]
 fn bounds_unexpected_payloads_per_sender_and_in_total() {
     let mut fixture = Fixture::new(GossipMode::Segmented);
     for slot in [0, 3, 7, u64::MAX] {

@@ -1,5 +1,6 @@
 //! Tests of the checker and the run directory on scripted runs.
 
+mod chain_sources;
 mod custody;
 mod damaged_files;
 mod failures;

@@ -22,6 +22,8 @@ pub enum Input {
 pub struct Disks {
     pub blocks: Vec<Arc<Block>>,
     pub vote_certificates: BTreeMap<Slot, Arc<Aggregate>>,
+    /// The only node that has the last block.
+    pub tip_holder: Option<NodeId>,
     pub holders: BTreeMap<Slot, Bitmap>,
     /// Replaces `holders` from the second query of a slot on.
     pub final_holders: BTreeMap<Slot, Bitmap>,
@@ -54,9 +56,11 @@ impl Audit for Disks {
         Ok(())
     }
 
-    fn read_chain(&mut self, _node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
+    fn read_chain(&mut self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
         let first_index = self.blocks.partition_point(|block| block.slot <= after_slot);
-        let blocks: Vec<_> = self.blocks[first_index..].iter().take(limit as usize).cloned().collect();
+        let block_count = self.blocks.len() - usize::from(self.tip_holder.is_some_and(|holder| holder != node));
+        let blocks: Vec<_> =
+            self.blocks[..block_count].iter().skip(first_index).take(limit as usize).cloned().collect();
         let last = blocks.last()?;
         let vote_certificate = self.vote_certificates.get(&last.slot).cloned();
         Some(ChainSegment { prevote_certificate: last.parent_certificate.clone(), vote_certificate, blocks })
