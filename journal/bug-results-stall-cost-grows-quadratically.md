@@ -13,9 +13,7 @@ Abandoning blocks by a quorum of observations needs locks that decrease.
 
 **Where else.** A builder that ignored A8 could still add a block in each slot that it wins. No built-in fault does.
 
-**One kind stays open.** If prevotes pass and votes are lost in every slot, each block is certified and will be saved, so none can be dropped. A `loss` that recurs from 19% to 85% of every slot beside a `delay` of 50 ms does that.
-We removed three scans of that chain from frequent inputs. A bound on its memory needs shards and blocks that are read back from the disk, which we did not build.
-`memory_stays_bounded_while_blocks_are_certified_and_votes_are_lost` is expected to fail.
+If prevotes pass and votes are lost, each block is certified and none can be dropped. [That kind](bug-rules-lost-votes-exhaust-memory.md) has its own fix.
 
 **Test.** `memory_and_disk_stay_bounded_through_2000_uncertified_blocks`, which the mutants `a8` and `a9` fail, and `timely_block_is_proven_if_its_certificate_appears_after_a_long_stall`, which `a9-timely` fails.
 The script passes, with 2.8 ms a slot over 250 slots and 3.0 ms over 2,000.

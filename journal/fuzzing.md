@@ -85,7 +85,18 @@ We undid each known fix behind a switch in a copy, replayed all files, and shran
 case passed with its fix and failed without it. Of 32 bugs, the old files and the new seeds together still reached only 19, and other seeds reached 5 more.
 
 No case was found for bugs 1, 10, 11, 13 and 14, a missed snapshot certificate, the rank of `proven` (A2) or bids after `late` evidence (A1). Later rules
-probably cover them twice. Their old files tested nothing, and were deleted.
+probably cover them twice. Their old files tested nothing, and were deleted. Each has a directed test instead.
+
+| Bug | Test | Mutant |
+|---|---|---|
+| 1 | `timers_continue_after_a_clock_before_genesis` | `periodic-timers` |
+| 10 | `requests_a_chunk_whose_announcement_overtook_its_block` | |
+| 11 | `last_vote_certificate_is_found_on_the_only_disk_that_has_it` | |
+| 13 | `sole_builder_replays_in_the_slot_in_which_it_has_fetched_the_chain` | `sole-builder-replay` |
+| 14 | `proposer_answers_a_bid_on_a_lower_parent_with_the_certificate_of_its_head` | `a2-lower-parent` |
+| Missed snapshot certificate | `validator_requests_a_snapshot_certificate_that_it_missed` | `c5-missed-certificate` |
+| Rank of `proven` | `proven_bid_wins_a_tie`, and the existing `proven_with_data_outranks_a_higher_noop_bid` | `a2-tie`, `a2-proven-first` |
+| Bids after `late` evidence | `builder_with_late_evidence_bids_noop_and_also_a_proof_that_was_on_time` | `a1-late-evidence` |
 
 ## Left out on purpose
 

@@ -5,6 +5,7 @@ use crate::voting::{Ballot, VotingRule};
 use slotsim_types::{Config, Slot, View};
 
 /// What a builder knows about its head.
+#[derive(Default)]
 pub struct HeadStatus {
     pub bid_slot: Slot,
     pub arrivals: Arrivals,

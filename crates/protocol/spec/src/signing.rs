@@ -1,4 +1,4 @@
-//! V1 to V7: when a validator prevotes and votes, what must be durable first, and what a certificate saves.
+//! V1 to V8: when a validator prevotes and votes, what must be durable first, and what a certificate saves.
 
 use crate::require;
 use slotsim_types::{BlockRef, Config, Nanos, PrevoteRefusal, SafetyState, Slot, StatementKind, View};
@@ -101,14 +101,21 @@ impl SigningState {
     /// V4, for the certified block of the current `slot`.
     #[inline]
     pub fn check_vote(&self, config: &Config, now: Nanos, slot: Slot) -> Result<(), VoteRejection> {
+        let deadline = config.get_observation_deadline(slot);
+        self.check_late_vote(slot)?;
+        require!(now <= deadline, VoteRejection::DeadlinePassed { now, deadline });
+        Ok(())
+    }
+
+    /// V8, for the certified block of `slot`: the conditions of V4 on which agreement rests.
+    #[inline]
+    pub fn check_late_vote(&self, slot: Slot) -> Result<(), VoteRejection> {
         use VoteRejection::*;
         let (prevoted_slot, lock_slot) = (self.prevoted_block.slot, self.safety.lock.slot);
-        let deadline = config.get_observation_deadline(slot);
         require!(slot > self.voted_slot, AlreadyVoted { slot, voted_slot: self.voted_slot });
         require!(slot >= self.first_slot, Recovering { slot, first_slot: self.first_slot });
         require!(slot >= prevoted_slot, BelowPrevote { slot, prevoted_slot });
         require!(slot >= lock_slot, BelowLock { slot, lock_slot });
-        require!(now <= deadline, DeadlinePassed { now, deadline });
         Ok(())
     }
 

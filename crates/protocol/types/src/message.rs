@@ -136,6 +136,8 @@ pub enum Message {
         started_at: Nanos,
         certificate: Arc<Aggregate>,
     },
+    /// V8: from a validator to the proposer of this slot, a vote for the parent of that proposer's block.
+    LateVote(Slot, Box<Attestation>),
 }
 
 /// The queue of a link that a message uses.
@@ -234,7 +236,9 @@ impl Message {
                 }
                 Message::SnapshotRequest { .. } => size_of::<Digest>() + size_of::<u32>(),
                 Message::Snapshot(page) => page.get_wire_size(),
-                Message::SnapshotAttestation(attestation) => Statement::WIRE_SIZE + attestation.signature.0.len(),
+                Message::SnapshotAttestation(attestation) | Message::LateVote(_, attestation) => {
+                    Statement::WIRE_SIZE + attestation.signature.0.len()
+                }
                 Message::SnapshotCertificateRequest => 0,
                 Message::SnapshotCertificate(certificate) => certificate.as_ref().map_or(0, |it| it.get_wire_size()),
                 Message::Transfer(_) => size_of::<Transfer>(),

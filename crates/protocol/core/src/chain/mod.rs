@@ -11,8 +11,8 @@ pub use tree::{BlockTree, Entry};
 
 use slotsim_spec::{recovery, signing};
 use slotsim_types::{
-    Aggregate, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Nanos, NodeId, Output, PayloadId, Proof,
-    Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
+    Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Message, Nanos,
+    NodeId, Output, PayloadId, Proof, Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -25,6 +25,22 @@ pub enum FlushAction {
     Save(SavedBlocks),
     Attest(Statement),
     ReportView(FrozenView),
+    SendLateVote(LateVote),
+}
+
+/// V8: a copy of the vote for `parent`, for the `proposer` of its child of `slot`.
+pub struct LateVote {
+    pub parent: BlockRef,
+    pub slot: Slot,
+    pub proposer: NodeId,
+}
+
+impl LateVote {
+    pub fn send_vote(self, context: &mut Context) {
+        let statement = Statement::new_vote(self.parent);
+        let attestation = Attestation { statement, signature: context.sign_statement(&statement) };
+        context.send(self.proposer, Message::LateVote(self.slot, Box::new(attestation)));
+    }
 }
 
 /// A change that the other parts of a node react to.
@@ -134,6 +150,12 @@ impl Chain {
         tip.reference.slot == slot && tip.get_arrivals().is_complete_at(Nanos::MAX)
     }
 
+    /// V8: returns the tip's vote certificate in a long stall of the votes, in which other nodes may have missed it.
+    pub fn find_tip_announcement(&self) -> Option<Announcement> {
+        let certificate = self.vote_certificate.as_ref().filter(|_| self.tree.is_long_vote_stall())?;
+        Some(Announcement::VoteCertificate(certificate.clone(), None))
+    }
+
     pub fn is_flushing(&self) -> bool {
         !self.flush_actions.is_empty()
     }
@@ -179,6 +201,7 @@ impl Chain {
                     statements.push(statement)
                 }
                 FlushAction::ReportView(view) => context.report(Event::ViewFrozen(view)),
+                FlushAction::SendLateVote(vote) => vote.send_vote(context),
             }
             if is_last {
                 self.durable_tip = self.visible_tip.clone();

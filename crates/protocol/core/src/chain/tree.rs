@@ -170,9 +170,25 @@ impl BlockTree {
         }
     }
 
-    /// Iterates from `block` back to the tip. A stall of the votes makes that arbitrarily long, so callers stop early.
+    /// Iterates from `block` back to the tip. A stall of the votes makes that long, so callers stop early.
     pub fn iter_ancestors(&self, block: &BlockRef) -> impl Iterator<Item = &Entry> + use<'_> {
         std::iter::successors(self.find_entry(block), |entry| self.find_entry(&entry.block.get_parent()))
+    }
+
+    /// Returns the number of blocks after the tip up to the head, or `MAX_UNSAVED_BLOCK_COUNT` if that is lower.
+    pub fn count_unsaved_blocks(&self) -> usize {
+        self.iter_ancestors(&self.get_head().reference).skip(1).take(stalls::MAX_UNSAVED_BLOCK_COUNT).count()
+    }
+
+    /// V8. The first condition is implied by the second, and cheaper.
+    pub fn is_long_vote_stall(&self) -> bool {
+        stalls::is_long_vote_stall(self.entries.len()) && stalls::is_long_vote_stall(self.count_unsaved_blocks())
+    }
+
+    /// Returns the highest slot between the head's and `slot` that has a block.
+    pub fn find_pending_slot(&self, slot: Slot) -> Option<Slot> {
+        let pending_slots = self.get_head().reference.slot + 1..slot;
+        self.entries.iter().map(|entry| entry.reference.slot).rfind(|slot| pending_slots.contains(slot))
     }
 
     /// Returns the entries from the tip to `block`, both included; none if `block` is unknown.

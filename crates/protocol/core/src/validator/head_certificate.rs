@@ -21,6 +21,9 @@ pub fn send_to_candidates(context: &mut Context, chain: &Chain, slot: Slot) {
         [slot + 1, slot + 2].into_iter().flat_map(|slot| config.iter_proposer_candidates(slot)).collect();
     for candidate in candidates.iter().filter(|&candidate| candidate != node) {
         context.send(candidate, Message::Announcement(announcement.clone()));
+        if let Some(announcement) = chain.find_tip_announcement() {
+            context.send(candidate, Message::Announcement(announcement));
+        }
     }
 }
 

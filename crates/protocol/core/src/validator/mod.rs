@@ -86,6 +86,7 @@ impl Validator {
             }
             Message::RelayAcknowledgement(id) => return self.proposer.handle_acknowledgement(follower, from, id),
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),
+            Message::LateVote(slot, vote) => return self.proposer.add_late_vote(context, follower, from, slot, *vote),
             Message::ProofQuery(block) => self.proposer.handle_proof_query(context, follower, from, block),
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
             Message::ObservationDemand(slot) => self.proposer.add_demand(context, from, slot),

@@ -42,6 +42,12 @@ impl Relay {
             Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => is_candidate(block.slot),
             // O7.
             Announcement::PrevoteCertificate(..) if is_candidate(context.get_slot() + 1) => true,
+            // V8.
+            Announcement::VoteCertificate(..)
+                if is_candidate(context.get_slot()) || is_candidate(context.get_slot() + 1) =>
+            {
+                true
+            }
             Announcement::PrevoteCertificate(certificate, _) | Announcement::VoteCertificate(certificate, _) => {
                 is_candidate(certificate.statement.slot)
             }

@@ -3,7 +3,7 @@
 //! A statement is signed only once what it relies on is durable. A prevote usually needs no flush of its own.
 
 use super::{custody::Custody, outcome::OutcomeCheck, recovery::Recovery};
-use crate::chain::FlushAction;
+use crate::chain::{BlockTree, Entry, FlushAction, LateVote};
 use crate::follower::Follower;
 use slotsim_spec::signing::{Proposal, SigningState};
 use slotsim_spec::{recovery, views};
@@ -132,16 +132,26 @@ impl Voter {
                 self.outcome_check.check_outcome(context, rule, entry, parent)
             });
             let Err(refusal) = verdict.map_err(PrevoteRefusal::from) else {
+                let (new_vote, late_vote) = self.decide_late_vote(tree, entry).unzip();
+                let new_vote = new_vote.flatten();
                 self.state.record_prevote(&proposal);
                 self.refusals.clear();
                 let prevote = Statement::new_prevote(block);
                 let is_shard_unflushed = parent_payload.is_some_and(|payload| custody.is_shard_unflushed(&payload));
                 // An outstanding flush may hold the lease or the shard.
-                if !follower.chain.is_flushing() && !self.state.needs_prevote_flush(&proposal, is_shard_unflushed) {
+                let needs_flush = new_vote.is_some() || self.state.needs_prevote_flush(&proposal, is_shard_unflushed);
+                if !follower.chain.is_flushing() && !needs_flush {
+                    late_vote.into_iter().for_each(|vote| vote.send_vote(context));
                     return Some(prevote);
                 }
                 self.state.extend_lease(slot);
-                self.flush_decision(context, follower, custody, [FlushAction::Attest(prevote)]);
+                let attestations = new_vote.into_iter().chain([prevote]).map(FlushAction::Attest);
+                self.flush_decision(
+                    context,
+                    follower,
+                    custody,
+                    attestations.chain(late_vote.map(FlushAction::SendLateVote)),
+                );
                 return None;
             };
             // Only missing data replaces a reason: the deadline or a commit merely ends the wait for what was missing.
@@ -156,6 +166,18 @@ impl Voter {
             }
         }
         None
+    }
+
+    /// V8: returns the late vote that accompanies the prevote for `entry`, and its statement if that is not a repetition.
+    fn decide_late_vote(&mut self, tree: &BlockTree, entry: &Entry) -> Option<(Option<Statement>, LateVote)> {
+        let proposer = entry.proposer.filter(|_| tree.is_long_vote_stall())?;
+        let (parent, slot) = (entry.block.get_parent(), entry.reference.slot);
+        let is_new = self.state.check_late_vote(parent.slot).is_ok();
+        if is_new {
+            self.state.record_vote(parent);
+        }
+        let has_voted = (self.state.voted_slot, self.state.safety.lock) == (parent.slot, parent);
+        has_voted.then(|| (is_new.then(|| Statement::new_vote(parent)), LateVote { parent, slot, proposer }))
     }
 
     /// Votes for the certified block of `slot`, if there is one.

@@ -6,6 +6,7 @@ mod clocks;
 mod custody;
 mod durability;
 mod forwarding;
+mod fuzz_regressions;
 mod hints;
 mod observations;
 mod outcomes;

@@ -106,13 +106,16 @@ fn wiped_builders_recover_their_state_from_a_peer_or_by_replay() {
 /// R3: the first response of 128 blocks ends above r, and below the slots that the node has reported.
 #[test]
 fn wiped_node_with_a_slow_clock_is_not_caught_up_below_its_reported_slot() {
-    for node in [NodeId(3), NodeId(7)] {
+    for (node, second_response_slot) in [(NodeId(3), 0), (NodeId(7), 0), (NodeId(3), 154), (NodeId(7), 154)] {
         let mut cluster = create_cluster(7, 2);
         cluster.run_until_slot(150);
         let (config, reported_slot) = (cluster.protocol.config.clone(), cluster.get_status(node).saved_slot);
         cluster.crash_node(node);
         cluster.hosts[node.as_usize()].disk = Disk::default();
         cluster.hosts[node.as_usize()].clock_offset = -50 * config.timing.slot_duration;
+        drop_messages(&mut cluster, move |slot, _, _, message| {
+            slot < second_response_slot && matches!(message, Message::SyncResponse(it) if it.blocks[0].slot > Slot(1))
+        });
         cluster.restart_node(node);
         while !cluster.get_status(node).is_caught_up {
             assert!(cluster.now < config.get_slot_start(Slot(160)), "node {node} has not caught up");

@@ -2,12 +2,12 @@
 
 use crate::support::*;
 use slotsim_backend::{ModelledBackend, RealBackend};
-use slotsim_core::testing::Cluster;
+use slotsim_core::testing::{Cluster, LATENCY};
 use slotsim_core::{Protocol, create_node, voting::list_rule_names};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Availability, Backend, BidPlan, Config, Event, GossipMode, Header, MILLISECOND, Message, Nanos, NodeId,
-    ProposerSelection, Slot, StatementKind, Workload,
+    Announcement, Availability, Backend, BidPlan, Config, Event, GossipMode, Header, MILLISECOND, Message, Nanos,
+    NodeId, ProposerSelection, Slot, StatementKind, Workload,
 };
 use std::sync::Arc;
 
@@ -218,20 +218,60 @@ fn memory_and_disk_stay_bounded_through_2000_uncertified_blocks() {
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 2004), format!("PP{}PP", "-".repeat(2000)));
 }
 
-/// Known issue: each of these blocks is saved later, and a node holds it and its shard in memory until then.
+/// Returns the outcomes. Asserts that in no slot up to 2,000 the nodes hold more than 50 blocks each, with their shards
+/// and views.
+fn run_vote_stall(mut cluster: Cluster) -> String {
+    let max_count = 3 * 50 * cluster.hosts.len();
+    for slot in 2..=2000 {
+        cluster.run_until_slot(slot);
+        let (memory_count, disk_count) = count_items(&cluster);
+        assert!(
+            memory_count.max(disk_count) <= max_count,
+            "slot {slot}: {memory_count} items in memory, {disk_count} on disk"
+        );
+    }
+    assert_agreement(&cluster, &list_nodes(&cluster), 1900)
+}
+
+/// V8: each of these blocks is saved later, and a node holds it and its shard in memory until then.
 #[test]
-#[should_panic(expected = "buffered items grew")]
 fn memory_stays_bounded_while_blocks_are_certified_and_votes_are_lost() {
     let mut cluster = create_cluster(4, 2);
     drop_messages(
         &mut cluster,
         |_, _, _, message| matches!(message, Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Vote),
     );
-    let [first_count, last_count] = [100, 200].map(|slot| {
-        cluster.run_until_slot(slot);
-        count_items(&cluster).0
+    assert_eq!(run_vote_stall(cluster), "P".repeat(1900));
+}
+
+/// V8: nobody but the proposer votes in time, and its announcement of the late votes' certificate is lost too.
+#[test]
+fn memory_stays_bounded_while_certificates_are_lost_until_the_deadline() {
+    let mut cluster = create_cluster(7, 2);
+    let config = cluster.protocol.config.clone();
+    cluster.filter = Box::new(move |now, _, _, message| {
+        let slot = config.get_slot_at(now);
+        let is_certificate = matches!(
+            message.get_announcement(),
+            Some(Announcement::PrevoteCertificate(..) | Announcement::VoteCertificate(..))
+        );
+        let lossy_times = config.get_slot_start(slot) + 2 * LATENCY..config.get_observation_deadline(slot);
+        (!is_certificate || !lossy_times.contains(&now)).then_some(0)
     });
-    assert!(last_count <= first_count, "buffered items grew from {first_count} to {last_count}");
+    assert_eq!(run_vote_stall(cluster), "P".repeat(1900));
+}
+
+/// A10: each certificate follows the prevotes of the next slot, as on very slow disks.
+#[test]
+fn memory_stays_bounded_while_prevotes_take_longer_than_a_slot() {
+    let mut cluster = create_cluster(4, 2);
+    let delay = cluster.protocol.config.timing.slot_duration * 5 / 4;
+    cluster.filter = Box::new(move |_, _, _, message| match message {
+        Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Prevote => Some(delay),
+        Message::LateVote(..) => Some(delay),
+        _ => Some(0),
+    });
+    assert!(run_vote_stall(cluster).matches('P').count() > 900);
 }
 
 /// A9: only its proposer has the certificate of block 3 until slot 40, and nobody hears that proposer.

@@ -7,7 +7,7 @@
 use crate::{SAFETY, find_violation};
 use slotsim_spec::signing::{self, Proposal, SigningState};
 use slotsim_spec::voting::{self, Ballot, VotingRule};
-use slotsim_spec::{recovery, views::Arrivals};
+use slotsim_spec::{recovery, stalls, views::Arrivals};
 use slotsim_types::{
     Aggregate, BlockRef, BlsSignature, Config, Digest, NodeId, SafetyState, Slot, Statement, StatementKind, View,
 };
@@ -37,6 +37,10 @@ struct Cluster {
     block_limit: usize,
     /// Only this many blocks, the first ones, have a proof.
     proof_limit: usize,
+    /// V8, in any slot and for any certified block.
+    has_late_votes: bool,
+    /// Whether the voting rule allows a violation. The flag says whether the block is in the slot after its parent's.
+    is_allowed: fn(Violation, bool) -> bool,
 }
 
 /// A certified block. The first byte of its id is its index.
@@ -49,6 +53,8 @@ struct Block {
     is_on_time: bool,
     /// The `timely` views ever signed, including those that a wipe has erased since.
     timely_count: usize,
+    /// Whether a late vote made it the tip.
+    is_saved_late: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,6 +62,8 @@ struct Validator {
     has_passed_deadline: bool,
     signing: SigningState,
     timely_blocks: IndexSet,
+    /// With late votes, the blocks that the validator has voted for since its last wipe.
+    voted_blocks: IndexSet,
     restart_slot: Option<Slot>,
 }
 
@@ -108,6 +116,15 @@ enum Action {
     Vote {
         voters: IndexSet,
     },
+    LateVote {
+        validator_index: usize,
+        block_index: usize,
+    },
+    /// A9, as if a long stall had followed the block.
+    Discard {
+        validator_index: usize,
+        block_index: usize,
+    },
     /// The deadline of the first validator that has not passed it.
     Observe {
         head_index: usize,
@@ -126,7 +143,16 @@ enum Action {
 impl Cluster {
     fn new(rule_name: &str, fault: Fault, slot_count: u64, block_limit: usize, proof_limit: usize) -> Cluster {
         let (config, rule) = (Config::new_uniform(VALIDATOR_COUNT as u32, 1), voting::find_rule(rule_name).unwrap());
-        Cluster { config, rule, fault, last_slot: Slot(slot_count), block_limit, proof_limit }
+        Cluster {
+            config,
+            rule,
+            fault,
+            last_slot: Slot(slot_count),
+            block_limit,
+            proof_limit,
+            has_late_votes: false,
+            is_allowed: |_, _| false,
+        }
     }
 
     fn count_byzantine(&self) -> usize {
@@ -147,7 +173,7 @@ impl Cluster {
     fn certify_block(&self, state: &mut State, certification: Certification) -> Option<()> {
         let Certification { parent_index, claimed_view, prevoters, shard_holders } = certification;
         let (config, slot, index) = (&self.config, state.slot, state.blocks.len());
-        let Block { reference: parent, ancestors, is_on_time, timely_count } = state.blocks[parent_index];
+        let Block { reference: parent, ancestors, is_on_time, timely_count, .. } = state.blocks[parent_index];
         let block = BlockRef { slot, id: Digest([index as u8; 32]) };
         let late_count = state.validators.iter().filter(|validator| validator.get_view(&parent) == View::Late).count();
         let is_proven = claimed_view == View::Timely;
@@ -167,17 +193,20 @@ impl Cluster {
                 .ok()?;
             validator.signing.record_prevote(&proposal);
         }
+        // Only a wipe may erase a `timely` view.
+        let kept_count = if self.fault == Fault::Wipes { state.validators.len() - late_count } else { timely_count };
         state.violation = [
             (state.blocks[index - 1].reference.slot == slot, Violation::TwoCertifiedBlocksInSlot),
             (ancestors >> state.tip_index & 1 == 0, Violation::ConflictWithSavedChain),
             (is_proven && !is_on_time, Violation::LateProofAccepted),
-            (!is_proven && state.validators.len() - late_count >= config.get_quorum(), Violation::TimelyProofDropped),
+            (!is_proven && kept_count >= config.get_quorum(), Violation::TimelyProofDropped),
             (
                 is_proven && (shard_holders.count_ones() as usize) < config.get_witness_threshold(),
                 Violation::TooFewShards,
             ),
         ]
         .into_iter()
+        .filter(|&(_, violation)| !(self.is_allowed)(violation, parent.slot + 1 == slot))
         .find_map(|(has_occurred, violation)| has_occurred.then_some(violation));
         state.blocks.push(Block { reference: block, ancestors: ancestors | 1 << index, ..Block::default() });
         if signing::saves_ancestors(StatementKind::Prevote) {
@@ -192,20 +221,49 @@ impl Cluster {
             let signing = &mut state.validators[index].signing;
             signing.check_vote(&self.config, self.config.get_slot_start(state.slot), block.slot).ok()?;
             signing.record_vote(block);
+            state.validators[index].voted_blocks |= u8::from(self.has_late_votes) << block.id.0[0];
         }
         if self.is_quorum(voters) && signing::saves_ancestors(StatementKind::Vote) {
             state.tip_index = state.blocks.len() - 1;
         }
         // These fields restrict no later slot. Resetting them merges states, and can only allow more.
         for Validator { signing, .. } in &mut state.validators {
-            (signing.prevoted_block, signing.voted_slot, signing.safety.lease_slot, signing.frozen_slot) =
-                Default::default();
-            if signing.first_slot <= state.slot {
-                signing.first_slot = Slot::GENESIS;
+            (signing.voted_slot, signing.safety.lease_slot, signing.frozen_slot) = Default::default();
+            if !self.has_late_votes {
+                signing.prevoted_block = BlockRef::default();
+                if signing.first_slot <= state.slot {
+                    signing.first_slot = Slot::GENESIS;
+                }
             }
         }
         state.phase = Phase::Observation;
         Some(())
+    }
+
+    /// A Byzantine proposer can combine the votes of any slots. An honest one combines those of its own slot, so a vote
+    /// from before a wipe does not count.
+    fn cast_late_vote(&self, state: &mut State, validator_index: usize, block_index: usize) -> Option<()> {
+        let (validator, block) = (&mut state.validators[validator_index], state.blocks[block_index].reference);
+        validator.signing.check_late_vote(block.slot).ok()?;
+        validator.signing.record_vote(block);
+        (validator.signing.voted_slot, validator.signing.safety.lease_slot) = Default::default();
+        validator.voted_blocks |= 1 << block_index;
+        let voters = state.validators.iter().filter(|validator| validator.voted_blocks >> block_index & 1 == 1);
+        if voters.count() + self.count_byzantine() >= self.config.get_quorum() {
+            state.blocks[block_index].is_saved_late |= block_index > state.tip_index;
+            state.tip_index = state.tip_index.max(block_index);
+            if state.blocks[block_index..].iter().any(|later| later.ancestors >> block_index & 1 == 0) {
+                state.violation = Some(Violation::ConflictWithSavedChain);
+            }
+        }
+        Some(())
+    }
+
+    fn discard_block(state: &mut State, validator_index: usize, block_index: usize) -> Option<()> {
+        let (validator, block) = (&mut state.validators[validator_index], state.blocks[block_index].reference);
+        let has_certificate = validator.signing.safety.lock == block;
+        stalls::may_discard_block(block.slot, block.slot + 1000, has_certificate, validator.get_view(&block))
+            .then(|| validator.timely_blocks &= !(1 << block_index))
     }
 
     fn create_arrivals(&self, slot: Slot, is_on_time: bool) -> Arrivals {
@@ -292,6 +350,16 @@ impl Model for Cluster {
             }
             Phase::Recovery => {
                 actions.push(Action::StartNextSlot);
+                for validator_index in 0..state.validators.len() {
+                    for block_index in block_indices.clone().skip(1) {
+                        actions
+                            .extend(self.has_late_votes.then_some(Action::LateVote { validator_index, block_index }));
+                        actions.extend(
+                            (block_index <= self.proof_limit)
+                                .then_some(Action::Discard { validator_index, block_index }),
+                        );
+                    }
+                }
                 for tip_index in [0, state.tip_index] {
                     actions.extend(
                         (tip_index..state.blocks.len()).map(|head_index| Action::Recover { head_index, tip_index }),
@@ -309,6 +377,12 @@ impl Model for Cluster {
         match action {
             Action::Certify(certification) => self.certify_block(&mut state, certification)?,
             Action::Vote { voters } => self.cast_votes(&mut state, voters)?,
+            Action::LateVote { validator_index, block_index } => {
+                self.cast_late_vote(&mut state, validator_index, block_index)?
+            }
+            Action::Discard { validator_index, block_index } => {
+                Self::discard_block(&mut state, validator_index, block_index)?
+            }
             Action::Observe { head_index, is_on_time } => self.observe_slot(&mut state, head_index, is_on_time),
             Action::Recover { head_index, tip_index } => self.recover_validator(&mut state, head_index, tip_index)?,
             Action::Wipe { validator_index } => {
@@ -330,6 +404,9 @@ impl Model for Cluster {
             Property::<Self>::always(SAFETY, |_, state| state.violation.is_none()),
             Property::<Self>::sometimes("the last block extends a saved chain", |model, state| {
                 state.blocks.len() > model.block_limit && state.tip_index + 1 == model.block_limit
+            }),
+            Property::<Self>::sometimes("a late vote completes a certificate", |model, state| {
+                !model.has_late_votes || (state.tip_index > 0 && state.blocks[state.tip_index].is_saved_late)
             }),
             Property::<Self>::sometimes("a wiped validator prevotes again", |model, state| {
                 let has_returned = |Validator { signing, .. }: &Validator| {
@@ -367,4 +444,31 @@ fn published_rule_accepts_a_late_proof() {
         Cluster::new("view-merge-unsigned", Fault::Byzantine, 2, 2, 1),
         Some(Violation::LateProofAccepted),
     );
+}
+
+#[test]
+fn late_votes_keep_agreement_beside_a_byzantine_validator() {
+    assert_violation(Cluster { has_late_votes: true, ..Cluster::new("view-merge", Fault::Byzantine, 4, 4, 0) }, None);
+}
+
+#[test]
+fn late_votes_keep_agreement_under_wipes_in_turn() {
+    assert_violation(Cluster { has_late_votes: true, ..Cluster::new("view-merge", Fault::Wipes, 5, 3, 0) }, None);
+}
+
+/// The adversary proposes both outcomes in every slot, which includes every choice of the fallback to `noop`.
+#[test]
+fn fallback_to_noop_keeps_agreement_shards_and_the_views_of_the_next_slot() {
+    use Violation::{LateProofAccepted, TimelyProofDropped};
+    for rule_name in ["view-merge-unsigned", "frozen-only", "committee"] {
+        let mut model = Cluster::new(rule_name, Fault::Byzantine, 4, 3, 2);
+        (model.config.voting_rule.committee_size, model.config.voting_rule.committee_threshold) = (4, 3);
+        model.is_allowed = match rule_name {
+            "view-merge-unsigned" => |violation, is_next_slot| {
+                violation == LateProofAccepted || (violation == TimelyProofDropped && !is_next_slot)
+            },
+            _ => |violation, is_next_slot| matches!(violation, LateProofAccepted | TimelyProofDropped) && !is_next_slot,
+        };
+        assert_violation(model, None);
+    }
 }

@@ -48,6 +48,9 @@ pub fn invalidate_signature(context: &mut Context, output: &mut Output) {
         Output::Send { message: Message::Attestation(attestation), .. } => {
             (attestation.statement, &mut attestation.signature)
         }
+        Output::Send { message: Message::LateVote(_, attestation), .. } => {
+            (attestation.statement, &mut attestation.signature)
+        }
         Output::Send { message: Message::Aggregate(aggregate), .. } => {
             (aggregate.statement, &mut Arc::make_mut(aggregate).signature)
         }

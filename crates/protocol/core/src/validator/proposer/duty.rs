@@ -2,6 +2,7 @@
 
 use super::{
     auction::Auction,
+    late_votes::LateVotes,
     observations::{ObservationCollection, Publication},
     proof_supply::ProofSupply,
     supply,
@@ -12,9 +13,10 @@ use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round
 use crate::follower::Follower;
 use crate::validator::head_certificate;
 use slotsim_spec::auction::{list_timeouts, may_propose};
+use slotsim_spec::stalls::awaits_certificate;
 use slotsim_types::{
-    Aggregate, Announcement, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId,
-    SigningDomain, Slot, Statement, StatementKind, Timer, View,
+    Aggregate, Announcement, Attestation, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message,
+    NodeId, SigningDomain, Slot, Statement, StatementKind, Timer, View,
 };
 use std::sync::Arc;
 
@@ -33,6 +35,7 @@ pub struct Duty {
     block_without_evidence: Option<Arc<Block>>,
     /// The prevote or vote that is being collected for the proposed block.
     collection: Option<(Statement, Collector)>,
+    late_votes: LateVotes,
     /// Ended ones remain, so that their relays' late aggregates count as solicited.
     broadcasts: Vec<Broadcast>,
     broadcast_count: u64,
@@ -52,6 +55,7 @@ impl Duty {
             are_demands_answered: false,
             block_without_evidence: None,
             collection: None,
+            late_votes: LateVotes::default(),
             broadcasts: Vec::new(),
             broadcast_count: 0,
             responsive: Bitmap::default(),
@@ -100,11 +104,25 @@ impl Duty {
         self.announce(context, follower, announcement);
     }
 
+    /// V8.
+    pub fn add_late_vote(&mut self, context: &mut Context, follower: &Follower, signer: NodeId, vote: Attestation) {
+        if let Some(certificate) = self.late_votes.add_vote(context, follower, signer, vote) {
+            context.report(Event::CertificateFormed(certificate.clone()));
+            self.announce(context, follower, Announcement::VoteCertificate(certificate, None));
+        }
+    }
+
     /// Signs and broadcasts the best bid, if the slot has begun and there is still time to prevote. Returns whether it
     /// did. R1 keeps a restart from causing a second block, so nothing is written first.
     pub fn try_propose(&mut self, context: &mut Context, follower: &Follower) -> bool {
         let (config, head_slot) = (context.config, follower.chain.tree.get_head().reference.slot);
         if !may_propose(config, context.now, self.slot, head_slot, || self.observations.has_quorum(context, head_slot))
+        {
+            return false;
+        }
+        let tree = &follower.chain.tree;
+        if let Some(pending_slot) = tree.find_pending_slot(self.slot)
+            && awaits_certificate(tree.count_unsaved_blocks(), pending_slot, self.slot)
         {
             return false;
         }
@@ -165,6 +183,9 @@ impl Duty {
             None => Announcement::Block(block),
         };
         self.announce(context, follower, announcement);
+        if let Some(certificate) = follower.chain.find_tip_announcement() {
+            self.announce(context, follower, certificate);
+        }
         if let Some((proof, holders)) = needed_proof {
             self.start_broadcast(context, follower, proof, context.config.relay_count as usize, Some(&holders));
         }

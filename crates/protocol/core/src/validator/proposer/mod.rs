@@ -3,6 +3,7 @@
 
 mod auction;
 mod duty;
+mod late_votes;
 mod observations;
 mod proof_supply;
 mod supply;
@@ -14,7 +15,7 @@ use crate::follower::Follower;
 use crate::proofs;
 use duty::Duty;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Aggregate, Bid, BlockRef, BroadcastId, Context, NodeId, Slot, Timer};
+use slotsim_types::{Aggregate, Attestation, Bid, BlockRef, BroadcastId, Context, NodeId, Slot, Timer};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -107,6 +108,19 @@ impl Proposer {
         let slot = Round::from_statement(&aggregate.statement).get_collector_slot();
         if let Some(duty) = self.find_or_create_duty(context, slot) {
             duty.add_aggregate(context, follower, relay, aggregate);
+        }
+    }
+
+    pub fn add_late_vote(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+        from: NodeId,
+        slot: Slot,
+        vote: Attestation,
+    ) {
+        if let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == slot) {
+            duty.add_late_vote(context, follower, from, vote);
         }
     }
 
