@@ -30,6 +30,8 @@ A Byzantine builder can still supply the bid, and two Byzantine proposers in a r
 **Test.** `slot_without_a_block_causes_no_noop_bid` and `proposer_that_refuses_every_bid_causes_a_noop_bid`, which the mutants `a1-needless-fallback` and `a1-refused-bids` fail.
 
 **Cost.** One more empty slot if most validators have a large proof and two proposers in a row cannot get it.
+With the jitter of scenario format 3, this change made `both_causes_cost_honest_successors_of_attacked_blocks` fail: the overload split the views of honest block 18, which cost slot 19. The runs first differ by 1 ms in slot 14.
+Seeds 2 to 9 have no such slot before or after, and the unchanged test passes with the jitter of format 4. Its assertion that only attacked blocks lose successors therefore depends on the draws.
 
 ## `equivocating-committee`, from seed 1726
 
