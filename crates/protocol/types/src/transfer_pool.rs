@@ -133,9 +133,9 @@ impl TransferPool {
         let sender = self.senders.entry(from).or_insert_with(create_queue);
         let is_local = origin == TransferOrigin::Client;
         if let Some(pending) = sender.transfers.get_mut(&(nonce, to, amount)) {
-            // Two builders that both forward a transfer would otherwise renew it for each other without end.
-            if is_local || !pending.is_local {
-                (pending.age_slots, pending.is_local) = (0, is_local);
+            // A retransmission is no submission, so it does not postpone the expiry.
+            if is_local {
+                (pending.age_slots, pending.is_local) = (0, true);
             }
             return true;
         }

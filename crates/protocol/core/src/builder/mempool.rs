@@ -1,6 +1,12 @@
 //! Client transfers that no saved block has executed yet.
 
-use slotsim_types::{Context, Message, SharedTransferPool, Slot, Snapshot, Transfer, TransferOrigin};
+use slotsim_types::{
+    Context, MAX_PENDING_TRANSFERS, Message, SharedTransferPool, Slot, Snapshot, Transfer, TransferOrigin,
+};
+use std::collections::VecDeque;
+
+/// The retransmissions of one slot. It is a quarter of the datagrams that a live node can queue.
+const MAX_RETRANSMITTED_MESSAGES: usize = 8192;
 
 /// A transfer stays until the saved state has passed its nonce, so a no-op's transfers are included again.
 #[derive(Default)]
@@ -8,6 +14,8 @@ pub struct Mempool {
     pub pool: SharedTransferPool,
     /// The slot of the latest state that the pool was updated with.
     state_slot: Slot,
+    /// The transfers that wait for their retransmission.
+    due_transfers: VecDeque<Transfer>,
 }
 
 impl Mempool {
@@ -40,8 +48,11 @@ impl Mempool {
 
     /// Drops what is expired, and forwards local transfers again at doubling intervals.
     pub fn handle_deadline(&mut self, context: &mut Context) {
-        let due_transfers = self.pool.lock().advance_slot();
-        due_transfers.into_iter().for_each(|transfer| forward_transfer(context, transfer));
+        self.due_transfers.extend(self.pool.lock().advance_slot());
+        // The others become due again.
+        self.due_transfers.truncate(MAX_PENDING_TRANSFERS);
+        let count = self.due_transfers.len().min(MAX_RETRANSMITTED_MESSAGES / context.config.builder_count as usize);
+        self.due_transfers.drain(..count).for_each(|transfer| forward_transfer(context, transfer));
     }
 }
 
@@ -49,5 +60,36 @@ fn forward_transfer(context: &mut Context, transfer: Transfer) {
     let node = context.node;
     for builder in context.config.iter_builders().filter(|&builder| builder != node) {
         context.send(builder, Message::Transfer(transfer));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::{Backend, Config, NodeId};
+    use std::sync::Arc;
+
+    #[test]
+    fn retransmissions_beyond_the_limit_of_a_slot_follow_in_the_next_ones() {
+        let config = Arc::new(Config::new_uniform(4, 16));
+        let backend = slotsim_backend::RealBackend::from_seed(config.clone()).unwrap();
+        let (mut mempool, saved) =
+            (Mempool::default(), Snapshot { slot: Slot(1), state: backend.create_genesis_state() });
+        for from in 0..1000 {
+            let transfer = Transfer { from, to: 5000, amount: 1, nonce: 0 };
+            assert!(mempool.insert_transfer(transfer, TransferOrigin::Client, Some(&saved)));
+        }
+        let message_counts = [(); 6].map(|()| {
+            let outputs = &mut Vec::new();
+            mempool.handle_deadline(&mut Context {
+                now: 0,
+                node: NodeId(4),
+                config: &config,
+                backend: &backend,
+                outputs,
+            });
+            outputs.len()
+        });
+        assert_eq!(message_counts, [0, 0, 0, 15 * 512, 15 * 488, 0]);
     }
 }

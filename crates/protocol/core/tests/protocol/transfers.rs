@@ -113,6 +113,34 @@ fn only_blocked_transfers_expire_and_a_resubmission_renews_them() {
     assert_eq!(statuses, [Some(PoolStatus::Pending), None, Some(PoolStatus::Pending)]);
 }
 
+/// Returns whether a second builder has a blocked transfer 2,000 slots after its submissions in slots 0 and `last_slot`.
+fn is_forwarded_transfer_kept(last_slot: u32) -> bool {
+    let (mut test, mut other_pool) = (TestPool::new(), TransferPool::default());
+    for slot in 0..last_slot + 2000 {
+        if slot == 0 || slot == last_slot {
+            assert_eq!(test.submit_transfers(1, 1..2), 1);
+            assert!(other_pool.insert_transfer(create_transfer(1, 1), TransferOrigin::Builder, &test.saved));
+        }
+        other_pool.advance_slot();
+        for transfer in test.pool.advance_slot() {
+            assert!(other_pool.insert_transfer(transfer, TransferOrigin::Builder, &test.saved));
+        }
+    }
+    !other_pool.list_transfers().is_empty()
+}
+
+#[test]
+fn blocked_transfer_also_expires_on_the_other_builders() {
+    assert!(!is_forwarded_transfer_kept(0));
+}
+
+/// An open bug: a retransmission does not carry the age of its transfer.
+#[test]
+#[should_panic(expected = "the other builder keeps the transfer")]
+fn blocked_transfer_that_was_submitted_again_also_expires_on_the_other_builders() {
+    assert!(!is_forwarded_transfer_kept(1000), "the other builder keeps the transfer");
+}
+
 #[test]
 fn pool_stays_bounded_if_replacements_spend_the_balances_of_accepted_transfers() {
     let mut test = TestPool::new();
