@@ -225,6 +225,17 @@ fn rejects_undocumented_errors() {
 }
 
 #[test]
+fn malformed_request_may_get_overloaded_and_no_other_503() {
+    let request = Request::Malformed { name: "record -1".into(), expected_statuses: vec![400] };
+    for (status, code, expected) in
+        [(503, "overloaded", 0), (200, "overloaded", 0), (503, "", 1), (500, "overloaded", 1)]
+    {
+        let report = check_default(&append_operation(request.clone(), create_error(status, code)));
+        assert_eq!(report.get_exit_status(), expected, "{report}");
+    }
+}
+
+#[test]
 fn never_passes_with_missing_data() {
     let mut without_audit = create_history();
     without_audit.retain(|entry| !matches!(entry, Entry::FinalAudit { .. }));

@@ -90,8 +90,9 @@ pub fn check_history(entries: &[Entry], options: &CheckOptions) -> Result<Report
 fn check_responses(history: &History, verdict: &mut Verdict) {
     for operation in iter_operations(history.entries) {
         let is_expected = match (&operation.request, &operation.response) {
-            (Request::Malformed { expected_statuses, .. }, Response::Error { status, .. }) => {
-                expected_statuses.contains(status)
+            (Request::Malformed { expected_statuses, .. }, Response::Error { status, code, .. }) => {
+                // A node at its connection limit does not parse the request. An event stream then has status 200.
+                expected_statuses.contains(status) || (code == "overloaded" && [200, 503].contains(status))
             }
             (_, Response::Error { status, code, .. }) => [404, 409, 410, 429, 503].contains(status) && !code.is_empty(),
             (_, response) => !matches!(response, Response::Invalid(_)),

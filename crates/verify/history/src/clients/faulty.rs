@@ -8,13 +8,14 @@ use crate::{
 use futures_util::future::join_all;
 use std::io;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
 };
 
 const STALLED_DOWNLOAD_COUNT: usize = 12;
 /// Small, so that the kernel does not accept a stalled download on the client's behalf.
 const RECEIVE_BUFFER_BYTES: u32 = 4096;
+const MAX_ERROR_BYTES: u64 = 1024;
 
 fn format_get(path: &str) -> String {
     format!("GET {path} HTTP/1.1\r\nHost: node\r\n\r\n")
@@ -44,6 +45,13 @@ fn list_malformed_requests() -> Vec<(&'static str, String, &'static [u16])> {
         ("invalid JSON", format_post(5, "{\"a\":"), &[400, 404, 503]),
         ("truncated body", format_post(100, "{"), &[404, 408, 503]),
     ]
+}
+
+/// Returns whether the rest of a response has the error `overloaded`.
+async fn is_overloaded_response(stream: impl AsyncRead + Unpin) -> bool {
+    let mut bytes = Vec::new();
+    let _ = tokio::time::timeout(REQUEST_TIMEOUT, stream.take(MAX_ERROR_BYTES).read_to_end(&mut bytes)).await;
+    String::from_utf8_lossy(&bytes).contains(r#""error":"overloaded""#)
 }
 
 impl Client {
@@ -82,12 +90,19 @@ impl Client {
     async fn send_malformed_request(&self, node: u32, name: &str, text: &str, expected_statuses: &[u16]) {
         let start_us = get_time_us();
         let exchange = async {
-            let mut status_line = [0; "HTTP/1.1 200".len()];
-            self.send_text(node, text).await?.read_exact(&mut status_line).await?;
-            io::Result::Ok(String::from_utf8_lossy(&status_line["HTTP/1.1 ".len()..]).parse().unwrap_or(0))
+            let (mut stream, mut status_line) = (self.send_text(node, text).await?, [0; "HTTP/1.1 200".len()]);
+            stream.read_exact(&mut status_line).await?;
+            io::Result::Ok((String::from_utf8_lossy(&status_line["HTTP/1.1 ".len()..]).parse().unwrap_or(0), stream))
         };
         let response = match tokio::time::timeout(REQUEST_TIMEOUT, exchange).await {
-            Ok(Ok(status)) => Response::Error { status, code: String::new(), message: String::new() },
+            Ok(Ok((status, stream))) => {
+                let is_refused = !expected_statuses.contains(&status) && is_overloaded_response(stream).await;
+                Response::Error {
+                    status,
+                    code: if is_refused { "overloaded" } else { "" }.into(),
+                    message: String::new(),
+                }
+            }
             Ok(Err(_)) => Response::Disconnected,
             Err(_) => Response::TimedOut,
         };
