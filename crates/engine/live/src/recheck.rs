@@ -84,7 +84,14 @@ mod tests {
                 write_json(&layout.get_host_state_path(0), &state, Durability::Unsynced).unwrap();
             }
             let data_directory = recorded_layout.get_nodes_directory();
-            let endpoint = Endpoint { role: String::new(), index: 0, url: String::new(), pid: None, data_directory };
+            let endpoint = Endpoint {
+                role: String::new(),
+                index: 0,
+                url: String::new(),
+                pid: None,
+                data_directory,
+                chain_id: None,
+            };
             write_json(&layout.get_endpoints_path(), &[endpoint], Durability::Unsynced).unwrap();
             assert_eq!(has_continued_elsewhere(&layout, &host_layout, 0), expected);
         }

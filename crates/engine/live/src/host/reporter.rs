@@ -34,6 +34,8 @@ pub struct Endpoint {
     /// `None` while the node is down.
     pub pid: Option<i32>,
     pub data_directory: PathBuf,
+    /// Lets a client tell the node from that of another run with the same URL. It is absent before version 0.5.0.
+    pub chain_id: Option<String>,
 }
 
 pub struct Report {
@@ -130,7 +132,14 @@ pub fn write_endpoints<'a>(
         let (role, index) = get_role_and_index(&genesis.config, node);
         let url = format_url(*addresses.get(node.as_usize())?);
         let data_directory = get_node_layout(node).get_node_arguments(&genesis.config, node).data_directory;
-        Some(Endpoint { role: role.into(), index, url, pid, data_directory })
+        Some(Endpoint {
+            role: role.into(),
+            index,
+            url,
+            pid,
+            data_directory,
+            chain_id: Some(genesis.config.chain_id.to_string()),
+        })
     };
     write_json(
         &layout.get_endpoints_path(),
