@@ -189,7 +189,7 @@ impl Coordinator<'_> {
         if !has_started && self.cluster_client.is_some() {
             return Ok(false);
         }
-        lower_thread_priority();
+        lower_thread_priority(shared_plan.get_copy().clock);
         let (plan, config) = (shared_plan.get_copy(), &self.genesis.config);
         // An earlier coordinator has then checked the last slot, and was lost during the final check.
         let is_last_slot_checked = (plan.is_stop_requested && !plan.is_interrupted)
@@ -333,7 +333,7 @@ impl Coordinator<'_> {
         };
         thread::scope(|scope| {
             let thread = scope.spawn(|| {
-                lower_thread_priority();
+                lower_thread_priority(check_loop.plan.clock);
                 check_loop.check_slots()
             });
             let mut supervise_hosts = || -> Result<()> {

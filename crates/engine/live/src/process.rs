@@ -7,6 +7,7 @@ use std::process::Command;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
 use nix::unistd::{Pid, getppid};
+use slotsim_clock::ClockMode;
 
 /// Returns a command that runs `slotsim <subcommand>`.
 ///
@@ -27,8 +28,30 @@ pub fn create_child_command(subcommand: &str) -> Command {
     command
 }
 
-/// Lowers the priority of the calling thread, and of the threads that it starts later, below that of the nodes.
-pub fn lower_thread_priority() {
-    // SAFETY: `nice` accesses no memory. It cannot fail for a positive increment.
-    unsafe { nix::libc::nice(10) };
+/// On the wall clock, lowers the priority of the calling thread, and of the threads that it starts later, below that of the nodes.
+///
+/// The protocol clock waits for the coordinator, so there a lower priority would only let other programs hold the run.
+pub fn lower_thread_priority(clock: ClockMode) {
+    if clock == ClockMode::Wall {
+        // SAFETY: `nice` accesses no memory. It cannot fail for a positive increment.
+        unsafe { nix::libc::nice(10) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn priority_is_lowered_only_on_the_wall_clock() {
+        // SAFETY: `nice` accesses no memory.
+        let read_niceness = || unsafe { nix::libc::nice(0) };
+        for (clock, increment) in [(ClockMode::Paced, 0), (ClockMode::Fast, 0), (ClockMode::Wall, 10)] {
+            let thread = std::thread::spawn(move || {
+                lower_thread_priority(clock);
+                read_niceness()
+            });
+            assert_eq!(thread.join().unwrap(), (read_niceness() + increment).min(19));
+        }
+    }
 }
