@@ -104,7 +104,8 @@ impl Checker {
         });
         let faulty_count = self.count_honest(&faulty.subtract(holders)) + self.byzantine.len();
         let required_count = self.witness_threshold + third.saturating_sub(faulty_count);
-        if self.excesses.is_empty() {
+        // The audit of a save can be judged after losses that never coincided, and the frames have counted those that did.
+        if self.excesses.is_empty() && (occasion != SAVE_OCCASION || holders.len() < self.witness_threshold) {
             self.check_faulty_validators(&lost_disks, &Bitmap::default());
         }
         if holders.len() < self.witness_threshold {

@@ -72,8 +72,10 @@ impl Checker {
         }
     }
 
-    /// Returns the validators that have been Byzantine or lost disk contents in `slot` or later.
+    /// Returns the validators that have been Byzantine or lost disk contents in `slot` or later, or have not reported since a loss.
     pub(super) fn list_faulty_validators(&self, slot: Slot) -> Bitmap {
-        self.list_validators(|_, state| state.was_byzantine_since(slot) || state.has_lost_disk_since(slot))
+        self.list_validators(|_, state| {
+            state.was_byzantine_since(slot) || state.has_lost_disk_since(slot) || state.has_pending_disk_loss
+        })
     }
 }

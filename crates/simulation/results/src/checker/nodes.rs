@@ -29,7 +29,7 @@ pub(super) struct NodeState {
     /// A builder that lacks the execution state of its head.
     pub is_lagging: bool,
     /// The disk lost data since the node last started.
-    has_pending_disk_loss: bool,
+    pub has_pending_disk_loss: bool,
     /// The store was replaced by a copy since then.
     is_disk_replaced: bool,
     pub restart_slot: Option<Slot>,

@@ -78,6 +78,29 @@ fn disk_that_is_erased_with_its_event_log_counts_as_faulty() {
 }
 
 #[test]
+fn validator_of_a_lost_host_counts_as_faulty_in_later_slots_and_excuses_no_other_shard() {
+    for (holder_count, expected_status) in [(6, PromiseStatus::Holds), (5, PromiseStatus::Violated)] {
+        let mut run = create_run(0..holder_count, 0..holder_count);
+        run.alter_events(|_, node, _| node != 9);
+        run.add_measurement(get_time(1, 0), 9, Measurement::DiskLost(NodeId(9)));
+        run.add_measurement(get_time(1, 1), 9, Measurement::NodeUnobserved(NodeId(9)));
+        assert_availability(run, expected_status, "");
+    }
+}
+
+#[test]
+fn losses_that_follow_each_other_before_an_audit_is_judged_do_not_exceed_the_fault_model() {
+    for (last_loss_slot, expected) in [(ERASE_SLOT, None), (5, Some(5))] {
+        let mut run = create_run(0..6, 0..6);
+        for (node, loss_slot) in (6..).zip([5, 5, 5, last_loss_slot]) {
+            run.add_measurement(get_time(2, 0), node, Measurement::NodeUnobserved(NodeId(node)));
+            run.restart_node(node, loss_slot, loss_slot, 0, true);
+        }
+        assert_eq!(run.check().0.fault_model_exceeded_in_slot, expected);
+    }
+}
+
+#[test]
 fn payload_whose_shards_are_erased_before_the_audit_does_not_pass() {
     let mut run = create_run(0..10, 0..3);
     erase_disks(&mut run, 3..6, ERASE_SLOT);
