@@ -21,4 +21,4 @@ event. The same run then has no excess. `host_that_is_lost_while_the_check_catch
 `check_of_an_old_copy_does_not_record_lost_disks_before_the_failover`. They do not compile without the fix, so they were not seen to fail.
 The script passes with 6 marked slots.
 
-**Cost.** Unobserved nodes count as down, also in the cause of a stall.
+**Cost.** Nodes whose events are gone count as down, also in the cause of a stall. [The others do not](bug-lost-host-counts-as-down-early.md).

@@ -36,6 +36,7 @@ mod remote;
 mod resources;
 mod resume;
 mod setup;
+mod stops;
 mod stopwatch;
 mod stored_data;
 mod supervision;

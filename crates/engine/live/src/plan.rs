@@ -16,6 +16,7 @@ use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_
 use crate::membership::{Acceptance, Membership, list_initial_hosts};
 use crate::remote::ClockFigures;
 use crate::resources::CpuTime;
+use crate::stops::StopHistory;
 use crate::volatile_views::EncodedProof;
 
 /// The most slots that a run continues past its `extra_slots` while nodes still save blocks or recover.
@@ -328,6 +329,8 @@ pub struct HostState {
     pub stopped_nodes: Vec<NodeId>,
     /// On the wall clock: the start and the end of the latest stop of the agent itself, as by Ctrl-Z.
     pub suspension: Option<(Nanos, Nanos)>,
+    /// Every stop of either kind so far.
+    pub stops: StopHistory,
     /// The longest delay between the scheduled time of a crash or pause and its signal.
     pub max_signal_delay: Nanos,
     pub max_validator_memory_bytes: u64,

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
 use slotsim_node::{LogEntry, LogItem};
-use slotsim_results::{EventCollector, Measurement};
+use slotsim_results::{EventCollector, FailureKind, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::cluster_client::ClusterClient;
@@ -21,6 +21,7 @@ use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
 use crate::check_loop::MAX_UNCHECKED_SLOTS;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, Plan};
+use crate::stops::StopHistory;
 use crate::tail::{EventSource, record_entry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -41,6 +42,7 @@ struct HostBuffer {
     has_later_entries: bool,
     is_loss_recorded: bool,
     flush_history: FlushHistory,
+    stops: StopHistory,
 }
 
 impl HostBuffer {
@@ -55,11 +57,27 @@ impl HostBuffer {
     fn select_loss_measurement(&self, plan: &Plan, slot_duration: Nanos) -> fn(NodeId) -> Measurement {
         let max_time = self.end_time.max(0) + (MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration;
         let is_behind = plan.clock != ClockMode::Wall && plan.get_time() > Some(max_time);
-        if (is_behind && self.queues.values().all(VecDeque::is_empty)) || self.is_far_ahead_of_check(slot_duration) {
+        if self.is_far_ahead_of_check(slot_duration) {
+            Measurement::DiskUnreadable
+        } else if is_behind && self.queues.values().all(VecDeque::is_empty) {
             Measurement::NodeUnobserved
         } else {
             Measurement::DiskLost
         }
+    }
+
+    /// Returns what the slot that ends at `slot_end` records for the nodes of a lost host.
+    fn record_loss(&mut self, plan: &Plan, slot_end: Nanos, slot_duration: Nanos) -> Vec<Measurement> {
+        let nodes = self.queues.keys().copied();
+        let mut measurements = Vec::from_iter(nodes.clone().map(self.select_loss_measurement(plan, slot_duration)));
+        // The entries of each slot make the nodes observed again, so this repeats until the check is near the loss.
+        self.is_loss_recorded = !self.is_far_ahead_of_check(slot_duration);
+        if self.is_loss_recorded && self.end_time < slot_end {
+            measurements.extend(nodes.map(Measurement::NodeUnobserved));
+        } else if self.is_loss_recorded {
+            self.add_measurement(Measurement::NodeUnobserved);
+        }
+        measurements
     }
 
     /// Queues a measurement for every node, after all that was gathered.
@@ -109,6 +127,7 @@ impl RemoteEvents {
                 has_later_entries: true,
                 is_loss_recorded: false,
                 flush_history: flush_histories.get(host_index).cloned().unwrap_or_default(),
+                stops: StopHistory::default(),
             }));
             let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
             thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
@@ -136,6 +155,17 @@ impl RemoteEvents {
             hosts.push(history.clone());
         }
         FlushHistories { hosts }.write_file(&self.layout)
+    }
+
+    /// Records the nodes that were stopped in the slot that ends at `slot_end`. The supervisor sees only those that are stopped now.
+    fn record_stops(&self, slot_end: Nanos, collector: &mut EventCollector) {
+        for (buffer, index) in self.buffers.iter().zip(0..) {
+            for (time, node) in buffer.lock().stops.iter_stopped_nodes(slot_end - self.slot_duration..slot_end) {
+                let (kind, node, host) = (FailureKind::NodeStopped, Some(node), Some(index));
+                collector
+                    .record_measurement(time, Measurement::UnplannedFailure { kind, node, host, wall_time_lost: 0 });
+            }
+        }
     }
 
     /// Records a failure of the hosts that were cut off from others in the slot that ends at `slot_end`.
@@ -203,6 +233,7 @@ fn gather_events(
                 }
                 (buffer.end_time, buffer.has_later_entries) = (batch.end_time, batch.has_later_entries);
                 buffer.is_loss_recorded = false;
+                buffer.stops.clone_from(&batch.report.0.state.stops);
                 if let Some(links) = batch.links {
                     buffer.links_end_time = links.end_time;
                     buffer.link_cuts.add_cuts(links.cuts);
@@ -248,6 +279,7 @@ impl EventSource for RemoteEvents {
             "the check was waiting for a host that does not answer"
         );
         self.record_link_cuts(watermark, collector);
+        self.record_stops(watermark, collector);
         self.record_lost_stores(watermark, collector)?;
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
@@ -265,15 +297,8 @@ impl EventSource for RemoteEvents {
             has_later_entries |= buffer.has_later_entries && !is_lost;
             // The audit cannot read a lost host's disk from now on, even if the check has not reached its last entry.
             if is_lost && !buffer.is_loss_recorded {
-                let create_measurement =
-                    buffer.select_loss_measurement(&self.cluster_client.get_plan(), self.slot_duration);
-                for &node in buffer.queues.keys() {
-                    collector.record_measurement(watermark - 1, create_measurement(node));
-                }
-                // The entries of each slot make the nodes observed again, so this repeats until the check is near the loss.
-                if !buffer.is_far_ahead_of_check(self.slot_duration) {
-                    buffer.is_loss_recorded = true;
-                    buffer.add_measurement(Measurement::NodeUnobserved);
+                for measurement in buffer.record_loss(&self.cluster_client.get_plan(), watermark, self.slot_duration) {
+                    collector.record_measurement(watermark - 1, measurement);
                 }
             }
         }
@@ -301,6 +326,7 @@ mod tests {
             has_later_entries: true,
             is_loss_recorded: false,
             flush_history: FlushHistory::default(),
+            stops: StopHistory::default(),
         }
     }
 
@@ -324,7 +350,17 @@ mod tests {
     }
 
     #[test]
+    fn nodes_of_a_lost_host_are_unobserved_from_the_first_slot_whose_events_are_missing() {
+        let expected = [Measurement::DiskLost(NodeId(0)), Measurement::NodeUnobserved(NodeId(0))];
+        for (slot_end, expected_count) in [(10 * SECOND, 1), (11 * SECOND, 2)] {
+            let mut buffer = create_buffer();
+            assert_eq!(buffer.record_loss(&Plan::default(), slot_end, SECOND), expected[..expected_count]);
+            assert_eq!(buffer.queues[&NodeId(0)].len(), 2 - expected_count);
+        }
+    }
+
+    #[test]
     fn host_that_is_lost_while_the_check_catches_up_is_not_backdated() {
-        assert_ne!(select_measurement(100, true), Measurement::DiskLost(NodeId(0)), "the loss is backdated");
+        assert_eq!(select_measurement(100, true), Measurement::DiskUnreadable(NodeId(0)), "the loss is backdated");
     }
 }

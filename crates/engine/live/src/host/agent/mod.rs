@@ -91,6 +91,7 @@ pub struct Agent {
     reported_at: Instant,
     /// The time of the previous iteration of the event loop.
     active_at: Option<Nanos>,
+    stops_updated_at: Nanos,
     is_report_due: bool,
     stop_requested_at: Option<Instant>,
 }
@@ -138,6 +139,7 @@ impl Agent {
             started_at: Instant::now(),
             reported_at: Instant::now(),
             active_at: None,
+            stops_updated_at: 0,
             is_report_due: true,
             stop_requested_at: None,
         };
@@ -241,6 +243,7 @@ impl Agent {
             }
             if has_child_changed {
                 self.nodes.keys().copied().collect::<Vec<_>>().into_iter().try_for_each(|id| self.reap_node(id))?;
+                self.update_stopped_nodes();
             }
         }
         Ok(())

@@ -62,6 +62,20 @@ impl Agent {
             && end - start > MIN_SUSPENSION_DURATION
         {
             (self.state.suspension, self.is_report_due) = (Some((start, end)), true);
+            let slot_duration = self.context.config.timing.slot_duration;
+            self.state.stops.add_stop(start..=end, self.nodes.keys().copied().collect(), slot_duration);
+        }
+    }
+
+    /// Finds the nodes that are stopped from outside on the wall clock. Those of the previous call count as stopped until now.
+    pub(super) fn update_stopped_nodes(&mut self) {
+        let Some(now) = self.get_running_time().filter(|_| self.context.clock.is_none()) else { return };
+        let nodes = self.nodes.values().filter(|node| node.is_stopped_from_outside());
+        let previous_nodes = std::mem::replace(&mut self.state.stopped_nodes, nodes.map(|node| node.id).collect());
+        let previous_time = std::mem::replace(&mut self.stops_updated_at, now);
+        for (start, nodes) in [(previous_time, &previous_nodes), (now, &self.state.stopped_nodes)] {
+            let slot_duration = self.context.config.timing.slot_duration;
+            self.state.stops.add_stop(start..=now, nodes.iter().copied().collect(), slot_duration);
         }
     }
 
@@ -77,10 +91,7 @@ impl Agent {
         self.state.time = self.get_running_time().unwrap_or(self.state.time);
         match self.context.clock.clone() {
             Some(clock) => self.update_clock_state(&clock),
-            None => {
-                let nodes = self.nodes.values().filter(|node| node.is_stopped_from_outside());
-                self.state.stopped_nodes = nodes.map(|node| node.id).collect();
-            }
+            None => self.update_stopped_nodes(),
         }
         let pids = self.nodes.values().map(|node| (node.id, node.get_pid().filter(|_| node.is_listening()))).collect();
         self.report_sender.send(Report { state: self.state.clone(), pids }).ok().context("the reporter thread ended")

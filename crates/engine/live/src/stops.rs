@@ -1,0 +1,66 @@
+//! When a host's nodes were stopped from outside on the wall clock. The host keeps this, because no coordinator may run meanwhile.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+use slotsim_types::{Nanos, NodeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Stop {
+    times: RangeInclusive<Nanos>,
+    nodes: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StopHistory(Vec<Stop>);
+
+impl StopHistory {
+    /// Merges the stop into the previous one if that has the same nodes and reaches the preceding slot, or if both are inside one
+    /// slot. The history therefore gains at most two stops a slot.
+    pub fn add_stop(&mut self, times: RangeInclusive<Nanos>, nodes: BTreeSet<NodeId>, slot_duration: Nanos) {
+        let get_slot = |time: &Nanos| time.div_euclid(slot_duration);
+        match self.0.last_mut() {
+            _ if nodes.is_empty() => {}
+            Some(last)
+                if get_slot(last.times.start().min(times.start())) == get_slot(times.end())
+                    || (last.nodes == nodes && get_slot(last.times.end()) + 1 >= get_slot(times.start())) =>
+            {
+                last.times = *last.times.start().min(times.start())..=*times.end();
+                last.nodes.extend(nodes);
+            }
+            _ => self.0.push(Stop { times, nodes }),
+        }
+    }
+
+    /// Iterates over the nodes that were stopped during `times`, each with the first such time of a stop.
+    pub fn iter_stopped_nodes(&self, times: Range<Nanos>) -> impl Iterator<Item = (Nanos, NodeId)> {
+        let stops =
+            self.0.iter().filter(move |stop| *stop.times.start() < times.end && *stop.times.end() >= times.start);
+        stops.flat_map(move |stop| stop.nodes.iter().map(move |&node| (times.start.max(*stop.times.start()), node)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::HostState;
+
+    #[test]
+    fn ended_stops_outlast_their_agent_and_cover_only_their_own_slots_and_nodes() {
+        let mut state = HostState::default();
+        for (times, nodes) in
+            [(12..=12, &[1][..]), (12..=25, &[1]), (25..=50, &[]), (52..=53, &[1]), (55..=56, &[2]), (61..=62, &[3])]
+        {
+            state.stops.add_stop(times, nodes.iter().copied().map(NodeId).collect(), 10);
+        }
+        let stops =
+            serde_json::from_value::<HostState>(serde_json::to_value(state).unwrap()).unwrap().into_totals().stops;
+        let reports = (0..9).flat_map(|slot| stops.iter_stopped_nodes(10 * slot..10 * slot + 10));
+        assert_eq!(
+            Vec::from_iter(reports.map(|(time, node)| (time, node.0))),
+            [(12, 1), (20, 1), (52, 1), (52, 2), (61, 3)]
+        );
+        assert_eq!(stops.0.len(), 3);
+    }
+}
