@@ -23,10 +23,10 @@ These failed once or twice at load averages of 130 to 500. We ran four of them o
 
 | Test | Failure | Cause and fix |
 |---|---|---|
-| `host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes` | A timeout | Reproduced: the run stopped because the clock had waited 14 s for the checker. The coordinator had a niceness of 10 and its checker 19, so other programs starved them. The priority is now lowered only on the wall clock (`priority_is_lowered_only_on_the_wall_clock`). |
-| `injected_faults_and_resume_work_on_the_fast_clock`, `old_run_directory_reports_no_expired_payload_as_lost` | A timeout | The same cause: they finished only once the loops had ended after 240 s. They also had one timeout of 120 s for 60 slots, which now applies to each slot. |
+| `host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes` | A timeout | Reproduced: the run stopped because the clock had waited 14 s for the checker. The coordinator had a niceness of 10 and its checker 19, so other programs starved them. The priority is now lowered only on the wall clock (`priority_is_lowered_only_on_the_wall_clock`), and the test then passed beside the loops. |
+| `injected_faults_and_resume_work_on_the_fast_clock`, `old_run_directory_reports_no_expired_payload_as_lost` | A timeout | Probably one timeout of 120 s for 60 slots, because both took over 250 s beside the loops. It now applies to each slot, and both passed in two such runs. |
 | `stall_of_every_node_or_of_the_disk_costs_no_slot_on_the_paced_clock` | Fewer than two stalls were recorded with over 4 s. | Read from the code: `wall_seconds_lost` came from the stopwatch for timeouts, which counts at most 250 ms between two readings of the starved coordinator. It is now true wall time (`stall_includes_the_wall_time_that_the_stopwatch_has_missed`). |
 | `resumes_after_sigkill_and_after_ctrl_c` | Its ports changed. | Read from the code: they were free for the runs of other tests from the kill until `resume`. The test now reserves them, which leaves only the start of `resume`. |
-| `interrupted_live_run_continues_from_its_node_data` | The fixture on the wall clock proved no later slot. | Not reproduced. The old fixtures keep the wall clock, which waits for nothing. |
+| `interrupted_live_run_continues_from_its_node_data` | The fixture on the wall clock proved no later slot. | Reproduced in one of two runs, and **not fixed**. The old fixtures keep the wall clock, which waits for nothing, so their blocks got no quorum. The test needs an idle machine. |
 
 `download_that_advances_outlasts_the_timeout_on_both_clocks` depended on real sleeps. It now gives the probe scripted responses, and also covers a download that stalls.
