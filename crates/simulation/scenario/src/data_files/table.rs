@@ -42,10 +42,28 @@ impl Row {
         self.get_cell(0).starts_with('#')
     }
 
-    /// Returns whether the first cell is like `#N/A` or `####`, and a number follows it.
-    fn has_formula_error(&self) -> bool {
-        let is_error = |text: &str| !text.is_empty() && !starts_with_digit(text) && !text.contains(' ');
-        self.get_cell(0).strip_prefix('#').is_some_and(is_error) && self.iter_cells().any(starts_with_digit)
+    /// Returns whether the first cell is like `#N/A`, `#REF!` or `####`, and a number follows it. If `is_numeric_column`,
+    /// any word in capitals counts, such as the German `#NV`.
+    fn has_formula_error(&self, is_numeric_column: bool) -> bool {
+        let is_capital = |character: char| character.is_uppercase() || "/_".contains(character);
+        self.find_prefixed_word().is_some_and(|word| {
+            word == "N/A"
+                || word.chars().all(|character| character == '#')
+                || (word.ends_with(['!', '?']) && !word.contains(char::is_lowercase))
+                || (is_numeric_column && word.chars().all(is_capital))
+        })
+    }
+
+    /// Returns the text after `#` in the first cell, if that is one word and another cell starts with a digit.
+    fn find_prefixed_word(&self) -> Option<&str> {
+        let word = self.get_cell(0).strip_prefix('#').filter(|text| !text.is_empty() && !text.contains(' '));
+        word.filter(|_| self.iter_cells().any(starts_with_digit))
+    }
+
+    /// Returns whether the first cell is like `#7` or `#1,000`.
+    fn has_row_number(&self) -> bool {
+        let text = self.get_cell(0).strip_prefix('#').unwrap_or_default().trim();
+        starts_with_digit(text) && !text.contains(char::is_alphabetic)
     }
 
     /// Iterates over the indices of the cells that spell `name`.
@@ -106,9 +124,16 @@ impl Table {
         for row in iter_rows() {
             let is_comment = row.has_comment_prefix()
                 && match &first_plain_row {
-                    None => row.get_cell(0)[1..].trim().parse::<u64>().is_err(),
-                    Some(plain_row) => !(starts_with_digit(plain_row.get_cell(0)) && row.has_formula_error()),
+                    None => !row.has_row_number() && !row.has_formula_error(false),
+                    Some(plain_row) => !row.has_formula_error(starts_with_digit(plain_row.get_cell(0))),
                 };
+            if is_comment
+                && first_plain_row.is_none()
+                && row.find_prefixed_word().is_some_and(|word| !word.starts_with('#'))
+            {
+                let message = "every row starts with `#`, and this one has no row number; write `# ` before a comment";
+                return Err(DataError::new(row.line, message));
+            }
             numbered_comment_count += usize::from(is_comment && starts_with_digit(&row.get_cell(0)[1..]));
             if !is_comment && row.iter_cells().skip(column_count).any(|cell| !cell.is_empty()) {
                 let message = format!(

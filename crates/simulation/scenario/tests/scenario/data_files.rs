@@ -247,3 +247,21 @@ fn triangle_without_a_diagonal_and_region_named_min_are_read() {
         assert_eq!(describe_network(&load_with_file(LATENCY, contents, &[]).unwrap())[..3], ["a=1", "b=1", "min=1"]);
     }
 }
+
+#[test]
+fn commented_labels_are_skipped_and_formatted_row_numbers_and_errors_are_not() {
+    let header = "block,proving_ms,payload_bytes";
+    for rows in [
+        "3fa9,1,1000\n#ab12,9,9000\nc0de,2,2000",
+        "1,1,1000\n##2,9,9000\n#outlier:2,9,9000\n#outliers, 3 removed\n3,2,2000",
+        "#999,1,1000\n##7,9,9000\n\"#1,000\",2,2000",
+        "a,1,1000\n#US,9,9000\n#N/A,2,2000",
+        "a,1,1000\n#REF!,2,2000",
+        "1,1,1000\n#NV,2,2000",
+    ] {
+        let blocks = list_blocks(&load_with_file(WORKLOAD, format!("{header}\n{rows}"), &[]).unwrap(), 30);
+        let sizes = std::collections::BTreeSet::from_iter(blocks.iter().map(|block| block.1));
+        assert_eq!(sizes, [1000, 2000].into(), "{rows}");
+    }
+    assert_refused(WORKLOAD, format!("{header}\n#1234,1,1\n#3fa9,2,2"), "line 3: every row starts with `#`");
+}
