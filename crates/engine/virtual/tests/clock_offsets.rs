@@ -54,3 +54,21 @@ fn clock_that_is_behind_hides_no_delay() {
         assert!(row.payload_delay_ms > Some(395.0) && row.proof_delay_ms > Some(395.0), "{row:?}");
     }
 }
+
+#[test]
+fn clock_that_is_behind_exceeds_the_bound_only_beside_a_delay() {
+    for (protocol, nodes) in [
+        ("", "validators = '0'"),
+        ("availability = 'sampling'\nsample_count = 4", "validators = '0'"),
+        ("observations = 'always'", "validators = 'all'\nbuilders = 'all'"),
+    ] {
+        let offset = format_fault("clock-offset", "1-40", &format!("{nodes}\namount = '-400ms'"));
+        let delay = format_fault("delay", "1-40", "groups = [{ validators = '0' }]\namount = '350ms'");
+        for delay in ["", &delay] {
+            let scenario = create_scenario(1, 7, &format!("[protocol]\n{protocol}\n{offset}{delay}"));
+            let bound =
+                slotsim_virtual::run_in_memory(&scenario, Default::default()).unwrap().summary.slots.delay_bound;
+            assert_eq!(bound.exceeded, !delay.is_empty(), "{protocol}: {bound:?}");
+        }
+    }
+}

@@ -4,7 +4,8 @@ use crate::arrivals::{Arrival, ArrivalKey, Arrivals, OffsetArrival, OffsetArriva
 use crate::histogram::BinScale;
 use crate::recording::{Frame, MilestoneKind, SampleKind};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
+use slotsim_spec::ProposerRules;
+use slotsim_types::{Availability, Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The arrivals of a view lie within this many latest steps of its clock, and concern one of this many latest releases.
@@ -103,16 +104,38 @@ impl ClockHistory {
                 if samples.groups[key].validators.contains(validator)
                     && validators.insert(validator)
                     && let Some(time) = arrival.reported_at.or_else(convert_reading)
-                    && self
-                        .iter_intervals(validator)
-                        .any(|(step, end)| (step.start..end).contains(&time) && step.error != skew)
+                    && let Some(offset) = self.find_offset(validator, time)
                 {
-                    let time = scale.round_time_up(time + skew - config.get_slot_start(key.slot));
+                    // A validator requests its samples only when the slot has begun on its own clock.
+                    let slot_start = config.get_slot_start(key.slot);
+                    let is_sampled =
+                        key.kind == SampleKind::PayloadArrival && config.availability != Availability::Full;
+                    let idle_time =
+                        release.filter(|_| is_sampled).map_or(0, |release| (slot_start - offset - release.2).max(0));
+                    let time = scale.round_time_up(time + skew - idle_time - slot_start);
                     *counts.entry(*key).or_default().entry(OffsetArrival { bin: arrival.bin, time }).or_default() += 1;
                 }
             }
         }
         counts
+    }
+
+    /// Returns the injected offset of each candidate for proposer whose slot got evidence during `frame`.
+    pub fn list_candidate_offsets(&self, config: &Config, frame: &Frame) -> Vec<(Slot, NodeId, Nanos)> {
+        let mut offsets = Vec::new();
+        for milestone in &frame.milestones {
+            if let MilestoneKind::EvidenceFormed { slot, .. } = milestone.kind {
+                let find_offset = |node| Some((slot, node, self.find_offset(node, milestone.time)?));
+                offsets.extend(config.iter_proposer_candidates(slot).filter_map(find_offset));
+            }
+        }
+        offsets
+    }
+
+    /// Returns the injected offset of a clock at `time`, unless it is 0.
+    fn find_offset(&self, validator: NodeId, time: Nanos) -> Option<Nanos> {
+        let (step, _) = self.iter_intervals(validator).find(|(step, end)| (step.start..*end).contains(&time))?;
+        Some(step.error - self.scenario.get_clock_skew(validator)).filter(|&offset| offset != 0)
     }
 
     /// Returns the first true time from `min_time` on at which the clock showed `reading`, or else `min_time`. A clock

@@ -303,6 +303,10 @@ impl Recorder {
         if !offset_arrivals.is_empty() {
             self.add_entry(Entry::OffsetArrivals(offset_arrivals))?;
         }
+        let candidate_offsets = self.schedule.clocks.list_candidate_offsets(&self.options.config, &frame);
+        if !candidate_offsets.is_empty() {
+            self.add_entry(Entry::CandidateOffsets(candidate_offsets))?;
+        }
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.checker.has_open_failure() {
             self.add_entry(Entry::Failures(FrameFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;

@@ -51,6 +51,8 @@ pub(crate) enum Entry {
     QuorumSides(Vec<Bitmap>),
     /// It precedes the frame that it describes, unless it is empty.
     OffsetArrivals(crate::arrivals::OffsetArrivals),
+    /// The injected clock offsets of a slot's candidates for proposer when its evidence formed. It precedes that frame.
+    CandidateOffsets(Vec<(Slot, NodeId, Nanos)>),
 }
 
 impl Entry {

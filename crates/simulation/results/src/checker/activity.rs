@@ -33,6 +33,10 @@ pub(super) struct SlotActivity {
     /// stands. Both are in order of time.
     pub evidence_times: Vec<(View, Nanos)>,
     pub bid_times: Vec<(View, Nanos)>,
+    /// The injected clock offsets of the candidates when evidence formed.
+    pub candidate_offsets: BTreeMap<NodeId, Nanos>,
+    /// Validators whose clock an injected offset had put behind.
+    pub slow_clocks: Bitmap,
     pub host_delay: Option<HostDelay>,
     /// When the proposer requested the previous slot's observations, if it did so after their deadline (O5).
     pub observation_request_time: Option<Nanos>,
@@ -175,7 +179,9 @@ impl Checker {
 
     /// Adds the contents of `frame` to the slots that they concern. `reporters` is parallel to the frame's actions.
     pub(super) fn add_activity(&mut self, frame: &Frame, reporters: &[Bitmap]) {
+        let slow_clocks = self.conditions.slow_clocks.clone();
         if let Some(activity) = self.get_activity(frame.slot) {
+            activity.slow_clocks = slow_clocks;
             activity.fault_label = frame.faults.label.clone();
             activity.host_delay = frame.host_delay;
         }

@@ -7,7 +7,7 @@ use crate::SlotRow;
 use crate::arrivals::MissingArrivals;
 use crate::histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds};
 use crate::recording::{MilestoneKind, SampleKind};
-use slotsim_types::{Availability, Bitmap, Nanos, Slot};
+use slotsim_types::{Availability, Bitmap, Nanos, NodeId, Slot};
 
 /// The faults under which a block's builder is not an honest holder of its payload, and of its proof.
 pub(super) const PAYLOAD_FAULTS: [&str; 1] = ["withhold-payload"];
@@ -29,6 +29,7 @@ impl Checker {
         }
         let has_view = |node| activity.blocks.iter().any(|block| block.viewers.contains(node));
         let is_proposer_absent = self.find_proposer_absence(slot, activity).is_some();
+        let needs_view = kind != SampleKind::PayloadArrival || self.config.availability != Availability::Full;
         self.count_validators(|node, state| {
             !receivers.contains(node)
                 && !activity.absent_validators.contains(node)
@@ -36,6 +37,8 @@ impl Checker {
                 && !state.was_unobserved_since(slot)
                 // A validator reports nothing if its clock is in another slot, or the proposer stopped before sending the block.
                 && (has_view(node) || !(self.clock_offset.contains(node) || is_proposer_absent))
+                // With a clock that is behind, it can commit the next block before its deadline, and then freezes no view.
+                && (has_view(node) || !(needs_view && activity.slow_clocks.contains(node)))
         }) as u64
     }
 
@@ -118,8 +121,9 @@ impl Checker {
             get_p99(VoteHostDelay),
         );
         let previous_deadline = slot_start - self.config.timing.slot_duration + self.config.timing.observation_deadline;
+        let proposer_offset = activity.candidate_offsets.get(&NodeId(row.proposer)).copied().unwrap_or(0);
         row.evidence_delay_ms = get_delay(
-            activity.observation_request_time.or(Some(previous_deadline)),
+            activity.observation_request_time.or(Some(previous_deadline.saturating_sub(proposer_offset))),
             activity.evidence_times.first().map(|&(_, time)| time),
             get_p99(VoteHostDelay),
         );

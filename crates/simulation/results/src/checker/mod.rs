@@ -218,6 +218,13 @@ impl Checker {
                 }
             }
             Entry::AttackTargets(targets) => self.attacks.add_targets(targets),
+            Entry::CandidateOffsets(offsets) => {
+                for &(slot, candidate, offset) in offsets {
+                    if let Some(activity) = self.get_activity(slot) {
+                        activity.candidate_offsets.entry(candidate).or_insert(offset);
+                    }
+                }
+            }
             Entry::OffsetArrivals(arrivals) => self.next_offset_arrivals = arrivals.clone(),
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),
