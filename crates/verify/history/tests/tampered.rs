@@ -236,6 +236,14 @@ fn malformed_request_may_get_overloaded_and_no_other_503() {
 }
 
 #[test]
+fn burst_that_gets_not_saved_is_a_rollback_only_for_a_reported_slot() {
+    for (slot, expected) in [(40, 0), (2, 1)] {
+        let report = check_default(&append_operation(Request::Burst { slot }, create_error(404, "not_saved")));
+        assert_eq!(report.verdicts[&Order].violation_count, expected, "{report}");
+    }
+}
+
+#[test]
 fn never_passes_with_missing_data() {
     let mut without_audit = create_history();
     without_audit.retain(|entry| !matches!(entry, Entry::FinalAudit { .. }));

@@ -33,6 +33,7 @@ fn get_requested_slots(request: &Request) -> Option<(u64, u64)> {
     match *request {
         Request::Record { slot }
         | Request::Payload { slot }
+        | Request::Burst { slot }
         | Request::Proof { slot }
         | Request::Certificate { slot } => Some((slot, 1)),
         Request::Range { from, limit } => Some((from, limit)),
