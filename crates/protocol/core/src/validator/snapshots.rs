@@ -157,7 +157,8 @@ impl SnapshotCustodian {
         }
         self.download.take_if(|(slot, download)| {
             let age = self.certifications.iter().rev().position(|open| open.block.slot == *slot);
-            let is_needed = age.is_some() || *slot == certified_slot;
+            let is_held = self.held_shards.iter().any(|held| held.snapshot.slot == *slot);
+            let is_needed = !is_held && (age.is_some() || *slot == certified_slot);
             age != Some(0) && !(is_needed && download.is_progressing(context))
         });
     }
