@@ -9,7 +9,8 @@ early. Without another builder's `proven` bid, A2 under `full` knew no source of
 
 **Fix.** A `timely` proposer that holds the payload is a source if its uplink can deliver the shards, as it already was under `sampling`.
 
-**Where else.** The condition also covers other builders that all omit the proof. The two exceptions in the manual remain.
+**Where else.** The condition also covers other builders that omit the proof. We first applied it only if all of them do. Seed 50012721, now the case `sole-proven-bid-vetoed`, has one `proven` bid among 40, which may be an accomplice's, so the proposer sends the shards then too.
+Under `full` its estimate starts at the time of the proposal, and not at the end of A4's wait. The two exceptions in the manual remain.
 
 **Test.** The case `sole-builder-vetoed` fails without the fix. Its mutant is `a2-own-shards`. The case `noop-bid-precedes-proven-bid` now passes under the mutant
 `a4-timely-proposer`, which the same scenario with another seed, `noop-bid-arrives-first`, catches.

@@ -243,7 +243,12 @@ impl Duty {
             && self.observations.find_evidence(head.reference, View::Late).is_some()
             && head.view == View::Timely
             && supply::is_payload_early(config, head)
-            && supply::can_send_shards(context, head, self.observations.get_viewers(head.reference, View::Late).len())
+            && supply::can_send_shards(
+                context,
+                head,
+                self.observations.get_viewers(head.reference, View::Late).len(),
+                list_timeouts(config)[0],
+            )
             && self.auction.iter_bidders(head.reference, View::Timely).all(|builder| builder == head.block.builder)
         {
             follower.payloads.rebuild_from_every_validator(context, head.block.get_payload_id());

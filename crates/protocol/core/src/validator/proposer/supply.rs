@@ -3,7 +3,6 @@
 
 use super::support::BidAssessment;
 use crate::chain::Entry;
-use slotsim_spec::auction::list_timeouts;
 use slotsim_types::{Announcement, Availability, Bitmap, Config, Context, Message, Nanos, Slot, View};
 use std::sync::Arc;
 
@@ -24,7 +23,7 @@ pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
         context.send(builder, Message::ShardPushRequest { payload, validators: validators.clone() });
     }
     // The shards are up to twice the payload, so the proposer's own uplink is the last resort.
-    if assessment.get_other_bidders(View::Timely).is_empty()
+    if assessment.needs_own_shards(context)
         && !is_conclusive
         && let Some(payload) = assessment.follower.payloads.get_payload(&payload)
         && let Some(encoded) = context.encode_payload(&payload)
@@ -43,13 +42,13 @@ pub fn is_payload_early(config: &Config, entry: &Entry) -> bool {
     entry.payload_received_at.is_some_and(|time| time <= get_early_arrival_deadline(config, entry))
 }
 
-/// Returns whether `shard_count` shards of `parent` arrive by the prevote deadline if they are sent after A4's first wait.
-pub fn can_send_shards(context: &Context, parent: &Entry, shard_count: usize) -> bool {
+/// Returns whether `shard_count` shards of `parent` arrive by the prevote deadline if they are sent `send_offset` into the slot.
+pub fn can_send_shards(context: &Context, parent: &Entry, shard_count: usize, send_offset: Nanos) -> bool {
     let config = context.config;
     let shard_length = config.get_shard_length(parent.block.payload_length);
     let transfer_time = config.get_upload_time(context.node, shard_count * shard_length as usize)
         + config.get_slow_start_time(shard_length.into());
-    list_timeouts(config)[0] + config.get_delay_bound() / 3 + transfer_time <= config.timing.prevote_deadline
+    send_offset + config.get_delay_bound() / 3 + transfer_time <= config.timing.prevote_deadline
 }
 
 /// Returns the parent's large proof and the validators that have it, if the quorum of `slot` may need others. After a

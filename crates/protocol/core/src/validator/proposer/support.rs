@@ -113,17 +113,30 @@ impl<'a> BidAssessment<'a> {
                 true
             }
             0 if config.availability == Availability::Full => {
-                is_payload_early(config, self.parent)
-                    || (self.parent.view == View::Timely && self.can_send_shards(context))
+                is_payload_early(config, self.parent) || self.is_timely_shard_source(context)
             }
-            0 => self.can_send_shards(context),
+            0 => self.can_send_shards(context, list_timeouts(config)[0]),
             holder_count => {
                 holder_count + 1 == config.builder_count as usize
                     || is_payload_early(config, self.parent)
                     || ((self.parent.payload_received_at.is_some() || self.is_half_timely(config))
                         && self.has_every_bidder_payload())
+                    || self.is_timely_shard_source(context)
             }
         }
+    }
+
+    fn is_timely_shard_source(&self, context: &Context) -> bool {
+        let is_timely = self.parent.view == View::Timely && context.config.availability == Availability::Full;
+        is_timely && self.can_send_shards(context, context.now - context.config.get_slot_start(self.slot))
+    }
+
+    /// A5: returns whether this proposer must send the missing shards, because the `proven` bids may all be accomplices'.
+    pub fn needs_own_shards(&self, context: &Context) -> bool {
+        self.get_other_bidders(View::Timely).is_empty()
+            || (self.is_timely_shard_source(context)
+                && !is_payload_early(context.config, self.parent)
+                && !self.has_every_bidder_payload())
     }
 
     /// Returns whether gossip has had a delay bound before the deadline to bring every validator the payload, from which
@@ -162,9 +175,9 @@ impl<'a> BidAssessment<'a> {
     }
 
     /// Returns whether this proposer holds the payload and can send the `late` validators their shards.
-    fn can_send_shards(&self, context: &Context) -> bool {
+    fn can_send_shards(&self, context: &Context, send_offset: Nanos) -> bool {
         self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
-            && supply::can_send_shards(context, self.parent, self.get_viewers(View::Late).len())
+            && supply::can_send_shards(context, self.parent, self.get_viewers(View::Late).len(), send_offset)
     }
 
     /// Returns the builders, other than the parent's, that have bid the outcome for which `view` stands.
