@@ -172,6 +172,8 @@ pub(crate) struct Bbr {
     /// These two are from the latest [`FlightReport`].
     finish: Nanos,
     is_application_limited: bool,
+    /// Some flight of the current round has emptied the socket, so its sample may be far below the path's rate.
+    is_round_application_limited: bool,
 }
 
 impl Bbr {
@@ -204,7 +206,8 @@ impl Bbr {
         let delivered_bytes = round.bytes - std::mem::take(&mut self.dropped_bytes);
         let sample = (i128::from(delivered_bytes) * i128::from(round.round_trip_time) / i128::from(interval)) as u32;
         self.bandwidth_age = self.bandwidth_age.saturating_add(1);
-        if sample >= self.bandwidth || (self.bandwidth_age > Bbr::MAX_BANDWIDTH_AGE && !self.is_application_limited) {
+        let is_sample_limited = std::mem::take(&mut self.is_round_application_limited) || self.is_application_limited;
+        if sample >= self.bandwidth || (self.bandwidth_age > Bbr::MAX_BANDWIDTH_AGE && !is_sample_limited) {
             (self.bandwidth, self.bandwidth_age) = (sample.max(1), 0);
         }
         let is_in_startup = self.get_probing_round_count().is_none();
@@ -254,6 +257,7 @@ impl Algorithm {
             plateau_bandwidth: 0,
             plateau_round_count: 0,
             is_application_limited: false,
+            is_round_application_limited: false,
         })
     }
 
@@ -273,6 +277,7 @@ impl Algorithm {
             }
             Algorithm::Bbr(bbr) => {
                 (bbr.finish, bbr.is_application_limited) = (flight.finish, flight.is_application_limited);
+                bbr.is_round_application_limited |= flight.is_application_limited;
                 bbr.dropped_bytes += if flight.is_dropped { flight.byte_count } else { 0 };
                 // Nothing waits for the pause after the last burst.
                 let unpaced_bytes = if flight.is_application_limited { BURST_BYTES } else { 0 };
