@@ -61,7 +61,10 @@ impl UploadQueue {
         }
         // The bids for which the builders requested the previous slot's shards have passed.
         if is_shard_of(&message, context.get_slot()) {
-            self.remove_messages(context, |_, waiting| is_shard_of(waiting, context.get_slot() - 1));
+            for (_, stale) in self.waiting.iter().filter(|(_, waiting)| is_shard_of(waiting, context.get_slot() - 1)) {
+                self.waiting_duration -= get_upload_time(context, stale);
+            }
+            self.waiting.retain(|(_, waiting)| !is_shard_of(waiting, context.get_slot() - 1));
         }
         // The requests of a slot can fill the queue, and must not keep out a retrieval's shard.
         let max_duration = config.timing.slot_duration * if is_retrieved { MAX_RETRIEVAL_WAIT_SLOTS } else { 1 };
@@ -73,31 +76,6 @@ impl UploadQueue {
             self.waiting.insert(index, upload);
             self.send_due_messages(context);
         }
-    }
-
-    /// If `message` is an IDONTWANT for a payload past its deadline under `whole` gossip, drops that payload's chunks for
-    /// `peer`. The next block would share their connection, which can be much slower than the uplink.
-    #[inline]
-    pub fn cancel_unwanted_uploads(&mut self, context: &Context, peer: NodeId, message: &Message) {
-        if let (GossipMode::Whole, Message::Gossip(GossipMessage::IDontWant(id))) =
-            (context.config.gossip.mode, message)
-            && context.now > context.config.get_observation_deadline(id.slot)
-        {
-            self.remove_messages(context, |recipient, waiting| {
-                recipient == peer
-                    && matches!(waiting, Message::Gossip(GossipMessage::Chunk(chunk)) if chunk.payload == *id)
-            });
-        }
-    }
-
-    fn remove_messages(&mut self, context: &Context, should_remove: impl Fn(NodeId, &Message) -> bool) {
-        self.waiting.retain(|(peer, message)| {
-            let is_removed = should_remove(*peer, message);
-            if is_removed {
-                self.waiting_duration -= get_upload_time(context, message);
-            }
-            !is_removed
-        });
     }
 
     pub fn handle_timer(&mut self, context: &mut Context) {

@@ -50,7 +50,6 @@ impl Validator {
     }
 
     fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, message: Message) {
-        self.uploads.cancel_unwanted_uploads(context, from, &message);
         let follower = &mut self.follower;
         match message {
             Message::Gossip(message) => {
