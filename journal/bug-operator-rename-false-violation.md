@@ -19,3 +19,5 @@ rollbacks are unchanged, and so are their tests. The tests were not run without 
 **Script.** The unchanged script passes.
 
 **Cost.** None.
+
+A lead also named exit status 2 after `ENOSPC`. A run whose file system we filled after its start now exits with 3 and names `evidence.bin`.

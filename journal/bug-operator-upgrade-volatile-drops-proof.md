@@ -11,6 +11,7 @@ coordinator passes the latest proofs on.
 
 **Where else.** A view whose event or shard was never written cannot be restored.
 
-**Test.** `views_that_version_0_4_0_did_not_flush_are_restored`, on fixtures of one and of two hosts. The script passes.
+**Test.** `views_that_version_0_4_0_did_not_flush_are_restored`, on fixtures of one and of two hosts. Both drop the proof without the fix. Our first fixtures, which were killed and had an
+earlier deadline, did not, and were replaced. The script passes.
 
 **Cost.** Such a `resume` reads the event logs once more.

@@ -182,3 +182,66 @@ fn failed_writeback_of_every_archive_loses_nothing_at_a_later_reboot() {
     assert_eq!(read_disk_loss_counts(&workspace), [0; 6]);
     assert_output(&workspace.execute("check disk/out"), 3, "");
 }
+
+#[test]
+#[ignore = "needs root"]
+fn scrub_evicts_a_shard_that_is_intact_only_in_the_page_cache() {
+    let workspace = Workspace::new(1000, "");
+    let disk = Disk::create(&workspace);
+    let options = format!("{OPTIONS} --set validators.count=4").replace("fast", "paced");
+    let run = workspace.spawn(&format!("run small.toml --output disk/out {options}"));
+    workspace.wait_for_saved_slot(3, 10);
+    // This copy selects a page that the validator does not write again.
+    let path = workspace.get_path("out/nodes/validator-3/data/shards-0000000000");
+    let length = fs::copy(&path, workspace.get_path("shards")).unwrap() as usize;
+    workspace.wait_for_saved_slot(3, 30);
+    disk.execute_script("sync -f disk");
+    // The index ends within 13 pages.
+    let has_zero_value_page =
+        || fs::read(&path).unwrap()[13 * 4096..length].chunks(4096).any(|page| *page == [0; 4096]);
+    assert!(!has_zero_value_page());
+    disk.erase_written_page(&workspace.get_path("shards"));
+    wait_until("the scrub reads the device", has_zero_value_page);
+    interrupt_run(&workspace, run);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn one_resume_continues_after_a_past_writeback_error_of_every_file() {
+    let workspace = Workspace::new(1000, "");
+    let disk = Disk::create(&workspace);
+    // Without a journal, the failed writes cannot make the file system read-only.
+    disk.execute_script(
+        "umount --lazy disk; rm image; truncate -s 256m image; mkfs.ext4 -q -b 4096 -O ^has_journal -E lazy_itable_init=0 image
+         mount -o loop,errors=continue,dioread_lock image disk",
+    );
+    let run = workspace.spawn(&format!("run small.toml --output disk/out {OPTIONS} --set validators.count=4"));
+    workspace.wait_for_saved_slot(1, 5);
+    interrupt_run(&workspace, run);
+    disk.execute_script("sync -f disk");
+    let files = crate::resume::read_files(&workspace.get_path("out/nodes"));
+    // The device refuses every write while it has one page. A limit of 0 restores its size.
+    let resize_device = |bytes: u64| {
+        const LOOP_SET_STATUS64: u32 = 0x4c04;
+        const LOOP_GET_STATUS64: u32 = 0x4c05;
+        const SIZE_LIMIT_INDEX: usize = 4;
+        let name = String::from_utf8(disk.try_script("findmnt -no SOURCE disk").stdout).unwrap();
+        let (device, mut status) = (File::open(name.trim()).unwrap(), [0u64; 29]);
+        // SAFETY: both requests access one `loop_info64`, which has the size and the alignment of `status`.
+        unsafe {
+            assert_eq!(libc::ioctl(device.as_raw_fd(), LOOP_GET_STATUS64 as _, status.as_mut_ptr()), 0);
+            status[SIZE_LIMIT_INDEX] = bytes;
+            assert_eq!(libc::ioctl(device.as_raw_fd(), LOOP_SET_STATUS64 as _, status.as_ptr()), 0);
+        }
+    };
+    resize_device(4096);
+    for path in files.keys() {
+        slotsim_files::rewrite_pages(path, 0..1).unwrap();
+        // SAFETY: the call takes no pointer. It starts the writeback and takes no error.
+        unsafe { libc::sync_file_range(File::open(path).unwrap().as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    }
+    resize_device(0);
+    slotsim_files::sync_path(&workspace.get_path("out/nodes/validator-0/secrets.json")).unwrap_err();
+    interrupt_run(&workspace, workspace.spawn("resume disk/out"));
+    assert_eq!(read_disk_loss_counts(&workspace), [0; 6]);
+}

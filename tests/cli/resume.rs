@@ -370,3 +370,14 @@ fn replaced_coordinator_on_the_wall_clock_exits_and_accepts_no_fault() {
     assert_output(&old_run.wait_for_output(), 3, "another coordinator has taken over");
     assert_eq!(read_json(&workspace, "out/plan.json")["fault_commands"], serde_json::json!([]));
 }
+
+#[test]
+fn host_directory_with_files_of_an_abandoned_attempt_is_refused() {
+    for name in ["clock-1.json", "nodes/validator-0"] {
+        let (workspace, (options, _ports)) = (extract_run("0.4.0", "hosts-interrupted"), create_host_options());
+        fs::write(workspace.get_path("out/host-data/host-1").join(name), "1").unwrap();
+        write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+        let command = format!("resume out --first-port {} --launcher ./launch", options.rsplit(' ').next().unwrap());
+        assert_output(&workspace.execute(&command), 2, &format!("{name} is of a later start"));
+    }
+}

@@ -10,7 +10,7 @@ use anyhow::Result;
 use slotsim_clock::ClockMode;
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
-use slotsim_types::{Config, MILLISECOND, Nanos};
+use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use crate::Notification;
 use crate::checking::StreamingCheck;
@@ -22,6 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub const MAX_UNCHECKED_SLOTS: u64 = 3;
 /// On the wall clock: the least time between the end of a slot and its check, for the nodes' log entries to arrive.
 const MIN_CHECK_LAG: Nanos = 300 * MILLISECOND;
+const RESTART_DURATION: Nanos = 3 * SECOND;
 
 pub struct CheckLoop<'a> {
     pub check: &'a mut StreamingCheck,
@@ -37,6 +38,12 @@ pub struct CheckLoop<'a> {
     pub notifications: Sender<Notification>,
 }
 
+/// On the wall clock, if the check that was due at `due_time` still waits for a host at `now`: the time by which the nodes
+/// of a host that returns now have logged their start. The check catches up at once, and must not end the run before that.
+fn find_restart_deadline(config: &Config, due_time: Nanos, now: Nanos) -> Option<Nanos> {
+    (now > due_time + config.timing.slot_duration.max(SECOND)).then_some(now + RESTART_DURATION)
+}
+
 impl CheckLoop<'_> {
     /// Returns true once the run has ended, and false if it was interrupted.
     pub fn check_slots(self) -> Result<bool> {
@@ -44,6 +51,7 @@ impl CheckLoop<'_> {
         let (final_slot, end_time) = (plan.get_final_slot(config, scenario), plan.get_end_time(config, scenario));
         // Just after the observation deadline the check competes with neither proofs nor votes.
         let wall_lag = (config.timing.observation_deadline + config.timing.slot_duration / 20).max(MIN_CHECK_LAG);
+        let mut min_end_time = Nanos::MIN;
         while !self.interrupt.load(Ordering::Relaxed)
             && !cluster_client.as_ref().is_some_and(|cluster_client| cluster_client.is_unreachable())
         {
@@ -68,13 +76,17 @@ impl CheckLoop<'_> {
                 break;
             }
             if !has_entries {
+                let wall_time = plan.get_time().filter(|_| plan.clock == ClockMode::Wall);
+                let return_time = wall_time.and_then(|now| find_restart_deadline(config, slot_end + wall_lag, now));
+                min_end_time = return_time.unwrap_or(min_end_time);
                 sleep(POLL_INTERVAL * plan.get_host_count().isqrt() as u32);
                 continue;
             }
             self.measurements.try_iter().for_each(|(time, measurement)| check.record_measurement(time, measurement));
             check.check_open_slot()?;
             let (results, findings) = (check.get_progress(), Box::new(check.get_findings()));
-            let has_ended = slot_end >= end_time || (slot >= final_slot && results.is_settled);
+            let are_restarts_checked = slot_end >= min_end_time || stop_time < Nanos::MAX;
+            let has_ended = slot_end >= end_time || (slot >= final_slot && results.is_settled && are_restarts_checked);
             if self.notifications.send(Notification::Progress { slot, final_slot, results, findings }).is_err()
                 || has_ended
             {
@@ -82,5 +94,17 @@ impl CheckLoop<'_> {
             }
         }
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_wait_for_a_host_defers_the_end_beyond_the_clock() {
+        let config = Config::new_uniform(4, 1);
+        assert_eq!(find_restart_deadline(&config, 10 * SECOND, 11 * SECOND), None);
+        assert!(find_restart_deadline(&config, 10 * SECOND, 22 * SECOND) > Some(22 * SECOND));
     }
 }

@@ -35,6 +35,20 @@ impl Layout {
         self.root.join(format!("clock-{attempt}.json"))
     }
 
+    /// Returns the clock files of the attempts after `attempt`. An attempt that ended during its start-up has none, or `null`.
+    pub fn list_later_clock_paths(&self, attempt: u32) -> Result<Vec<PathBuf>> {
+        let parse_attempt = |name: &str| name.strip_prefix("clock-")?.strip_suffix(".json")?.parse().ok();
+        let mut paths = Vec::new();
+        for entry in self.root.read_dir()? {
+            let entry = entry?;
+            if entry.file_name().to_str().and_then(parse_attempt) > Some(attempt) && fs::read(entry.path())? != b"null"
+            {
+                paths.push(entry.path());
+            }
+        }
+        Ok(paths)
+    }
+
     pub fn get_genesis_path(&self) -> PathBuf {
         self.root.join("genesis.json")
     }

@@ -139,14 +139,6 @@ fn prepare_again(directory: &RunDirectory, plan: &Plan) -> Result<PreparedRun> {
     PreparedRun::new(parse_scenario(&directory.read_scenario_text()?)?, deployment, directory.get_path())
 }
 
-/// Returns the highest attempt that has a clock file. An attempt that ended during its start-up has none.
-fn find_last_clock_attempt(layout: &Layout) -> Result<Option<u32>> {
-    let parse_attempt = |name: &str| name.strip_prefix("clock-")?.strip_suffix(".json")?.parse().ok();
-    layout.get_root().read_dir()?.try_fold(None, |attempt: Option<u32>, entry| {
-        Ok(attempt.max(entry?.file_name().to_str().and_then(parse_attempt)))
-    })
-}
-
 fn get_evidence_end(recorder: &Recorder) -> EvidenceEnd {
     EvidenceEnd { watermark: recorder.get_watermark().max(0), saved_slot: recorder.get_progress().saved_slot }
 }
@@ -168,7 +160,7 @@ impl InterruptedRun<'_, '_> {
         let root = layout.get_root();
         let remedy = "restore a complete copy that was made while the run was stopped, into an empty directory";
         ensure!(
-            !plan.is_setup_pending && find_last_clock_attempt(layout)? <= Some(plan.attempt),
+            !plan.is_setup_pending && layout.list_later_clock_paths(plan.attempt)?.is_empty(),
             "{} has files of a later start than its plan.json, as after a restore over the run; {remedy}",
             root.display()
         );

@@ -14,12 +14,14 @@ mod codec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use codec::EntryCodec;
 use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
+use slotsim_files::sync_or_rewrite;
 use slotsim_results::Measurement;
+use slotsim_store::{SectorReader, read_range, write_range};
 use slotsim_types::{Event, Nanos};
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -141,7 +143,7 @@ impl EventLogReader {
     /// entries before it have been returned: [`EventLogError::Discontinuity`] if another segment follows.
     pub fn read_entries(&mut self, entry_limit: usize) -> Result<Vec<LogEntry>, EventLogError> {
         let mut file = match File::open(&self.path) {
-            Ok(file) => BufReader::new(file),
+            Ok(file) => BufReader::new(SectorReader(file)),
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.wrap_error(error)),
             Err(_) if self.segment_ends.is_empty() => return Ok(Vec::new()),
             Err(_) => return Err(EventLogError::Missing { path: self.path.clone() }),
@@ -175,13 +177,13 @@ impl EventLogReader {
     }
 
     /// Returns false if `file` lacks the last frame that was read, or the first of its segment, which has an absolute time.
-    fn seek_to_offset(&self, file: &mut BufReader<File>) -> io::Result<bool> {
-        if file.get_ref().metadata()?.len() < self.offset {
+    fn seek_to_offset(&self, file: &mut BufReader<SectorReader>) -> io::Result<bool> {
+        if file.get_ref().0.metadata()?.len() < self.offset {
             return Ok(false);
         }
         for FrameId { checksum_offset, checksum } in self.segment.into_iter().chain(self.last_frame) {
             let mut bytes = [0; 4];
-            file.get_ref().read_exact_at(&mut bytes, checksum_offset)?;
+            read_range(&file.get_ref().0, &mut bytes, checksum_offset)?;
             if bytes != checksum.to_le_bytes() {
                 return Ok(false);
             }
@@ -190,7 +192,7 @@ impl EventLogReader {
     }
 
     /// Moves from a frame that could not be read to the start of the next segment. Returns false if there is none.
-    fn skip_to_next_segment(&mut self, file: &mut BufReader<File>, is_incomplete: bool) -> io::Result<bool> {
+    fn skip_to_next_segment(&mut self, file: &mut BufReader<SectorReader>, is_incomplete: bool) -> io::Result<bool> {
         // Bytes that were appended since the failed read can complete the frame.
         let end = if is_incomplete { file.stream_position()? } else { u64::MAX };
         let mut remainder = Vec::new();
@@ -297,10 +299,14 @@ impl EventLogWriter {
             .truncate(false)
             .open(path)
             .and_then(|mut file| {
-                if !is_corrupt {
-                    file.set_len(reader.offset)?;
-                }
-                file.write_all(FILE_HEADER)?;
+                let length = if is_corrupt { file.metadata()?.len() } else { reader.offset };
+                // An append or a truncation within a bad sector fails, so writing the last byte again replaces that first.
+                let mut last_byte = vec![0; usize::from(length > 0)];
+                read_range(&file, &mut last_byte, length.saturating_sub(1))?;
+                write_range(&file, &last_byte, length.saturating_sub(1))?;
+                // On XFS a truncation, like a sync, reports a failed writeback of the past.
+                file.set_len(length).or_else(|_| sync_or_rewrite(&file, path).and_then(|()| file.set_len(length)))?;
+                write_range(&file, FILE_HEADER, 0)?;
                 let offset = file.seek(SeekFrom::End(0))? + empty_frame.len() as u64;
                 file.write_all(&empty_frame).map(|()| (file, offset))
             })
@@ -342,8 +348,9 @@ impl EventLogWriter {
             thread.join().expect("a sync does not panic")?;
         }
         if self.is_background_sync_requested && self.background_sync.is_none() {
-            let file = self.file.clone();
-            self.background_sync = thread::Builder::new().name("log-sync".into()).spawn(move || file.sync_data()).ok();
+            let (file, path) = (self.file.clone(), self.path.clone());
+            self.background_sync =
+                thread::Builder::new().name("log-sync".into()).spawn(move || sync_or_rewrite(&file, &path)).ok();
             self.is_background_sync_requested = self.background_sync.is_none();
         }
         Ok(())
@@ -358,7 +365,7 @@ impl EventLogWriter {
         }
         let mut result = self.file.write_all(&self.frames).map(|()| self.offset += self.frames.len() as u64);
         if std::mem::take(&mut self.is_sync_requested) {
-            result = result.and_then(|()| self.file.sync_data());
+            result = result.and_then(|()| sync_or_rewrite(&self.file, &self.path));
         }
         result = result.and_then(|()| self.advance_background_sync());
         let has_written = !self.frames.is_empty();
@@ -377,7 +384,7 @@ impl EventLogWriter {
     fn is_file_replaced(&self) -> io::Result<bool> {
         let inode = self.file.metadata()?.ino();
         let mut header = [0; FILE_HEADER.len()];
-        let is_erased = self.file.read_exact_at(&mut header, 0).is_ok() && header == [0; FILE_HEADER.len()];
+        let is_erased = read_range(&*self.file, &mut header, 0).is_ok() && header == [0; FILE_HEADER.len()];
         Ok(is_erased || fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() != inode))
     }
 

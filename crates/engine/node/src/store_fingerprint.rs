@@ -30,7 +30,7 @@ impl StoreFingerprint {
         if !path.try_exists()? {
             replace_file(&path, text.as_bytes(), Durability::Synced)?;
         }
-        Ok(StoreFingerprint { is_replaced: fs::read(&path)? != text.as_bytes(), path, text })
+        Ok(StoreFingerprint { is_replaced: read_stored_fingerprint(&path)? != text.as_bytes(), path, text })
     }
 
     pub fn is_replaced(&self) -> bool {
@@ -62,6 +62,11 @@ fn get_fingerprint_path(arguments: &NodeArguments) -> PathBuf {
     arguments.event_log.with_extension("store")
 }
 
+/// A bad sector is read as zeros, which match no store.
+fn read_stored_fingerprint(path: &Path) -> io::Result<Vec<u8>> {
+    Ok(slotsim_store::read_file(path).map_err(io::Error::other)?.unwrap_or_default())
+}
+
 fn read_metadata(path: &Path) -> io::Result<Option<fs::Metadata>> {
     path.try_exists()?.then(|| fs::metadata(path)).transpose()
 }
@@ -79,5 +84,6 @@ fn is_store_replaced(arguments: &NodeArguments) -> io::Result<bool> {
             > MAX_CHANGE_TIME_LEAD + file.mtime_nsec() - file.ctime_nsec()
     });
     let path = get_fingerprint_path(arguments);
-    Ok(is_position_restored || path.try_exists()? && fs::read(&path)? != compute_fingerprint(arguments)?.as_bytes())
+    Ok(is_position_restored
+        || path.try_exists()? && read_stored_fingerprint(&path)? != compute_fingerprint(arguments)?.as_bytes())
 }

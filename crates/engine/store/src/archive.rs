@@ -3,7 +3,7 @@
 use crate::{
     chain_table::{ChainEntry, ChainTable},
     coded_snapshots::{CodedSnapshots, delete_coded_snapshots},
-    error::{IoContext, Result},
+    error::{IoContext, Result, allow_missing},
     layout::{Layout, sync_path},
     table::{Table, TableKind, sync_table_file},
 };
@@ -101,6 +101,17 @@ impl Archive {
 pub(crate) fn sync_archive(layout: &Layout, paths: &[PathBuf]) -> Result<()> {
     paths.iter().try_for_each(|path| sync_table_file(path))?;
     sync_path(&layout.directory)
+}
+
+/// Evicts the clean pages of the archive from the page cache, where they would hide damage on the device.
+pub(crate) fn evict_archive_pages(layout: &Layout) -> Result<()> {
+    for path in layout.list_files()? {
+        if TableKind::ALL.iter().any(|kind| kind.parse_first_slot(&path).is_some()) {
+            let result = fs::File::open(&path).and_then(|file| slotsim_files::evict_pages(&file, 0, None));
+            allow_missing(result).add_context("evict", &path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Deletes the shard files whose slots are all audited and have left custody at the durable `tip_slot`, and the coded

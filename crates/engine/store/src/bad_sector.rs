@@ -8,12 +8,18 @@ use crate::{
     error::{IoContext, Result, allow_missing},
     layout::PAGE_BYTES,
 };
-use std::{fs::File, io, num::NonZeroU64, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io::{self, Seek, SeekFrom},
+    num::NonZeroU64,
+    os::unix::fs::FileExt,
+    path::Path,
+};
 
 /// A page is a bad sector if this many reads of it fail, each after a successful read of another page from the disk.
 const CONFIRMATION_COUNT: usize = 3;
 
-pub(crate) trait PagedFile {
+pub trait PagedFile {
     fn get_length(&self) -> io::Result<u64>;
     fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
@@ -45,7 +51,7 @@ pub(crate) fn is_media_error(result: &io::Result<()>) -> bool {
 }
 
 /// Fills `buffer` from `offset`, with zeros in place of bad sectors.
-pub(crate) fn read_range(file: &impl PagedFile, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+pub fn read_range(file: &impl PagedFile, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
     let result = file.read_bytes(buffer, offset);
     if !is_media_error(&result) {
         return result;
@@ -74,7 +80,7 @@ fn read_within_page(file: &impl PagedFile, buffer: &mut [u8], offset: u64) -> io
 }
 
 /// Writes `bytes` at `offset`. The rest of a bad sector becomes zeros, which can extend `file` to the end of that page.
-pub(crate) fn write_range(file: &impl PagedFile, mut bytes: &[u8], mut offset: u64) -> io::Result<()> {
+pub fn write_range(file: &impl PagedFile, mut bytes: &[u8], mut offset: u64) -> io::Result<()> {
     let result = file.write_bytes(bytes, offset);
     if !is_media_error(&result) {
         return result;
@@ -112,7 +118,7 @@ fn is_error_local(file: &impl PagedFile) -> io::Result<bool> {
 }
 
 /// Returns the contents of the file at `path` as [`read_range`] does; `None` if it is absent.
-pub(crate) fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
+pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
     let read_contents = |file: File| {
         let mut bytes = vec![0; file.get_length()? as usize];
         match read_range(&file, &mut bytes, 0) {
@@ -122,6 +128,29 @@ pub(crate) fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
         }
     };
     allow_missing(File::open(path).and_then(read_contents)).add_context("read", path)
+}
+
+/// A file outside the store whose bad sectors are read as zeros.
+pub struct SectorReader(pub File);
+
+impl io::Read for SectorReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.0.read(buffer) {
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                let offset = self.0.stream_position()?;
+                let length = self.0.get_length()?.saturating_sub(offset).min(buffer.len() as u64);
+                read_range(&self.0, &mut buffer[..length as usize], offset)?;
+                self.0.seek(SeekFrom::Start(offset + length)).map(|_| length as usize)
+            }
+            result => result,
+        }
+    }
+}
+
+impl Seek for SectorReader {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.0.seek(position)
+    }
 }
 
 #[cfg(test)]

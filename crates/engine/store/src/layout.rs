@@ -2,7 +2,7 @@
 
 use crate::bad_sector::read_file;
 use crate::compact_block::BlockCodec;
-use crate::error::{IoContext, Result, StoreError};
+use crate::error::{IoContext, Result, StoreError, allow_missing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Config, Digest, NodeId, Slot};
 use std::{
@@ -151,11 +151,11 @@ impl Layout {
         self.config.is_validator(self.node) && slot >= self.config.get_custody_start(tip_slot, self.get_snapshot_slot())
     }
 
-    /// Returns the files of the store in the order of their names.
+    /// Returns the files of the store in the order of their names; none if its directory is absent.
     pub fn list_files(&self) -> Result<Vec<PathBuf>> {
-        let mut paths = fs::read_dir(&self.directory)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>())
-            .add_context("list", &self.directory)?;
+        let paths = fs::read_dir(&self.directory)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>());
+        let mut paths = allow_missing(paths).add_context("list", &self.directory)?.unwrap_or_default();
         paths.retain(|path| path.is_file());
         paths.sort();
         Ok(paths)

@@ -33,6 +33,7 @@ mod state;
 mod store;
 mod table;
 
+pub use bad_sector::{SectorReader, read_file, read_range, write_range};
 pub use disk_fault::{DamagePlanFile, DiskFault, apply_disk_fault};
 pub use error::StoreError;
 pub use estimate::estimate_disk_bytes;

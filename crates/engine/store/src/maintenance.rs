@@ -1,7 +1,7 @@
 //! The store's background thread: it syncs the archive, deletes expired shards, writes snapshots and scrubs.
 
 use crate::{
-    archive::{Archive, Finding, delete_expired_shards, sync_archive},
+    archive::{Archive, Finding, delete_expired_shards, evict_archive_pages, sync_archive},
     error::{IoContext, Result},
     flusher::Flusher,
     layout::Layout,
@@ -144,7 +144,8 @@ impl Worker {
             } else {
                 self.queue.condition.wait_while_until(&mut jobs, |jobs| jobs.is_idle(), self.next_full_scrub_time);
             }
-            if std::mem::take(&mut jobs.is_full_scrub_requested) {
+            let is_full_scrub_starting = std::mem::take(&mut jobs.is_full_scrub_requested);
+            if is_full_scrub_starting {
                 self.full_scrub.restart_pass(self.monitor.get_tip_slot());
             }
             // One step at a time, so that a slow disk does not keep the archive from being synced.
@@ -166,10 +167,16 @@ impl Worker {
             if is_stopping {
                 return Ok(());
             }
+            if is_full_scrub_starting {
+                evict_archive_pages(&self.layout)?;
+            }
             if is_periodic_scrub_due {
                 let (tip_slot, snapshot_slot) = (self.monitor.get_tip_slot(), self.layout.get_snapshot_slot());
                 let custody_start = self.layout.config.get_custody_start(tip_slot, snapshot_slot);
                 let ranges = self.periodic_scrub.take_slots(custody_start, tip_slot, PERIODIC_SCRUB_INTERVAL_SLOTS);
+                if self.periodic_scrub.take_pass_start() {
+                    evict_archive_pages(&self.layout)?;
+                }
                 self.scrub_slots(ranges)?;
             }
             if !self.full_scrub.is_complete() && Instant::now() >= self.next_full_scrub_time {

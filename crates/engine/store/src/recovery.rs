@@ -1,7 +1,7 @@
 //! Rebuilds a consistent state from the log and the archive (R4).
 
 use crate::{
-    archive::{Archive, Finding, delete_expired_shards, sync_archive},
+    archive::{Archive, Finding, delete_expired_shards, evict_archive_pages, sync_archive},
     error::{IoContext, Result, StoreError, allow_missing},
     flusher::Flusher,
     layout::{Layout, sync_path},
@@ -37,6 +37,7 @@ impl Recovery {
     /// the recent part of the archive.
     pub fn run(layout: &Arc<Layout>) -> Result<Recovery> {
         rewrite_unsynced_files(layout)?;
+        evict_archive_pages(layout)?;
         let decode =
             |file_index| Ok((file_index, Generation::decode(layout.seed, &read_log_file(layout, file_index)?)));
         let mut generations = [decode(0)?, decode(1)?];
@@ -164,14 +165,17 @@ impl Recovery {
 /// Makes whatever recovery can read durable, also if the previous process ended after a failed writeback.
 fn rewrite_unsynced_files(layout: &Layout) -> Result<()> {
     for path in layout.list_files()? {
+        fs::File::open(&path)
+            .and_then(|file| slotsim_files::sync_or_rewrite(&file, &path))
+            .add_context("sync", &path)?;
         if let Some(kind) = TableKind::ALL.into_iter().find(|kind| kind.parse_first_slot(&path).is_some()) {
             rewrite_unsynced_values(&path, kind.get_slots_per_file(&layout.config))?;
             continue;
         }
         if (0..2).any(|file_index| path == layout.get_log_path(file_index)) {
             slotsim_files::rewrite_pages(&path, 0..u64::MAX).add_context("rewrite", &path)?;
+            sync_path(&path)?;
         }
-        sync_path(&path)?;
     }
     Ok(())
 }

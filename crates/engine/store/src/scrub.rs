@@ -13,6 +13,7 @@ const MAX_PASS_SLOTS: u64 = 4096;
 struct Cycle {
     remaining: Range<u64>,
     rate: u64,
+    has_new_pass: bool,
 }
 
 impl Cycle {
@@ -20,6 +21,7 @@ impl Cycle {
         self.remaining.start = self.remaining.start.max(slots.start);
         if self.remaining.is_empty() {
             self.rate = (slots.end - slots.start).div_ceil(MAX_PASS_SLOTS).max(MIN_PERIODIC_RATE);
+            self.has_new_pass |= !slots.is_empty();
             self.remaining = slots;
         }
         take_prefix(&mut self.remaining, self.rate * elapsed_slot_count)
@@ -41,6 +43,11 @@ pub(crate) struct PeriodicScrub {
 }
 
 impl PeriodicScrub {
+    /// Returns whether a pass has begun since the previous call.
+    pub fn take_pass_start(&mut self) -> bool {
+        std::mem::take(&mut self.expired.has_new_pass) | std::mem::take(&mut self.custody.has_new_pass)
+    }
+
     pub fn take_slots(&mut self, custody_start: Slot, tip_slot: Slot, elapsed_slot_count: u64) -> [Range<u64>; 2] {
         let end = tip_slot.0 + 1;
         let boundary = custody_start.0.clamp(1, end);

@@ -42,6 +42,7 @@ impl RunFiles {
         for path in [RECORDING_FILE, TRACE_FILE].map(|name| directory.get_path().join(name)) {
             if path.exists() {
                 slotsim_files::rewrite_pages(&path, 0..u64::MAX).with_path(&path)?;
+                File::open(&path).and_then(|file| slotsim_files::sync_or_rewrite(&file, &path)).with_path(&path)?;
             }
         }
         directory.set_state(RunState::Incomplete)?;
@@ -85,7 +86,7 @@ impl RunFiles {
     /// Writes the remaining files. The manifest comes last, so that `complete` implies that all are durable.
     pub fn finish(mut self, summary: &Summary, node_hosts: &[String], has_ended: bool) -> Result<()> {
         self.recording.sync()?;
-        self.csv.get_ref().sync_all().with_path(&self.csv_path)?;
+        slotsim_files::sync_or_rewrite(self.csv.get_ref(), &self.csv_path).with_path(&self.csv_path)?;
         let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
         convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
         File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;

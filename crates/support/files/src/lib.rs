@@ -52,13 +52,18 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     sync_path(&path.with_file_name("."))
 }
 
+/// Makes `file`, which is open at `path`, durable. The first sync also reports a failed writeback of the past, after which
+/// the disk may work again.
+pub fn sync_or_rewrite(file: &File, path: &Path) -> io::Result<()> {
+    file.sync_data().or_else(|_| rewrite_pages(path, 0..u64::MAX).and_then(|()| file.sync_data()))
+}
+
 /// Makes `directory` and the files in it durable.
 pub fn sync_directory_files(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if path.is_file() {
-            // The first sync also reports a failed writeback of the past, after which the disk may work again.
-            sync_path(&path).or_else(|_| rewrite_pages(&path, 0..u64::MAX).and_then(|()| sync_path(&path)))?;
+            sync_or_rewrite(&File::open(&path)?, &path)?;
         }
     }
     sync_path(directory)

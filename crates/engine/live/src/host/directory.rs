@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use slotsim_node::Genesis;
 use slotsim_types::{Nanos, NodeId};
 
-use crate::layout::{Layout, get_host_root, sync_path};
+use crate::layout::{Layout, get_host_root, iter_nodes, sync_path};
 use crate::plan::{HostState, Plan};
 use crate::remote::Bundle;
 use crate::setup::write_node_files;
@@ -55,6 +55,15 @@ impl<'a> HostDirectory<'a> {
             "the run directory predates a `slotsim fault` command; copy {} into it, and resume again",
             Layout::new(&root)?.get_plan_path().display()
         );
+        if let Some(stored_plan) = stored_plan.as_ref().filter(|_| plan.get_pending_restart().is_some())
+            && let Some(path) = self.find_later_file(stored_plan)?
+        {
+            bail!(
+                "{} is of a later start than the host's plan.json, as after a restore over the run; restore a complete \
+                 copy that was made while the run was stopped, into an empty directory",
+                path.display()
+            );
+        }
         // Once the clock runs, a host may rejoin with an empty disk.
         if plan.get_pending_restart().is_none_or(|restart| restart.lost_hosts.contains(&index)) {
             return Ok(());
@@ -73,6 +82,22 @@ impl<'a> HostDirectory<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the clock file of a later attempt than that of `stored_plan`, or the directory of a node that moved here later.
+    fn find_later_file(&self, stored_plan: &Plan) -> Result<Option<PathBuf>> {
+        let (layout, config) = (Layout::new(&self.root)?, &self.bundle.genesis.config);
+        let (initial_hosts, moves) = (stored_plan.list_initial_hosts(config), &stored_plan.membership.moves);
+        let is_foreign = |node: &NodeId| {
+            initial_hosts[node.as_usize()] != self.host_index
+                && moves.iter().all(|it| (it.node, it.to_host) != (*node, self.host_index))
+        };
+        let directories = iter_nodes(config).filter(is_foreign).map(|node| layout.get_node_directory(config, node));
+        Ok(layout
+            .list_later_clock_paths(stored_plan.attempt)?
+            .into_iter()
+            .chain(directories)
+            .find(|path| path.exists()))
     }
 
     pub fn create_layout(&self) -> Result<Layout> {
@@ -96,6 +121,8 @@ impl<'a> HostDirectory<'a> {
         let Bundle { genesis, secrets, .. } = self.bundle;
         let nodes = plan.list_host_nodes(&genesis.config, self.host_index);
         write_node_files(layout, genesis, nodes.into_iter().map(|node| (node, &secrets[node.as_usize()])))?;
+        // A coordinator that continues from an old copy of the run directory numbers its attempt lower.
+        layout.list_later_clock_paths(plan.attempt)?.iter().try_for_each(fs::remove_file)?;
         plan.write_clock(layout)?;
         plan.write(layout)
     }

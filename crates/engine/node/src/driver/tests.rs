@@ -34,17 +34,11 @@ impl Node for ScriptedNode {
     }
 }
 
-/// Opens validator `id` in `directory` and calls `run_steps` on a new thread. Returns the contents of the event log.
-fn run_validator(
-    directory: &Path,
-    id: u32,
-    outputs: Vec<Output>,
-    run_steps: impl FnOnce(&mut Driver) + Send,
-) -> Vec<LogItem> {
+fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
     let [genesis, secrets, data_directory, event_log] =
         ["genesis", "secrets", "data", "events"].map(|name| directory.join(name));
     let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
-    let arguments = NodeArguments {
+    NodeArguments {
         id,
         genesis,
         genesis_cache,
@@ -55,7 +49,17 @@ fn run_validator(
         secrets,
         data_directory,
         event_log,
-    };
+    }
+}
+
+/// Opens validator `id` in `directory` and calls `run_steps` on a new thread. Returns the contents of the event log.
+fn run_validator(
+    directory: &Path,
+    id: u32,
+    outputs: Vec<Output>,
+    run_steps: impl FnOnce(&mut Driver) + Send,
+) -> Vec<LogItem> {
+    let arguments = create_arguments(directory, id);
     let run_driver = || {
         let clock = Clock::Protocol(Arc::new(ClockTable::create().unwrap()));
         let (mut process, store) = create_process(&arguments, &clock);
@@ -85,12 +89,32 @@ fn create_process(arguments: &NodeArguments, clock: &Clock) -> (Process, Store) 
 /// Makes every later `fdatasync` of the calling thread fail with `EIO`.
 fn inject_sync_failure() {
     use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
-    let instructions = [
+    install_filter([
         (BPF_LD | BPF_ABS, 0, std::mem::offset_of!(libc::seccomp_data, nr) as u32),
         (BPF_JMP | BPF_JEQ, 1, libc::SYS_fdatasync as u32),
         (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
         (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
-    ];
+    ]);
+}
+
+/// Makes every later `read` of the calling thread fail with `EIO`, and every `pread` from `start` to before `end`.
+fn inject_read_failure(start: u32, end: u32) {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET};
+    install_filter([
+        (BPF_LD | BPF_ABS, 0, std::mem::offset_of!(libc::seccomp_data, nr) as u32),
+        (BPF_JMP | BPF_JEQ, 1, libc::SYS_read as u32),
+        (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
+        (BPF_JMP | BPF_JEQ, 3, libc::SYS_pread64 as u32),
+        (BPF_LD | BPF_ABS, 0, (std::mem::offset_of!(libc::seccomp_data, args) + 3 * size_of::<u64>()) as u32),
+        (BPF_JMP | BPF_JGE, 1, start),
+        (BPF_JMP | BPF_JGE, 1, end),
+        (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
+    ]);
+}
+
+/// Each instruction has its code, the jump if its condition is false, and its operand.
+fn install_filter<const LENGTH: usize>(instructions: [(u32, u8, u32); LENGTH]) {
     let mut filter = instructions.map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     // SAFETY: `program` and `filter` outlive the call, in which the kernel copies them.
@@ -199,4 +223,18 @@ fn restored_node_directory_that_lacks_only_votes_counts_as_a_lost_disk() {
         restore_node_directory(|path| fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());
     let expected = LogItem::Measurement(Measurement::DiskLost(NodeId(1)));
     assert!(items.contains(&expected), "the lost lock is not logged as a lost disk: {items:?}");
+}
+
+#[test]
+fn bad_sectors_in_the_event_log_and_the_fingerprint_are_corruption_and_no_error() {
+    let directory = tempfile::tempdir().unwrap();
+    run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
+    let arguments = create_arguments(directory.path(), 1);
+    let read_files = || {
+        inject_read_failure(0, 4096);
+        StoreFingerprint::record_replacement(&arguments).unwrap();
+        EventLogWriter::open(&arguments.event_log).unwrap();
+    };
+    std::thread::scope(|scope| _ = scope.spawn(read_files));
+    assert!(StoreFingerprint::read(&arguments).unwrap().is_replaced());
 }

@@ -57,3 +57,10 @@ fn repeated_rollback_loses_no_further_slot_and_a_later_one_does() {
     apply_planned_fault(&disk, fault, directory.path(), 2);
     assert_tip_slot(40);
 }
+
+#[test]
+fn deleted_directory_has_no_snapshot_like_an_emptied_one() {
+    let disk = Disk::new(Some(20));
+    let reader = Reader::open(&disk.get_path("deleted"), disk.config.clone(), NODE);
+    assert_eq!(reader.read_snapshot_custody().unwrap(), SnapshotCustody::default());
+}
