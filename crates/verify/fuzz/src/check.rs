@@ -61,7 +61,8 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
 /// Checks the promises, the progress and the consistency of the results of the scenario in `text`, on either engine.
 pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
     let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
-    check_promises(summary, rows)?;
+    // Validity alone needs clocks that are not behind, so only a late proof may follow from W such clocks.
+    check_promises(summary, |finding| is_due_to_slow_clocks(summary, rows, finding))?;
     for requirement in &requirements {
         check_progress(requirement, rows, summary.validator_count)?;
         check_honest_blocks(text, requirement, rows)?;
@@ -81,10 +82,10 @@ pub fn reject_case(error: impl std::fmt::Display) -> Failure {
     Failure::InvalidCase(error.to_string())
 }
 
-/// Validity alone needs clocks that are not behind, so only a late proof may follow from W such clocks.
-fn check_promises(summary: &Summary, rows: &[SlotRow]) -> Result<(), Failure> {
+/// Fails for any violation, unless it is the only one of its promise and slot and `is_excused` accepts it.
+pub fn check_promises(summary: &Summary, is_excused: impl Fn(&Finding) -> bool) -> Result<(), Failure> {
     for (promise, result) in summary.promises.iter() {
-        let unexpected = result.violations.iter().find(|finding| !is_due_to_slow_clocks(summary, rows, finding));
+        let unexpected = result.violations.iter().find(|finding| !is_excused(finding));
         // Only the first violation of a slot is listed.
         let repeated = result.violations.first().filter(|_| result.violation_count > result.violations.len() as u64);
         if let Some(finding) = unexpected.or(repeated) {
@@ -144,7 +145,7 @@ pub fn check_statuses(statuses: &[Option<Status>], final_slot: u64) -> Result<()
 }
 
 /// A case ends before the timeout of its last retrievals, so the checker cannot see those fail.
-fn check_last_retrievals(unanswered_request_slot: Option<Slot>, final_slot: Slot) -> Result<(), Failure> {
+pub fn check_last_retrievals(unanswered_request_slot: Option<Slot>, final_slot: Slot) -> Result<(), Failure> {
     let overdue_slot = unanswered_request_slot.filter(|&slot| slot + MAX_UNANSWERED_SLOTS < final_slot);
     overdue_slot.map_or(Ok(()), |slot| Err(Failure::UnansweredRetrieval(slot.0)))
 }

@@ -1,6 +1,9 @@
 //! Runs a case again under a voting rule that may accept a late proof and lose a successor, but must not halt.
 
-use crate::check::{Failure, check_completeness, check_progress, check_statuses, reject_case, run_scenario};
+use crate::check::{
+    Failure, check_completeness, check_last_retrievals, check_progress, check_promises, check_statuses, reject_case,
+    run_scenario,
+};
 use crate::consistency::find_contradiction;
 use crate::generator::GRACE_SLOTS;
 use crate::requirement::Requirement;
@@ -8,6 +11,7 @@ use slotsim_core::voting::find_rule;
 use slotsim_results::{Reason, RowOutcome, SlotRow};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Digest, Slot, View};
+use slotsim_virtual::RunOutcome;
 
 const LATE_PROOF_VIOLATION: &str = "late proof accepted";
 
@@ -18,26 +22,22 @@ pub fn check_weaker_rule(text: &str) -> Result<(), Failure> {
     let mut scenario: toml::Table = text.parse().map_err(reject_case)?;
     let protocol = scenario.entry("protocol").or_insert_with(|| toml::Table::new().into());
     protocol.as_table_mut().ok_or_else(|| reject_case("`protocol` is not a table"))?.extend(rule.clone());
-    check_second_run(&scenario.to_string(), requirements).map_err(|cause| match cause {
+    let (scenario, outcome) = run_scenario(&scenario.to_string())?;
+    check_second_run(&scenario, &outcome, requirements).map_err(|cause| match cause {
         Failure::InvalidCase(_) => cause,
         _ => Failure::WeakerRule { rule: toml::Value::from(rule).to_string(), cause: Box::new(cause) },
     })
 }
 
-fn check_second_run(text: &str, requirements: Vec<Requirement>) -> Result<(), Failure> {
-    let (scenario, outcome) = run_scenario(text)?;
-    for (promise, result) in outcome.summary.promises.iter() {
-        if let Some(finding) = result.violations.iter().find(|it| !it.message.starts_with(LATE_PROOF_VIOLATION)) {
-            return Err(Failure::Violation { promise, slot: finding.slot, message: finding.message.clone() });
-        }
-    }
+fn check_second_run(scenario: &Scenario, outcome: &RunOutcome, requirements: Vec<Requirement>) -> Result<(), Failure> {
+    check_promises(&outcome.summary, |finding| finding.message.starts_with(LATE_PROOF_VIOLATION))?;
     for mut requirement in requirements {
         if requirement.has_faulty_builders {
             requirement.grace_slots = requirement.grace_slots.max(GRACE_SLOTS as usize);
         }
         let mut rows = outcome.rows.clone();
         for row in rows.iter_mut().filter(|row| row.reason == Reason::TimelyProofDropped) {
-            if may_drop_timely_proof(&scenario, &requirement, &outcome.rows, row.slot) {
+            if may_drop_timely_proof(scenario, &requirement, &outcome.rows, row.slot) {
                 row.outcome = RowOutcome::Proven;
             }
         }
@@ -47,6 +47,7 @@ fn check_second_run(text: &str, requirements: Vec<Requirement>) -> Result<(), Fa
         return Err(Failure::Contradiction(contradiction));
     }
     check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
+    check_last_retrievals(outcome.unanswered_request_slot, scenario.get_final_slot())?;
     check_completeness(&outcome.summary)
 }
 
@@ -60,23 +61,40 @@ fn may_drop_timely_proof(scenario: &Scenario, requirement: &Requirement, rows: &
             .iter()
             .any(|row| (requirement.last_slot + 1..=successor.slot).contains(&row.slot) && !row.fault.is_empty());
     is_decided_by_later_faults
-        || (block_slot..successor.slot).any(|slot| can_liars_form_late_evidence(scenario, Slot(block_slot), Slot(slot)))
+        || (block_slot..successor.slot)
+            .any(|slot| can_byzantine_observers_form_late_evidence(scenario, Slot(block_slot), Slot(slot)))
 }
 
 /// Returns whether the observers of the block of `block_slot` that sign false views in `slot` reach the threshold alone.
-fn can_liars_form_late_evidence(scenario: &Scenario, block_slot: Slot, slot: Slot) -> bool {
+fn can_byzantine_observers_form_late_evidence(scenario: &Scenario, block_slot: Slot, slot: Slot) -> bool {
     let config = scenario.create_config(Digest::default());
     let rule = find_rule(&config.voting_rule.name).expect("the scenario has run");
-    let liars = config.iter_validators().filter(|&validator| {
+    let byzantine_observers = config.iter_validators().filter(|&validator| {
         let faults = scenario.get_fault_schedule().get_validator_faults(slot, validator);
         (faults.false_observation || faults.equivocate) && rule.is_observer(&config, block_slot, validator)
     });
-    rule.get_evidence_threshold(&config, View::Late).is_some_and(|threshold| liars.count() >= threshold)
+    rule.get_evidence_threshold(&config, View::Late).is_some_and(|threshold| byzantine_observers.count() >= threshold)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn second_run_excuses_a_late_proof_but_no_further_violation_or_unanswered_retrieval() {
+        let (scenario, mut outcome) = run_scenario(
+            "slots = 10\nvalidators.count = 7\nbuilders.count = 2\nprotocol.voting_rule = 'view-merge-unsigned'\n\
+             faults = [{ kind = 'withhold-proof', release_at = '80%', slots = '5' }]",
+        )
+        .unwrap();
+        let check_outcome = |outcome: &RunOutcome| check_second_run(&scenario, outcome, Vec::new());
+        assert_eq!(outcome.summary.promises.validity.violation_count, 1);
+        check_outcome(&outcome).unwrap();
+        outcome.unanswered_request_slot = Some(Slot(6));
+        assert!(matches!(check_outcome(&outcome), Err(Failure::UnansweredRetrieval(6))));
+        outcome.summary.promises.validity.violation_count += 1;
+        assert!(matches!(check_outcome(&outcome), Err(Failure::Violation { promise: "validity", slot: 5, .. })));
+    }
 
     /// Returns whether block 5 may be a no-op. `empty_slot` has no block, and the interval ends with `last_slot`.
     fn is_noop_excused(protocol: &str, fault: &str, empty_slot: u64, last_slot: u64) -> bool {
@@ -91,7 +109,7 @@ mod tests {
     }
 
     #[test]
-    fn committee_excuses_a_noop_only_if_its_liars_reach_the_threshold() {
+    fn committee_excuses_a_noop_only_if_its_byzantine_observers_reach_the_threshold() {
         let is_excused = |size: u32, threshold: u32, kind: &str, validators: &str, slots: &str| {
             let protocol =
                 format!("voting_rule = 'committee', committee_size = {size}, committee_threshold = {threshold}");
