@@ -67,7 +67,9 @@ fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Op
     let validators = nodes.filter(|(_, data)| config.is_validator(data.node));
     let (holders, mut stale_validators): (Vec<_>, Vec<_>) =
         validators.partition(|(_, node)| node.lock_slot > saved_slot);
-    stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(saved_slot));
+    let get_true_slot =
+        |host: &StoppedHost| config.get_slot_at(config.get_slot_start(saved_slot) - host.data.max_clock_offset);
+    stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(get_true_slot(host)));
     let is_tolerated = holders.len() + config.get_witness_threshold() > config.get_quorum();
     // That many need not have voted.
     let is_explained = stale_validators.len() <= config.validator_count as usize - config.get_quorum();
@@ -90,7 +92,7 @@ fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Op
 
 /// A host on the wall clock can end before the others, but a quorum of validators has voted after `saved_slot`.
 fn find_missing_voter(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Option<OldCopy> {
-    let get_end_slot = |host: &StoppedHost| config.get_slot_at(host.data.end_time);
+    let get_end_slot = |host: &StoppedHost| config.get_slot_at(host.data.end_time + host.data.max_clock_offset);
     let early_hosts = hosts.iter().filter(|host| !host.is_lost && get_end_slot(host) < saved_slot);
     let nodes = early_hosts.flat_map(|host| host.data.nodes.iter().map(move |data| (host, data.node)));
     let validators = nodes.filter(|&(_, node)| config.is_validator(node));
@@ -114,10 +116,14 @@ fn compare_certificates(config: &Config, hosts: &[StoppedHost]) -> Option<OldCop
     hosts.iter().filter(|host| !host.is_lost).find_map(|host| {
         let slot = host.data.nodes.iter().filter_map(|data| find_certified_slot(data.node.0)).max()?;
         let end_slot = config.get_slot_at(host.data.end_time);
-        (config.get_slot_start(slot) > host.data.end_time + MAX_UNSTORED_DURATION).then(|| OldCopy {
-            host_index: host.index,
-            cause: format!("its clock ends in slot {end_slot}, and one of its validators has signed in slot {slot}"),
-        })
+        (config.get_slot_start(slot) > host.data.end_time + host.data.max_clock_offset + MAX_UNSTORED_DURATION).then(
+            || OldCopy {
+                host_index: host.index,
+                cause: format!(
+                    "its clock ends in slot {end_slot}, and one of its validators has signed in slot {slot}"
+                ),
+            },
+        )
     })
 }
 
@@ -195,6 +201,20 @@ mod tests {
                 (data.clock_limit, data.certified_slots) = (None, [(2, Slot(certified_slot))].into())
             };
             assert_eq!(find_refused_host(1, [30, 30, 5, 30, 30, 30, 30], add_certificate), expected);
+        }
+    }
+
+    #[test]
+    fn slots_after_the_end_time_are_accepted_only_as_far_as_clocks_were_ahead() {
+        for (offset_slot_count, expected) in [(8, None), (3, Some(0))] {
+            let end_eight_slots_earlier = |data: &mut HostData| {
+                let slot_duration = Config::new_uniform(7, 2).timing.slot_duration;
+                data.nodes[0].signed_at -= 8 * slot_duration;
+                data.end_time -= 8 * slot_duration;
+                (data.clock_limit, data.max_clock_offset) = (Some(data.end_time), offset_slot_count * slot_duration);
+                data.certified_slots = [(0, Slot(20))].into();
+            };
+            assert_eq!(find_refused_host(1, [20; 7], end_eight_slots_earlier), expected);
         }
     }
 

@@ -167,7 +167,7 @@ impl InterruptedRun<'_, '_> {
         for node in iter_nodes(config) {
             Secrets::read_file(&layout.get_node_arguments(config, node).secrets)?;
         }
-        let data = HostData::read(layout, config, plan, 0)?;
+        let data = HostData::read(layout, config, &self.scenario, plan, 0)?;
         let host = StoppedHost { index: 0, data: &data, reported_time: 0, is_lost: false };
         if let Some(OldCopy { cause, .. }) = find_old_copy(config, evidence, &[host]) {
             bail!("a part of {} is absent or an old copy: {cause}; {remedy}", root.display());

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
+use slotsim_scenario::{NodeAction, NodeActionCursor, Scenario};
 use slotsim_store::{Reader, StorePosition, read_store_progress};
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
@@ -95,6 +96,8 @@ pub struct HostData {
     pub clock_limit: Option<Nanos>,
     /// The last time at which the host or one of its nodes can have been active.
     pub end_time: Nanos,
+    /// The most by which a `clock-offset` had put any validator of the run ahead by then. A slot can be signed that much before it begins.
+    pub max_clock_offset: Nanos,
     /// By validator index: the slot of its last certificate in the host's longest chain. It is read only for one of several
     /// hosts without a `clock_limit`.
     pub certified_slots: BTreeMap<u32, Slot>,
@@ -103,7 +106,13 @@ pub struct HostData {
 
 impl HostData {
     /// Fails if a store belongs to another node or chain, or is of an unsupported version.
-    pub fn read(layout: &Layout, config: &Arc<Config>, plan: &Plan, host_index: usize) -> Result<HostData> {
+    pub fn read(
+        layout: &Layout,
+        config: &Arc<Config>,
+        scenario: &Scenario,
+        plan: &Plan,
+        host_index: usize,
+    ) -> Result<HostData> {
         let read_node = |node| NodeData::read(layout, config, node);
         let nodes: Vec<_> =
             plan.list_host_nodes(config, host_index).into_par_iter().map(read_node).collect::<Result<_>>()?;
@@ -114,6 +123,13 @@ impl HostData {
             && let Some(latest) = data.nodes.iter().max_by_key(|node| node.lock_slot)
         {
             data.certified_slots = read_certified_slots(layout, config, latest.node);
+        }
+        for timed in NodeActionCursor::new(plan.create_fault_schedule(scenario)?).take_actions(data.end_time) {
+            if let NodeAction::SetClockOffset(offset) = timed.action
+                && config.is_validator(timed.node)
+            {
+                data.max_clock_offset = data.max_clock_offset.max(offset);
+            }
         }
         data.latest_proofs = read_latest_proofs(layout, config, &data.nodes);
         Ok(data)

@@ -125,7 +125,8 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     host.state.estimated_time_ratio = preflight.estimate_time_ratio();
     shared_plan.lock().clock_table.clone_from(&plan.clock_table);
     directory.remove_other_run(&layout)?;
-    let stored_data = plan.has_started().then(|| HostData::read(&layout, config, &plan, host_index)).transpose()?;
+    let stored_data =
+        plan.has_started().then(|| HostData::read(&layout, config, &scenario, &plan, host_index)).transpose()?;
     let write_start_files = |plan: &Plan| {
         directory.unpack_bundle(&layout, plan)?;
         write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
