@@ -23,6 +23,18 @@ pub struct ValueRange {
     texts: Vec<String>,
 }
 
+impl Variable {
+    /// Returns the assignments of each listed value, or of both ends of a range.
+    pub(crate) fn list_given_assignments(&self) -> Vec<Vec<String>> {
+        match self {
+            Variable::List(dimension) => dimension.values.iter().map(|value| value.assignments.clone()).collect(),
+            Variable::Range(range) => {
+                range.texts[..2].iter().map(|text| vec![format!("{}={text}", range.key)]).collect()
+            }
+        }
+    }
+}
+
 impl FromStr for Variable {
     type Err = anyhow::Error;
 

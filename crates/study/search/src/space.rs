@@ -41,9 +41,11 @@ impl Space {
             requested_slot_count: overrides.slots,
             files,
         };
+        let variants: Vec<_> =
+            [Vec::new()].into_iter().chain(variables.iter().flat_map(Variable::list_given_assignments)).collect();
         for variable in variables {
             let is_range = matches!(variable, Variable::Range(_));
-            let dimension = space.create_dimension(variable, settings)?;
+            let dimension = space.create_dimension(variable, settings, &variants)?;
             for key in dimension.list_assigned_keys() {
                 ensure!(key != "seed" && key != "slots", "`{key}` cannot be varied, because the search chooses it");
             }
@@ -63,12 +65,16 @@ impl Space {
         Ok(space)
     }
 
-    fn create_dimension(&self, variable: Variable, settings: &Settings) -> Result<Dimension> {
+    /// A value of a range counts as valid if it is so after the assignments of any of `variants`.
+    fn create_dimension(&self, variable: Variable, settings: &Settings, variants: &[Vec<String>]) -> Result<Dimension> {
         match variable {
             Variable::List(dimension) => Ok(dimension),
             Variable::Range(range) => {
                 let (key, slot_ms) = (&range.key, settings.timing.slot.0 as f64 / MILLISECOND as f64);
-                let is_valid = |label: &str| self.load_scenario(&[format!("{key}={label}")], 0).is_ok();
+                let is_valid = |label: &str| {
+                    let assignment = [format!("{key}={label}")];
+                    variants.iter().any(|variant| self.load_scenario(&[variant, &assignment[..]].concat(), 0).is_ok())
+                };
                 let labels = range.list_labels(slot_ms, is_valid).with_context(|| format!("in the range of {key}"))?;
                 format!("{key}={}", labels.join(",")).parse()
             }
@@ -142,6 +148,15 @@ mod tests {
         let assignments = ["validators.count=20", "faults=[{kind='crash',validators='1'}]"];
         let space = create_space("quickstart", &assignments, None, &["faults.0.validators=0%..30%"]).unwrap();
         assert_eq!([0, 1, 2].map(|index| space.list_labels(&[index]).remove(0)), ["0%", "5%", "5.5%"]);
+    }
+
+    #[test]
+    fn range_of_shares_keeps_those_that_select_a_node_at_another_varied_value() {
+        let assignments = ["validators.count=4", "faults=[{kind='crash',validators='1'}]"];
+        for counts in ["validators.count=4,20", "validators.count=4..20"] {
+            let space = create_space("quickstart", &assignments, None, &["faults.0.validators=0%..30%:5%", counts]);
+            assert_eq!(space.unwrap().dimensions[0].values.len(), 7);
+        }
     }
 
     #[test]
