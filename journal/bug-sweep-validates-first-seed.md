@@ -14,3 +14,6 @@ tables.
 **Test.** `grid_whose_later_seed_is_invalid_is_refused`. It was not run without the fix.
 
 **Cost.** A sweep of 5,000 standard runs starts about a second later.
+
+The first version of the fix parsed the workload table for each seed, which an independent test measured at 34 s more for 100 runs with 300,000
+rows. Later seeds are now validated without that table.

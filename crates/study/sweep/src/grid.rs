@@ -186,7 +186,15 @@ impl Grid {
         for run in grid.manifest.list_runs().into_iter().filter(|run| run.seed != grid.manifest.first_seed) {
             let describe_run =
                 || format!("in the run with {}, seed {}", grid.manifest.describe_point(run.point_index), run.seed);
-            grid.create_scenario(run).with_context(describe_run)?;
+            // A workload table is slow to parse, and its validity does not depend on the seed.
+            let settings = Settings {
+                seed: run.seed,
+                workload: Default::default(),
+                ..grid.point_settings[run.point_index].clone()
+            };
+            if Scenario::from_settings(settings, voting_rules).is_err() {
+                grid.create_scenario(run).with_context(describe_run)?;
+            }
         }
         Ok(grid)
     }
