@@ -9,6 +9,8 @@
 **Fix.** A formula error is `#N/A`, `####`, or capitals that end with `!` or `?`, in any column, and other capitals only among numbers. A row number
 may have separators. Among numbered rows, a row such as `#3fa9,...` is ambiguous and refused. Latency files use the same code.
 
+**Where else.** A row and a column named `Avg` became a region, and are now aggregates (`row_and_column_named_avg_are_no_region`).
+
 **Tests.** `commented_labels_are_skipped_and_formatted_row_numbers_and_errors_are_not`. It was not run without the fix. The finder's script passes.
 
 **Cost.** None.

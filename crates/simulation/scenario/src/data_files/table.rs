@@ -9,7 +9,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_HEADER_ROW_COUNT: usize = 50;
 
 /// The labels of the rows and columns that a spreadsheet computes from the data, after [`normalize_name`].
-const AGGREGATE_LABELS: [&str; 8] = ["total", "totals", "subtotal", "grandtotal", "sum", "average", "mean", "median"];
+const AGGREGATE_LABELS: [&str; 9] =
+    ["total", "totals", "subtotal", "grandtotal", "sum", "average", "avg", "mean", "median"];
 
 pub(super) struct Row {
     /// The line of the file on which the row starts, from 1.

@@ -265,3 +265,9 @@ fn commented_labels_are_skipped_and_formatted_row_numbers_and_errors_are_not() {
     }
     assert_refused(WORKLOAD, format!("{header}\n#1234,1,1\n#3fa9,2,2"), "line 3: every row starts with `#`");
 }
+
+#[test]
+fn row_and_column_named_avg_are_no_region() {
+    let scenario = load_with_file(LATENCY, ",a,b,Avg\na,2,20,11\nb,20,2,11\nAvg,11,11,11", &[]).unwrap();
+    assert_eq!(scenario.get_settings().network.regions.as_ref().unwrap().len(), 2);
+}
