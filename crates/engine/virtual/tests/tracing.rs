@@ -41,3 +41,13 @@ fn trace_has_every_message_that_the_row_counts_and_the_winning_bid() {
     assert_eq!(bid["bid_value"].as_u64(), rows[2].bid_value);
     assert_eq!(bid["from"], 7 + rows[2].builder.unwrap());
 }
+
+/// Open: journal/bug-trace-omits-messages-under-clock-offset.md
+#[test]
+#[should_panic(expected = "the trace lacks the messages")]
+fn trace_has_the_messages_of_a_node_whose_clock_is_several_slots_ahead() {
+    let faults = "faults=[{ kind = 'clock-offset', validators = '0', amount = '9s' }]";
+    let trace = run_quickstart(&["trace.slots=2", faults], 1).1;
+    let has_message = trace.iter().any(|line| line["node"] == 0 && line["event"] == "message_received");
+    assert!(has_message, "the trace lacks the messages");
+}
