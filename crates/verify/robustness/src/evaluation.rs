@@ -2,7 +2,7 @@
 
 use crate::Case;
 use slotsim_results::{ExcessCause, PromiseStatus, RowOutcome, SlotRow, Summary};
-use slotsim_scenario::Scenario;
+use slotsim_scenario::{NodeAction, NodeActionCursor, Scenario};
 use slotsim_types::{Digest, NodeId, ProposerSelection, Slot};
 use std::ops::RangeInclusive;
 
@@ -80,7 +80,7 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
     let mut max_resume_slots = None;
     let mut signing_limit_slots = RECOVERY_LIMIT_SLOTS;
     let is_scheduled = scenario.create_config(Digest::default()).proposer_selection == ProposerSelection::Scheduled;
-    let is_proposer_down = |slot| rows.iter().any(|row| row.slot == slot && row.proposer_down);
+    let is_proposer_down = |slot| rows.iter().any(|row| row.slot == slot && is_proposer_crashed(scenario, row));
     for &slot in case.healing_slots {
         let save_slot = rows.iter().filter_map(|row| row.saved_in_slot).filter(|&save_slot| save_slot >= slot).min();
         let resume_slots = save_slot.map(|save_slot| save_slot - slot);
@@ -108,6 +108,19 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
         max_signing_slots,
         history: None,
     }
+}
+
+/// Returns whether a `crash` fault holds the proposer of `row` down. The row's `proposer_down` also covers a running
+/// proposer that has not recovered, which is the failure that the limits must detect.
+fn is_proposer_crashed(scenario: &Scenario, row: &SlotRow) -> bool {
+    let slot_start = scenario.create_config(Digest::default()).get_slot_start(Slot(row.slot));
+    let mut cursor = NodeActionCursor::new(scenario.get_fault_schedule().clone());
+    let actions = cursor.take_actions(slot_start).filter(|timed| timed.node == NodeId(row.proposer));
+    actions.fold(false, |is_crashed, timed| match timed.action {
+        NodeAction::Crash => true,
+        NodeAction::Restart(_) => false,
+        _ => is_crashed,
+    })
 }
 
 /// Returns the slot by which a block must be saved after `healing_slot`. If the proposers of the last three slots

@@ -25,3 +25,14 @@ fn catch_up_finds_a_peer_when_half_of_the_signers_are_down() {
 fn finality_resumes_with_the_first_running_scheduled_proposer() {
     assert_case_passes(4, "scheduled");
 }
+
+#[test]
+fn proposers_that_have_not_recovered_extend_no_limit() {
+    let case = CASES.iter().find(|case| case.name == "power-loss").unwrap();
+    let partition = r#"faults.3={kind="partition",slots="26-44",groups=[{validators="50%"}]}"#;
+    let assignments = ["validators.count=30", "slots=50", partition].map(String::from).to_vec();
+    let evaluation = run_virtual(case, &Overrides { assignments, slots: None, seed: None }).unwrap();
+    for expected in ["after slot 26, finality resumed", "a validator signed again"] {
+        assert!(evaluation.missed_limits.iter().any(|limit| limit.starts_with(expected)), "{evaluation:?}");
+    }
+}
