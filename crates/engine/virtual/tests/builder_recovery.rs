@@ -67,3 +67,17 @@ fn many_builders_recover_as_fast_as_one_under_packet_loss() {
         "40 builders need at least {empty_count} slots, and one needs {single_count}"
     );
 }
+
+#[test]
+fn builder_without_congestion_does_not_pause_for_slow_builders() {
+    let rows = run_scenario(
+        "slots = 140\nvalidators.count = 10\nbuilders.count = 4\npayload.size = '2MB'
+         faults = [
+             { kind = 'delay', amount = '50ms' },
+             { kind = 'crash', slots = '120', builders = 'all', disk = 'empty' },
+             { kind = 'delay', amount = '1500ms', slots = '120-140', groups = [{ builders = '0-2' }] },
+         ]",
+    );
+    let empty_count = rows[120..].iter().filter(|row| row.block_id.is_none()).count();
+    assert!(empty_count <= MAX_EMPTY_SLOT_COUNT, "{empty_count} slots have no block");
+}

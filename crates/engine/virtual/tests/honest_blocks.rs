@@ -218,10 +218,12 @@ fn late_large_proof_costs_no_successor_under_whole_gossip() {
 /// With four peers a node, the validators that are down cut some of the others off from the mesh.
 #[test]
 fn validators_with_few_peers_rejoin_gossip_while_a_third_is_down() {
-    for (mode, seed) in [("whole", 1), ("whole", 6), ("announced", 6)] {
+    let large_proofs = "protocol.availability = 'sampling'\nprover = { proof_wire_size = '20kB', cost = '20ms' }";
+    for (mode, seed, settings) in [("whole", 1, ""), ("whole", 6, ""), ("announced", 6, ""), ("whole", 6, large_proofs)]
+    {
         let rows = run_scenario(&format!(
             "seed = {seed}\nslots = 30\nvalidators.count = 100\nbuilders.count = 4\npayload.size = '20kB'
-             network.gossip = '{mode}'
+             network.gossip = '{mode}'\n{settings}
              network.mesh = {{ peer_count = 4, degree = 3, degree_low = 2, degree_high = 4, lazy_degree = 2 }}
              faults = [{{ kind = 'crash', validators = 'random:33', slots = '1-30' }}]"
         ));

@@ -64,6 +64,8 @@ pub struct Executor {
     /// The slots of this recovery in which the replay has waited for a payload, and whether it has in this slot.
     replay_slot_count: usize,
     has_replay_waited: bool,
+    /// Whether a validator's upload has timed out during that replay. Latency alone does not cause that.
+    has_upload_timed_out: bool,
     /// The payloads that were replayed in this recovery, up to the latest deadline.
     total_replayed_count: usize,
     pub snapshot_server: SnapshotServer,
@@ -178,7 +180,7 @@ impl Executor {
         self.update_unflushed_states(context, follower);
         let Some(state_slot) = self.execute_unsaved_blocks(context, follower) else {
             (self.lagging_slot_count, self.peer_download) = (0, None);
-            (self.replay_slot_count, self.total_replayed_count) = (0, 0);
+            (self.replay_slot_count, self.total_replayed_count, self.has_upload_timed_out) = (0, 0, false);
             follower.payloads.set_snapshots(context, &[]);
             follower.payloads.reserve_cache_entries(0);
             return;
@@ -226,9 +228,9 @@ impl Executor {
         }
     }
 
-    /// Returns whether this recovery has replayed less than one full window a slot.
+    /// Returns whether this recovery has replayed less than one full window a slot, over congested connections.
     fn is_replay_slow(&self) -> bool {
-        self.total_replayed_count < self.replay_slot_count * REPLAY_WINDOW_RANGE.1
+        self.has_upload_timed_out && self.total_replayed_count < self.replay_slot_count * REPLAY_WINDOW_RANGE.1
     }
 
     /// Returns the further delay for the payloads that remain to be replayed, whose mean length is that of `replay_blocks`.
@@ -372,6 +374,7 @@ impl Executor {
         {
             if child.parent_proof.is_some() && self.execute_or_fetch(context, follower, &block, &[]).is_none() {
                 self.has_replay_waited = true;
+                self.has_upload_timed_out |= follower.payloads.has_slow_source();
                 return self.request_next_payloads(context, follower);
             }
             self.replayed_counts[1] += usize::from(child.parent_proof.is_some());

@@ -186,6 +186,10 @@ impl Payloads {
         }
     }
 
+    pub fn has_slow_source(&self) -> bool {
+        self.slow_sources.iter().any(|sources| !sources.is_empty())
+    }
+
     /// Ends the retrieval of `payload` if only this node's builder waits for it.
     pub fn cancel_local_request(&mut self, payload: &PayloadId) {
         self.retrievals.retain(|retrieval| {

@@ -14,6 +14,7 @@ const MAX_GRAFTABLE_BUILDER_COUNT: usize = 3;
 pub(crate) struct Graph {
     /// Indexed by node. Both the connections and the mesh are symmetric.
     pub connections: Vec<Vec<Connection>>,
+    pub members: Members,
 }
 
 #[derive(Clone, Copy)]
@@ -30,7 +31,7 @@ impl Graph {
     /// Builders that outnumber the validators also dial each other.
     pub fn new(config: &Config) -> Graph {
         let (members, gossip) = (Members::new(config), &config.gossip);
-        let mut graph = Graph { connections: vec![Vec::new(); config.get_node_count()] };
+        let mut graph = Graph { connections: vec![Vec::new(); config.get_node_count()], members: members.clone() };
         for dial_index in 0..gossip.peer_count.min(members.relays.len() as u32) {
             let is_relay_dialing = dial_index < gossip.peer_count.div_ceil(2);
             for node in

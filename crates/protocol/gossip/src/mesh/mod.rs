@@ -20,6 +20,8 @@ const SUFFICIENT_RELAY_COUNT: usize = 10;
 
 pub(crate) struct Mesh {
     peers: Vec<Peer>,
+    /// Those of this topic. Under `sampling` the topics of payloads and proofs differ.
+    members: Members,
     /// The counter from which peers are drawn.
     sample_count: u64,
 }
@@ -45,7 +47,11 @@ impl Mesh {
             active_in: Slot::GENESIS,
             pruned_in: None,
         };
-        Mesh { peers: graph.connections[node.as_usize()].iter().map(create_peer).collect(), sample_count: 0 }
+        Mesh {
+            peers: graph.connections[node.as_usize()].iter().map(create_peer).collect(),
+            members: graph.members.clone(),
+            sample_count: 0,
+        }
     }
 
     pub fn iter_mesh_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -82,7 +88,7 @@ impl Mesh {
 
     /// Call for every control message. Handles GRAFT and PRUNE, and returns whether `from` is connected to this node.
     pub fn handle_control(&mut self, context: &mut Context, from: NodeId, message: &GossipMessage) -> bool {
-        if *message == GossipMessage::Graft && Members::new(context.config).contains(from) {
+        if *message == GossipMessage::Graft && self.members.contains(from) {
             self.open_connection(context, from);
         }
         let Some(index) = self.peers.iter().position(|peer| peer.node == from) else { return false };
@@ -135,7 +141,7 @@ impl Mesh {
     /// Connects a node with few peers to a random relay, and returns that peer's index. Without it, the nodes whose
     /// peers are down could remain a separate component.
     fn dial_relay(&mut self, context: &Context) -> Option<usize> {
-        let relays = Members::new(context.config).relays;
+        let relays = self.members.relays.clone();
         if self.peers.iter().filter(|peer| relays.contains(&peer.node.0)).count() >= SUFFICIENT_RELAY_COUNT {
             return None;
         }
