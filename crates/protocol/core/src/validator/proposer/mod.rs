@@ -168,6 +168,7 @@ impl Proposer {
     }
 
     pub fn prune(&mut self, slot: Slot) {
+        self.takeover.prune_heartbeats(slot);
         self.duties.retain(|duty| duty.slot.0.abs_diff(slot.0) <= 1);
     }
 }

@@ -18,8 +18,13 @@ impl Takeover {
             && !self.yielded_slots.contains(&slot)
         {
             self.yielded_slots.push(slot);
-            self.yielded_slots.retain(|slot| (context.get_slot()..=context.get_slot() + 1).contains(slot));
+            self.prune_heartbeats(context.get_slot());
         }
+    }
+
+    /// Also forgets the heartbeats that arrived while this clock was ahead. Their senders may be down when that slot comes.
+    pub fn prune_heartbeats(&mut self, current_slot: Slot) {
+        self.yielded_slots.retain(|slot| (current_slot..=current_slot + 1).contains(slot));
     }
 
     /// Returns whether this validator should propose `slot`, given its head and the heartbeats so far.
