@@ -11,11 +11,11 @@ use crate::{
     recording::{CustodyAudit, PayloadAudit},
 };
 use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(crate) struct CustodyAuditor {
-    /// Indexed by slot: the holders of its payload when it was saved, or 0 if that was before a `resume`.
+    /// Indexed by slot: the holders of its payload when it was saved. Before a `resume`: those at its next audit, and 0 until then.
     holder_counts: Vec<u32>,
     /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
     cursors: BTreeMap<Slot, Bitmap>,
@@ -51,14 +51,13 @@ impl CustodyAuditor {
     /// nothing that `checker` does not know.
     pub fn audit_frame(&mut self, checker: &Checker, saved_slot: Slot, audit: &mut dyn Audit) -> Option<CustodyAudit> {
         let losses = checker.list_disk_losses();
-        let mut lost_payloads = Vec::new();
         if !losses.is_empty() {
             let damaged: Bitmap = losses.iter().map(|loss| loss.validator).collect();
             self.cursors.values_mut().for_each(|validators| *validators = validators.subtract(&damaged));
             self.cursors.entry(Slot(1)).or_default().union_with(&damaged);
-            lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
         }
         checker.iter_shard_losses().for_each(|(validator, slot)| self.rewind_cursor(validator, slot));
+        let lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
         self.advance_cursors(checker, audit);
         let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
         (unrepaired != checker.custody.unrepaired || !lost_payloads.is_empty())
@@ -77,29 +76,38 @@ impl CustodyAuditor {
     /// A restarted validator may have repaired shards by the time of the audit, from a payload that a node still had
     /// in memory. Those of saved payloads that it certainly lacked at its restart therefore do not count.
     fn find_lost_payloads(
-        &self,
+        &mut self,
         checker: &Checker,
         losses: &[DiskLoss],
         saved_slot: Slot,
         audit: &mut dyn Audit,
     ) -> Vec<(Slot, Bitmap)> {
+        // Without a retention limit, the final audit finds what single shards have destroyed.
+        let shard_losses = checker.iter_shard_losses().filter(|_| checker.config.custody_retention_slots.is_some());
+        let shard_slots: BTreeSet<Slot> = shard_losses.map(|(_, slot)| slot).collect();
+        // A validator reports only the lowest slot of the shards that it found lost.
+        let first_damaged_slot = if losses.is_empty() { shard_slots.first().copied() } else { Some(Slot(1)) };
+        let Some(first_damaged_slot) = first_damaged_slot else { return Vec::new() };
         let unrepaired_count: usize = self.cursors.values().map(Bitmap::len).sum();
         let is_endangered = |payload: &PayloadId| {
             let holder_count = self.holder_counts.get(payload.slot.0 as usize).copied().unwrap_or(0) as usize;
-            holder_count < checker.witness_threshold + unrepaired_count
+            (holder_count < checker.witness_threshold + unrepaired_count || shard_slots.contains(&payload.slot))
                 && !checker.custody.lost_slots.contains(&payload.slot)
         };
         let first_slot =
             checker.config.custody_retention_slots.map_or(Slot(1), |slot_count| saved_slot + 1 - slot_count);
-        let payloads =
-            (first_slot.0..=checker.saved_slot.0).filter_map(|slot| checker.chain.get_proven_payload(Slot(slot)));
+        let slots = first_slot.max(first_damaged_slot).0..=checker.saved_slot.0;
+        let payloads = slots.filter_map(|slot| checker.chain.get_proven_payload(Slot(slot)));
         let mut lost_payloads = Vec::new();
-        for payload in payloads.filter(is_endangered) {
+        for payload in Vec::from_iter(payloads.filter(is_endangered)) {
             let has_lost_shard = |loss: &&DiskLoss| {
                 loss.first_absent_slot.is_some_and(|slot| (slot..=saved_slot).contains(&payload.slot))
             };
             let former_holders = losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect();
             let holders = audit.get_shard_holders(payload).subtract(&former_holders);
+            if let Some(count @ 0) = self.holder_counts.get_mut(payload.slot.0 as usize) {
+                *count = holders.len() as u32;
+            }
             if holders.len() < checker.witness_threshold {
                 lost_payloads.push((payload.slot, holders));
             }

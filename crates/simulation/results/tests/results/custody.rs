@@ -59,6 +59,22 @@ fn corrupt_shard_makes_its_validator_faulty_until_it_is_repaired() {
 }
 
 #[test]
+fn payload_that_corrupt_shards_destroy_is_reported_before_it_can_expire() {
+    // A validator reports only its lowest lost slot, and one that is down reports none.
+    for (reported_slot, reporter_count, holder_count, expected_count) in
+        [(3, 7, 3, 1), (2, 7, 3, 1), (3, 1, 3, 1), (3, 6, 4, 0)]
+    {
+        let mut run = Run::with_scenario(10, &"p".repeat(12), "protocol.custody_retention_slots = 40", |_, _| {});
+        run.disks.final_holders.insert(Slot(3), create_bitmap(10 - holder_count..10));
+        for node in (0..reporter_count).map(NodeId) {
+            run.add_measurement(get_time(6, 900), node.0, Measurement::ShardLost { node, slot: Slot(reported_slot) });
+        }
+        let text = format!("{:?}", run.check().0.promises.availability.violations);
+        assert_eq!(text.matches("shards remained after the disk losses of slot 6").count(), expected_count, "{text}");
+    }
+}
+
+#[test]
 fn corrupt_shard_excuses_no_rollback() {
     let mut run = create_run();
     run.restart_node(3, 8, 8, 2, false);
