@@ -9,7 +9,7 @@
 **Fix.** The agent keeps every stop in `state.json`, and the check reads the stops of each slot with its events.
 
 **Where else.** Stops of the agent itself are kept too. On several hosts, a stop between two reports now marks its slot, because the agent looks at each SIGCHLD.
-On one machine the coordinator still records only what it sees.
+One machine [was fixed later](bug-verdicts-wall-short-stop-unmarked.md).
 
 **Test.** `ended_stops_outlast_their_agent_and_cover_only_their_own_slots_and_nodes` covers the history, and does not compile without the fix. The script passes.
 

@@ -16,6 +16,7 @@ use slotsim_types::{Backend, Config, Nanos, Slot};
 use crate::audit::{LocalStores, StoreAudit, Stores};
 use crate::injection::SharedPlan;
 use crate::layout::{Layout, iter_nodes};
+use crate::plan::HostState;
 use crate::probe::RetrievalProbe;
 use crate::remote::{ClusterClient, RemoteEvents};
 use crate::tail::{EventSource, LogTail};
@@ -52,6 +53,8 @@ pub struct StreamingCheck {
     recorder: Recorder,
     collector: EventCollector,
     tail: Box<dyn EventSource + Send>,
+    /// The directory with the host's reports; `None` on several hosts, whose stops are in `tail`.
+    local_layout: Option<Layout>,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
 }
@@ -78,6 +81,7 @@ impl StreamingCheck {
         };
         Ok(StreamingCheck {
             tail,
+            local_layout: cluster_client.is_none().then_some(layout),
             audit: StoreAudit::new(&config, stores),
             collector: recorder.create_collector(),
             probe: None,
@@ -131,6 +135,11 @@ impl StreamingCheck {
         let slot = self.get_open_slot();
         let slot_end = self.config.get_slot_start(slot + 1);
         self.tail.feed_until(slot_end, &mut self.collector)?;
+        if let Some(layout) = &self.local_layout {
+            // A power loss can leave a report empty.
+            let stops = HostState::read(layout, 0).unwrap_or_default().stops;
+            stops.record_failures(0, self.config.get_slot_start(slot)..slot_end, &mut self.collector);
+        }
         self.audit.count_step();
         self.sample_retrievals(slot);
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
@@ -200,13 +209,33 @@ mod tests {
     use std::net::TcpListener;
 
     use slotsim_channel::ServiceKey;
-    use slotsim_results::RunState;
+    use slotsim_results::{FailureKind, RunState};
     use slotsim_types::NodeId;
 
     use super::*;
+    use crate::layout::{Durability, write_checked_json};
     use crate::plan::Plan;
     use crate::remote::ClusterSettings;
     use crate::setup::{create_genesis, parse_scenario};
+
+    #[test]
+    fn stop_between_two_reports_is_recorded_on_one_machine() {
+        let (root, text) = (tempfile::tempdir().unwrap(), "slots = 3\nvalidators.count = 4\nbuilders.count = 1");
+        let directory = RunDirectory::create(Some(root.path()), "test", crate::ENGINE_NAME, text).unwrap();
+        let (scenario, layout) = (parse_scenario(text).unwrap(), Layout::new(directory.get_path()).unwrap());
+        let (genesis, _) = create_genesis(&scenario, Vec::new()).unwrap();
+        let (mut state, start) = (HostState::default(), genesis.config.get_slot_start(Slot(2)));
+        state.stops.add_stop(start..=start + 1, [NodeId(4)].into(), genesis.config.timing.slot_duration);
+        let path = layout.get_host_state_path(0);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        write_checked_json(&path, &state, Durability::Unsynced).unwrap();
+        let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
+        let mut check = StreamingCheck::open(&directory, Recorder::create(&directory, options).unwrap(), None).unwrap();
+        (0..4).for_each(|_| check.check_open_slot().unwrap());
+        let failures = check.finish(EngineReport::default()).unwrap().unplanned_failures;
+        let failures = Vec::from_iter(failures.into_iter().map(|failure| (failure.kind, failure.slot, failure.nodes)));
+        assert_eq!(failures, [(FailureKind::NodeStopped, 2, vec![4])]);
+    }
 
     #[test]
     fn check_that_has_abandoned_a_read_of_a_host_still_writes_incomplete_results() {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
+use slotsim_results::{EventCollector, FailureKind, Measurement};
 use slotsim_types::{Nanos, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,8 +34,16 @@ impl StopHistory {
         }
     }
 
+    /// Records a failure of each node that was stopped during `times`. The supervisor sees only those that are stopped now.
+    pub fn record_failures(&self, host_index: u32, times: Range<Nanos>, collector: &mut EventCollector) {
+        for (time, node) in self.iter_stopped_nodes(times) {
+            let (kind, node, host) = (FailureKind::NodeStopped, Some(node), Some(host_index));
+            collector.record_measurement(time, Measurement::UnplannedFailure { kind, node, host, wall_time_lost: 0 });
+        }
+    }
+
     /// Iterates over the nodes that were stopped during `times`, each with the first such time of a stop.
-    pub fn iter_stopped_nodes(&self, times: Range<Nanos>) -> impl Iterator<Item = (Nanos, NodeId)> {
+    fn iter_stopped_nodes(&self, times: Range<Nanos>) -> impl Iterator<Item = (Nanos, NodeId)> {
         let stops =
             self.0.iter().filter(move |stop| *stop.times.start() < times.end && *stop.times.end() >= times.start);
         stops.flat_map(move |stop| stop.nodes.iter().map(move |&node| (times.start.max(*stop.times.start()), node)))

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
 use slotsim_node::{LogEntry, LogItem};
-use slotsim_results::{EventCollector, FailureKind, Measurement};
+use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::cluster_client::ClusterClient;
@@ -157,14 +157,10 @@ impl RemoteEvents {
         FlushHistories { hosts }.write_file(&self.layout)
     }
 
-    /// Records the nodes that were stopped in the slot that ends at `slot_end`. The supervisor sees only those that are stopped now.
+    /// Records the nodes that were stopped in the slot that ends at `slot_end`.
     fn record_stops(&self, slot_end: Nanos, collector: &mut EventCollector) {
         for (buffer, index) in self.buffers.iter().zip(0..) {
-            for (time, node) in buffer.lock().stops.iter_stopped_nodes(slot_end - self.slot_duration..slot_end) {
-                let (kind, node, host) = (FailureKind::NodeStopped, Some(node), Some(index));
-                collector
-                    .record_measurement(time, Measurement::UnplannedFailure { kind, node, host, wall_time_lost: 0 });
-            }
+            buffer.lock().stops.record_failures(index, slot_end - self.slot_duration..slot_end, collector);
         }
     }
 
@@ -173,8 +169,8 @@ impl RemoteEvents {
         let slot_start = slot_end - self.slot_duration;
         self.buffers.iter().for_each(|buffer| self.link_cuts.add_cuts(std::mem::take(&mut buffer.lock().link_cuts)));
         self.link_cuts.remove_before(slot_start);
-        for index in self.link_cuts.list_cut_hosts(slot_start..slot_end) {
-            let (kind, host) = (self.link_cuts.get_failure_kind(index, slot_start..slot_end), Some(index as u32));
+        for (index, kind) in self.link_cuts.list_failures(slot_start..slot_end) {
+            let host = Some(index as u32);
             for node in self.buffers[index].lock().queues.keys().copied().map(Some) {
                 collector.record_measurement(
                     slot_start,

@@ -75,18 +75,22 @@ impl LinkCuts {
     }
 
     /// Returns the hosts whose failures explain the cuts during `times`.
-    pub fn list_cut_hosts(&self, times: Range<Nanos>) -> Vec<usize> {
+    fn list_cut_hosts(&self, times: Range<Nanos>) -> Vec<usize> {
         let mut hosts = select_cut_hosts(self.list_links(times.start - FAILURE_SPREAD..times.end + FAILURE_SPREAD));
         let links = self.list_links(times);
         hosts.retain(|host| links.as_flattened().contains(host));
         hosts
     }
 
-    /// Returns the kind of the failure of `host`, which [`LinkCuts::list_cut_hosts`] lists for `times`.
-    pub fn get_failure_kind(&self, host: usize, times: Range<Nanos>) -> FailureKind {
-        let mut long_cuts = self.clone();
-        long_cuts.ends.retain(|&(link, start), end| link.contains(&host) && *end - start > MAX_SHORT_CUT);
-        if long_cuts.list_links(times).is_empty() { FailureKind::MessageLoss } else { FailureKind::HostUnreachable }
+    /// Returns the failures that explain the cuts during `times`. Short cuts, which scheduling delays also cause, have no
+    /// influence on which hosts count as unreachable.
+    pub fn list_failures(&self, times: Range<Nanos>) -> Vec<(usize, FailureKind)> {
+        let (mut long_cuts, mut other_cuts) = (self.clone(), self.clone());
+        long_cuts.ends.retain(|&(_, start), end| *end - start > MAX_SHORT_CUT);
+        let unreachable = long_cuts.list_cut_hosts(times.clone());
+        other_cuts.ends.retain(|(link, _), _| !link.iter().any(|host| unreachable.contains(host)));
+        let losses = other_cuts.list_cut_hosts(times).into_iter().map(|host| (host, FailureKind::MessageLoss));
+        unreachable.into_iter().map(|host| (host, FailureKind::HostUnreachable)).chain(losses).collect()
     }
 }
 
@@ -222,7 +226,7 @@ mod tests {
         let mut monitor = LinkMonitor::new(1);
         monitor.record_silences(11 * SECOND, &[(0, Duration::from_millis(silence_ms))]);
         let (cuts, times) = (monitor.create_report(0).cuts, 10 * SECOND..11 * SECOND);
-        cuts.list_cut_hosts(times.clone()).into_iter().map(|host| cuts.get_failure_kind(host, times.clone())).collect()
+        cuts.list_failures(times).into_iter().map(|(_, kind)| kind).collect()
     }
 
     #[test]
@@ -231,6 +235,18 @@ mod tests {
         assert_eq!(list_failure_kinds(220), [FailureKind::MessageLoss]);
         assert_eq!(list_failure_kinds(1000), [FailureKind::MessageLoss]);
         assert_eq!(list_failure_kinds(1020), [FailureKind::HostUnreachable]);
+    }
+
+    #[test]
+    fn short_cuts_among_healthy_hosts_do_not_make_them_unreachable_in_place_of_a_killed_one() {
+        let long_cuts = (0..4).map(|host| (([host, 4], 5 * SECOND), 20 * SECOND));
+        let links = (0..4).flat_map(|host| (0..4).filter(move |&peer| peer != host).map(move |peer| [host, peer]));
+        let short_cuts = links.map(|link| ((link, 6 * SECOND), 6 * SECOND + 300 * MILLISECOND));
+        let cuts = LinkCuts { ends: long_cuts.chain(short_cuts).collect() };
+        assert_eq!(cuts.list_failures(5 * SECOND..6 * SECOND), [(4, FailureKind::HostUnreachable)]);
+        let failures = cuts.list_failures(6 * SECOND..7 * SECOND);
+        assert_eq!(failures[0], (4, FailureKind::HostUnreachable));
+        assert_eq!(failures[1..], [3, 2, 1].map(|host| (host, FailureKind::MessageLoss)));
     }
 
     /// An open bug: a cut can lose datagrams although the heartbeats cannot tell it from a host's scheduling delay.

@@ -72,6 +72,7 @@ impl Agent {
         let Some(now) = self.get_running_time().filter(|_| self.context.clock.is_none()) else { return };
         let nodes = self.nodes.values().filter(|node| node.is_stopped_from_outside());
         let previous_nodes = std::mem::replace(&mut self.state.stopped_nodes, nodes.map(|node| node.id).collect());
+        self.is_report_due |= previous_nodes != self.state.stopped_nodes;
         let previous_time = std::mem::replace(&mut self.stops_updated_at, now);
         for (start, nodes) in [(previous_time, &previous_nodes), (now, &self.state.stopped_nodes)] {
             let slot_duration = self.context.config.timing.slot_duration;
