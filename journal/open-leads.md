@@ -4,7 +4,6 @@ Independent tests by models saw these once, or read them from the code, during t
 
 ## Verdicts and figures
 
-- With all clocks 9 s ahead or behind, a kill marked 11 to 13 slots.
 - The nodes of a host that is lost while the check catches up count as down in the unchecked slots, which once gave a stall the wrong cause.
 
 ## Operation

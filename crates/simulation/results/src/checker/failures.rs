@@ -28,6 +28,10 @@ pub(super) struct Failures {
     pub listed: Vec<UnplannedFailure>,
     counts: BTreeMap<FailureKind, usize>,
     open: Vec<OpenFailure>,
+    /// The saved slot after the previous frame.
+    saved_slot: Slot,
+    /// How many slots a `clock-offset` had put the chain ahead of true time when a slot was last saved.
+    lead_slots: u64,
 }
 
 impl Failures {
@@ -89,6 +93,10 @@ impl Checker {
     pub(super) fn update_failures(&mut self, frame: &Frame) {
         let FrameFailures { reports, crashed } = std::mem::take(&mut self.failures.next);
         let quorum_sides = self.failures.next_quorum_sides.take();
+        let has_saved = std::mem::replace(&mut self.failures.saved_slot, self.saved_slot) < self.saved_slot;
+        if has_saved && !self.clock_offset.is_empty() {
+            self.failures.lead_slots = (self.saved_slot + 1 - frame.slot.0).0;
+        }
         for (report, saved_slot) in reports {
             // Every host reports the same `resume`.
             let host = report.host.filter(|_| report.kind != FailureKind::Resume);
@@ -108,7 +116,7 @@ impl Checker {
             if frame.slot > failure.report_slot + 1 && failure.pending_nodes.iter().all(is_start_paused)
                 || failure.is_suspended && failure.pending_nodes.iter().all(is_irrelevant)
             {
-                failure.first_unmarked_slot = frame.slot + 1;
+                failure.first_unmarked_slot = self.get_chain_slot() + 1;
             }
             self.extend_marks(failure);
             // What a node fails to send in one slot can still decide the next one.
@@ -193,10 +201,15 @@ impl Checker {
         }
     }
 
-    /// Marks the slots up to the current one, and updates the entry of `failure` in the summary.
+    /// Returns the slot that a quorum works on during the current frame.
+    fn get_chain_slot(&self) -> Slot {
+        self.current_slot + self.failures.lead_slots
+    }
+
+    /// Marks the slots up to that of the chain, and updates the entry of `failure` in the summary.
     fn extend_marks(&mut self, failure: &mut OpenFailure) {
-        let first_slot = std::mem::replace(&mut failure.first_unmarked_slot, self.current_slot + 1);
-        let slots = first_slot.max(self.final_slot + 1).0..=self.current_slot.0.min(self.slot_count);
+        let first_slot = std::mem::replace(&mut failure.first_unmarked_slot, self.get_chain_slot() + 1);
+        let slots = first_slot.max(self.final_slot + 1).0..=self.get_chain_slot().0.min(self.slot_count);
         let kind = failure.first_report.kind;
         let mut entry = failure.index.map(|index| &mut self.failures.listed[index]);
         for slot in slots.filter(|_| kind != FailureKind::Stall) {
@@ -217,17 +230,19 @@ impl Checker {
     /// or while finality stalls, by having every saved slot and its state once the time of a recovery has passed.
     fn has_recovered(&self, node: NodeId, failure: &OpenFailure) -> bool {
         let (state, kind) = (&self.nodes[node.as_usize()], failure.first_report.kind);
+        // The slots of reports and restarts are true times.
+        let saved_slot = state.saved_slot - self.failures.lead_slots;
         if kind == FailureKind::Stall {
             true
         } else if kind.is_repeated() {
-            state.saved_slot >= failure.report_slot && !state.is_lagging
+            saved_slot >= failure.report_slot && !state.is_lagging
         } else if self.config.is_validator(node) {
             // A restart during a stall of finality can change the slot in which that stall ends.
-            !state.is_absent(self.current_slot) && Some(state.saved_slot + 1) >= state.restart_slot
+            !state.is_absent(self.get_chain_slot()) && Some(saved_slot + 1) >= state.restart_slot
         } else {
             let is_current = state.saved_slot >= self.saved_slot
                 && state.restart_slot.is_some_and(|slot| slot + RECOVERY_SLOTS <= self.current_slot);
-            !state.is_down && !state.is_lagging && (Some(state.saved_slot) > state.restart_slot || is_current)
+            !state.is_down && !state.is_lagging && (Some(saved_slot) > state.restart_slot || is_current)
         }
     }
 
@@ -238,7 +253,8 @@ impl Checker {
         if running.len() < self.quorum {
             return Bitmap::default();
         }
-        let recovering = self.list_validators(|node, state| running.contains(node) && state.is_absent(frame.slot));
+        let slot = self.get_chain_slot();
+        let recovering = self.list_validators(|node, state| running.contains(node) && state.is_absent(slot));
         let signing = running.subtract(&recovering);
         // A recording before version 5 lacks the sides of its partitions.
         let is_partitioned = frame.faults.iter_kinds().any(|kind| kind == "partition");
@@ -246,7 +262,7 @@ impl Checker {
         let is_short =
             |side: &&Bitmap| side.count_common(&running) >= self.quorum && side.count_common(&signing) < self.quorum;
         let voters = sides.iter().filter(is_short).flat_map(Bitmap::iter);
-        let candidates = self.config.iter_proposer_candidates(frame.slot);
+        let candidates = self.config.iter_proposer_candidates(slot);
         voters.chain(candidates).filter(|&node| recovering.contains(node)).collect()
     }
 

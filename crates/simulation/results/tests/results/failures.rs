@@ -73,6 +73,17 @@ fn failure_during_a_finality_stall_marks_every_unsaved_slot() {
 }
 
 #[test]
+fn failure_marks_the_slots_that_clocks_ahead_of_true_time_have_reached() {
+    for node in [3, 11] {
+        let mut run = create_run("{ kind = 'clock-offset', validators = '0-9', builders = '0-1', amount = '600%' }");
+        add_restart(&mut run, 12, NodeExit, node, None);
+        run.inputs.sort_by_key(|&(time, ..)| time);
+        run.inputs.iter_mut().for_each(|(time, ..)| *time = (*time - get_time(6, 0)).max(0));
+        assert_eq!(list_marked_ranges(run), [(6, 14)], "node {node}");
+    }
+}
+
+#[test]
 fn marked_slots_are_in_no_rate_percentile_or_reason() {
     let mut run = Run::new("pppppnepnp");
     add_restart(&mut run, 6, NodeExit, 3, None);
