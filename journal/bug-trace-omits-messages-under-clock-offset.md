@@ -1,11 +1,15 @@
-# A trace omits the messages of a node whose clock is slots off (open)
+# A trace omitted the messages of a node whose clock was slots off
 
 **Found by.** A model, while it traced another bug.
 
-**Symptom.** With `trace.slots`, a node whose `clock-offset` exceeds a slot can lack `message_sent` and `message_received`. Its other events are there.
+**Symptom.** With `trace.slots`, a node whose `clock-offset` exceeded a slot could lack `message_sent` and `message_received`. Its other events were there.
 
-**Cause.** `TracedNode` has only the node's clock, and reports messages within one slot of the selected ones.
+**Cause.** `TracedNode` had only the node's clock, and reports messages within one slot of the selected ones.
 
-**Fix.** None has been tried. The engines would have to give it the true time.
+**Fix.** Both engines give the wrapper the offset of that clock. It is not in `Context`, so the protocol still cannot read true time.
 
-**Test.** `trace_has_the_messages_of_a_node_whose_clock_is_several_slots_ahead` is expected to fail.
+**Where else.** The collector, which selects all other events, already used true time.
+
+**Test.** `trace_has_the_messages_of_a_node_whose_clock_is_several_slots_ahead` failed before.
+
+**Cost.** None.

@@ -104,4 +104,8 @@ impl Machine {
         self.event_counter = self.event_counter.wrapping_add(1);
         class.get_order(mix_bits(self.event_counter))
     }
+
+    pub fn update_trace_offset(&mut self) {
+        self.process.iter_mut().for_each(|process| process.set_trace_offset(self.clock_offset));
+    }
 }

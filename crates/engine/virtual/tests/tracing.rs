@@ -42,9 +42,7 @@ fn trace_has_every_message_that_the_row_counts_and_the_winning_bid() {
     assert_eq!(bid["from"], 7 + rows[2].builder.unwrap());
 }
 
-/// Open: journal/bug-trace-omits-messages-under-clock-offset.md
 #[test]
-#[should_panic(expected = "the trace lacks the messages")]
 fn trace_has_the_messages_of_a_node_whose_clock_is_several_slots_ahead() {
     let faults = "faults=[{ kind = 'clock-offset', validators = '0', amount = '9s' }]";
     let trace = run_quickstart(&["trace.slots=2", faults], 1).1;

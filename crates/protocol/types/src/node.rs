@@ -41,6 +41,10 @@ pub trait Node: Send {
         None
     }
 
+    /// Tells a tracing wrapper how far the node's clock is ahead of true time. An engine calls it before the first input and
+    /// after each step. The protocol must not use it.
+    fn set_trace_offset(&mut self, _clock_offset: Nanos) {}
+
     /// Starts loading into the cache what handling `input` is likely to touch. Calling it is optional.
     fn prefetch_state(&self, _input: &Input, _stage: PrefetchStage) {}
 }

@@ -3,28 +3,28 @@
 use crate::TraceFilter;
 use slotsim_scenario::IndexRanges;
 use slotsim_types::{
-    Context, Event, Input, MessageSummary, Node, NodeId, Output, Payload, PayloadId, SharedTransferPool, Snapshot,
-    Status, Timer,
+    Context, Event, Input, MessageSummary, Nanos, Node, NodeId, Output, Payload, PayloadId, SharedTransferPool,
+    Snapshot, Status, Timer,
 };
 
 /// Wraps `node` if `filter` selects `id`. Apply it after the fault wrappers, so that it sees what is really sent.
 pub fn add_message_tracing(node: Box<dyn Node>, id: NodeId, filter: Option<&TraceFilter>) -> Box<dyn Node> {
     match filter.filter(|filter| filter.nodes.contains(id)) {
-        Some(filter) => Box::new(TracedNode { node, slots: filter.slots.clone() }),
+        Some(filter) => Box::new(TracedNode { node, slots: filter.slots.clone(), clock_offset: 0 }),
         None => node,
     }
 }
 
 struct TracedNode {
     node: Box<dyn Node>,
-    /// On the node's clock.
     slots: IndexRanges,
+    clock_offset: Nanos,
 }
 
 impl Node for TracedNode {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
-        // The collector selects by true time, from which the node's clock may differ.
-        let slot = context.get_slot();
+        // The collector selects by the time of the event, which can be in another slot than the start of its handler.
+        let slot = context.config.get_slot_at(context.now - self.clock_offset);
         if ![slot - 1, slot, slot + 1].iter().any(|slot| self.slots.contains(slot.0)) {
             return self.node.handle_input(context, input);
         }
@@ -43,6 +43,10 @@ impl Node for TracedNode {
             }
             context.outputs.push(output);
         }
+    }
+
+    fn set_trace_offset(&mut self, clock_offset: Nanos) {
+        self.clock_offset = clock_offset;
     }
 
     fn get_status(&self) -> Status {

@@ -262,6 +262,7 @@ impl<'process> Driver<'process> {
         self.now = self.clock.select_time(modelled_start, || self.clock.get_time());
         let (now, clock_offset) = (self.now, self.process.environment.get_clock_offset(self.now));
         self.queue_clock_steps(&input, clock_offset);
+        self.node.set_trace_offset(clock_offset);
         // Within its window the protocol clock lets an input follow one with a later timestamp.
         self.latest_due = self.latest_due.max(due);
         let order_delay = self.clock.select_time(self.latest_due - due, || 0);

@@ -58,6 +58,7 @@ impl Partition<'_> {
             NodeAction::Resume => self.resume_node(node_index),
             NodeAction::SetClockOffset(offset) => {
                 machine.clock_offset = self.setup.scenario.get_clock_skew(machine.id) + offset;
+                machine.update_trace_offset();
                 // A step at time 0 may precede the node's start, so this is an event of a later class.
                 self.schedule_completion(node_index, self.now, Input::ClockStepped);
             }
@@ -89,6 +90,7 @@ impl Partition<'_> {
         if is_restart {
             machine.process = Some(self.setup.create_node(machine.id));
         }
+        machine.update_trace_offset();
         let stored_state = is_restart.then(|| Box::new(machine.disk.load_state(&self.chain.lock())));
         self.deliver_input(node_index, |_| Input::Start(stored_state));
     }
