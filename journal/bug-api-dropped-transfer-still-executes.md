@@ -6,12 +6,14 @@
 
 **Cause.** Each retransmission reset the age of the transfer on the receiving builder.
 
-**Fix.** Only a client's submission resets it.
+**Fix.** A forwarded transfer carries the slots since its latest submission, and the recipient keeps the lower of that age and its own.
+All builders therefore drop it together, apart from the delay of the message. A first fix let only a client's submission reset the age.
+The other builders then dropped a transfer that was submitted again too early, and the next retransmission gave it 2,000 more slots.
 
-**Where else.** **This remains open** for a transfer that was submitted again. The other builders drop it 2,000 slots after they first got it, and the next
-retransmission gives it 2,000 more. An exact expiry needs the age in the message.
-`blocked_transfer_that_was_submitted_again_also_expires_on_the_other_builders` is expected to fail.
+**Where else.** A builder that first got the transfer from a retransmission, as after a restart, also kept it for 2,000 slots from then.
 
-**Test.** `blocked_transfer_also_expires_on_the_other_builders`, which was not run without the fix. The script passes.
+**Tests.** `blocked_transfer_that_was_submitted_again_also_expires_on_the_other_builders` failed before, and now also requires that the transfer is not
+dropped early. `blocked_transfer_also_expires_on_the_other_builders` and `builder_that_first_gets_a_retransmission_keeps_it_only_for_its_remaining_slots`
+were not run without the fix. The script passes.
 
-**Cost.** None.
+**Cost.** The message has 4 more bytes.

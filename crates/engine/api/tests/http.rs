@@ -615,7 +615,11 @@ fn pool_of_the_builder_decides_admission_and_status_of_a_transfer() {
     let submit_transfer = |from, nonce| node.post_transfer(&json!(create_transfer(from, nonce)));
     assert_eq!(submit_transfer(1, 0).0, 202);
     for nonce in 1..=MAX_PENDING_TRANSFERS as u64 {
-        assert!(pool.lock().insert_transfer(create_transfer(3, nonce), TransferOrigin::Builder, &saved));
+        assert!(pool.lock().insert_transfer(
+            create_transfer(3, nonce),
+            TransferOrigin::Builder { age_slots: 0 },
+            &saved
+        ));
     }
     assert_eq!(submit_transfer(2, 1).1["error"], "overloaded");
     node.assert_error(&get_path(2, 1), 404, "not_found");

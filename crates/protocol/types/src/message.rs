@@ -94,8 +94,11 @@ pub enum Message {
         page_index: u32,
     },
     Snapshot(Box<SnapshotPage>),
-    /// From the builder that a client called to the other builders.
-    Transfer(Transfer),
+    /// From the builder that a client called to the other builders. `age_slots` counts from the latest submission.
+    Transfer {
+        transfer: Transfer,
+        age_slots: u32,
+    },
     /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
     /// Also from a recovering builder to the builders with higher indices, which then delay their recovery (C6).
     Heartbeat(Slot),
@@ -241,7 +244,7 @@ impl Message {
                 }
                 Message::SnapshotCertificateRequest => 0,
                 Message::SnapshotCertificate(certificate) => certificate.as_ref().map_or(0, |it| it.get_wire_size()),
-                Message::Transfer(_) => size_of::<Transfer>(),
+                Message::Transfer { .. } => size_of::<Transfer>() + size_of::<u32>(),
                 Message::Heartbeat(_) | Message::ObservationDemand(_) => size_of::<Slot>(),
                 Message::ShardPushRequest { validators, .. } => PayloadId::WIRE_SIZE + validators.get_wire_size(),
                 Message::Repair(message) => message.get_wire_size(config),

@@ -35,7 +35,10 @@ impl SharedTransferPool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferOrigin {
     Client,
-    Builder,
+    /// Another builder, which got the latest submission `age_slots` ago.
+    Builder {
+        age_slots: u32,
+    },
 }
 
 /// The status of a transfer that has no receipt.
@@ -131,12 +134,13 @@ impl TransferPool {
         }
         let create_queue = || SenderQueue { transfers: BTreeMap::new(), executable_count: 0, next_account: account };
         let sender = self.senders.entry(from).or_insert_with(create_queue);
-        let is_local = origin == TransferOrigin::Client;
+        let (is_local, age_slots) = match origin {
+            TransferOrigin::Client => (true, 0),
+            TransferOrigin::Builder { age_slots } => (false, age_slots),
+        };
         if let Some(pending) = sender.transfers.get_mut(&(nonce, to, amount)) {
-            // A retransmission is no submission, so it does not postpone the expiry.
-            if is_local {
-                (pending.age_slots, pending.is_local) = (0, true);
-            }
+            pending.age_slots = pending.age_slots.min(age_slots);
+            pending.is_local |= is_local;
             return true;
         }
         let limit = if is_local { MAX_PENDING_TRANSFERS } else { MAX_FORWARDED_TRANSFERS };
@@ -147,7 +151,7 @@ impl TransferPool {
         };
         if has_capacity {
             let pending =
-                PendingTransfer { transfer, age_slots: 0, is_local, is_executable: false, state_slot: saved.slot };
+                PendingTransfer { transfer, age_slots, is_local, is_executable: false, state_slot: saved.slot };
             sender.transfers.insert((nonce, to, amount), pending);
             self.pending_ids.insert(transfer.get_id());
             self.executable_count += sender.mark_executable_transfers();
@@ -194,20 +198,20 @@ impl TransferPool {
         }
     }
 
-    /// Ages every transfer by one slot, drops the expired ones, and returns those to forward again.
-    pub fn advance_slot(&mut self) -> Vec<Transfer> {
+    /// Ages every transfer by one slot, drops the expired ones, and returns those to forward again with their ages.
+    pub fn advance_slot(&mut self) -> Vec<(Transfer, u32)> {
         let mut due_transfers = Vec::new();
         self.senders.retain(|_, sender| {
             sender.transfers.retain(|_, pending| {
-                pending.age_slots += 1;
+                pending.age_slots = pending.age_slots.saturating_add(1);
                 if !pending.is_executable && pending.age_slots >= MAX_AGE_SLOTS {
                     self.pending_ids.remove(&pending.transfer.get_id());
                     return false;
                 }
                 let (min_interval, max_interval) = FORWARD_INTERVAL_RANGE;
                 let interval = pending.age_slots.next_power_of_two().clamp(min_interval, max_interval);
-                due_transfers
-                    .extend((pending.is_local && pending.age_slots % interval == 0).then_some(pending.transfer));
+                let is_due = pending.is_local && pending.age_slots % interval == 0;
+                due_transfers.extend(is_due.then_some((pending.transfer, pending.age_slots)));
                 true
             });
             !sender.transfers.is_empty()

@@ -14,8 +14,8 @@ pub struct Mempool {
     pub pool: SharedTransferPool,
     /// The slot of the latest state that the pool was updated with.
     state_slot: Slot,
-    /// The transfers that wait for their retransmission.
-    due_transfers: VecDeque<Transfer>,
+    /// The transfers that wait for their retransmission, each with its age in slots.
+    due_transfers: VecDeque<(Transfer, u32)>,
 }
 
 impl Mempool {
@@ -24,13 +24,13 @@ impl Mempool {
     }
 
     /// Adds a transfer that another builder has accepted. If the pool refuses it, that builder forwards it again later.
-    pub fn add_transfer(&mut self, transfer: Transfer, saved: Option<&Snapshot>) {
-        self.insert_transfer(transfer, TransferOrigin::Builder, saved);
+    pub fn add_transfer(&mut self, transfer: Transfer, age_slots: u32, saved: Option<&Snapshot>) {
+        self.insert_transfer(transfer, TransferOrigin::Builder { age_slots }, saved);
     }
 
     pub fn submit_transfer(&mut self, context: &mut Context, transfer: Transfer, saved: Option<&Snapshot>) {
         if self.insert_transfer(transfer, TransferOrigin::Client, saved) {
-            forward_transfer(context, transfer);
+            forward_transfer(context, transfer, 0);
         }
     }
 
@@ -48,18 +48,21 @@ impl Mempool {
 
     /// Drops what is expired, and forwards local transfers again at doubling intervals.
     pub fn handle_deadline(&mut self, context: &mut Context) {
+        self.due_transfers.iter_mut().for_each(|(_, age_slots)| *age_slots = age_slots.saturating_add(1));
         self.due_transfers.extend(self.pool.lock().advance_slot());
         // The others become due again.
         self.due_transfers.truncate(MAX_PENDING_TRANSFERS);
         let count = self.due_transfers.len().min(MAX_RETRANSMITTED_MESSAGES / context.config.builder_count as usize);
-        self.due_transfers.drain(..count).for_each(|transfer| forward_transfer(context, transfer));
+        self.due_transfers
+            .drain(..count)
+            .for_each(|(transfer, age_slots)| forward_transfer(context, transfer, age_slots));
     }
 }
 
-fn forward_transfer(context: &mut Context, transfer: Transfer) {
+fn forward_transfer(context: &mut Context, transfer: Transfer, age_slots: u32) {
     let node = context.node;
     for builder in context.config.iter_builders().filter(|&builder| builder != node) {
-        context.send(builder, Message::Transfer(transfer));
+        context.send(builder, Message::Transfer { transfer, age_slots });
     }
 }
 

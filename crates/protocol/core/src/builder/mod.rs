@@ -82,8 +82,8 @@ impl Builder {
             }
             Message::Heartbeat(_) => return follower.chain.recovery_order.handle_heartbeat(context, from),
             Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
-            Message::Transfer(transfer) if context.config.is_builder(from) => {
-                return self.mempool.add_transfer(transfer, self.executor.get_saved_state());
+            Message::Transfer { transfer, age_slots } if context.config.is_builder(from) => {
+                return self.mempool.add_transfer(transfer, age_slots, self.executor.get_saved_state());
             }
             message => follower.handle_input(context, Input::Message { from, received_at, message }),
         }

@@ -119,11 +119,16 @@ fn is_forwarded_transfer_kept(last_slot: u32) -> bool {
     for slot in 0..last_slot + 2000 {
         if slot == 0 || slot == last_slot {
             assert_eq!(test.submit_transfers(1, 1..2), 1);
-            assert!(other_pool.insert_transfer(create_transfer(1, 1), TransferOrigin::Builder, &test.saved));
+            assert!(other_pool.insert_transfer(
+                create_transfer(1, 1),
+                TransferOrigin::Builder { age_slots: 0 },
+                &test.saved
+            ));
         }
+        assert!(!other_pool.list_transfers().is_empty(), "the other builder drops the transfer before slot {slot}");
         other_pool.advance_slot();
-        for transfer in test.pool.advance_slot() {
-            assert!(other_pool.insert_transfer(transfer, TransferOrigin::Builder, &test.saved));
+        for (transfer, age_slots) in test.pool.advance_slot() {
+            assert!(other_pool.insert_transfer(transfer, TransferOrigin::Builder { age_slots }, &test.saved));
         }
     }
     !other_pool.list_transfers().is_empty()
@@ -134,11 +139,17 @@ fn blocked_transfer_also_expires_on_the_other_builders() {
     assert!(!is_forwarded_transfer_kept(0));
 }
 
-/// An open bug: a retransmission does not carry the age of its transfer.
 #[test]
-#[should_panic(expected = "the other builder keeps the transfer")]
 fn blocked_transfer_that_was_submitted_again_also_expires_on_the_other_builders() {
     assert!(!is_forwarded_transfer_kept(1000), "the other builder keeps the transfer");
+}
+
+#[test]
+fn builder_that_first_gets_a_retransmission_keeps_it_only_for_its_remaining_slots() {
+    let TestPool { mut pool, saved, .. } = TestPool::new();
+    assert!(pool.insert_transfer(create_transfer(1, 1), TransferOrigin::Builder { age_slots: 1792 }, &saved));
+    let expiry_age = (1793..4000).find(|_| pool.advance_slot().is_empty() && pool.list_transfers().is_empty());
+    assert_eq!(expiry_age, Some(2000));
 }
 
 #[test]
