@@ -80,6 +80,12 @@ impl HostBuffer {
         measurements
     }
 
+    /// Returns the nodes of a lost host that still have entries for the slot that ends at `slot_end`, so that nothing else tells
+    /// the audit that it cannot read their disks. On the protocol clock they have moved to readable ones.
+    fn list_unreadable_nodes(&self, plan: &Plan, slot_end: Nanos) -> Vec<NodeId> {
+        self.queues.keys().copied().filter(|_| plan.clock == ClockMode::Wall && self.end_time >= slot_end).collect()
+    }
+
     /// Queues a measurement for every node, after all that was gathered.
     fn add_measurement(&mut self, create_measurement: fn(NodeId) -> Measurement) {
         for (&node, queue) in &mut self.queues {
@@ -297,6 +303,11 @@ impl EventSource for RemoteEvents {
                     collector.record_measurement(watermark - 1, measurement);
                 }
             }
+            if is_lost && buffer.is_loss_recorded {
+                for node in buffer.list_unreadable_nodes(&self.cluster_client.get_plan(), watermark) {
+                    collector.record_measurement(watermark - 1, Measurement::DiskUnreadable(node));
+                }
+            }
         }
         Ok(has_later_entries)
     }
@@ -353,6 +364,13 @@ mod tests {
             assert_eq!(buffer.record_loss(&Plan::default(), slot_end, SECOND), expected[..expected_count]);
             assert_eq!(buffer.queues[&NodeId(0)].len(), 2 - expected_count);
         }
+    }
+
+    #[test]
+    fn disks_of_a_silent_host_are_unreadable_in_each_slot_before_its_nodes_are_unobserved() {
+        let plan = Plan { clock: ClockMode::Wall, ..Plan::default() };
+        let counts = [9, 10, 11].map(|second| create_buffer().list_unreadable_nodes(&plan, second * SECOND).len());
+        assert_eq!(counts, [1, 1, 0]);
     }
 
     #[test]
