@@ -6,6 +6,7 @@
 use super::{Checker, describe_node};
 use crate::recording::{Action, Frame, SampleKind, SlotConditions};
 use slotsim_types::{Bitmap, NodeId, Slot};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct ByzantineFaults {
@@ -16,6 +17,8 @@ pub(super) struct ByzantineFaults {
     /// Conflicts that scheduled validators signed during the latest frame. A fault follows the validator's clock, so
     /// `clock_skew` lets it begin before its slot does.
     pending_conflicts: Vec<(NodeId, Slot, String)>,
+    /// The slots in which each validator was Byzantine, as long as its events of those slots may arrive in a later frame.
+    unobserved_slots: BTreeMap<NodeId, BTreeSet<Slot>>,
 }
 
 impl Checker {
@@ -26,7 +29,11 @@ impl Checker {
         faults.active = faults.scheduled.subtract(&self.conditions.dormant_byzantine);
         // `clock_skew` also lets a fault end after its slot does.
         let settled_slot = self.saved_slot.min(frame.slot - 2);
-        self.byzantine = Bitmap::default();
+        let is_unobserved = |node: NodeId| self.unobserved.contains(node);
+        faults.unobserved_slots.retain(|&node, _| is_unobserved(node));
+        for node in std::mem::take(&mut self.byzantine).iter().filter(|&node| is_unobserved(node)) {
+            faults.unobserved_slots.entry(node).or_default().insert(frame.slot - 1);
+        }
         for node in faults.scheduled.iter() {
             let Some(state) = self.nodes.get_mut(node.as_usize()) else { continue };
             if faults.active.contains(node) {
@@ -57,6 +64,11 @@ impl Checker {
 
     /// Records that `node`, which is not Byzantine during the current frame, contradicted itself about `slot`.
     pub(super) fn add_conflict(&mut self, node: NodeId, slot: Slot, conflict: &str) {
+        // As for `pending_conflicts`, a fault may begin before its slot.
+        let byzantine_slots = self.byzantine_faults.unobserved_slots.get(&node);
+        if byzantine_slots.is_some_and(|slots| slots.contains(&slot) || slots.contains(&(slot + 1))) {
+            return;
+        }
         let message = format!("{} {conflict}", describe_node(&self.config, node));
         match self.byzantine_faults.scheduled.contains(node) {
             true => self.byzantine_faults.pending_conflicts.push((node, slot, message)),

@@ -128,6 +128,22 @@ fn validator_is_checked_before_its_fault_and_once_a_later_block_is_committed() {
 }
 
 #[test]
+fn conflict_that_a_silent_host_reports_late_is_judged_by_the_faults_of_its_slot() {
+    for (fault_slot, is_excused) in [("1", false), ("3", true), ("6", false)] {
+        let mut run = create_run_with_byzantine("3", fault_slot);
+        let prevote = Statement::new_prevote(BlockRef { slot: Slot(3), id: OTHER_DIGEST });
+        run.add_event(get_time(3, 40), 3, Event::Attested(prevote));
+        run.inputs.sort_by_key(|&(time, ..)| time);
+        let silence = get_time(3, 0)..get_time(10, 0);
+        let late_inputs = run.inputs.iter_mut().filter(|(time, node, _)| node.0 == 3 && silence.contains(time));
+        late_inputs.for_each(|(time, ..)| *time = silence.end);
+        run.add_measurement(silence.start, 3, Measurement::NodeUnobserved(NodeId(3)));
+        let violation = run.check().0.promises.agreement.first_violation;
+        assert_eq!(violation.map(|finding| finding.slot), (!is_excused).then_some(3), "fault in slot {fault_slot}");
+    }
+}
+
+#[test]
 fn view_counts_unless_its_validator_was_byzantine_in_that_slot() {
     let create_run = |fault_slots| {
         let mut run = create_run_with_byzantine("0", fault_slots);
