@@ -1,13 +1,17 @@
 //! What a builder's API knows of accounts and transfers.
 
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use slotsim_types::{Nanos, SECOND, SharedTransferPool, Slot, Snapshot, Status};
+use slotsim_types::{MILLISECOND, Nanos, SECOND, SharedTransferPool, Slot, Snapshot, Status};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
 const MAX_TRANSFERS_PER_SECOND: usize = 500;
+/// The run's clock waits if it advances by less than `STALL_RUN_TIME` in `STALL_WALL_TIME`.
+const STALL_RUN_TIME: Nanos = 10 * MILLISECOND;
+const STALL_WALL_TIME: Duration = Duration::from_millis(150);
+const MAX_TRANSFERS_PER_STALL: usize = 50;
 
 /// The state that clients may see, and the builder's pending transfers.
 #[derive(Default)]
@@ -65,6 +69,12 @@ impl Ledger {
             );
             return Err(ApiError::new(ErrorCode::RateLimited, message));
         }
+        // The transfers of a stall would leave as one burst, which their client has not sent.
+        let count = self.submissions.partition_point(|&(_, time)| run_time - time < STALL_RUN_TIME);
+        if count >= MAX_TRANSFERS_PER_STALL && now - self.submissions[count - 1].0 > STALL_WALL_TIME {
+            let message = format!("a builder accepts {MAX_TRANSFERS_PER_STALL} transfers while the run's clock waits");
+            return Err(ApiError::new(ErrorCode::RateLimited, message));
+        }
         Ok(())
     }
 }
@@ -73,7 +83,20 @@ impl Ledger {
 mod tests {
     use super::*;
     use axum::{http::StatusCode, response::IntoResponse};
-    use slotsim_types::MILLISECOND;
+
+    #[test]
+    fn stall_of_the_clock_turns_no_steady_client_into_a_burst() {
+        for (interval_micros, expected_count) in [(0, 500), (2000, 76), (10_000, 50)] {
+            let (mut ledger, start) = (Ledger::default(), Instant::now());
+            for now in (0..600).map(|index| start + Duration::from_micros(index * interval_micros)) {
+                if ledger.check_rate(now, SECOND).is_ok() {
+                    ledger.add_submission(now, SECOND);
+                }
+            }
+            assert_eq!(ledger.submissions.len(), expected_count);
+            assert!(ledger.check_rate(start + Duration::from_secs(7), 2 * SECOND).is_ok());
+        }
+    }
 
     #[test]
     fn rate_limit_accepts_500_transfers_in_any_second() {
