@@ -7,7 +7,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use slotsim_results::{RowOutcome, SlotRow};
 
-use crate::cluster::{Workspace, assert_output, get_parent_pid, lock_machine};
+use crate::cluster::{Workspace, assert_output, get_parent_pid, reserve_cores};
 
 /// Much longer than the failover timeout that the tests set.
 const STOP_DURATION: Duration = Duration::from_millis(6250);
@@ -42,7 +42,7 @@ fn both_modes_have_the_outcomes_of_the_virtual_engine() {
 
 #[test]
 fn wall_clock_keeps_the_promises() {
-    let _lock = lock_machine();
+    let _lock = reserve_cores();
     let workspace = Workspace::new(8, r#"faults = [{ kind = "crash", validators = "0", slots = "2" }]"#);
     workspace.assert_promises_hold(&workspace.execute("run small.toml --output out --clock wall"));
     let summary = workspace.open_run().read_summary().unwrap();
@@ -54,7 +54,7 @@ fn wall_clock_keeps_the_promises() {
 
 #[test]
 fn node_that_is_stopped_from_outside_invalidates_the_timing_on_the_wall_clock() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(20, ""));
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(20, ""));
     let run = workspace.spawn("run small.toml --output out --clock wall");
     workspace.wait_for_saved_slot(0, 1);
     let pid = Pid::from_raw(workspace.read_pid(6).unwrap());

@@ -1,5 +1,6 @@
 //! Runs the binary in a temporary directory, and reads what it wrote.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -61,11 +62,37 @@ pub fn assert_output(output: &Output, expected_status: i32, expected_text: &str)
     assert!(text.contains(expected_text), "expected `{expected_text}` in: {text}");
 }
 
-/// Keeps the wall-clock clusters of other tests, in any process, from running until it is dropped.
-pub fn lock_machine() -> File {
-    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("cluster.lock")).unwrap();
-    file.lock().unwrap();
+thread_local! {
+    static HAS_ALL_CORES: Cell<bool> = const { Cell::new(false) };
+}
+
+fn lock_file(name: &str, lock: fn(&File) -> std::io::Result<()>) -> File {
+    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)).unwrap();
+    lock(&file).unwrap();
     file
+}
+
+/// Keeps the other tests that call it, in any process, from running until it is dropped.
+pub fn lock_machine() -> File {
+    lock_file("cluster.lock", File::lock)
+}
+
+pub struct CoreReservation {
+    _lock: File,
+}
+
+impl Drop for CoreReservation {
+    fn drop(&mut self) {
+        HAS_ALL_CORES.set(false);
+    }
+}
+
+/// Keeps every other test with a [`Workspace`] from running until it is dropped, because the wall clock does not wait for
+/// a node that gets no core. The caller must not have a workspace yet, and must not call [`lock_machine`].
+pub fn reserve_cores() -> CoreReservation {
+    let _lock = lock_file("cores.lock", File::lock);
+    HAS_ALL_CORES.set(true);
+    CoreReservation { _lock }
 }
 
 /// A background command that is killed when a test ends before it does.
@@ -96,7 +123,7 @@ impl Drop for Process {
 }
 
 /// A working directory with `small.toml`, whose run goes to `out`.
-pub struct Workspace(TempDir);
+pub struct Workspace(TempDir, #[expect(dead_code, reason = "holds a shared lock")] Option<File>);
 
 impl Drop for Workspace {
     fn drop(&mut self) {
@@ -109,7 +136,8 @@ impl Drop for Workspace {
 
 impl Workspace {
     pub fn new(slot_count: u64, additional_settings: &str) -> Workspace {
-        let workspace = Workspace(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        let lock = (!HAS_ALL_CORES.get()).then(|| lock_file("cores.lock", File::lock_shared));
+        let workspace = Workspace(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), lock);
         let scenario = format!("slots = {slot_count}{SMALL_SCENARIO}{additional_settings}");
         fs::write(workspace.get_path("small.toml"), scenario).unwrap();
         workspace

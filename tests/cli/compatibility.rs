@@ -11,7 +11,7 @@ use slotsim_history::{CheckOptions, check_history, read_history};
 use slotsim_node::PortReservation;
 use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, compute_percentiles, read_save_times};
 
-use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
+use crate::cluster::{Workspace, assert_output, get_text, lock_machine, reserve_cores};
 use crate::hosts::write_launcher;
 
 const VERSIONS: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
@@ -101,7 +101,7 @@ fn save_times_of_the_slots_add_up_to_the_summary() {
 #[test]
 fn interrupted_live_run_continues_from_its_node_data() {
     for version in VERSIONS {
-        let (_lock, workspace) = (lock_machine(), extract_run(version, "live-interrupted"));
+        let (_lock, workspace) = (reserve_cores(), extract_run(version, "live-interrupted"));
         let earlier_rows = check_interrupted_run(&workspace, "out");
         let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
         for (row, earlier_row) in rows[..earlier_rows.len()].iter().zip(earlier_rows) {

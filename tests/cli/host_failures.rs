@@ -9,7 +9,7 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use slotsim_results::FailureKind;
 
-use crate::cluster::{Workspace, get_text, lock_machine, wait_until};
+use crate::cluster::{Workspace, get_text, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 
 fn wait_for_slot(workspace: &Workspace, slot: u64) {
@@ -54,7 +54,7 @@ fn failover_reads_the_shards_that_would_remain() {
 
 #[test]
 fn host_that_is_unreachable_on_the_wall_clock_marks_slots_also_if_no_coordinator_sees_it() {
-    let _lock = lock_machine();
+    let _lock = reserve_cores();
     let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
     let (run, [_hosts @ .., last_host]) = spawn_cluster(&workspace, &format!("{options} --clock wall"));
     workspace.wait_for_saved_slot(0, 1);
@@ -76,7 +76,7 @@ fn host_that_is_unreachable_on_the_wall_clock_marks_slots_also_if_no_coordinator
 #[test]
 #[ignore = "takes minutes"]
 fn time_in_which_the_coordinator_is_stopped_does_not_end_a_run_on_the_wall_clock() {
-    let _lock = lock_machine();
+    let _lock = reserve_cores();
     let (workspace, (options, _ports)) = (Workspace::new(170, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --host-timeout 30s"));
     workspace.wait_for_saved_slot(0, 2);

@@ -1,6 +1,6 @@
 //! `network.transport = "host"`, and the modelled algorithms on both engines.
 
-use crate::cluster::{Workspace, assert_output, lock_machine};
+use crate::cluster::{Workspace, assert_output, reserve_cores};
 
 #[test]
 fn host_transport_needs_the_wall_clock_and_no_time_scale() {
@@ -17,7 +17,7 @@ fn host_transport_needs_the_wall_clock_and_no_time_scale() {
 
 #[test]
 fn host_transport_does_not_apply_the_described_latency() {
-    let _lock = lock_machine();
+    let _lock = reserve_cores();
     let settings = r#"network.transport = "host"
     network.congestion_control = "reno"
     network.regions = [{ name = "remote", share = "100%" }]

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use nix::sys::signal::Signal;
 use slotsim_node::PortReservation;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_text, reserve_cores, wait_until};
 
 /// Returns the options for five hosts, and the reservation that keeps other runs off their ports.
 pub fn create_host_options() -> (String, PortReservation) {
@@ -68,7 +68,7 @@ fn hosts_rejoin_on_the_protocol_clock() {
 
 #[test]
 fn hosts_rejoin_on_the_wall_clock() {
-    let _lock = lock_machine();
+    let _lock = reserve_cores();
     assert_hosts_rejoin("wall");
 }
 

@@ -11,7 +11,7 @@ use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use serde_json::Value;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, reserve_cores, wait_until};
 use crate::compatibility::extract_run;
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
@@ -94,7 +94,7 @@ fn refusal_on_several_hosts_keeps_the_start_files_and_the_event_logs() {
 
 #[test]
 fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_evidence() {
-    let (_lock, workspace) = (lock_machine(), extract_run("0.2.0", "live-interrupted"));
+    let (_lock, workspace) = (reserve_cores(), extract_run("0.2.0", "live-interrupted"));
     fs::write(workspace.get_path("out/evidence.bin"), [0; 12]).unwrap();
     // A summary is written after a sync, so with one the zeros are damage.
     fs::write(workspace.get_path("out/summary.json"), "{}").unwrap();

@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use slotsim_results::RowOutcome;
 
-use crate::cluster::{Process, Workspace, assert_output, lock_machine};
+use crate::cluster::{Process, Workspace, assert_output, reserve_cores};
 
 fn list_data_files(workspace: &Workspace, node: &str, prefix: &str) -> Vec<std::path::PathBuf> {
     let entries = fs::read_dir(workspace.get_path(&format!("out/nodes/{node}/data"))).unwrap().map(Result::unwrap);
@@ -71,7 +71,7 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
 fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload() {
     let settings = "protocol.custody_retention_slots = 8
         faults = [{ kind = 'crash', validators = '0-2', slots = '20', disk = 'empty' }]";
-    let (_lock, workspace) = (lock_machine(), Workspace::new(50, settings));
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(50, settings));
     let run = spawn_run(&workspace, "--clock wall");
     workspace.wait_for_saved_slot(6, 2);
     run.send_signal(Signal::SIGSTOP);
