@@ -27,6 +27,14 @@ These failed once or twice at load averages of 130 to 500. We ran four of them o
 | `injected_faults_and_resume_work_on_the_fast_clock`, `old_run_directory_reports_no_expired_payload_as_lost` | A timeout | Probably one timeout of 120 s for 60 slots, because both took over 250 s beside the loops. It now applies to each slot, and both passed in two such runs. |
 | `stall_of_every_node_or_of_the_disk_costs_no_slot_on_the_paced_clock` | Fewer than two stalls were recorded with over 4 s. | Read from the code: `wall_seconds_lost` came from the stopwatch for timeouts, which counts at most 250 ms between two readings of the starved coordinator. It is now true wall time (`stall_includes_the_wall_time_that_the_stopwatch_has_missed`). |
 | `resumes_after_sigkill_and_after_ctrl_c` | Its ports changed. | Read from the code: they were free for the runs of other tests from the kill until `resume`. The test now reserves them, which leaves only the start of `resume`. |
-| `interrupted_live_run_continues_from_its_node_data` | The fixture on the wall clock proved no later slot. | Reproduced in one of two runs, and **not fixed**. The old fixtures keep the wall clock, which waits for nothing, so their blocks got no quorum. The test needs an idle machine. |
+| `interrupted_live_run_continues_from_its_node_data` | The fixture on the wall clock proved no later slot. | Reproduced in one of two runs. The old fixtures keep the wall clock, which waits for nothing, so their blocks got no quorum. It now runs beside no other test, as described below. |
+
+`lock_machine` kept only the clusters of its other callers away, so any other test could take the cores of a cluster on the wall clock. The nine tests that need such a
+cluster to save slots now call `reserve_cores`, which excludes every other test that has a workspace. No assertion or limit changed. The eight that are not ignored
+passed once on two shared cores, with two test threads and tests of the fast clock between them. They no longer overlap with other tests, so the suite takes
+a few minutes longer. Programs outside the suite can still starve them, and no test can prevent that.
+
+The marks for a silence of 200 ms between hosts fail no test by themselves, because tests on the wall clock accept invalid timing. They could fail
+`host_that_is_unreachable_on_the_wall_clock_marks_slots_also_if_no_coordinator_sees_it` through [a bug](bug-short-cuts-blame-healthy-hosts.md) that is now fixed.
 
 `download_that_advances_outlasts_the_timeout_on_both_clocks` depended on real sleeps. It now gives the probe scripted responses, and also covers a download that stalls.

@@ -24,6 +24,18 @@ No other slot was marked, and no cut changed an outcome.
 **What remains.** A cut of any length can lose datagrams, so no heartbeat interval finds them all. That would take sequence numbers in the nodes' transport.
 `cut_of_100_ms_marks_its_slot` is expected to fail.
 
+**A failed attempt.** Heartbeats every 20 ms, with a cut after 80 ms, made that test pass. We then ran five healthy hosts on one machine, and counted the marked slots.
+
+| Conditions | Cut after 200 ms | Cut after 80 ms |
+|---|---|---|
+| Three runs of each, at a load average of about 40 on 32 cores | 0 of 300 | 0 of 300 |
+| Two runs of each, all on 4 cores beside 24 busy loops | 0 of 120 | 0 of 120, with 22% more CPU time |
+| `network.transport = "host"`, 500 kB payloads, one shared link of 100 Mbit/s with a queue of 100 ms | 0 of 10 | 0 of 10 |
+| The same at 50 Mbit/s | 0 of 10 | 10 of 10 |
+
+Every slot was proven. A payload that fills a link's queue delays a heartbeat by as much as a cut of 100 ms does, so the attempt invalidates healthy runs on
+slow real links. We undid it.
+
 **Tests.** `cut_that_is_shorter_than_a_second_marks_its_slot` failed before. `only_a_cut_of_over_a_second_makes_a_host_unreachable` has the limits.
 `cut_counts_from_the_last_heartbeat_and_the_report_waits_until_it_is_certain` required that a second of silence is no cut, and now requires that of 200 ms.
 

@@ -20,6 +20,6 @@ the failure changed slot 27, which stayed unmarked.
 
 **Where else.** The proposers and voters that a suspended failure needs are now those of the chain's slot too.
 
-**Test.** `failure_marks_the_slots_that_clocks_ahead_of_true_time_have_reached`.
+**Test.** `failure_marks_the_slots_that_clocks_ahead_of_true_time_have_reached`. It fails without the fix.
 
 **Cost.** Such a failure marks as many more slots as the clocks are ahead.

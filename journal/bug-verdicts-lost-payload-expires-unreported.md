@@ -12,6 +12,6 @@ have fallen below W, because a validator reports only its lowest slot.
 **Where else.** Without a limit the final audit finds the loss. Damage that no read or scrub reaches before the expiry is still unknown to the checker,
 and no client has then seen it either.
 
-**Test.** `payload_that_corrupt_shards_destroy_is_reported_before_it_can_expire`, whose last case keeps W shards and must pass. The script passed 3 of 3 times.
+**Test.** `payload_that_corrupt_shards_destroy_is_reported_before_it_can_expire`, whose last case keeps W shards and must pass. It fails without the fix. The script passed 3 of 3 times.
 
 **Cost.** Each report makes the checker read at least one shard of every validator. After a `resume`, the first one also reads the later retained payloads once.

@@ -11,6 +11,6 @@ A burst that a client really sends at once is accepted as before.
 
 **Where else.** A steady client at the full rate gets 76 transfers into a stall. By the figures above that is 10 ms on these links, and more on slower ones.
 
-**Test.** `stall_of_the_clock_turns_no_steady_client_into_a_burst`. The script passed 5 of 5 times, with the proof times of its control.
+**Test.** `stall_of_the_clock_turns_no_steady_client_into_a_burst`. It fails without the fix. The script passed 5 of 5 times, with the proof times of its control.
 
 **Cost.** Clients get `rate_limited` earlier in a stall.

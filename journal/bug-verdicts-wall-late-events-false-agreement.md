@@ -11,6 +11,6 @@
 **Where else.** Late records need nothing, because no fault changes what a validator saves.
 
 **Test.** `conflict_that_a_silent_host_reports_late_is_judged_by_the_faults_of_its_slot` also has a late conflict before the fault and one after it,
-which both remain violations. The script passed 5 of 5 times.
+which both remain violations. It fails without the fix. The script passed 5 of 5 times.
 
 **Cost.** None.

@@ -11,6 +11,6 @@
 **Where else.** `resume` uses the same check for the slots that a killed coordinator had left. Several hosts also report earlier now.
 The check does not wait for the report, so a disk that delays it by over 300 ms can still hide a stop at the very end of a slot.
 
-**Test.** `stop_between_two_reports_is_recorded_on_one_machine`. The script passed 3 of 3 times.
+**Test.** `stop_between_two_reports_is_recorded_on_one_machine`. It fails without the fix. The script passed 3 of 3 times.
 
 **Cost.** One read of a small file for each slot.
