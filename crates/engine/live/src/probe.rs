@@ -105,7 +105,10 @@ fn send_results(
     sender: &Sender<Vec<(Nanos, Measurement)>>,
 ) -> Result<(), SendError<Vec<(Nanos, Measurement)>>> {
     for measurements in attempts {
-        let is_refused = matches!(measurements[0].1, Measurement::Retrieval { result: RetrievalResult::Refused, .. });
+        let is_refused = matches!(
+            measurements[0].1,
+            Measurement::Retrieval { result: RetrievalResult::Refused | RetrievalResult::Unreachable, .. }
+        );
         sender.send(measurements)?;
         if !is_refused {
             break;
@@ -158,7 +161,7 @@ impl Client {
             Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
             Ok((true, _)) | Err(ureq::Error::BodyExceedsLimit(_)) => RetrievalResult::Wrong,
             Ok((false, body)) => classify_error(&body)?,
-            Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed) => return None,
+            Err(ureq::Error::Io(_) | ureq::Error::ConnectionFailed) => RetrievalResult::Unreachable,
             Err(ureq::Error::Timeout(ureq::Timeout::Connect)) => RetrievalResult::Refused,
             // The request waited behind those of other clients. A node gives its own answer once it has tried.
             Err(ureq::Error::Timeout(_)) if had_queue || has_queued_retrievals(&self.agent, address) => {

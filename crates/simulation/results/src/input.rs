@@ -76,6 +76,8 @@ pub enum RetrievalResult {
     Failed,
     /// The node did not try to retrieve the payload: its API was at a limit, or its disk had failed.
     Refused,
+    /// The connection to the node failed or broke, as it does if the node is down.
+    Unreachable,
 }
 
 /// The time whose state an [`Audit`] reads.

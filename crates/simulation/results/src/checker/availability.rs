@@ -102,6 +102,8 @@ impl Checker {
         let lost_disks = self.list_validators(|node, state| {
             state.has_lost_disk_since(slot) && faulty.contains(node) && !holders.contains(node)
         });
+        let faulty =
+            self.list_validators(|node, _| faulty.contains(node) || self.has_unrepaired_shard_loss(node, slot));
         let faulty_count = self.count_honest(&faulty.subtract(holders)) + self.byzantine.len();
         let required_count = self.witness_threshold + third.saturating_sub(faulty_count);
         // The audit of a save can be judged after losses that never coincided, and the frames have counted those that did.

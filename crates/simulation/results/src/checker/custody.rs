@@ -42,6 +42,11 @@ impl Checker {
         state.disk_loss_slot.max(state.shard_loss_slot).unwrap_or_default()
     }
 
+    /// Returns whether `validator` has found a shard lost in `slot` or later, and still lacks one.
+    pub(super) fn has_unrepaired_shard_loss(&self, validator: NodeId, slot: Slot) -> bool {
+        self.nodes[validator.as_usize()].shard_loss_slot >= Some(slot) && self.custody.unrepaired.contains(validator)
+    }
+
     pub(super) fn apply_custody_audit(&mut self, audit: &CustodyAudit) {
         if !audit.unrepaired.subtract(&self.custody.unrepaired).is_empty() {
             self.custody.unrepaired.union_with(&audit.unrepaired);

@@ -31,6 +31,8 @@ pub(super) struct Retrievals {
     answer_slot: Option<Slot>,
     /// The refusals after that slot.
     refusal_count: u64,
+    /// The failed connections to running nodes after that slot.
+    connection_failure_count: u64,
     /// The live check had no client during the latest frame, or was too far behind the nodes to request their payloads.
     is_client_absent: bool,
     /// The payloads that were saved while the client could request them.
@@ -47,10 +49,17 @@ impl Checker {
         }
         for &(node, slot, result) in frame.retrievals.iter().filter(|(node, ..)| !self.byzantine.contains(*node)) {
             let kind = if result == RetrievalResult::Refused { "refused_retrievals" } else { "client_retrievals" };
-            self.promises.availability.add_examined(kind, 1);
+            if result != RetrievalResult::Unreachable {
+                self.promises.availability.add_examined(kind, 1);
+            }
             match result {
                 RetrievalResult::Correct => self.retrievals.answer_slot = Some(frame.slot),
                 RetrievalResult::Refused => self.retrievals.refusal_count += 1,
+                RetrievalResult::Unreachable => {
+                    let state = &self.nodes[node.as_usize()];
+                    let is_explained = state.was_down_since(frame.slot - 1) || state.was_cut_off_since(frame.slot - 1);
+                    self.retrievals.connection_failure_count += u64::from(!is_explained);
+                }
                 RetrievalResult::Failed => self.retrievals.pending_failures.push((node, slot)),
                 RetrievalResult::Wrong => {
                     let message = format!("{} returned a wrong payload to a client", describe_node(&self.config, node));
@@ -59,7 +68,7 @@ impl Checker {
             }
         }
         if self.retrievals.answer_slot == Some(frame.slot) {
-            self.retrievals.refusal_count = 0;
+            (self.retrievals.refusal_count, self.retrievals.connection_failure_count) = (0, 0);
         }
     }
 
@@ -78,13 +87,14 @@ impl Checker {
     /// The audits of the disks do not show that a node returns a payload, so a live run also needs answers to its client.
     pub(super) fn check_client_answers(&mut self) {
         let Retrievals { answer_slot, refusal_count, requestable_payload_count, .. } = self.retrievals;
+        let unanswered_count = refusal_count + self.retrievals.connection_failure_count;
         let lacks_answers = match answer_slot {
-            Some(_) => refusal_count >= MAX_REFUSAL_COUNT,
+            Some(_) => unanswered_count >= MAX_REFUSAL_COUNT,
             None => refusal_count > 0 || requestable_payload_count >= MAX_UNRETURNED_PAYLOAD_COUNT,
         };
         if lacks_answers {
             let message = format!(
-                "no node returned a payload to the run's client from this slot on, and {refusal_count} requests were refused"
+                "no node returned a payload to the run's client from this slot on, and {unanswered_count} requests were refused"
             );
             self.promises.availability.add_missing_data(answer_slot.unwrap_or_default() + 1, message);
         }

@@ -75,6 +75,20 @@ fn payload_that_corrupt_shards_destroy_is_reported_before_it_can_expire() {
 }
 
 #[test]
+fn unrepaired_corrupt_shard_counts_toward_the_third_at_the_end_and_excuses_no_other() {
+    for (reporter_count, expected) in [(3, PromiseStatus::Holds), (2, PromiseStatus::Violated)] {
+        let mut run = create_run();
+        run.disks.holders.insert(Slot(2), create_bitmap(0..7));
+        run.disks.final_holders.insert(Slot(2), create_bitmap(3..7));
+        run.disks.unrepaired = create_bitmap(0..3);
+        for node in (0..reporter_count).map(NodeId) {
+            run.add_measurement(get_time(9, 900), node.0, Measurement::ShardLost { node, slot: Slot(2) });
+        }
+        assert_eq!(run.check().0.promises.availability.status, expected);
+    }
+}
+
+#[test]
 fn corrupt_shard_excuses_no_rollback() {
     let mut run = create_run();
     run.restart_node(3, 8, 8, 2, false);

@@ -289,6 +289,11 @@ fn check_live_availability(settings: &str, results: &[RetrievalResult]) -> Promi
         let retrieval = Measurement::Retrieval { node, slot: Slot(2), result, requested_at };
         run.add_measurement(requested_at, node.0, retrieval);
     }
+    finish_live_run(run)
+}
+
+/// Returns the availability of `run` as that of a live run.
+fn finish_live_run(mut run: Run) -> PromiseResult {
     let mut recorder = Recorder::new_in_memory(run.options.clone());
     run.feed(&mut recorder, 1, u64::from(u32::MAX));
     let report = EngineReport { is_complete: true, clock: Some("paced".into()), ..Default::default() };
@@ -321,6 +326,25 @@ fn refusals_are_counted_and_leave_availability_incomplete_only_if_the_answers_en
             check_live_availability("", &[&[Correct], &[Refused; 80][..refusal_count], later_results].concat());
         assert_eq!((promise.status, promise.examined["refused_retrievals"]), (expected, refusal_count as u64));
     }
+}
+
+#[test]
+fn closed_ports_of_running_nodes_leave_availability_incomplete_after_an_answer() {
+    use RetrievalResult::*;
+    for (count, expected) in [(15, PromiseStatus::Holds), (16, PromiseStatus::Incomplete)] {
+        assert_eq!(check_live_availability("", &[&[Correct], &[Unreachable; 16][..count]].concat()).status, expected);
+    }
+}
+
+#[test]
+fn closed_port_of_a_node_that_is_down_is_no_refusal() {
+    let mut run = create_run("");
+    run.restart_node(3, 6, 9, 4, false);
+    for (slot, result) in [(5, RetrievalResult::Correct)].into_iter().chain([(7, RetrievalResult::Unreachable); 16]) {
+        let (node, requested_at) = (NodeId(3), get_time(slot, 0));
+        run.add_measurement(requested_at, 3, Measurement::Retrieval { node, slot: Slot(2), result, requested_at });
+    }
+    assert_eq!(finish_live_run(run).status, PromiseStatus::Holds);
 }
 
 #[test]
