@@ -29,8 +29,13 @@ pub fn is_long_vote_stall(unsaved_count: usize) -> bool {
     unsaved_count as u64 >= MAX_SHORT_STALL_SLOTS
 }
 
-/// A10: returns whether the proposer of `slot` waits for the certificate of the block of `pending_slot`, which is above
-/// its head. A prevote in `slot` would forbid the late votes for that block. A proposer collects for two further slots.
+/// V8: returns whether a validator's prevote travels only in the message of its late vote, so that no loss separates them.
+pub fn attaches_prevote(unsaved_count: usize) -> bool {
+    unsaved_count >= MAX_UNSAVED_BLOCK_COUNT
+}
+
+/// A10: returns whether the proposer of `slot` waits for the certificate of the block of `pending_slot`, and for a bid on
+/// it. A prevote for a sibling would forbid the late votes for that block. A proposer collects for two further slots.
 pub fn awaits_certificate(unsaved_count: usize, pending_slot: Slot, slot: Slot) -> bool {
     unsaved_count >= MAX_UNSAVED_BLOCK_COUNT && slot <= pending_slot + 2
 }

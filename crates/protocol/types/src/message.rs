@@ -139,8 +139,9 @@ pub enum Message {
         started_at: Nanos,
         certificate: Arc<Aggregate>,
     },
-    /// V8: from a validator to the proposer of this slot, a vote for the parent of that proposer's block.
-    LateVote(Slot, Box<Attestation>),
+    /// V8: from a validator to the proposer of this slot, a vote for the parent of that proposer's block, and the prevote
+    /// for that block unless it goes through relays.
+    LateVote(Slot, Box<Attestation>, Option<Box<Attestation>>),
 }
 
 /// The queue of a link that a message uses.
@@ -239,8 +240,9 @@ impl Message {
                 }
                 Message::SnapshotRequest { .. } => size_of::<Digest>() + size_of::<u32>(),
                 Message::Snapshot(page) => page.get_wire_size(),
-                Message::SnapshotAttestation(attestation) | Message::LateVote(_, attestation) => {
-                    Statement::WIRE_SIZE + attestation.signature.0.len()
+                Message::SnapshotAttestation(attestation) => Statement::WIRE_SIZE + attestation.signature.0.len(),
+                Message::LateVote(_, vote, prevote) => {
+                    (1 + usize::from(prevote.is_some())) * (Statement::WIRE_SIZE + vote.signature.0.len())
                 }
                 Message::SnapshotCertificateRequest => 0,
                 Message::SnapshotCertificate(certificate) => certificate.as_ref().map_or(0, |it| it.get_wire_size()),

@@ -37,7 +37,7 @@ fn summarize_message(message: &Message) -> MessageSummary {
         }
         Message::RelayAcknowledgement(_) => create_summary("relay_acknowledgement", None),
         Message::Attestation(attestation) => summarize_statement(&attestation.statement, ""),
-        Message::LateVote(_, attestation) => summarize_statement(&attestation.statement, ""),
+        Message::LateVote(_, attestation, _) => summarize_statement(&attestation.statement, ""),
         Message::Aggregate(aggregate) => summarize_aggregate(aggregate, "_aggregate"),
         Message::Gossip(GossipMessage::Chunk(chunk)) => summarize_fragment("chunk", chunk),
         Message::Gossip(message) => create_summary("gossip_control", message.get_payload_id().map(|id| id.slot)),

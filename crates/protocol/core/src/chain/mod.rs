@@ -1,6 +1,7 @@
 //! The block tree and the committed chain: import, fork choice, saving (V5) and catch-up.
 
 mod import;
+mod late_vote_sender;
 mod read_ahead;
 mod recovery_order;
 mod serve;
@@ -29,17 +30,20 @@ pub enum FlushAction {
 }
 
 /// V8: a copy of the vote for `parent`, for the `proposer` of its child of `slot`.
+#[derive(Clone, Copy)]
 pub struct LateVote {
     pub parent: BlockRef,
     pub slot: Slot,
     pub proposer: NodeId,
+    /// The prevote for that child, if it travels only with this vote.
+    pub prevote: Option<Statement>,
 }
 
 impl LateVote {
-    pub fn send_vote(self, context: &mut Context) {
-        let statement = Statement::new_vote(self.parent);
-        let attestation = Attestation { statement, signature: context.sign_statement(&statement) };
-        context.send(self.proposer, Message::LateVote(self.slot, Box::new(attestation)));
+    pub fn create_message(self, context: &mut Context) -> Message {
+        let mut sign_statement =
+            |statement| Box::new(Attestation { statement, signature: context.sign_statement(&statement) });
+        Message::LateVote(self.slot, sign_statement(Statement::new_vote(self.parent)), self.prevote.map(sign_statement))
     }
 }
 
@@ -68,6 +72,7 @@ pub struct Chain {
     pub tree: BlockTree,
     pub changes: VecDeque<ChainChange>,
     pub recovery_order: recovery_order::RecoveryOrder,
+    pub late_vote_sender: late_vote_sender::LateVoteSender,
     /// The tip's vote certificate; `None` at genesis.
     vote_certificate: Option<Arc<Aggregate>>,
     /// The highest committed block whose flush has completed.
@@ -93,6 +98,7 @@ impl Chain {
             tree: BlockTree::new(genesis.clone(), certificate),
             changes: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             recovery_order: recovery_order::RecoveryOrder::default(),
+            late_vote_sender: late_vote_sender::LateVoteSender::default(),
             vote_certificate: None,
             durable_tip: genesis.clone(),
             visible_tip: genesis.clone(),
@@ -201,7 +207,7 @@ impl Chain {
                     statements.push(statement)
                 }
                 FlushAction::ReportView(view) => context.report(Event::ViewFrozen(view)),
-                FlushAction::SendLateVote(vote) => vote.send_vote(context),
+                FlushAction::SendLateVote(vote) => self.late_vote_sender.send_vote(context, vote),
             }
             if is_last {
                 self.durable_tip = self.visible_tip.clone();

@@ -185,10 +185,13 @@ impl BlockTree {
         stalls::is_long_vote_stall(self.entries.len()) && stalls::is_long_vote_stall(self.count_unsaved_blocks())
     }
 
-    /// Returns the highest slot between the head's and `slot` that has a block.
-    pub fn find_pending_slot(&self, slot: Slot) -> Option<Slot> {
-        let pending_slots = self.get_head().reference.slot + 1..slot;
-        self.entries.iter().map(|entry| entry.reference.slot).rfind(|slot| pending_slots.contains(slot))
+    /// A10: returns whether a block of `slot` on a parent of `parent_slot` would skip one that may still get late votes.
+    pub fn has_pending_block(&self, parent_slot: Slot, slot: Slot) -> bool {
+        let pending_slots = parent_slot + 1..slot;
+        let pending_slot =
+            self.entries.iter().map(|entry| entry.reference.slot).rfind(|slot| pending_slots.contains(slot));
+        pending_slot
+            .is_some_and(|pending_slot| stalls::awaits_certificate(self.count_unsaved_blocks(), pending_slot, slot))
     }
 
     /// Returns the entries from the tip to `block`, both included; none if `block` is unknown.

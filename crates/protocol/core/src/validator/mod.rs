@@ -85,7 +85,9 @@ impl Validator {
             }
             Message::RelayAcknowledgement(id) => return self.proposer.handle_acknowledgement(follower, from, id),
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),
-            Message::LateVote(slot, vote) => return self.proposer.add_late_vote(context, follower, from, slot, *vote),
+            Message::LateVote(slot, vote, prevote) => {
+                return self.proposer.add_late_vote(context, follower, from, slot, *vote, prevote.as_deref());
+            }
             Message::ProofQuery(block) => self.proposer.handle_proof_query(context, follower, from, block),
             Message::Bid(bid) => self.proposer.add_bid(context, follower, from, bid),
             Message::ObservationDemand(slot) => self.proposer.add_demand(context, from, slot),
@@ -133,6 +135,7 @@ impl Validator {
     ) {
         if let Some(round) = Round::from_announcement(&announcement) {
             self.relay.handle_solicitation(context, &self.follower, from, round);
+            self.follower.chain.late_vote_sender.handle_solicitation(context, round);
         }
         if let Announcement::PrevoteCertificate(certificate, _) = &announcement {
             head_certificate::request_missing_block(context, &self.follower.chain, from, certificate.statement.block);

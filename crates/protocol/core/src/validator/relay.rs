@@ -146,6 +146,9 @@ impl Relay {
     /// Signs `statement`, whose decision is durable, and sends it to the relays that have solicited it, or else to
     /// the relay that the other members are likely to choose.
     pub fn send_attestation(&mut self, context: &mut Context, follower: &Follower, statement: Statement) {
+        if follower.chain.late_vote_sender.has_sent_prevote(statement) {
+            return context.report(Event::Attested(statement));
+        }
         let round = Round::from_statement(&statement);
         let attestation = Attestation { statement, signature: context.sign_statement(&statement) };
         self.attestations[round.phase as usize] = Some(attestation);

@@ -6,7 +6,7 @@ use super::{custody::Custody, outcome::OutcomeCheck, recovery::Recovery};
 use crate::chain::{BlockTree, Entry, FlushAction, LateVote};
 use crate::follower::Follower;
 use slotsim_spec::signing::{Proposal, SigningState};
-use slotsim_spec::{recovery, views};
+use slotsim_spec::{recovery, stalls, views};
 use slotsim_types::{
     Aggregate, BlockRef, Context, Event, FrozenView, PrevoteRefusal, Slot, Statement, StatementKind, View, WorkingSet,
     Write,
@@ -141,7 +141,7 @@ impl Voter {
                 // An outstanding flush may hold the lease or the shard.
                 let needs_flush = new_vote.is_some() || self.state.needs_prevote_flush(&proposal, is_shard_unflushed);
                 if !follower.chain.is_flushing() && !needs_flush {
-                    late_vote.into_iter().for_each(|vote| vote.send_vote(context));
+                    late_vote.into_iter().for_each(|vote| follower.chain.late_vote_sender.send_vote(context, vote));
                     return Some(prevote);
                 }
                 self.state.extend_lease(slot);
@@ -177,7 +177,9 @@ impl Voter {
             self.state.record_vote(parent);
         }
         let has_voted = (self.state.voted_slot, self.state.safety.lock) == (parent.slot, parent);
-        has_voted.then(|| (is_new.then(|| Statement::new_vote(parent)), LateVote { parent, slot, proposer }))
+        let prevote =
+            stalls::attaches_prevote(tree.count_unsaved_blocks()).then(|| Statement::new_prevote(entry.reference));
+        has_voted.then(|| (is_new.then(|| Statement::new_vote(parent)), LateVote { parent, slot, proposer, prevote }))
     }
 
     /// Votes for the certified block of `slot`, if there is one.

@@ -274,6 +274,58 @@ fn memory_stays_bounded_while_prevotes_take_longer_than_a_slot() {
     assert!(run_vote_stall(cluster).matches('P').count() > 900);
 }
 
+/// V8: half of the late votes are lost, but none of their repetitions.
+#[test]
+fn lost_late_votes_are_repeated() {
+    let mut cluster = create_cluster(4, 2);
+    let mut latest_slots = [Slot::GENESIS; 4];
+    cluster.filter = Box::new(move |_, from, _, message| match message {
+        Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Vote => None,
+        Message::LateVote(slot, ..) if from.0 < 2 => {
+            (std::mem::replace(&mut latest_slots[from.0 as usize], *slot) == *slot).then_some(0)
+        }
+        _ => Some(0),
+    });
+    assert_eq!(run_vote_stall(cluster), "P".repeat(1900));
+}
+
+/// V8: no block is certified without the late votes for its parent.
+#[test]
+fn memory_stays_bounded_while_all_votes_and_late_votes_are_lost() {
+    let mut cluster = create_cluster(4, 2);
+    drop_messages(&mut cluster, |slot, _, _, message| match message {
+        Message::Aggregate(aggregate) => slot < 2003 && aggregate.statement.kind == StatementKind::Vote,
+        Message::LateVote(..) => slot < 2003,
+        _ => false,
+    });
+    cluster.run_until_slot(100);
+    let expected_counts = count_items(&cluster);
+    for slot in [200, 2000] {
+        cluster.run_until_slot(slot);
+        assert_eq!(count_items(&cluster), expected_counts, "slot {slot}");
+    }
+    cluster.run_until_slot(2006);
+    let expected_outcomes = format!("{}{}PP", "P".repeat(32), "-".repeat(1970));
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 2004), expected_outcomes);
+}
+
+/// A10: a bid on the block of the previous slot arrives after both timeouts of A4.
+#[test]
+fn memory_stays_bounded_while_bids_on_the_head_are_late() {
+    let mut cluster = create_cluster(4, 2);
+    let config = cluster.protocol.config.clone();
+    cluster.filter = Box::new(move |now, _, to, message| match (message, message.get_announcement()) {
+        (Message::Aggregate(aggregate), _) if aggregate.statement.kind == StatementKind::Vote => None,
+        (_, Some(Announcement::PrevoteCertificate(certificate, _))) => {
+            let next_slot = certificate.statement.slot + 1;
+            let offset = if config.is_builder(to) { config.timing.prevote_deadline * 2 / 3 } else { -2 * LATENCY };
+            Some((config.get_slot_start(next_slot) + offset - now).max(0))
+        }
+        _ => Some(0),
+    });
+    assert!(run_vote_stall(cluster).matches('P').count() > 900);
+}
+
 /// A9: only its proposer has the certificate of block 3 until slot 40, and nobody hears that proposer.
 #[test]
 fn timely_block_is_proven_if_its_certificate_appears_after_a_long_stall() {

@@ -48,7 +48,10 @@ pub fn invalidate_signature(context: &mut Context, output: &mut Output) {
         Output::Send { message: Message::Attestation(attestation), .. } => {
             (attestation.statement, &mut attestation.signature)
         }
-        Output::Send { message: Message::LateVote(_, attestation), .. } => {
+        Output::Send { message: Message::LateVote(_, attestation, prevote), .. } => {
+            if let Some(prevote) = prevote {
+                prevote.signature = create_invalid_signature(context, prevote.statement);
+            }
             (attestation.statement, &mut attestation.signature)
         }
         Output::Send { message: Message::Aggregate(aggregate), .. } => {
@@ -56,9 +59,13 @@ pub fn invalidate_signature(context: &mut Context, output: &mut Output) {
         }
         _ => return,
     };
+    *signature = create_invalid_signature(context, statement);
+}
+
+fn create_invalid_signature(context: &mut Context, statement: Statement) -> BlsSignature {
     // Malformed bytes make combining fail. A signature of another statement combines, and makes the sum invalid.
-    *signature = match (statement.slot + context.node.0.into()).0 % 4 {
+    match (statement.slot + context.node.0.into()).0 % 4 {
         0 => BlsSignature([0xff; 48]),
         _ => context.sign_statement(&Statement { slot: statement.slot + 1, ..statement }),
-    };
+    }
 }

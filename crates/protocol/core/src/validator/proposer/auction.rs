@@ -125,6 +125,7 @@ impl Offer {
         let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
             && context.now >= config.get_slot_start(header.slot) + assessment.get_waiting_time(context, support)
             && self.reordering_deadline.is_none_or(|deadline| !prefers_proven || context.now >= deadline)
+            && !inputs.follower.chain.tree.has_pending_block(parent.reference.slot, header.slot)
             && !assessment.lacks_proof(config);
         is_acceptable.then_some(support)
     }

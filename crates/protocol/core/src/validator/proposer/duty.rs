@@ -13,7 +13,6 @@ use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round
 use crate::follower::Follower;
 use crate::validator::head_certificate;
 use slotsim_spec::auction::{list_timeouts, may_propose};
-use slotsim_spec::stalls::awaits_certificate;
 use slotsim_types::{
     Aggregate, Announcement, Attestation, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message,
     NodeId, SigningDomain, Slot, Statement, StatementKind, Timer, View,
@@ -76,9 +75,32 @@ impl Duty {
             return self.observations.add_aggregate(follower, relay, aggregate);
         }
         // Otherwise every faulty validator could cost the proposer a verification.
-        let is_solicited = self.broadcasts.iter().any(|broadcast| broadcast.has_addressed(relay));
+        if self.broadcasts.iter().any(|broadcast| broadcast.has_addressed(relay)) {
+            self.collect_aggregate(context, follower, relay, aggregate);
+        }
+    }
+
+    /// V8.
+    pub fn add_attached_prevote(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+        signer: NodeId,
+        Attestation { statement, signature }: Attestation,
+    ) {
+        let prevote = Aggregate { statement, signers: Bitmap::from_iter([signer]), signature };
+        self.collect_aggregate(context, follower, signer, Arc::new(prevote));
+    }
+
+    fn collect_aggregate(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+        relay: NodeId,
+        aggregate: Arc<Aggregate>,
+    ) {
         let Some((statement, collector)) =
-            self.collection.as_mut().filter(|(statement, _)| is_solicited && *statement == aggregate.statement)
+            self.collection.as_mut().filter(|(statement, _)| *statement == aggregate.statement)
         else {
             return;
         };
@@ -120,10 +142,7 @@ impl Duty {
         {
             return false;
         }
-        let tree = &follower.chain.tree;
-        if let Some(pending_slot) = tree.find_pending_slot(self.slot)
-            && awaits_certificate(tree.count_unsaved_blocks(), pending_slot, self.slot)
-        {
+        if follower.chain.tree.has_pending_block(head_slot, self.slot) {
             return false;
         }
         let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };

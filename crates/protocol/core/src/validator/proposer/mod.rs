@@ -118,9 +118,13 @@ impl Proposer {
         from: NodeId,
         slot: Slot,
         vote: Attestation,
+        prevote: Option<&Attestation>,
     ) {
         if let Some(duty) = self.duties.iter_mut().find(|duty| duty.slot == slot) {
             duty.add_late_vote(context, follower, from, vote);
+            if let Some(&prevote) = prevote {
+                duty.add_attached_prevote(context, follower, from, prevote);
+            }
         }
     }
 
