@@ -26,7 +26,7 @@ One virtual run each, with 30 validators, on one thread of a busy machine:
 
 With disks of 900 to 1,600 ms for 576 slots, at most 33 blocks were saved at once.
 
-**Where else.** A network that inspects messages, and drops the late votes too, still makes the chain grow. No built-in fault does. Late votes weaken a case beyond the fault model: if two validators lose their disks in turn
+**Where else.** We wrongly thought that no built-in fault could still make the chain grow. [Lost late votes](bug-rules-late-votes-lost-memory-still-grows.md) and [late bids](bug-rules-sibling-blocks-forbid-late-votes.md) did. Late votes weaken a case beyond the fault model: if two validators lose their disks in turn
 before any later vote certificate, a Byzantine proposer could combine their earlier votes. An honest proposer combines only those that it receives for its own slot.
 
 **Test.** `memory_stays_bounded_while_blocks_are_certified_and_votes_are_lost` was expected to fail, and has the same fault. It compared slots 100 and 200. The count now rises and falls, so it checks a fixed limit on memory and disk in each of 2,000 slots.
