@@ -6,6 +6,12 @@ Independent tests by models saw these once, or read them from the code, during t
 
 - The nodes of a host that is lost while the check catches up count as down in the unchecked slots, which once gave a stall the wrong cause.
 
+## Protocol
+
+- `omit-proof` beside equivocating validators drops timely proofs under the weaker rules. Under `frozen-only`, with 5 of 19 validators equivocating and a `delay` of 62 ms, it drops 3 in 40 slots, and validity is reported to hold.
+- Under `committee`, pauses and losses beside an equivocator cost 68 slots in several runs, against 56 on d7211fa. In the run that we repeated, each of two pauses costs one more slot.
+- With 4 MB proofs, `whole` gossip, packet loss and exactly Q validators up, most slots are empty, and a check can stay incomplete. Those runs report overloaded links, which is a documented limit.
+
 ## Operation
 
 - One wall-clock run on several hosts under client load exited without a request.

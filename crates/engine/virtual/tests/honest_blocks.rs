@@ -249,3 +249,36 @@ fn relays_leave_lossy_connections_the_capacity_for_finality() {
     let saved_counts = [8, 30, 45].map(count_saved_slots);
     assert!(saved_counts.iter().sum::<usize>() >= 48, "saved slots of 24: {saved_counts:?}");
 }
+
+/// See journal/bug-gossip-late-large-proof-empties-later-slot.md.
+#[test]
+#[should_panic(expected = "BlockLate")]
+fn late_large_proof_costs_no_later_slot_under_whole_gossip() {
+    let rows = run_scenario(
+        "seed = 14\nslots = 40\nvalidators.count = 10\nbuilders.count = 11\nnetwork.gossip = 'whole'
+         payload.size = '20kB'\nprover.proof_wire_size = '4MB'
+         faults = [
+             { kind = 'delay', amount = '85ms' },
+             { kind = 'withhold-proof', slots = 4, every = 3, release_at = '860ms' },
+         ]",
+    );
+    assert_no_row(&rows, |row| row.outcome == RowOutcome::Empty);
+}
+
+/// See journal/bug-lossy-builders-delay-recovery.md.
+#[test]
+#[should_panic(expected = "slots are empty")]
+fn builders_on_lossy_links_cost_at_most_15_slots() {
+    let rows = run_scenario(
+        "seed = 100739\nslots = 90\nvalidators.count = 4\nbuilders.count = 4\npayload.size = '2MB'
+         prover.proof_wire_size = '1.5MB'\nnetwork = { gossip = 'announced', packet_loss = '0.1%' }
+         protocol = { voting_rule = 'committee', proposer_selection = 'skip-absent', shard_message_limit = 6 }
+         faults = [
+             { kind = 'false-sync', validators = 'random:1' },
+             { kind = 'crash', slots = '50', builders = 'all', disk = 'empty' },
+             { kind = 'loss', amount = '30%', slots = '50-90', groups = [{ builders = '0-2' }] },
+         ]",
+    );
+    let empty_count = rows.iter().filter(|row| row.outcome == RowOutcome::Empty).count();
+    assert!(empty_count <= 15, "{empty_count} slots are empty");
+}

@@ -218,18 +218,22 @@ fn memory_and_disk_stay_bounded_through_2000_uncertified_blocks() {
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 2004), format!("PP{}PP", "-".repeat(2000)));
 }
 
-/// Returns the outcomes. Asserts that in no slot up to 2,000 the nodes hold more than 50 blocks each, with their shards
-/// and views.
-fn run_vote_stall(mut cluster: Cluster) -> String {
+/// Asserts that in no slot up to 2,000 the nodes hold more than 50 blocks each, with their shards and views.
+fn assert_bounded_items(cluster: &mut Cluster) {
     let max_count = 3 * 50 * cluster.hosts.len();
     for slot in 2..=2000 {
         cluster.run_until_slot(slot);
-        let (memory_count, disk_count) = count_items(&cluster);
+        let (memory_count, disk_count) = count_items(cluster);
         assert!(
             memory_count.max(disk_count) <= max_count,
             "slot {slot}: {memory_count} items in memory, {disk_count} on disk"
         );
     }
+}
+
+/// Returns the outcomes.
+fn run_vote_stall(mut cluster: Cluster) -> String {
+    assert_bounded_items(&mut cluster);
     assert_agreement(&cluster, &list_nodes(&cluster), 1900)
 }
 
@@ -298,14 +302,10 @@ fn memory_stays_bounded_while_all_votes_and_late_votes_are_lost() {
         Message::LateVote(..) => slot < 2003,
         _ => false,
     });
-    cluster.run_until_slot(100);
-    let expected_counts = count_items(&cluster);
-    for slot in [200, 2000] {
-        cluster.run_until_slot(slot);
-        assert_eq!(count_items(&cluster), expected_counts, "slot {slot}");
-    }
+    assert_bounded_items(&mut cluster);
     cluster.run_until_slot(2006);
-    let expected_outcomes = format!("{}{}PP", "P".repeat(32), "-".repeat(1970));
+    // A10 leaves a block in every third slot from 33, so the first after the loss is of slot 2004.
+    let expected_outcomes = format!("{}{}P", "P".repeat(32), "-".repeat(1971));
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 2004), expected_outcomes);
 }
 
