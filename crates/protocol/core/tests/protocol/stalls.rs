@@ -278,14 +278,14 @@ fn memory_stays_bounded_while_prevotes_take_longer_than_a_slot() {
     assert!(run_vote_stall(cluster).matches('P').count() > 900);
 }
 
-/// V8: half of the late votes are lost, but none of their repetitions.
+/// V8: the first copy of each late vote is lost.
 #[test]
 fn lost_late_votes_are_repeated() {
     let mut cluster = create_cluster(4, 2);
     let mut latest_slots = [Slot::GENESIS; 4];
     cluster.filter = Box::new(move |_, from, _, message| match message {
         Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Vote => None,
-        Message::LateVote(slot, ..) if from.0 < 2 => {
+        Message::LateVote(slot, ..) => {
             (std::mem::replace(&mut latest_slots[from.0 as usize], *slot) == *slot).then_some(0)
         }
         _ => Some(0),
@@ -316,6 +316,8 @@ fn memory_stays_bounded_while_bids_on_the_head_are_late() {
     let config = cluster.protocol.config.clone();
     cluster.filter = Box::new(move |now, _, to, message| match (message, message.get_announcement()) {
         (Message::Aggregate(aggregate), _) if aggregate.statement.kind == StatementKind::Vote => None,
+        // Builders would fetch the head that these name.
+        (_, Some(Announcement::Observations(_))) if config.is_builder(to) => None,
         (_, Some(Announcement::PrevoteCertificate(certificate, _))) => {
             let next_slot = certificate.statement.slot + 1;
             let offset = if config.is_builder(to) { config.timing.prevote_deadline * 2 / 3 } else { -2 * LATENCY };
