@@ -6,7 +6,9 @@
 
 **Cause.** If the host's gathered events covered the checked slot, its disks counted as lost in that slot, and as unreadable only in a later one.
 
-**Fix.** They count as unreadable in every slot from the timeout on, so a shortage leaves availability incomplete.
+**Fix.** They count as unreadable in every slot from the timeout on, so a shortage leaves availability incomplete. The first version of this fix
+brought back [an earlier bug](bug-operator-wall-silent-host-false-violation.md): the checker took the remaining gathered events for the return of the host, and forgot
+the loss. Each slot with such events now records the loss again.
 
 **Where else.** The same holds in the further slots that the gathered events cover. On the protocol clock a failover is refused unless W shards remain.
 

@@ -80,10 +80,11 @@ impl HostBuffer {
         measurements
     }
 
-    /// Returns the nodes of a lost host that still have entries for the slot that ends at `slot_end`, so that nothing else tells
-    /// the audit that it cannot read their disks. On the protocol clock they have moved to readable ones.
-    fn list_unreadable_nodes(&self, plan: &Plan, slot_end: Nanos) -> Vec<NodeId> {
-        self.queues.keys().copied().filter(|_| plan.clock == ClockMode::Wall && self.end_time >= slot_end).collect()
+    /// Returns what the slot from `slot_start` on records after the gathered entries of a silent host, which the checker takes
+    /// for its return. On the protocol clock its nodes have moved to readable disks.
+    fn list_repeated_losses(&self, plan: &Plan, slot_start: Nanos) -> Vec<Measurement> {
+        let nodes = self.queues.keys().filter(|_| plan.clock == ClockMode::Wall && self.end_time >= slot_start);
+        nodes.flat_map(|&node| [Measurement::DiskLost(node), Measurement::DiskUnreadable(node)]).collect()
     }
 
     /// Queues a measurement for every node, after all that was gathered.
@@ -304,8 +305,9 @@ impl EventSource for RemoteEvents {
                 }
             }
             if is_lost && buffer.is_loss_recorded {
-                for node in buffer.list_unreadable_nodes(&self.cluster_client.get_plan(), watermark) {
-                    collector.record_measurement(watermark - 1, Measurement::DiskUnreadable(node));
+                let (plan, slot_start) = (self.cluster_client.get_plan(), watermark - self.slot_duration);
+                for measurement in buffer.list_repeated_losses(&plan, slot_start) {
+                    collector.record_measurement(watermark - 1, measurement);
                 }
             }
         }
@@ -369,8 +371,9 @@ mod tests {
     #[test]
     fn disks_of_a_silent_host_are_unreadable_in_each_slot_before_its_nodes_are_unobserved() {
         let plan = Plan { clock: ClockMode::Wall, ..Plan::default() };
-        let counts = [9, 10, 11].map(|second| create_buffer().list_unreadable_nodes(&plan, second * SECOND).len());
-        assert_eq!(counts, [1, 1, 0]);
+        let expected = [Measurement::DiskLost(NodeId(0)), Measurement::DiskUnreadable(NodeId(0))];
+        let losses = [9, 10, 11].map(|second| create_buffer().list_repeated_losses(&plan, second * SECOND));
+        assert_eq!(losses, [&expected[..], &expected, &[]]);
     }
 
     #[test]
