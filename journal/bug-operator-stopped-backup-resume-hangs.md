@@ -14,3 +14,5 @@ running hosts to listen.
 **Test.** `resume_from_a_backup_of_the_stopped_run_waits_for_stalled_hosts`. The script passes.
 
 **Cost.** If all machines of a stopped run drop connections, `resume` on them starts two minutes later.
+A later test asked whether a cleanly stopped run needs this wait. It does: its directory is identical to a backup of it whose original has continued, and hosts that are
+switched off are as silent as those that are cut off. Hosts that refuse the connection cause no wait, and the manual states the wait.

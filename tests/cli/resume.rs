@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use serde_json::Value;
+use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
+use slotsim_results::{FailureKind, Measurement};
+use slotsim_types::NodeId;
 
 use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, reserve_cores, wait_until};
 use crate::compatibility::extract_run;
@@ -380,4 +383,53 @@ fn host_directory_with_files_of_an_abandoned_attempt_is_refused() {
         let command = format!("resume out --first-port {} --launcher ./launch", options.rsplit(' ').next().unwrap());
         assert_output(&workspace.execute(&command), 2, &format!("{name} is of a later start"));
     }
+}
+
+/// Resumes the fixture `hosts-interrupted` on its two hosts.
+fn resume_host_fixture(workspace: &Workspace) -> Output {
+    let (options, _ports) = create_host_options();
+    write_launcher(workspace, "[ $i -lt 2 ] || exit");
+    workspace.execute(&format!("resume out --first-port {} --launcher ./launch", options.rsplit(' ').next().unwrap()))
+}
+
+#[test]
+fn clock_file_that_version_0_4_0_kept_after_lowering_the_attempt_is_accepted() {
+    let workspace = extract_run("0.4.0", "hosts-interrupted");
+    let host_path = workspace.get_path("out/host-data/host-1");
+    fs::write(host_path.join("clock-2.json"), "1").unwrap();
+    let log_path = host_path.join("nodes/validator-1/events.log");
+    let time = EventLogReader::new(&log_path).read_entries(100_000).unwrap().last().unwrap().time;
+    let restart = Measurement::UnplannedFailure {
+        kind: FailureKind::Resume,
+        node: Some(NodeId(1)),
+        host: None,
+        wall_time_lost: 0,
+    };
+    let mut log = EventLogWriter::open(&log_path).unwrap();
+    log.append_entry(&LogEntry { time, item: LogItem::Measurement(restart) });
+    log.write_frames().unwrap();
+    drop(log);
+    workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
+    assert!(!host_path.join("clock-2.json").exists());
+}
+
+#[test]
+fn hosts_count_one_erased_data_directory_as_a_lost_disk() {
+    let workspace = extract_run("0.4.0", "hosts-interrupted");
+    fs::remove_dir_all(workspace.get_path("out/host-data/host-1/nodes/validator-1/data")).unwrap();
+    workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
+    let table = fs::read_to_string(workspace.get_path("out/nodes.csv")).unwrap();
+    let rows: Vec<Vec<_>> = table.lines().map(|line| line.split(',').collect()).collect();
+    assert_eq!(rows[2][rows[0].iter().position(|name| *name == "disk_loss_count").unwrap()], "1");
+}
+
+#[test]
+fn hosts_without_any_data_directory_are_refused() {
+    let workspace = extract_run("0.4.0", "hosts-interrupted");
+    for index in 0..2 {
+        for entry in fs::read_dir(workspace.get_path(&format!("out/host-data/host-{index}/nodes"))).unwrap() {
+            fs::remove_dir_all(entry.unwrap().path().join("data")).unwrap();
+        }
+    }
+    assert_output(&resume_host_fixture(&workspace), 2, "the store of validator 0 is absent or corrupt");
 }

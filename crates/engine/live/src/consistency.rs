@@ -67,9 +67,7 @@ fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Op
     let validators = nodes.filter(|(_, data)| config.is_validator(data.node));
     let (holders, mut stale_validators): (Vec<_>, Vec<_>) =
         validators.partition(|(_, node)| node.lock_slot > saved_slot);
-    let get_true_slot =
-        |host: &StoppedHost| config.get_slot_at(config.get_slot_start(saved_slot) - host.data.max_clock_offset);
-    stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(get_true_slot(host)));
+    stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(saved_slot));
     let is_tolerated = holders.len() + config.get_witness_threshold() > config.get_quorum();
     // That many need not have voted.
     let is_explained = stale_validators.len() <= config.validator_count as usize - config.get_quorum();

@@ -15,6 +15,7 @@ mod audit;
 mod cgroup;
 mod check_loop;
 mod checking;
+mod clock_history;
 mod consistency;
 mod coordinator;
 mod duration;

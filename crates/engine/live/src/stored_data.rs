@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
-use slotsim_scenario::{NodeAction, NodeActionCursor, Scenario};
+use slotsim_scenario::Scenario;
 use slotsim_store::{Reader, StorePosition, read_store_progress};
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
+use crate::clock_history::ClockHistory;
 use crate::host::read_time_bound;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
@@ -35,7 +36,7 @@ pub struct NodeData {
     pub lock_slot: Slot,
     pub is_store_intact: bool,
     pub store_log_end: Option<StorePosition>,
-    /// The slot of the last loss of its disk that the log records.
+    /// The slot that the clocks of a quorum had reached at the last loss of its disk that the log records.
     pub disk_loss_slot: Option<Slot>,
 }
 
@@ -96,7 +97,7 @@ pub struct HostData {
     pub clock_limit: Option<Nanos>,
     /// The last time at which the host or one of its nodes can have been active.
     pub end_time: Nanos,
-    /// The most by which a `clock-offset` had put any validator of the run ahead by then. A slot can be signed that much before it begins.
+    /// How long after `end_time` a slot can begin whose certificate its validators have signed, because of a `clock-offset`.
     pub max_clock_offset: Nanos,
     /// By validator index: the slot of its last certificate in the host's longest chain. It is read only for one of several
     /// hosts without a `clock_limit`.
@@ -113,9 +114,9 @@ impl HostData {
         plan: &Plan,
         host_index: usize,
     ) -> Result<HostData> {
-        let read_node = |node| NodeData::read(layout, config, node);
-        let nodes: Vec<_> =
-            plan.list_host_nodes(config, host_index).into_par_iter().map(read_node).collect::<Result<_>>()?;
+        let read_node = |&node| NodeData::read(layout, config, node);
+        let host_nodes = plan.list_host_nodes(config, host_index);
+        let nodes: Vec<_> = host_nodes.par_iter().map(read_node).collect::<Result<_>>()?;
         let mut data =
             HostData::new(config, plan.clock, nodes, &HostState::read(layout, host_index)?, read_time_bound(layout)?);
         if data.clock_limit.is_none()
@@ -124,12 +125,10 @@ impl HostData {
         {
             data.certified_slots = read_certified_slots(layout, config, latest.node);
         }
-        for timed in NodeActionCursor::new(plan.create_fault_schedule(scenario)?).take_actions(data.end_time) {
-            if let NodeAction::SetClockOffset(offset) = timed.action
-                && config.is_validator(timed.node)
-            {
-                data.max_clock_offset = data.max_clock_offset.max(offset);
-            }
+        let history = ClockHistory::new(config, plan.create_fault_schedule(scenario)?, data.end_time);
+        data.max_clock_offset = history.find_signature_time(&host_nodes, data.end_time) - data.end_time;
+        for slot in data.nodes.iter_mut().filter_map(|node| node.disk_loss_slot.as_mut()) {
+            *slot = config.get_slot_at(history.find_quorum_time(config.get_slot_start(*slot + 1) - 1));
         }
         data.latest_proofs = read_latest_proofs(layout, config, &data.nodes);
         Ok(data)

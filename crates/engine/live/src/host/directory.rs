@@ -4,13 +4,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use slotsim_node::Genesis;
+use serde_json::Value;
+use slotsim_node::{Genesis, LogEntry, LogItem};
+use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::{Nanos, NodeId};
 
-use crate::layout::{Layout, get_host_root, iter_nodes, sync_path};
+use crate::layout::{Layout, get_host_root, iter_nodes, read_json, sync_path};
 use crate::plan::{HostState, Plan};
 use crate::remote::Bundle;
 use crate::setup::write_node_files;
+use crate::stored_data::iter_log_entries;
 
 pub struct HostDirectory<'a> {
     bundle: &'a Bundle,
@@ -77,7 +80,8 @@ impl<'a> HostDirectory<'a> {
         let is_original = |node: &NodeId| plan.membership.moves.iter().all(|node_move| node_move.node != *node);
         for node in plan.list_host_nodes(config, index).into_iter().filter(is_original) {
             let arguments = layout.get_node_arguments(config, node);
-            for path in [arguments.secrets, arguments.event_log, arguments.data_directory] {
+            // An absent store is a lost disk. The coordinator refuses the restart if there are too many.
+            for path in [arguments.secrets, arguments.event_log] {
                 ensure!(path.exists(), "{} is absent; {remedy}", path.display());
             }
         }
@@ -93,11 +97,25 @@ impl<'a> HostDirectory<'a> {
                 && moves.iter().all(|it| (it.node, it.to_host) != (*node, self.host_index))
         };
         let directories = iter_nodes(config).filter(is_foreign).map(|node| layout.get_node_directory(config, node));
-        Ok(layout
-            .list_later_clock_paths(stored_plan.attempt)?
-            .into_iter()
-            .chain(directories)
-            .find(|path| path.exists()))
+        let mut clock_paths = layout.list_later_clock_paths(stored_plan.attempt)?;
+        if !clock_paths.is_empty() && self.has_obsolete_clock_files(&layout, stored_plan)? {
+            clock_paths.clear();
+        }
+        Ok(clock_paths.into_iter().chain(directories).find(|path| path.exists()))
+    }
+
+    /// Returns whether a version before 0.5.0, whose plan has no checksum, has continued from an old copy of the run directory.
+    /// It kept the later clock files. An event log then has more restarts than the attempt of `stored_plan` counts.
+    fn has_obsolete_clock_files(&self, layout: &Layout, stored_plan: &Plan) -> Result<bool> {
+        let config = &self.bundle.genesis.config;
+        let is_restart = |entry: &LogEntry| {
+            matches!(entry.item, LogItem::Measurement(Measurement::UnplannedFailure { kind: FailureKind::Resume, .. }))
+        };
+        let count_restarts =
+            |node| iter_log_entries(&layout.get_node_arguments(config, node).event_log).filter(is_restart).count();
+        let nodes = stored_plan.list_host_nodes(config, self.host_index);
+        Ok(read_json::<Value>(&layout.get_plan_path())?.is_some_and(|plan| plan["checksum"].is_null())
+            && nodes.into_iter().any(|node| count_restarts(node) > stored_plan.attempt as usize))
     }
 
     pub fn create_layout(&self) -> Result<Layout> {
