@@ -39,6 +39,7 @@ pub fn find_old_copy(config: &Config, evidence: EvidenceEnd, hosts: &[StoppedHos
         .or_else(|| compare_locks(config, saved_slot, hosts))
         .or_else(|| find_missing_voter(config, saved_slot, hosts))
         .or_else(|| compare_certificates(config, hosts))
+        .or_else(|| compare_store_files(config, hosts))
 }
 
 /// No protocol clock passes the limit of any host, so every later time proves that the limit is from an old copy.
@@ -122,6 +123,24 @@ fn compare_certificates(config: &Config, hosts: &[StoppedHost]) -> Option<OldCop
                 ),
             },
         )
+    })
+}
+
+/// A restore over a host's directory keeps the store files that were created after the copy. A node would take them for its own.
+fn compare_store_files(config: &Config, hosts: &[StoppedHost]) -> Option<OldCopy> {
+    hosts.iter().filter(|host| !host.is_lost).find_map(|StoppedHost { index, data, .. }| {
+        let tolerance = if data.clock_limit.is_some() { config.timing.slot_duration } else { MAX_UNSTORED_DURATION };
+        let max_slot = config.get_slot_at(data.end_time + data.max_clock_offset + tolerance);
+        let node = data.nodes.iter().find(|node| node.is_store_intact && node.file_slot > max_slot.max(node.lock_slot))?;
+        Some(OldCopy {
+            host_index: *index,
+            cause: format!(
+                "its clock ends in slot {}, and the store of node {} has a file of slot {}, as after a restore over the run",
+                config.get_slot_at(data.end_time),
+                node.node,
+                node.file_slot
+            ),
+        })
     })
 }
 
@@ -213,6 +232,16 @@ mod tests {
                 data.certified_slots = [(0, Slot(20))].into();
             };
             assert_eq!(find_refused_host(1, [20; 7], end_eight_slots_earlier), expected);
+        }
+    }
+
+    #[test]
+    fn store_file_of_a_slot_that_no_clock_had_reached_is_refused() {
+        for (file_slot, max_clock_offset, expected) in [(21, 0, None), (24, 0, Some(0)), (24, 100 * SECOND, None)] {
+            let add_file = |data: &mut HostData| {
+                (data.nodes[0].file_slot, data.max_clock_offset) = (Slot(file_slot), max_clock_offset)
+            };
+            assert_eq!(find_refused_host(20, [20; 7], add_file), expected);
         }
     }
 

@@ -34,6 +34,8 @@ pub struct NodeData {
     pub saved_slot: Slot,
     /// The slot of the lock or of the tip in its store, whichever is higher.
     pub lock_slot: Slot,
+    /// The highest slot in the name of a file of its store.
+    pub file_slot: Slot,
     pub is_store_intact: bool,
     pub store_log_end: Option<StorePosition>,
     /// The slot that the clocks of a quorum had reached at the last loss of its disk that the log records.
@@ -48,6 +50,7 @@ impl NodeData {
             node,
             saved_slot: store.tip_slot - 1,
             lock_slot: store.lock_slot.max(store.tip_slot),
+            file_slot: store.file_slot,
             is_store_intact: store.is_intact,
             store_log_end: store.log_end,
             ..NodeData::default()

@@ -4,11 +4,12 @@ use crate::{
     error::Result,
     layout::Layout,
     log::{Generation, StorePosition, read_log_file},
+    table::TableKind,
 };
 use slotsim_types::{Config, NodeId, Slot, Write};
 use std::{fs, path::Path, sync::Arc};
 
-/// The highest slots in the write-ahead log of a store.
+/// The highest slots in the write-ahead log and the file names of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreProgress {
     pub tip_slot: Slot,
@@ -17,6 +18,8 @@ pub struct StoreProgress {
     pub is_intact: bool,
     /// `None` if the log is absent or unreadable.
     pub log_end: Option<StorePosition>,
+    /// The highest slot in the name of an archive or snapshot file.
+    pub file_slot: Slot,
 }
 
 /// Reads the store of `node` in `directory`. It fails only for a store that the node would refuse to open.
@@ -27,11 +30,13 @@ pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId)
     let mut generations = (0..2).map(decode_file).collect::<Result<Vec<_>>>().unwrap_or_default();
     generations.sort_by_key(|generation| generation.number);
     let log_end = generations.last().and_then(|generation| generation.get_end().to_store_position());
-    let mut progress = StoreProgress { log_end, ..StoreProgress::default() };
+    let parse_slot = |path: &Path| TableKind::ALL.iter().find_map(|kind| kind.parse_first_slot(path));
+    let file_slot = layout.list_files().iter().flatten().filter_map(|path| parse_slot(path)).max().unwrap_or_default();
+    let mut progress = StoreProgress { log_end, file_slot, ..StoreProgress::default() };
     for generation in generations {
         if let Some(state) = generation.checkpoint {
             let (tip_slot, lock_slot) = (state.get_tip_slot(), state.working_set.safety.lock.slot);
-            progress = StoreProgress { tip_slot, lock_slot, is_intact: true, log_end };
+            progress = StoreProgress { tip_slot, lock_slot, is_intact: true, log_end, file_slot };
         }
         progress.is_intact &= !generation.has_gap;
         for write in generation.writes {
