@@ -123,6 +123,24 @@ fn lost_proven_bid_of_the_highest_bidder_drops_no_timely_proof() {
     });
 }
 
+/// A4: builders 4 and 5 lack the proof of block 3. The higher `noop` bid, of builder 5, arrives just before slot 5.
+#[test]
+fn held_noop_bid_outranks_a_lower_bid() {
+    let mut cluster = create_rule_cluster("frozen-only", Config::new_uniform(4, 3), 100_000);
+    let arrival_time = cluster.protocol.config.get_slot_start(Slot(5)) - MILLISECOND;
+    cluster.filter = Box::new(move |now, from, _, message| match message {
+        Message::Bid(bid) if bid.header.slot == Slot(4) => None,
+        Message::Bid(bid) if (bid.header.slot, from) == (Slot(5), NodeId(6)) => None,
+        Message::Bid(bid) if (bid.header.slot, from) == (Slot(5), NodeId(5)) => {
+            Some((arrival_time - LATENCY - now).max(0))
+        }
+        _ => (!is_proof_of(message, 3)).then_some(0),
+    });
+    cluster.run_until_slot(6);
+    let block = find_proposed_block(&cluster, 5);
+    assert_eq!((block.get_parent().slot, block.builder), (Slot(3), NodeId(5)));
+}
+
 /// A1: a Byzantine proposer of slot 5 could sign it.
 #[test]
 fn slot_without_a_block_causes_no_noop_bid() {

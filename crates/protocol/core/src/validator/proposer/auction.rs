@@ -90,13 +90,19 @@ impl Auction {
     pub fn select_bid(&mut self, context: &mut Context, inputs: AuctionInputs) -> Option<(Arc<Bid>, bool)> {
         let follower = inputs.follower;
         loop {
+            // A4: a held bid ends no wait, but competes with a bid that does.
+            let mut is_every_offer_held = true;
             let ranked_offers = self.offers.iter().enumerate().filter_map(|(index, offer)| {
                 let header = &offer.bid.header;
                 let parent = follower.chain.tree.find_entry(&header.get_parent())?;
-                let support = offer.find_support(context, inputs, self, parent)?;
+                let (support, is_held) = offer.find_support(context, inputs, self, parent)?;
+                is_every_offer_held &= is_held;
                 Some((get_rank(header, support), index, parent))
             });
             let (_, index, parent) = ranked_offers.min_by_key(|&(rank, ..)| Reverse(rank))?;
+            if is_every_offer_held {
+                return None;
+            }
             let Offer { bid, has_valid_evidence, .. } = &self.offers[index];
             if follower.chain.has_valid_parent_certificate(context, bid)
                 && blocks::validate_bid(context, bid, &parent.block, parent.get_proof().map(|proof| &**proof)).is_ok()
@@ -109,14 +115,14 @@ impl Auction {
 }
 
 impl Offer {
-    /// Returns `None` if the proposer may not take this offer, or not yet.
+    /// Returns `None` if the proposer may not take this offer, or not yet. The flag is set until `reordering_deadline`.
     fn find_support(
         &self,
         context: &Context,
         inputs: AuctionInputs,
         auction: &Auction,
         parent: &Entry,
-    ) -> Option<Support> {
+    ) -> Option<(Support, bool)> {
         let (config, header) = (context.config, &self.bid.header);
         let assessment = BidAssessment::new(inputs, auction, parent, header, self.has_valid_evidence);
         let support = assessment.get_support(context);
@@ -124,10 +130,10 @@ impl Offer {
             self.is_fallback || (support == Support::None && inputs.observations.has_evidence(parent.reference));
         let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
             && context.now >= config.get_slot_start(header.slot) + assessment.get_waiting_time(context, support)
-            && self.reordering_deadline.is_none_or(|deadline| !prefers_proven || context.now >= deadline)
             && !inputs.follower.chain.tree.has_pending_block(parent.reference.slot, header.slot)
             && !assessment.lacks_proof(config);
-        is_acceptable.then_some(support)
+        let is_held = prefers_proven && self.reordering_deadline.is_some_and(|deadline| context.now < deadline);
+        is_acceptable.then_some((support, is_held))
     }
 }
 
