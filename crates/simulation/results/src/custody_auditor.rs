@@ -21,6 +21,8 @@ pub(crate) struct CustodyAuditor {
     cursors: BTreeMap<Slot, Bitmap>,
     /// For each of the latest frames, the validators that repaired their shard of each slot.
     repairs: BTreeMap<Slot, BTreeMap<Slot, Bitmap>>,
+    /// For each retained slot, the validators that reported their shard lost and cannot have repaired it since.
+    reported_losses: BTreeMap<Slot, Bitmap>,
 }
 
 impl CustodyAuditor {
@@ -57,6 +59,7 @@ impl CustodyAuditor {
             self.cursors.entry(Slot(1)).or_default().union_with(&damaged);
         }
         checker.iter_shard_losses().for_each(|(validator, slot)| self.rewind_cursor(validator, slot));
+        self.update_reported_losses(checker, saved_slot);
         let lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
         self.advance_cursors(checker, audit);
         let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
@@ -73,8 +76,25 @@ impl CustodyAuditor {
         }
     }
 
+    fn update_reported_losses(&mut self, checker: &Checker, saved_slot: Slot) {
+        let Some(slot_count) = checker.config.custody_retention_slots else { return };
+        for (validator, slot) in checker.iter_shard_losses() {
+            self.reported_losses.entry(slot).or_default().insert(validator);
+        }
+        let repairs = self.repairs.last_key_value().map(|(_, repairs)| repairs);
+        self.reported_losses.retain(|&slot, validators| {
+            let repairers = repairs.and_then(|repairs| repairs.get(&slot));
+            let is_repaired = |node| repairers.is_some_and(|repairers| repairers.contains(node));
+            *validators =
+                validators.iter().filter(|&node| !is_repaired(node) && checker.has_all_events(node)).collect();
+            !validators.is_empty() && slot + slot_count > saved_slot
+        });
+    }
+
     /// A restarted validator may have repaired shards by the time of the audit, from a payload that a node still had
     /// in memory. Those of saved payloads that it certainly lacked at its restart therefore do not count.
+    ///
+    /// The disks may have deleted the shards of a payload that expired after the frame. Only the reports then count.
     fn find_lost_payloads(
         &mut self,
         checker: &Checker,
@@ -105,6 +125,20 @@ impl CustodyAuditor {
             };
             let former_holders = losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect();
             let holders = audit.get_shard_holders(payload).subtract(&former_holders);
+            if holders.len() < checker.witness_threshold && has_expired_on_disk(checker, payload.slot, audit) {
+                let reporters = self.reported_losses.get(&payload.slot).cloned().unwrap_or_default();
+                let possible_holders = Bitmap::from_iter(checker.config.iter_validators()).subtract(&reporters);
+                let may_be_lost = match self.holder_counts.get(payload.slot.0 as usize) {
+                    None | Some(0) => unrepaired_count + checker.byzantine.len() >= checker.witness_threshold,
+                    Some(&count) => (count as usize) < checker.witness_threshold + unrepaired_count,
+                };
+                if checker.is_retained(payload.slot)
+                    && (may_be_lost || possible_holders.len() < checker.witness_threshold)
+                {
+                    lost_payloads.push((payload.slot, possible_holders));
+                }
+                continue;
+            }
             if let Some(count @ 0) = self.holder_counts.get_mut(payload.slot.0 as usize) {
                 *count = holders.len() as u32;
             }
@@ -112,8 +146,7 @@ impl CustodyAuditor {
                 lost_payloads.push((payload.slot, holders));
             }
         }
-        let expired_count = lost_payloads.partition_point(|(slot, _)| has_expired_on_disk(checker, *slot, audit));
-        lost_payloads.split_off(expired_count)
+        lost_payloads
     }
 
     /// Moves each cursor to the first shard that its validators lack. A validator is repaired once its cursor has passed

@@ -319,7 +319,8 @@ pub(crate) struct HostDelay {
 pub(crate) struct CustodyAudit {
     /// The validators that have not yet repaired their shards.
     pub unrepaired: Bitmap,
-    /// The payloads that the frame's losses left with fewer than W holders, and those holders.
+    /// The payloads that the frame's losses left with fewer than W holders, and those holders. A payload that expired before
+    /// the audit has its possible holders instead, and W or more of those leave its loss undecided.
     pub lost_payloads: Vec<(Slot, Bitmap)>,
 }
 

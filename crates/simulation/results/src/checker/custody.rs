@@ -36,6 +36,12 @@ impl Checker {
         })
     }
 
+    /// Returns whether `validator` was running and observed throughout the latest frame.
+    pub fn has_all_events(&self, validator: NodeId) -> bool {
+        let state = &self.nodes[validator.as_usize()];
+        !state.was_down_since(self.current_slot) && !state.was_unobserved_since(self.current_slot)
+    }
+
     /// Returns the last slot in which `validator` lost any contents of its disk.
     pub fn get_disk_loss_slot(&self, validator: NodeId) -> Slot {
         let state = &self.nodes[validator.as_usize()];
@@ -55,7 +61,12 @@ impl Checker {
         self.custody.unrepaired = audit.unrepaired.clone();
         let occasion = format!("after the disk losses of slot {}", self.current_slot);
         for (slot, holders) in &audit.lost_payloads {
-            self.add_lost_payload(*slot, holders, &occasion);
+            if holders.len() < self.witness_threshold {
+                self.add_lost_payload(*slot, holders, &occasion);
+            } else {
+                let message = format!("the payload expired before the audit could count its shards {occasion}");
+                self.promises.availability.add_missing_data(*slot, message);
+            }
         }
     }
 

@@ -75,6 +75,30 @@ fn payload_that_corrupt_shards_destroy_is_reported_before_it_can_expire() {
 }
 
 #[test]
+fn payload_that_expires_before_its_audit_is_judged_by_the_reports() {
+    use PromiseStatus::*;
+    // The disks are at the end of the run, where slot 3 has expired. The reports are spread over slots 6 and 7.
+    for (reported_slot, reporter_count, has_repair, expected) in
+        [(3, 7, false, Violated), (3, 7, true, Incomplete), (2, 7, false, Incomplete), (3, 3, false, Holds)]
+    {
+        let settings = "protocol.custody_retention_slots = 40";
+        let mut run = Run::with_scenario(10, &"p".repeat(50), settings, |_, _| {});
+        run.disks.final_holders.insert(Slot(3), Bitmap::default());
+        run.disks.unrepaired = create_bitmap(0..reporter_count);
+        for node in (0..reporter_count).map(NodeId) {
+            let time = get_time(6 + u64::from(node.0 % 2), 900);
+            run.add_measurement(time, node.0, Measurement::ShardLost { node, slot: Slot(reported_slot) });
+        }
+        if has_repair {
+            let block = run.disks.blocks.iter().find(|block| block.slot == Slot(3)).unwrap();
+            run.add_event(get_time(7, 100), 0, Event::ShardRepaired(block.get_payload_id()));
+        }
+        let availability = run.check().0.promises.availability;
+        assert_eq!(availability.status, expected, "{reported_slot}, {reporter_count}, {has_repair}: {availability:?}");
+    }
+}
+
+#[test]
 fn unrepaired_corrupt_shard_counts_toward_the_third_at_the_end_and_excuses_no_other() {
     for (reporter_count, expected) in [(3, PromiseStatus::Holds), (2, PromiseStatus::Violated)] {
         let mut run = create_run();
