@@ -19,6 +19,8 @@ pub(super) struct ByzantineFaults {
     pending_conflicts: Vec<(NodeId, Slot, String)>,
     /// The slots in which each validator was Byzantine, as long as its events of those slots may arrive in a later frame.
     unobserved_slots: BTreeMap<NodeId, BTreeSet<Slot>>,
+    /// The slots of each validator's fault that have begun in true time, and that its slow clock may still have to reach.
+    slow_clock_slots: BTreeMap<NodeId, BTreeSet<Slot>>,
 }
 
 impl Checker {
@@ -36,8 +38,17 @@ impl Checker {
         }
         for node in faults.scheduled.iter() {
             let Some(state) = self.nodes.get_mut(node.as_usize()) else { continue };
+            if let Some(slots) = faults.slow_clock_slots.get_mut(&node) {
+                *slots = slots.split_off(&state.saved_slot);
+                if is_unobserved(node) {
+                    faults.unobserved_slots.entry(node).or_default().extend(slots.iter());
+                }
+            }
             if faults.active.contains(node) {
                 state.fault_slot = Some(frame.slot);
+                if self.conditions.slow_clocks.contains(node) {
+                    faults.slow_clock_slots.entry(node).or_default().insert(frame.slot);
+                }
             }
             if faults.active.contains(node) || state.fault_slot > Some(settled_slot) {
                 (state.byzantine_slot, state.signing) = (Some(frame.slot), Default::default());

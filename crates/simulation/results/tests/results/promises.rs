@@ -144,6 +144,30 @@ fn conflict_that_a_silent_host_reports_late_is_judged_by_the_faults_of_its_slot(
 }
 
 #[test]
+fn late_conflict_of_a_slow_clock_is_judged_by_the_faults_of_its_slot() {
+    // The validator's clock shows slot 3 in slot 5 of true time, in which its host becomes silent.
+    for (conflict_slot, is_excused) in [(1, false), (3, true), (9, false)] {
+        let faults = "faults = [{ kind = 'equivocate', validators = '3', slots = '3' }, \
+            { kind = 'clock-offset', validators = '3', amount = '-200%' }]";
+        let mut run = Run::with_scenario(10, &"p".repeat(16), faults, |_, _| {});
+        let prevote = Statement::new_prevote(BlockRef { slot: Slot(conflict_slot), id: OTHER_DIGEST });
+        run.add_event(get_time(conflict_slot.max(3), 40), 3, Event::Attested(prevote));
+        if conflict_slot < 3 {
+            let id = Digest::compute("third block", &());
+            let prevote = Statement::new_prevote(BlockRef { slot: Slot(conflict_slot), id });
+            run.add_event(get_time(3, 41), 3, Event::Attested(prevote));
+        }
+        run.inputs.sort_by_key(|&(time, ..)| time);
+        let times = get_time(3, 0)..get_time(13, 0);
+        let late_inputs = run.inputs.iter_mut().filter(|(time, node, _)| node.0 == 3 && times.contains(time));
+        late_inputs.for_each(|(time, ..)| *time = times.end);
+        run.add_measurement(get_time(5, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
+        let violation = run.check().0.promises.agreement.first_violation;
+        assert_eq!(violation.map(|finding| finding.slot), (!is_excused).then_some(conflict_slot));
+    }
+}
+
+#[test]
 fn view_counts_unless_its_validator_was_byzantine_in_that_slot() {
     let create_run = |fault_slots| {
         let mut run = create_run_with_byzantine("0", fault_slots);
