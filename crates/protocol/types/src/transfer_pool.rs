@@ -17,7 +17,7 @@ const MAX_FORWARDED_TRANSFERS: usize = 2 * MAX_PENDING_TRANSFERS;
 /// Every sender may have this many executable transfers even in a full pool, so that no sender can exclude another.
 const RESERVED_TRANSFERS_PER_SENDER: usize = 16;
 /// A transfer that is blocked this many slots after its latest submission is dropped.
-const MAX_AGE_SLOTS: u32 = 2_000;
+pub const MAX_AGE_SLOTS: u32 = 2_000;
 /// A local transfer is forwarded again at intervals that double within this range of slots.
 const FORWARD_INTERVAL_RANGE: (u32, u32) = (4, 256);
 /// It exceeds the number of transfers that one update can remove.

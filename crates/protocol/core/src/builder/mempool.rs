@@ -1,7 +1,8 @@
 //! Client transfers that no saved block has executed yet.
 
 use slotsim_types::{
-    Context, MAX_PENDING_TRANSFERS, Message, SharedTransferPool, Slot, Snapshot, Transfer, TransferOrigin,
+    Context, MAX_AGE_SLOTS, MAX_PENDING_TRANSFERS, Message, SharedTransferPool, Slot, Snapshot, Transfer,
+    TransferOrigin,
 };
 use std::collections::VecDeque;
 
@@ -16,6 +17,10 @@ pub struct Mempool {
     state_slot: Slot,
     /// The transfers that wait for their retransmission, each with its age in slots.
     due_transfers: VecDeque<(Transfer, u32)>,
+    /// The last slot whose deadline the ages include.
+    aged_slot: Option<Slot>,
+    /// The slot in which the latest pause ended, and the number of deadlines that it skipped.
+    last_pause: (Slot, u32),
 }
 
 impl Mempool {
@@ -24,11 +29,24 @@ impl Mempool {
     }
 
     /// Adds a transfer that another builder has accepted. If the pool refuses it, that builder forwards it again later.
-    pub fn add_transfer(&mut self, transfer: Transfer, age_slots: u32, saved: Option<&Snapshot>) {
+    pub fn add_transfer(
+        &mut self,
+        context: &Context,
+        transfer: Transfer,
+        mut age_slots: u32,
+        saved: Option<&Snapshot>,
+    ) {
+        self.apply_skipped_deadlines(context);
+        // The message may have been queued for the whole pause. If it was not, the next retransmission lowers the age.
+        let (resume_slot, skipped_count) = self.last_pause;
+        if (resume_slot..=resume_slot + 1).contains(&context.get_slot()) {
+            age_slots = age_slots.saturating_add(skipped_count);
+        }
         self.insert_transfer(transfer, TransferOrigin::Builder { age_slots }, saved);
     }
 
     pub fn submit_transfer(&mut self, context: &mut Context, transfer: Transfer, saved: Option<&Snapshot>) {
+        self.apply_skipped_deadlines(context);
         if self.insert_transfer(transfer, TransferOrigin::Client, saved) {
             forward_transfer(context, transfer, 0);
         }
@@ -46,17 +64,44 @@ impl Mempool {
         }
     }
 
-    /// Drops what is expired, and forwards local transfers again at doubling intervals.
-    pub fn handle_deadline(&mut self, context: &mut Context) {
+    /// A step of the clock is no elapsed time.
+    pub fn handle_clock_step(&mut self, context: &Context) {
+        self.aged_slot = Some(get_last_deadline_slot(context));
+    }
+
+    /// Ages the transfers by the deadlines that passed during a pause, except the one whose timer is pending.
+    fn apply_skipped_deadlines(&mut self, context: &Context) {
+        let deadline_slot = get_last_deadline_slot(context);
+        let aged_slot = *self.aged_slot.get_or_insert(deadline_slot);
+        let skipped_count = deadline_slot.0.saturating_sub(aged_slot.0 + 1).min(MAX_AGE_SLOTS.into()) as u32;
+        if skipped_count > 0 {
+            (self.aged_slot, self.last_pause) = (Some(deadline_slot - 1), (context.get_slot(), skipped_count));
+            (0..skipped_count).for_each(|_| self.advance_slot());
+        }
+    }
+
+    fn advance_slot(&mut self) {
         self.due_transfers.iter_mut().for_each(|(_, age_slots)| *age_slots = age_slots.saturating_add(1));
         self.due_transfers.extend(self.pool.lock().advance_slot());
         // The others become due again.
         self.due_transfers.truncate(MAX_PENDING_TRANSFERS);
+    }
+
+    /// Drops what is expired, and forwards local transfers again at doubling intervals.
+    pub fn handle_deadline(&mut self, context: &mut Context) {
+        self.apply_skipped_deadlines(context);
+        self.aged_slot = Some(get_last_deadline_slot(context));
+        self.advance_slot();
         let count = self.due_transfers.len().min(MAX_RETRANSMITTED_MESSAGES / context.config.builder_count as usize);
         self.due_transfers
             .drain(..count)
             .for_each(|(transfer, age_slots)| forward_transfer(context, transfer, age_slots));
     }
+}
+
+/// Returns the last slot whose observation deadline has passed.
+fn get_last_deadline_slot(context: &Context) -> Slot {
+    context.config.get_slot_at(context.now - context.config.get_observation_deadline(Slot::GENESIS))
 }
 
 fn forward_transfer(context: &mut Context, transfer: Transfer, age_slots: u32) {
@@ -71,6 +116,35 @@ mod tests {
     use super::*;
     use slotsim_types::{Backend, Config, NodeId};
     use std::sync::Arc;
+
+    #[test]
+    fn blocked_transfers_age_during_a_pause_but_not_by_a_clock_step() {
+        for (is_clock_step, expected) in [(false, [2000, 2000, 2600]), (true, [2400, 2400, 2600])] {
+            let config = Arc::new(Config::new_uniform(4, 2));
+            let backend = slotsim_backend::RealBackend::from_seed(config.clone()).unwrap();
+            let saved = Snapshot { slot: Slot(1), state: backend.create_genesis_state() };
+            let transfers = [0, 1, 2].map(|from| Transfer { from, to: 5000, amount: 1, nonce: 1 });
+            let (mut mempool, outputs) = (Mempool::default(), &mut Vec::new());
+            let context = &mut Context { now: 0, node: NodeId(4), config: &config, backend: &backend, outputs };
+            mempool.submit_transfer(context, transfers[0], Some(&saved));
+            mempool.add_transfer(context, transfers[1], 0, Some(&saved));
+            let mut expiry_slots = [0; 3];
+            for slot in (1..=200).chain(601..3000) {
+                context.now = config.get_observation_deadline(Slot(slot));
+                if slot == 601 {
+                    if is_clock_step {
+                        mempool.handle_clock_step(context);
+                    }
+                    // A new submission and a retransmission of slot 200 precede the overdue deadline.
+                    mempool.submit_transfer(context, transfers[2], Some(&saved));
+                    mempool.add_transfer(context, transfers[1], 200, Some(&saved));
+                }
+                mempool.list_transfers().iter().for_each(|transfer| expiry_slots[transfer.from as usize] = slot);
+                mempool.handle_deadline(context);
+            }
+            assert_eq!(expiry_slots, expected, "is_clock_step: {is_clock_step}");
+        }
+    }
 
     #[test]
     fn retransmissions_beyond_the_limit_of_a_slot_follow_in_the_next_ones() {

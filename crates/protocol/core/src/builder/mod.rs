@@ -83,7 +83,7 @@ impl Builder {
             Message::Heartbeat(_) => return follower.chain.recovery_order.handle_heartbeat(context, from),
             Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
             Message::Transfer { transfer, age_slots } if context.config.is_builder(from) => {
-                return self.mempool.add_transfer(transfer, age_slots, self.executor.get_saved_state());
+                return self.mempool.add_transfer(context, transfer, age_slots, self.executor.get_saved_state());
             }
             message => follower.handle_input(context, Input::Message { from, received_at, message }),
         }
@@ -134,6 +134,7 @@ impl Node for Builder {
             Input::ClockStepped => {
                 follower.set_deadline_timer(context);
                 self.bidder.set_timer(context);
+                self.mempool.handle_clock_step(context);
             }
             Input::Timer(Timer::Bid(slot)) if !self.bidder.is_timer_pending(slot) => return,
             Input::Timer(Timer::Deadline(slot)) if !follower.is_deadline_pending(slot) => return,
