@@ -17,7 +17,7 @@ use super::bundle::ClusterSettings;
 use crate::host::read_time_bound;
 use crate::layout::{Durability, Layout, read_json, write_json};
 use crate::plan::Plan;
-use crate::supervision::select_cut_hosts;
+use crate::supervision::select_cut_hosts_with_tie_break;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -76,18 +76,27 @@ impl LinkCuts {
 
     /// Returns the hosts whose failures explain the cuts during `times`.
     fn list_cut_hosts(&self, times: Range<Nanos>) -> Vec<usize> {
-        let mut hosts = select_cut_hosts(self.list_links(times.start - FAILURE_SPREAD..times.end + FAILURE_SPREAD));
+        self.list_cut_hosts_with_tie_break(times, &LinkCuts::default())
+    }
+
+    /// `short_cuts` decide between hosts that explain equally many cuts.
+    fn list_cut_hosts_with_tie_break(&self, times: Range<Nanos>, short_cuts: &LinkCuts) -> Vec<usize> {
+        let window = times.start - FAILURE_SPREAD..times.end + FAILURE_SPREAD;
+        let mut hosts =
+            select_cut_hosts_with_tie_break(self.list_links(window.clone()), &short_cuts.list_links(window));
         let links = self.list_links(times);
         hosts.retain(|host| links.as_flattened().contains(host));
         hosts
     }
 
-    /// Returns the failures that explain the cuts during `times`. Short cuts, which scheduling delays also cause, have no
-    /// influence on which hosts count as unreachable.
+    /// Returns the failures that explain the cuts during `times`. Short cuts, which scheduling delays also cause, only
+    /// break ties in the selection of unreachable hosts.
     pub fn list_failures(&self, times: Range<Nanos>) -> Vec<(usize, FailureKind)> {
-        let (mut long_cuts, mut other_cuts) = (self.clone(), self.clone());
-        long_cuts.ends.retain(|&(_, start), end| *end - start > MAX_SHORT_CUT);
-        let unreachable = long_cuts.list_cut_hosts(times.clone());
+        let (long_ends, short_ends) =
+            self.ends.clone().into_iter().partition(|&((_, start), end)| end - start > MAX_SHORT_CUT);
+        let unreachable =
+            LinkCuts { ends: long_ends }.list_cut_hosts_with_tie_break(times.clone(), &LinkCuts { ends: short_ends });
+        let mut other_cuts = self.clone();
         other_cuts.ends.retain(|(link, _), _| !link.iter().any(|host| unreachable.contains(host)));
         let losses = other_cuts.list_cut_hosts(times).into_iter().map(|host| (host, FailureKind::MessageLoss));
         unreachable.into_iter().map(|host| (host, FailureKind::HostUnreachable)).chain(losses).collect()
@@ -247,6 +256,16 @@ mod tests {
         let failures = cuts.list_failures(6 * SECOND..7 * SECOND);
         assert_eq!(failures[0], (4, FailureKind::HostUnreachable));
         assert_eq!(failures[1..], [3, 2, 1].map(|host| (host, FailureKind::MessageLoss)));
+    }
+
+    #[test]
+    fn single_long_cut_of_a_cut_off_host_does_not_blame_its_peer() {
+        let links = Vec::from_iter((1..5).flat_map(|peer| [[0, peer], [peer, 0]]));
+        for &long_link in &links {
+            let get_end = |link| if link == long_link { 1010 * MILLISECOND } else { 990 * MILLISECOND };
+            let cuts = LinkCuts { ends: links.iter().map(|&link| ((link, 0), get_end(link))).collect() };
+            assert_eq!(cuts.list_failures(0..SECOND), [(0, FailureKind::HostUnreachable)], "link {long_link:?}");
+        }
     }
 
     /// An open bug: a cut can lose datagrams although the heartbeats cannot tell it from a host's scheduling delay.

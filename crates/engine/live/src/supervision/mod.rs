@@ -17,7 +17,7 @@ use slotsim_types::Nanos;
 pub use self::disk_probe::DiskProbe;
 pub use self::exit_timer::{ExitTimer, run_with_timeout};
 pub use self::failover::{
-    check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts,
+    check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts_with_tie_break,
 };
 pub use self::protocol_clock::ProtocolSupervisor;
 pub use self::shard_survey::SurveyedStores;
