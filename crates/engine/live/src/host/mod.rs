@@ -23,7 +23,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::unistd::{Pid, getppid};
 use parking_lot::Mutex;
-use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGCHLD, SIGCONT, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use slotsim_channel::generate_random_bytes;
 use slotsim_node::{DecodedGenesis, Genesis, READY_PREFIX};
@@ -119,10 +119,14 @@ impl Host {
 }
 
 fn forward_signals(events: Sender<AgentEvent>) -> Result<()> {
-    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
+    let mut signals = Signals::new([SIGCHLD, SIGCONT, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
     thread::spawn(move || {
         signals.forever().try_for_each(|signal| {
-            events.send(if signal == SIGCHLD { AgentEvent::ChildChanged } else { AgentEvent::StopRequested })
+            events.send(match signal {
+                SIGCHLD => AgentEvent::ChildChanged,
+                SIGCONT => AgentEvent::Continued,
+                _ => AgentEvent::StopRequested,
+            })
         })
     });
     Ok(())

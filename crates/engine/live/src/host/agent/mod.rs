@@ -4,6 +4,7 @@ mod disk_faults;
 mod epochs;
 mod exits;
 mod reports;
+mod suspensions;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction};
 use slotsim_store::DiskFault;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
+use self::suspensions::SuspensionDetector;
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
 use super::reporter::Report;
@@ -47,6 +49,8 @@ pub enum AgentEvent {
     OutageRecorded(NodeId, Result<()>),
     ClockMeasured(Result<ClockFigures>),
     ChildChanged,
+    /// This process has received SIGCONT.
+    Continued,
     BarrierReached,
     StopRequested,
     Failed(anyhow::Error),
@@ -89,8 +93,7 @@ pub struct Agent {
     cpu_measurement: Option<CpuMeasurement>,
     started_at: Instant,
     reported_at: Instant,
-    /// The time of the previous iteration of the event loop.
-    active_at: Option<Nanos>,
+    suspension_detector: SuspensionDetector,
     stops_updated_at: Nanos,
     is_report_due: bool,
     stop_requested_at: Option<Instant>,
@@ -138,7 +141,7 @@ impl Agent {
             cpu_measurement: None,
             started_at: Instant::now(),
             reported_at: Instant::now(),
-            active_at: None,
+            suspension_detector: SuspensionDetector::default(),
             stops_updated_at: 0,
             is_report_due: true,
             stop_requested_at: None,
@@ -363,6 +366,7 @@ impl Agent {
             }
             AgentEvent::ClockMeasured(figures) => self.state.clock = Some(figures?),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
+            AgentEvent::Continued => self.suspension_detector.has_continued = true,
             AgentEvent::StopRequested => self.begin_stop()?,
             AgentEvent::Failed(error) => return Err(error),
         }

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use slotsim_clock::get_monotonic_time;
-use slotsim_types::{Nanos, SECOND};
 
 use super::Agent;
 use crate::host::node::HostedNode;
@@ -12,7 +11,6 @@ use crate::host::reporter::Report;
 use crate::resources::CpuTime;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_SUSPENSION_DURATION: Nanos = SECOND;
 
 impl Agent {
     /// Adds the CPU time since the previous call to the totals. The first slot of an attempt counts as start-up.
@@ -58,9 +56,7 @@ impl Agent {
 
     pub(super) fn detect_suspension(&mut self) {
         let now = self.get_running_time().filter(|_| self.context.clock.is_none());
-        if let Some((start, end)) = std::mem::replace(&mut self.active_at, now).zip(now)
-            && end - start > MIN_SUSPENSION_DURATION
-        {
+        if let Some((start, end)) = self.suspension_detector.record_iteration(now) {
             (self.state.suspension, self.is_report_due) = (Some((start, end)), true);
             let slot_duration = self.context.config.timing.slot_duration;
             self.state.stops.add_stop(start..=end, self.nodes.keys().copied().collect(), slot_duration);
