@@ -10,7 +10,7 @@ use nix::libc;
 use nix::sys::signal::Signal;
 use slotsim_results::RunDirectory;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_text, reserve_cores, wait_until};
 use crate::store_damage::{OPTIONS, interrupt_run, read_disk_loss_counts};
 
 /// A file system at `disk`. `out` is a link to a directory on it.
@@ -88,7 +88,7 @@ fn coordinator_refuses_a_trace_that_exceeds_its_disk() {
 #[test]
 #[ignore = "needs root"]
 fn frozen_views_survive_a_power_loss_on_the_wall_clock() {
-    let workspace = Workspace::new(1000, "");
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(1000, ""));
     let disk = Disk::create(&workspace);
     let run = workspace.spawn("run small.toml --output disk/out --clock wall --allow-overload");
     workspace.wait_for_saved_slot(0, 1);

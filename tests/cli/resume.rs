@@ -285,7 +285,7 @@ fn files_that_hold_keys_are_synced_before_they_are_replaced() {
 
 #[test]
 fn wall_clock_records_the_time_until_its_last_node_exits() {
-    let (_lock, workspace) = (crate::cluster::lock_machine(), Workspace::new(1000, ""));
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(1000, ""));
     let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
     let read_bound = || {
         let text = fs::read_to_string(workspace.get_path("out/time-bound.json")).unwrap_or_default();
@@ -358,6 +358,7 @@ fn assert_resume_waits_for_stalled_hosts(is_stop_recorded: bool) {
 
 #[test]
 fn replaced_coordinator_on_the_wall_clock_exits_and_accepts_no_fault() {
+    let _lock = reserve_cores();
     let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
     let (old_run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
     let read_host_file = |name: &str| read_json(&workspace, &format!("disks/host-0/{name}"));
