@@ -83,6 +83,34 @@ fn failure_marks_the_slots_that_clocks_ahead_of_true_time_have_reached() {
     }
 }
 
+fn assert_marks_wait_with_the_chain(other_faults: &str) {
+    let fault = "{ kind = 'clock-offset', validators = '0-9', builders = '0-1', amount = '600%', slots = '1-5' }";
+    let mut run = create_run(&format!("{fault}, {other_faults}"));
+    // The chain works on slot 11 in slot 5 of true time, and then waits.
+    run.inputs.sort_by_key(|&(time, ..)| time);
+    for (time, ..) in run.inputs.iter_mut().filter(|(time, ..)| *time < get_time(12, 0)) {
+        *time = (*time - get_time(6, 0)).max(0);
+    }
+    run.add_measurement(get_time(9, 0), 3, Measurement::NodeDown(NodeId(3)));
+    add_failure(&mut run, get_time(9, 0), NodeExit, 3, None);
+    run.add_event(get_time(9, 2), 3, Event::Started { saved_slot: Slot(10), is_restart: true });
+    run.add_event(get_time(9, 4), 3, Event::Recovered { first_slot: Slot(13) });
+    assert_eq!(list_marked_ranges(run), [(9, 13)], "the marks do not end with the recovery");
+}
+
+#[test]
+#[should_panic(expected = "the marks do not end with the recovery")]
+fn marks_do_not_advance_while_the_chain_waits_for_true_time() {
+    assert_marks_wait_with_the_chain("");
+}
+
+/// An open bug: the checker cannot tell whether an active `clock-offset` is the one that has put the chain ahead.
+#[test]
+#[should_panic(expected = "the marks do not end with the recovery")]
+fn marks_do_not_advance_while_the_chain_waits_under_a_second_offset() {
+    assert_marks_wait_with_the_chain("{ kind = 'clock-offset', validators = '0', amount = '10%', slots = '6-11' }");
+}
+
 #[test]
 fn marked_slots_are_in_no_rate_percentile_or_reason() {
     let mut run = Run::new("pppppnepnp");
