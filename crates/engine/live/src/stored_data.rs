@@ -12,7 +12,7 @@ use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
 use slotsim_store::{Reader, StorePosition, read_store_progress};
-use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
+use slotsim_types::{Config, Event, Nanos, NodeId, Slot, StatementKind};
 
 use crate::clock_history::ClockHistory;
 use crate::host::read_time_bound;
@@ -39,6 +39,7 @@ pub struct NodeData {
     pub is_store_intact: bool,
     pub store_log_end: Option<StorePosition>,
     /// The slot that the clocks of a quorum had reached at the last loss of its disk that the log records.
+    /// `None` if it has voted since, because the new store then had its lock.
     pub disk_loss_slot: Option<Slot>,
 }
 
@@ -58,7 +59,12 @@ impl NodeData {
         for LogEntry { time, item } in iter_log_entries(&arguments.event_log) {
             data.log_end_time = data.log_end_time.max(time);
             match item {
-                LogItem::Event(Event::Attested(_)) => data.signed_at = time,
+                LogItem::Event(Event::Attested(statement)) => {
+                    data.signed_at = time;
+                    if statement.kind == StatementKind::Vote {
+                        data.disk_loss_slot = None;
+                    }
+                }
                 LogItem::Event(Event::Saved(record)) => data.saved_slot = data.saved_slot.max(record.slot),
                 LogItem::Measurement(Measurement::DiskLost(_)) => data.disk_loss_slot = Some(config.get_slot_at(time)),
                 _ => {}
@@ -156,7 +162,30 @@ impl HostData {
 
 #[cfg(test)]
 mod tests {
+    use slotsim_node::EventLogWriter;
+    use slotsim_types::{BlockRef, Digest, Statement};
+
     use super::*;
+
+    #[test]
+    fn disk_loss_explains_an_absent_store_only_until_the_next_vote() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        let (config, node) = (Arc::new(Config::new_uniform(4, 1)), NodeId(0));
+        std::fs::create_dir_all(layout.get_node_directory(&config, node)).unwrap();
+        let mut log = EventLogWriter::open(&layout.get_node_arguments(&config, node).event_log).unwrap();
+        let block = BlockRef { slot: Slot(8), id: Digest::default() };
+        for (slot, item, expected_slot) in [
+            (5, LogItem::Measurement(Measurement::DiskLost(node)), Some(Slot(5))),
+            (8, LogItem::Event(Event::Attested(Statement::new_prevote(block))), Some(Slot(5))),
+            (8, LogItem::Event(Event::Attested(Statement::new_vote(block))), None),
+            (9, LogItem::Measurement(Measurement::DiskLost(node)), Some(Slot(9))),
+        ] {
+            log.append_entry(&LogEntry { time: config.get_slot_start(Slot(slot)), item });
+            log.write_frames().unwrap();
+            assert_eq!(NodeData::read(&layout, &config, node).unwrap().disk_loss_slot, expected_slot);
+        }
+    }
 
     #[test]
     fn end_time_covers_what_the_logs_and_the_last_report_lack() {
