@@ -1,0 +1,28 @@
+//! V8 and A10: how many certified blocks stay unsaved in a stall of the votes.
+
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_virtual::{RunOptions, run_in_memory};
+
+/// A10 applies from 32 unsaved blocks.
+const MAX_UNSAVED_BLOCK_COUNT: usize = 50;
+
+#[test]
+#[should_panic(expected = "blocks were saved together")]
+fn unsaved_blocks_stay_bounded_during_rolling_restarts() {
+    let format_restart = |index| {
+        let slot = 3 + index;
+        format!(
+            "{{ kind = 'crash', validators = '{index}', slots = {slot}, every = 7, offset = '30%', duration = '5%' }},"
+        )
+    };
+    let restarts: String = (0..7).map(format_restart).collect();
+    let text = format!(
+        "slots = 300\nextra_slots = 16\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '20kB'
+         faults = [{restarts} {{ kind = 'delay', amount = '125ms' }}]"
+    );
+    let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+    let rows = run_in_memory(&scenario, RunOptions { thread_count: Some(1), ..RunOptions::default() }).unwrap().rows;
+    let save_slots: Vec<_> = rows.iter().filter(|row| row.block_id.is_some()).map(|row| row.saved_in_slot).collect();
+    let block_count = save_slots.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap();
+    assert!(block_count <= MAX_UNSAVED_BLOCK_COUNT, "{block_count} blocks were saved together");
+}
