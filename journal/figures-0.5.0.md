@@ -1,0 +1,36 @@
+# The manual's figures for 0.5.0
+
+A model reran them with release builds, and the examples and tests with the dev profile. Study 2 and the overload experiment are from commit 11f6d58, and
+everything else is from 8c97284. Eight of the earlier runs, at least one from each other study, have the same digest on 11f6d58, and the comparisons with
+real networks are equal. In study 2, only 12 runs of `frozen-only` differ between the two commits.
+
+## What was rerun
+
+| Figures | What moved since 0.4.0 |
+|---|---|
+| Study 1 and its sensitivity table. The `ideal` column ran only at the two deadlines that it shows. | At most 0.2 points |
+| Study 2 | `frozen-only` no longer drops timely proofs, which it did in up to 17% of the slots. `view-merge` still loses no slot. The text now counts the attacks that miss. |
+| Study 3 | Traffic rose by 93 kB a node and slot, or by half under `sampling` at 2 MB. That matches a coded snapshot every 16 slots, which follows from the study's `payload.max_size`. Under `whole`, the p99 of 16 MB rose by 7%. |
+| Studies 4 and 5 | Two limits of intervals, by 0.1 points |
+| Overload at 2 MB | Of 30 attacks, 13 make a no-op under `view-merge` instead of 8 or 9, and all under `committee` instead of 23 or 27. The late proof is on time for about a fifth fewer validators, probably because they pace its forwards (A6). |
+| Overload at 6 MB | The overload alone lost a slot, so the conclusion changed. Both causes make 17 no-ops instead of 7. |
+| The model against the 18 recorded real networks | 7 of 72 figures miss by over 20%, instead of 5; see below |
+| Mainnet's table, and the costs of slow start | At most 2 ms, and one no-op |
+| Both engines at 30 validators | Proofs under `whole` and payloads under packet loss arrive earlier on both |
+| The cost of snapshots | 1.2% of the bytes and 1.6% of the messages, instead of 0.5% and 0.6%, at half the interval |
+| Rates of repair | The table was older than 0.4.0, which gives the same lower rates with 7 validators and with a second third down. The earlier time of that outage is unknown, so the row now states one. |
+| The examples `successors` and `calibrate`, the model checks, and steps 2 to 4 of the tutorial | Nothing in the text |
+
+The nine plots of the studies, the tutorial's plot and the picture of the report are new.
+
+Both new misses against real networks are proof times of `54-bbr-whole-1MB`. Over ten seeds its p50 is 10 to 21% too early, against 0 to 7% on 0.4.0. Commit d7211fa has
+the same shift, so the fix of BBR did not cause it. The recorded nodes did not pace their forwards (A6), which is the likely cause, but we did not confirm that.
+
+The first run of study 2 found that [a lower bid could beat a held one](bug-rules-held-noop-bids-let-late-proof-win.md).
+
+## What was not rerun
+
+- Runs on real networks and on several machines, wall-clock speeds, the API's download times, and the CPU times of `cubic` and `bbr`.
+- The comparison of the engines at 1,000 validators, for lack of time. Its table names its version.
+- The coverage of the intervals, whose method and test are unchanged.
+- The example commands of the guides to sweeps and searches, and the tutorial's added rule.
