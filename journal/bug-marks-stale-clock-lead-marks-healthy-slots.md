@@ -6,4 +6,11 @@
 
 **Cause.** [An earlier fix](bug-marks-miss-slots-of-clocks-ahead.md) updated the chain's lead over true time only when a slot was saved. During the wait, the marks therefore advanced with true time.
 
-**State.** Open. `marks_do_not_advance_while_the_chain_waits_for_true_time` and `marks_do_not_advance_while_the_chain_waits_under_a_second_offset` show it, and are expected to fail.
+**Fix.** In a slot with no save and no `clock-offset`, the lead shrinks by one slot.
+
+**Where else.** The tests of recovery and the needed proposers use the same lead. While a second `clock-offset` is active during the wait, the lead still stays, which marks too many slots.
+
+**Test.** `marks_do_not_advance_while_the_chain_waits_for_true_time`, which failed without the fix. The script passed in its one run, and marked slots 30 to 40.
+`marks_do_not_advance_while_the_chain_waits_under_a_second_offset` shows what remains, and is expected to fail.
+
+**Cost.** None.

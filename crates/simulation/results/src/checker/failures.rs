@@ -30,7 +30,7 @@ pub(super) struct Failures {
     open: Vec<OpenFailure>,
     /// The saved slot after the previous frame.
     saved_slot: Slot,
-    /// How many slots a `clock-offset` had put the chain ahead of true time when a slot was last saved.
+    /// How many slots a `clock-offset` has put the chain ahead of true time.
     lead_slots: u64,
 }
 
@@ -96,6 +96,9 @@ impl Checker {
         let has_saved = std::mem::replace(&mut self.failures.saved_slot, self.saved_slot) < self.saved_slot;
         if has_saved && !self.clock_offset.is_empty() {
             self.failures.lead_slots = (self.saved_slot + 1 - frame.slot.0).0;
+        } else if !frame.faults.iter_kinds().any(|kind| kind == "clock-offset") {
+            // The chain waits for true time.
+            self.failures.lead_slots = self.failures.lead_slots.saturating_sub(1);
         }
         for (report, saved_slot) in reports {
             // Every host reports the same `resume`.

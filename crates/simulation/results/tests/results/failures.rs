@@ -99,7 +99,6 @@ fn assert_marks_wait_with_the_chain(other_faults: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the marks do not end with the recovery")]
 fn marks_do_not_advance_while_the_chain_waits_for_true_time() {
     assert_marks_wait_with_the_chain("");
 }
