@@ -166,6 +166,30 @@ mod tests {
     use slotsim_types::{BlockRef, Digest, Statement};
 
     use super::*;
+    use crate::consistency::{EvidenceEnd, StoppedHost, find_old_copy};
+
+    /// Returns whether a host whose clock and stores end in slot 15 is refused if they have the snapshot of `snapshot_slot`.
+    fn is_snapshot_refused(snapshot_slot: u64) -> bool {
+        let directory = tempfile::tempdir().unwrap();
+        let (layout, config) = (Layout::new(directory.path()).unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let read_node = |node| {
+            let data_directory = layout.get_node_arguments(&config, node).data_directory;
+            std::fs::create_dir_all(&data_directory).unwrap();
+            std::fs::write(data_directory.join(format!("snapshot-certificate-{snapshot_slot}")), "").unwrap();
+            NodeData { lock_slot: Slot(15), is_store_intact: true, ..NodeData::read(&layout, &config, node).unwrap() }
+        };
+        let (nodes, bound) = (config.iter_validators().map(read_node).collect(), config.get_slot_start(Slot(16)) - 1);
+        let data = HostData::new(&config, ClockMode::Fast, nodes, &HostState::default(), bound);
+        let host = StoppedHost { index: 0, data: &data, reported_time: 0, is_lost: false };
+        find_old_copy(&config, EvidenceEnd::default(), &[host]).is_some()
+    }
+
+    #[test]
+    #[should_panic(expected = "the snapshot of slot 16 is accepted")]
+    fn snapshot_above_every_lock_is_refused() {
+        assert!(!is_snapshot_refused(8) && is_snapshot_refused(24));
+        assert!(is_snapshot_refused(16), "the snapshot of slot 16 is accepted");
+    }
 
     #[test]
     fn disk_loss_explains_an_absent_store_only_until_the_next_vote() {
