@@ -13,7 +13,7 @@ real networks are equal. In study 2, only 12 runs of `frozen-only` differ betwee
 | Study 3 | Traffic rose by 93 kB a node and slot, or by half under `sampling` at 2 MB. That matches a coded snapshot every 16 slots, which follows from the study's `payload.max_size`. Under `whole`, the p99 of 16 MB rose by 7%. |
 | Studies 4 and 5 | Two limits of intervals, by 0.1 points |
 | Overload at 2 MB | Of 30 attacks, 13 make a no-op under `view-merge` instead of 8 or 9, and all under `committee` instead of 23 or 27. The late proof is on time for about a fifth fewer validators, probably because they pace its forwards (A6). |
-| Overload at 6 MB | The overload alone lost a slot, so the conclusion changed. Both causes make 17 no-ops instead of 7. |
+| Overload at 6 MB | The overload alone lost a slot, so the conclusion changed. That is no regression: over seeds 101 to 110 it loses one slot, as do both causes, and on 0.4.0 it loses one with seed 110. Both causes make 17 no-ops instead of 7. |
 | The model against the 18 recorded real networks | 7 of 72 figures miss by over 20%, instead of 5; see below |
 | Mainnet's table, and the costs of slow start | At most 2 ms, and one no-op |
 | Both engines at 30 validators | Proofs under `whole` and payloads under packet loss arrive earlier on both |
