@@ -128,13 +128,22 @@ impl LocalStores {
     }
 
     fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
-        if let ShardSearch::RequiredArchive = search {
-            return self.read_required_store(validator, |reader| reader.read_shard(payload));
-        }
-        self.read_store(validator, |reader| match (reader.read_shard(payload)?, search) {
+        self.read_shard(validator, payload, search, matches!(search, ShardSearch::RequiredArchive))
+    }
+
+    /// With `is_required`, a read error counts even if the validator has failed.
+    fn read_shard(
+        &self,
+        validator: NodeId,
+        payload: PayloadId,
+        search: ShardSearch,
+        is_required: bool,
+    ) -> Option<Fragment> {
+        let read = |reader: &Reader| match (reader.read_shard(payload)?, search) {
             (None, ShardSearch::ArchiveAndLog) => reader.read_logged_shard(payload),
             (shard, _) => Ok(shard),
-        })
+        };
+        if is_required { self.read_required_store(validator, read) } else { self.read_store(validator, read) }
     }
 
     fn map_validators<T: Send>(&self, validators: &Bitmap, read: impl Fn(NodeId) -> Option<T> + Send + Sync) -> Vec<T> {
@@ -156,7 +165,7 @@ impl Stores for LocalStores {
     }
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
-        let read_shard = |node| Some((node, self.find_shard(node, payload, ShardSearch::ArchiveAndLog)?));
+        let read_shard = |node| Some((node, self.read_shard(node, payload, ShardSearch::ArchiveAndLog, true)?));
         self.map_validators(validators, read_shard)
     }
 
@@ -332,6 +341,10 @@ mod tests {
         audit.check_access().unwrap();
         assert!(audit.get_shard_holders(payload).is_empty());
         assert!(audit.check_access().unwrap_err().to_string().contains("validator-0"));
+
+        let mut audit = StoreAudit::new(&config, Arc::new(LocalStores::open(&config, |_| &layout)));
+        assert!(audit.read_shard(NodeId(0), payload).is_none());
+        audit.check_access().expect_err("the unreadable shard of a holder counts as absent");
     }
 
     #[test]
