@@ -8,7 +8,7 @@
 averaged the other runs.
 
 **Fix.** Such a sample is infinite, and a mean or difference that includes it has no value. A constraint on it fails, and a search for an
-extreme does not rank the combination. The run's own cell stays empty.
+extreme [ranks the combination highest](bug-search-maximum-omits-unknown-percentiles.md). The run's own cell stays empty.
 
 **Where else.** The five arrival percentiles, paired and scaled differences, and both kinds of search share the code.
 
@@ -17,4 +17,4 @@ extreme does not rank the combination. The run's own cell stays empty.
 **Script.** The unchanged script passes, but skips its sweep, because it does not parse an interval. The search now gives [0.1s, 0.3s), not 20s.
 
 **Cost.** One such seed empties a point's mean. A lower bound such as `block_p99_ms>200` fails there too, and a search for an extreme ends
-with an error if a confirmation seed of its best combination is such a run.
+with an error if its best combination has such a run.

@@ -1,7 +1,7 @@
 //! Finds the point with the highest or the lowest mean of a metric. It is a heuristic, and can miss a narrow peak.
 
 use crate::{Direction, Evaluator, Phase, Trials, trial::Point};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use slotsim_sweep::{Estimate, Metric, Sample};
 use slotsim_types::{derive_index, derive_random};
 use std::{collections::BTreeSet, ops::Range};
@@ -21,6 +21,7 @@ pub struct ExtremePlan<'a> {
     /// For each varied key.
     pub value_counts: Vec<usize>,
     pub is_valid: &'a dyn Fn(&[usize]) -> bool,
+    pub describe_point: &'a dyn Fn(&[usize]) -> String,
     pub slot_count: u64,
     pub candidate_count: usize,
     /// The runs of the reported estimate.
@@ -58,29 +59,44 @@ pub fn find_extreme(evaluator: &mut impl Evaluator, plan: &ExtremePlan) -> Resul
         candidate_count += points.len();
         plan.rank_points(evaluator, points, 0..1, &mut ranking)?;
     }
+    plan.check_best_mean(&ranking)?;
     let points = ranking.into_iter().take(FINALIST_COUNT).map(|(point, _)| point).collect();
     let (mut finalists, first_offset) = (Vec::new(), 1 + FINALIST_SEED_COUNT);
     plan.rank_points(evaluator, points, 1..first_offset, &mut finalists)?;
     let describe_absence = || format!("no valid combination of values gives the metric {} a value", plan.metric.name);
     let point = finalists.first().with_context(describe_absence)?.0.clone();
+    plan.check_best_mean(&finalists)?;
+    finalists.retain(|(_, mean)| mean.is_finite());
     let samples = evaluator.run_trials(Trials {
         phase: Phase::Confirmation,
         points: vec![point.clone()],
         slot_count: plan.slot_count,
         seed_offsets: first_offset..first_offset + plan.seed_count,
     })?;
-    let estimate = plan.metric.estimate_mean(&samples[0]).with_context(|| {
-        format!(
-            "the mean of {} is unknown on the new seeds of the best combination; {} has the runs",
-            plan.metric.name,
-            crate::evaluator::TRIALS_FILE
-        )
-    })?;
+    let estimate = plan.metric.estimate_mean(&samples[0]).with_context(|| plan.describe_unknown_mean(&point))?;
     Ok(Extreme { point, estimate, candidate_count, finalists })
 }
 
 impl ExtremePlan<'_> {
-    /// Runs `points`, and inserts each with its mean into `ranking`, which has the best first.
+    /// Fails if the first point of `ranking` has an unknown mean, because no other point is then known to be the extreme.
+    fn check_best_mean(&self, ranking: &[(Point, f64)]) -> Result<()> {
+        match ranking.first() {
+            Some((point, mean)) if mean.is_infinite() => bail!(self.describe_unknown_mean(point)),
+            _ => Ok(()),
+        }
+    }
+
+    fn describe_unknown_mean(&self, point: &[usize]) -> String {
+        format!(
+            "the mean of {} is unknown at the best combination, {}, because the percentile of a run is above every \
+             arrival that it measured; {} has the runs",
+            self.metric.name,
+            (self.describe_point)(point),
+            crate::evaluator::TRIALS_FILE
+        )
+    }
+
+    /// Runs `points`, and inserts each with its mean into `ranking`, which has the best first. An unknown mean is infinite.
     fn rank_points(
         &self,
         evaluator: &mut impl Evaluator,
@@ -93,8 +109,10 @@ impl ExtremePlan<'_> {
         }
         let trials =
             Trials { phase: Phase::Exploration, points: points.clone(), slot_count: self.slot_count, seed_offsets };
-        let add_mean =
-            |(point, samples): (Point, Vec<Sample>)| Some((point, self.metric.estimate_mean(&samples)?.mean));
+        let add_mean = |(point, samples): (Point, Vec<Sample>)| {
+            let is_unknown = samples.iter().any(|sample| sample.get_value() == f64::INFINITY);
+            Some((point, if is_unknown { f64::INFINITY } else { self.metric.estimate_mean(&samples)?.mean }))
+        };
         ranking.extend(points.into_iter().zip(evaluator.run_trials(trials)?).filter_map(add_mean));
         ranking.sort_by(|(_, left), (_, right)| match self.direction {
             Direction::Minimize => left.total_cmp(right),

@@ -164,6 +164,7 @@ impl Search {
             direction: self.direction,
             value_counts: space.dimensions.iter().map(|dimension| dimension.values.len()).collect(),
             is_valid: &|point| space.create_scenario(point, space.slot_count, 0).is_ok(),
+            describe_point: &|point| space.describe_point(point),
             slot_count: space.slot_count,
             candidate_count,
             seed_count: self.seed_count.unwrap_or(DEFAULT_EXTREME_SEED_COUNT),

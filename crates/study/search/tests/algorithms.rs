@@ -121,6 +121,7 @@ fn extreme_is_near_the_peak_and_its_interval_covers_its_true_rate() {
             direction: Direction::Maximize,
             value_counts: vec![51, 51, 3],
             is_valid: &|point| point[0] != 37,
+            describe_point: &|point| format!("{point:?}"),
             slot_count: 200,
             candidate_count: 192,
             seed_count: 16,
@@ -135,4 +136,40 @@ fn extreme_is_near_the_peak_and_its_interval_covers_its_true_rate() {
     }
     println!("of {SEARCH_COUNT}: {covered_count} covered, {near_count} within 15% of the peak");
     assert!(covered_count * 100 >= SEARCH_COUNT * 92 && near_count * 100 >= SEARCH_COUNT * 90);
+}
+
+/// The value at point i is i, except that it is unknown at point 1 on the seed with this offset.
+struct UnknownOnSeed(u64);
+
+impl Evaluator for UnknownOnSeed {
+    fn run_trials(&mut self, trials: Trials) -> anyhow::Result<Vec<Vec<Sample>>> {
+        let get_sample =
+            |index, offset| Sample::Figure(if (index, offset) == (1, self.0) { f64::INFINITY } else { index as f64 });
+        Ok((trials.points.iter())
+            .map(|point| trials.seed_offsets.clone().map(|offset| get_sample(point[0], offset)).collect())
+            .collect())
+    }
+}
+
+#[test]
+fn point_with_an_unknown_percentile_ranks_above_every_known_one() {
+    for seed_offset in [0, 3] {
+        let run_search = |direction| {
+            let plan = ExtremePlan {
+                metric: Metric::find_by_name("proof_p99_ms").unwrap(),
+                direction,
+                value_counts: vec![3],
+                is_valid: &|_| true,
+                describe_point: &|point| format!("{point:?}"),
+                slot_count: 20,
+                candidate_count: 192,
+                seed_count: 2,
+                seed: 1,
+            };
+            find_extreme(&mut UnknownOnSeed(seed_offset), &plan)
+        };
+        let message = run_search(Direction::Maximize).unwrap_err().to_string();
+        assert!(message.contains("is unknown at the best combination, [1]"), "{message}");
+        assert_eq!(run_search(Direction::Minimize).unwrap().finalists, [(vec![0], 0.0), (vec![2], 2.0)]);
+    }
 }
