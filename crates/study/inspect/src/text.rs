@@ -35,12 +35,12 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
             format_delivery(
                 row.payload_release_ms,
                 row.payload_received_count,
-                row.payload_p50_ms.zip(row.payload_p99_ms),
+                [row.payload_p50_ms, row.payload_p99_ms],
             ),
         );
         let proof_delivery = match (row.proof_release_ms, row.proof_received_count) {
             (Some(time), 0) => format!("released at {time:.1} ms; no validator obtained a valid proof"),
-            (time, count) => format_delivery(time, count, row.proof_p50_ms.zip(row.proof_p99_ms)),
+            (time, count) => format_delivery(time, count, [row.proof_p50_ms, row.proof_p99_ms]),
         };
         add_line("proof", proof_delivery);
         let SlotRow { timely_count, prevote_count, vote_count, .. } = row;
@@ -68,10 +68,11 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
     )
 }
 
-fn format_delivery(release_ms: Option<f64>, validator_count: u64, percentiles: Option<(f64, f64)>) -> String {
+fn format_delivery(release_ms: Option<f64>, validator_count: u64, [p50, p99]: [Option<f64>; 2]) -> String {
     let release = release_ms.map_or(String::new(), |time| format!("released at {time:.1} ms, "));
-    let arrival = percentiles.map_or(String::new(), |(p50, p99)| format!(": half by {p50:.1} ms, 99% by {p99:.1} ms"));
-    format!("{release}reached {validator_count} validators{arrival}")
+    let median = p50.map_or(String::new(), |time| format!(": half by {time:.1} ms"));
+    let tail = p99.map_or(String::new(), |time| format!(", 99% by {time:.1} ms"));
+    format!("{release}reached {validator_count} validators{median}{tail}")
 }
 
 pub fn format_timeline(slot: u64, timeline: &Timeline, note: &str) -> String {
@@ -104,4 +105,20 @@ pub fn format_timeline(slot: u64, timeline: &Timeline, note: &str) -> String {
         text += &format!("\n{}\n{}", listing.title, align_columns(&lines));
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delivery_has_every_known_percentile() {
+        for (percentiles, expected) in [
+            ([None, None], "reached 6 validators"),
+            ([Some(13.0), None], "reached 6 validators: half by 13.0 ms"),
+            ([Some(13.0), Some(20.0)], "reached 6 validators: half by 13.0 ms, 99% by 20.0 ms"),
+        ] {
+            assert_eq!(format_delivery(None, 6, percentiles), expected);
+        }
+    }
 }
