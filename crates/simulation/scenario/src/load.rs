@@ -57,7 +57,7 @@ impl Scenario {
         let name = path.to_string_lossy();
         // `parse` also reads the scenarios of existing runs, so only this function refuses a removed setting.
         let parse_text = |name: &str, text: &str| {
-            let scenario = Scenario::parse_with_cache(name, text, overrides, voting_rules, files)?;
+            let scenario = Scenario::parse_with_cache(name, text, overrides, voting_rules, files, true)?;
             check_removed_settings(scenario.get_settings()).map_err(|error| error.locate_at(name, None))?;
             Ok(scenario)
         };
@@ -88,7 +88,7 @@ impl Scenario {
         overrides: &Overrides,
         voting_rules: &[&str],
     ) -> Result<Scenario, ScenarioError> {
-        Scenario::parse_with_cache(file_name, text, overrides, voting_rules, &FileCache::default())
+        Scenario::parse_with_cache(file_name, text, overrides, voting_rules, &FileCache::default(), false)
     }
 
     fn parse_with_cache(
@@ -97,6 +97,7 @@ impl Scenario {
         overrides: &Overrides,
         voting_rules: &[&str],
         files: &FileCache,
+        is_new_run: bool,
     ) -> Result<Scenario, ScenarioError> {
         let mut sources = Sources { file_name, text, options: Vec::new() };
         let table = text.parse::<Table>().map_err(|error| {
@@ -136,10 +137,11 @@ impl Scenario {
         let slot_count = settings.slots;
         if (1..file_slot_count).contains(&slot_count) {
             let full_settings = Settings { slots: file_slot_count, ..settings.clone() };
-            Scenario::resolve_settings(full_settings, voting_rules).map_err(|error| sources.locate_error(error))?;
+            Scenario::resolve_settings(full_settings, voting_rules, is_new_run)
+                .map_err(|error| sources.locate_error(error))?;
             drop_later_slots(&mut settings);
         }
-        Scenario::resolve_settings(settings, voting_rules).map_err(|error| sources.locate_error(error))
+        Scenario::resolve_settings(settings, voting_rules, is_new_run).map_err(|error| sources.locate_error(error))
     }
 
     /// Returns this scenario with at most `slot_count` slots, and without whatever is scheduled beyond them.

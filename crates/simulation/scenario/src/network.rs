@@ -21,11 +21,16 @@ const PACKET_LOSS_RANGE: RangeInclusive<Share> = Share::ZERO..=Share::from_perce
 /// Shares may miss 100% by this much, so that three of `33.3%` are accepted.
 const SHARE_SUM_TOLERANCE: Share = Share::from_percent(1);
 
-pub(crate) fn resolve_topology(settings: &Settings, config: &Config) -> SettingResult<(Topology, NodeLabels)> {
+pub(crate) fn resolve_topology(
+    settings: &Settings,
+    config: &Config,
+    is_new_run: bool,
+) -> SettingResult<(Topology, NodeLabels)> {
     let network = &settings.network;
     let profile = resolve_profile(settings, config)?;
     let mut labels = NodeLabels {
         format_version: settings.format_version,
+        is_new_run,
         region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
         class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
         assignments: profile.assign_nodes(config.seed, config.validator_count, config.builder_count),

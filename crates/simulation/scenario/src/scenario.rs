@@ -41,11 +41,15 @@ impl Scenario {
     /// Validates settings that were built in code. `voting_rules` lists the valid values of `protocol.voting_rule`.
     pub fn from_settings(mut settings: Settings, voting_rules: &[&str]) -> Result<Scenario, ScenarioError> {
         embed_data_files(&mut settings, Path::new(""), &FileCache::default())
-            .and_then(|()| Scenario::resolve_settings(settings, voting_rules))
+            .and_then(|()| Scenario::resolve_settings(settings, voting_rules, false))
             .map_err(|error| error.locate_at("scenario", None))
     }
 
-    pub(crate) fn resolve_settings(mut settings: Settings, voting_rules: &[&str]) -> SettingResult<Scenario> {
+    pub(crate) fn resolve_settings(
+        mut settings: Settings,
+        voting_rules: &[&str],
+        is_new_run: bool,
+    ) -> SettingResult<Scenario> {
         if !(1..=FORMAT_VERSION).contains(&settings.format_version) {
             let message =
                 format!("version {} is not supported; expected 1 to {FORMAT_VERSION}", settings.format_version);
@@ -62,7 +66,7 @@ impl Scenario {
         settings.builders.win_shares = Some(get_win_shares(&settings));
         settings.payload.size = Some(get_size_distribution(&settings));
         let (topology, labels) =
-            network::resolve_topology(&settings, &config).map_err(|error| error.prefix_key("network"))?;
+            network::resolve_topology(&settings, &config, is_new_run).map_err(|error| error.prefix_key("network"))?;
         config.placements = topology.get_placements().to_vec();
         config.gossip.round_trip_time = topology.estimate_round_trip_time();
         let (config, topology) = (Arc::new(config), Arc::new(topology));

@@ -42,6 +42,8 @@ pub enum LabelKind {
 pub(crate) struct NodeLabels {
     /// Of the scenario. A stored run must keep its selections.
     pub format_version: u32,
+    /// False if the scenario may be that of a stored run, which must open although a share of it selects no node.
+    pub is_new_run: bool,
     pub region_names: Vec<String>,
     pub class_names: Vec<String>,
     /// Indexed by [`NodeId`].
@@ -412,7 +414,7 @@ impl NodeGroup {
             if share.multiply(role_count.into()) > 0 {
                 return Ok(());
             }
-            if *share > Share::ZERO && labels.format_version >= 4 {
+            if *share > Share::ZERO && (labels.is_new_run || labels.format_version >= 4) {
                 let message = format!("`{selection}` rounds down to none of the {role_count} {key}");
                 result = Err(SettingError::new(key, message));
             }

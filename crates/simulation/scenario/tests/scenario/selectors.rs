@@ -180,3 +180,11 @@ fn groups_that_do_not_fit_in_a_later_repetition_are_refused() {
     let message = try_parse_scenario(text, &["faults.0.every=10"]).unwrap_err().to_string();
     assert!(message.contains("faults.0.groups.2") && message.contains("are available in slot"), "{message}");
 }
+
+#[test]
+fn new_run_of_an_earlier_format_refuses_a_share_without_a_node() {
+    let assignments = ["format_version=3", "validators.count=7", "faults=[{ kind = 'crash', validators = '10%' }]"];
+    let result =
+        slotsim_scenario::Scenario::load("quickstart", &crate::create_overrides(&assignments), &crate::VOTING_RULES);
+    assert!(result.unwrap_err().to_string().contains("`10%` rounds down to none of the 7 validators"));
+}
