@@ -183,7 +183,7 @@ pub(crate) async fn get_latest_record(State(shared): State<Arc<Shared>>) -> ApiR
 #[utoipa::path(get, path = "/v1/slots", params(RangeQuery), responses(
     (status = 200, description = "At least one record", body = Vec<RecordBody>),
     (status = 404, description = "Slot `from` is not saved yet", body = ApiError),
-    (status = 503, description = "The node is recovering and lacks slot `from`", body = ApiError),
+    (status = 503, description = "The node is recovering and lacks slot `from`, or a record in the range is corrupt", body = ApiError),
 ))]
 pub(crate) async fn list_records(
     State(shared): State<Arc<Shared>>,
@@ -194,8 +194,14 @@ pub(crate) async fn list_records(
         return Err(ApiError::new(ErrorCode::InvalidRequest, format!("limit is {limit}; expected 1 to {MAX_LIMIT}")));
     }
     let from = Slot(query.from.unwrap_or(1).max(1));
+    let saved_slot = shared.get_progress().status.saved_slot;
     let records = shared.read_records(from, limit)?;
     let record_count = records.len() as u32;
+    // A client takes a short page for the end of the saved records.
+    let next_slot = from + u64::from(record_count);
+    if record_count < limit && next_slot <= saved_slot {
+        return Err(create_corruption_error(next_slot));
+    }
     if record_count <= BATCH_RECORD_COUNT {
         return Ok(Json(records).into_response());
     }
@@ -223,8 +229,8 @@ mod tests {
     use futures_util::StreamExt;
     use slotsim_types::{Config, NodeId};
 
-    #[tokio::test]
-    async fn range_response_holds_one_batch_at_a_time() {
+    /// Returns the state of a node that has saved `saved_slot`, and whose store has the records up to slot 199.
+    fn create_state(saved_slot: Slot) -> (Arc<Shared>, tempfile::TempDir) {
         let (config, directory) = (Arc::new(Config::new_uniform(4, 1)), tempfile::tempdir().unwrap());
         let mut chain = vec![create_genesis(&config)];
         for slot in 1..=200 {
@@ -245,7 +251,22 @@ mod tests {
             submit_input: Box::new(|_| false),
             wake_node: Box::new(|| {}),
         }));
-        shared.progress.send_modify(|progress| progress.status.saved_slot = Slot(199));
+        shared.progress.send_modify(|progress| progress.status.saved_slot = saved_slot);
+        (shared, directory)
+    }
+
+    #[tokio::test]
+    async fn range_is_short_only_at_the_saved_slot() {
+        for (saved_slot, limit, expected) in [(199, 11, 200), (200, 10, 200), (200, 11, 503)] {
+            let (shared, _directory) = create_state(Slot(saved_slot));
+            let response = list_records(State(shared), Query(RangeQuery { from: Some(190), limit: Some(limit) })).await;
+            assert_eq!(response.into_response().status(), expected, "saved slot {saved_slot}, limit {limit}");
+        }
+    }
+
+    #[tokio::test]
+    async fn range_response_holds_one_batch_at_a_time() {
+        let (shared, _directory) = create_state(Slot(199));
         let response =
             list_records(State(shared), Query(RangeQuery { from: None, limit: Some(1000) })).await.into_response();
         let content_length = response.headers().get(CONTENT_LENGTH).cloned();
