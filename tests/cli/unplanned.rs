@@ -36,8 +36,7 @@ fn start_trial(slot_count: u64, assignments: &str, options: &str) -> (Workspace,
     let scenario =
         Scenario::parse("unplanned", SCENARIO, &overrides, &slotsim_core::voting::list_rule_names()).unwrap();
     let clock_option = if options.contains("--clock") { "" } else { "--clock paced" };
-    let overlap_option = if options.contains("--overlap-percent") { "" } else { "--overlap-percent 0" };
-    let arguments = format!("trial --clients 10 {clock_option} {overlap_option} {options}");
+    let arguments = format!("trial --clients 10 {clock_option} {options}");
     let options = TrialOptions::parse_from(arguments.split_whitespace());
     let workspace = Workspace::new(slot_count, "");
     let trial = Trial::start(Path::new(SLOTSIM_PATH), &workspace.get_path(""), &scenario, options).unwrap();

@@ -72,6 +72,9 @@ pub struct Summary {
     pub histograms: Histograms,
 }
 
+/// Exit status of a run that did not finish, lacks data or has invalid timing.
+pub const EXIT_INCOMPLETE: u8 = 3;
+
 impl Summary {
     /// Returns 1 if a promise is violated; otherwise 3 if the run or a check is incomplete or the timing is invalid;
     /// otherwise 0.
@@ -80,7 +83,7 @@ impl Summary {
         if has_status(PromiseStatus::Violated) {
             1
         } else if has_status(PromiseStatus::Incomplete) || !self.complete || !self.timing_valid {
-            3
+            EXIT_INCOMPLETE
         } else {
             0
         }
@@ -258,7 +261,7 @@ pub struct Percentiles {
 }
 
 /// Slots from a restart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryTimes {
     /// Until the node had reported every saved record and, if it is a builder, had the execution state.
     pub caught_up: Option<Percentiles>,
@@ -267,6 +270,9 @@ pub struct RecoveryTimes {
     pub unfinished_count: u64,
     /// Until the first slot in which the validator could sign again.
     pub signing: Option<Percentiles>,
+    /// Each restart slot whose longest `signing` time exceeds that of an unhindered recovery, with that time.
+    #[serde(default)]
+    pub delayed_signing: Vec<(u64, u64)>,
 }
 
 /// Times pooled over nodes and slots, as the upper edge in milliseconds and the count of each non-empty bin.

@@ -4,7 +4,7 @@ use crate::Case;
 use slotsim_results::{ExcessCause, PromiseStatus, RowOutcome, SlotRow, Summary};
 use slotsim_scenario::{NodeAction, NodeActionCursor, Scenario};
 use slotsim_types::{Digest, NodeId, ProposerSelection, Slot};
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// Slots within which finality resumes after a fault, and within which a restarted validator signs again.
 const RECOVERY_LIMIT_SLOTS: u64 = 5;
@@ -78,7 +78,7 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
         missed_limits.push(format!("empty with a working proposer: {}", slots.join(", ")));
     }
     let mut max_resume_slots = None;
-    let mut signing_limit_slots = RECOVERY_LIMIT_SLOTS;
+    let mut signing_limits = BTreeMap::new();
     let is_scheduled = scenario.create_config(Digest::default()).proposer_selection == ProposerSelection::Scheduled;
     let is_proposer_down = |slot| rows.iter().any(|row| row.slot == slot && is_proposer_crashed(scenario, row));
     for &slot in case.healing_slots {
@@ -88,14 +88,16 @@ pub fn evaluate_run(case: &Case, scenario: &Scenario, summary: &Summary, rows: &
         let last_slot =
             if is_scheduled { find_last_recovery_slot(slot, is_proposer_down) } else { slot + RECOVERY_LIMIT_SLOTS };
         // A validator has nothing to prevote until there is a block.
-        signing_limit_slots = signing_limit_slots.max(last_slot - slot);
+        signing_limits.insert(slot, last_slot - slot);
         if save_slot.is_none_or(|save_slot| save_slot > last_slot) {
             missed_limits.push(format!("after slot {slot}, finality resumed in slot {save_slot:?}"));
         }
     }
     let max_signing_slots = summary.recovery_slots.signing.as_ref().map(|percentiles| percentiles.max);
-    if let Some(slot_count) = max_signing_slots.filter(|&slot_count| slot_count > signing_limit_slots as f64) {
-        missed_limits.push(format!("a validator signed again {slot_count} slots after its restart"));
+    for (slot, slot_count) in &summary.recovery_slots.delayed_signing {
+        if slot_count > signing_limits.get(slot).unwrap_or(&RECOVERY_LIMIT_SLOTS) {
+            missed_limits.push(format!("a validator signed again {slot_count} slots after its restart in slot {slot}"));
+        }
     }
     let outcomes = summary.slots.outcomes;
     Evaluation {

@@ -1,6 +1,6 @@
 //! The seeds on which the `thirds` case has missed a limit.
 
-use slotsim_robustness::{CASES, run_virtual};
+use slotsim_robustness::{CASES, evaluate_run, run_virtual};
 use slotsim_scenario::Overrides;
 
 fn assert_case_passes(seed: u64, proposer_selection: &str) {
@@ -34,5 +34,18 @@ fn proposers_that_have_not_recovered_extend_no_limit() {
     let evaluation = run_virtual(case, &Overrides { assignments, slots: None, seed: None }).unwrap();
     for expected in ["after slot 26, finality resumed", "a validator signed again"] {
         assert!(evaluation.missed_limits.iter().any(|limit| limit.starts_with(expected)), "{evaluation:?}");
+    }
+}
+
+#[test]
+fn down_proposers_extend_the_signing_limit_of_only_one_restart() {
+    let case = CASES.iter().find(|case| case.name == "thirds").unwrap();
+    let scenario = case.load_scenario(&Overrides { seed: Some(4), ..Overrides::default() }).unwrap();
+    let mut outcome = slotsim_virtual::run_in_memory(&scenario, Default::default()).unwrap();
+    assert!(outcome.summary.recovery_slots.delayed_signing.contains(&(29, 7)), "{:?}", outcome.summary.recovery_slots);
+    for (restart, expected_count) in [((29, 7), 0), ((29, 8), 1), ((17, 5), 0), ((17, 6), 1), ((30, 6), 1)] {
+        outcome.summary.recovery_slots.delayed_signing = vec![restart];
+        let evaluation = evaluate_run(case, &scenario, &outcome.summary, &outcome.rows);
+        assert_eq!(evaluation.missed_limits.len(), expected_count, "{restart:?}");
     }
 }

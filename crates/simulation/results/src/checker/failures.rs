@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 /// The summary lists this many failures of each kind.
 const MAX_LISTED_FAILURE_COUNT: usize = 1000;
 /// Unless something hinders it, a validator signs this many slots after its restart (R1 to R3).
-const RECOVERY_SLOTS: u64 = 3;
+pub(super) const RECOVERY_SLOTS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Failures {

@@ -281,7 +281,7 @@ impl Checker {
             Action::Recovered { first_slot } => {
                 state.first_signing_slot = first_slot;
                 if let Some(restart_slot) = state.restart_slot.filter(|_| std::mem::take(&mut state.is_recovering)) {
-                    *self.recovery_counts.signing.entry((first_slot - restart_slot.0).0).or_default() += 1;
+                    self.recovery_counts.add_signing_time(restart_slot, (first_slot - restart_slot.0).0);
                 }
             }
             _ => {}

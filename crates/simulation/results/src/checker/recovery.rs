@@ -13,18 +13,31 @@ const RECOVERY_LIMIT_SLOTS: u64 = 5;
 #[derive(Default)]
 pub(super) struct RecoveryCounts {
     pub caught_up: BTreeMap<u64, u64>,
-    pub signing: BTreeMap<u64, u64>,
+    signing: BTreeMap<u64, u64>,
+    /// [`RecoveryTimes::delayed_signing`], by restart slot.
+    delayed_signing: BTreeMap<u64, u64>,
     /// Restarts after which the node restarted again before it had caught up.
     pub interrupted_count: u64,
 }
 
+impl RecoveryCounts {
+    pub fn add_signing_time(&mut self, restart_slot: Slot, slot_count: u64) {
+        *self.signing.entry(slot_count).or_default() += 1;
+        if slot_count > super::failures::RECOVERY_SLOTS {
+            let max_slot_count = self.delayed_signing.entry(restart_slot.0).or_default();
+            *max_slot_count = slot_count.max(*max_slot_count);
+        }
+    }
+}
+
 impl Checker {
     pub(super) fn get_recovery_times(&self) -> RecoveryTimes {
-        let RecoveryCounts { caught_up, signing, interrupted_count } = &self.recovery_counts;
+        let RecoveryCounts { caught_up, signing, delayed_signing, interrupted_count } = &self.recovery_counts;
         let [caught_up, signing] = [caught_up, signing]
             .map(|counts| compute_percentiles(counts.iter().map(|(&slots, &count)| (slots as f64, count))));
         let pending_count = self.nodes.iter().filter(|state| state.is_catching_up).count() as u64;
-        RecoveryTimes { caught_up, unfinished_count: interrupted_count + pending_count, signing }
+        let delayed_signing = Vec::from_iter(delayed_signing.clone());
+        RecoveryTimes { caught_up, unfinished_count: interrupted_count + pending_count, signing, delayed_signing }
     }
 
     /// Records the faults and queue drops of `frame`, after which a node may need longer to recover.

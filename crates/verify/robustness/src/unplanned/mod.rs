@@ -48,7 +48,7 @@ pub struct TrialOptions {
     #[arg(long, default_value = "virtual", value_parser = ["virtual", "live"])]
     pub reference_engine: String,
     /// The chance that a failure begins while a killed node or a restarted host is still recovering.
-    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u8).range(0..=100))]
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
     pub overlap_percent: u8,
 }
 
