@@ -346,16 +346,14 @@ mod tests {
     fn retrieval_keeps_a_client_while_its_request_is_repeated() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
+        let (head_sender, head_receiver) = mpsc::channel::<()>();
         let server = std::thread::spawn(move || {
-            let (mut get_streams, mut head_streams) = (Vec::new(), Vec::new());
-            while get_streams.len() < 2 || (head_streams.is_empty() && get_streams.len() < 10) {
-                let stream = listener.accept().unwrap().0;
-                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
-                let head: String = lines.take_while(|line| !line.is_empty()).collect();
-                if head.starts_with("HEAD /v1/slots/7/payload ") { &mut head_streams } else { &mut get_streams }
-                    .push(stream);
-            }
-            let mut head_stream = head_streams.pop().expect("no HEAD request joined the retrieval");
+            let mut head_stream = listener.accept().unwrap().0;
+            let lines = BufReader::new(&head_stream).lines().map_while(Result::ok);
+            let head: String = lines.take_while(|line| !line.is_empty()).collect();
+            assert!(head.starts_with("HEAD /v1/slots/7/payload "), "{head}");
+            drop(head_sender);
+            let get_streams = [(); 2].map(|()| listener.accept().unwrap());
             head_stream.set_nonblocking(true).unwrap();
             assert_eq!(head_stream.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
             // The fetch fails, and must then close its HEAD request.
@@ -364,7 +362,13 @@ mod tests {
             assert_eq!(head_stream.read(&mut [0]).unwrap(), 0);
         });
         let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-        assert!(fetch_payload(&agent, address, Slot(7), 10, Duration::from_secs(1), || Some(0)).is_err());
+        // Reading the clock blocks the fetch until the HEAD request has arrived, so no two timers race.
+        let get_time = || {
+            let result = head_receiver.recv_timeout(Duration::from_secs(300));
+            assert_eq!(result, Err(RecvTimeoutError::Disconnected), "no HEAD request joined the retrieval");
+            Some(0)
+        };
+        assert!(fetch_payload(&agent, address, Slot(7), 10, Duration::from_secs(1), get_time).is_err());
         server.join().unwrap();
     }
 

@@ -224,3 +224,18 @@ fn equivocating_proposer_takes_an_aggregate_that_overlaps_a_direct_copy() {
     }
     assert_eq!(list_certified_blocks(&fixture, slot, StatementKind::Prevote), HashSet::from([statement]));
 }
+
+#[test]
+fn outcomes_under_equivocation_do_not_depend_on_the_order_of_overlapping_aggregates() {
+    let [direct_copies_first, direct_copies_last] = [false, true].map(|is_direct_copy_delayed| {
+        let mut fixture = create_fixture("equivocate", false);
+        fixture.cluster.filter = Box::new(move |_, _, _, message| match message {
+            Message::Aggregate(part) if (part.signers.len() == 1) == is_direct_copy_delayed => {
+                Some(slotsim_types::MILLISECOND)
+            }
+            _ => Some(0),
+        });
+        fixture.run_slots(60)
+    });
+    assert_eq!(direct_copies_first, direct_copies_last);
+}
