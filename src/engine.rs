@@ -17,7 +17,7 @@ use crate::live;
 use crate::progress::ProgressDisplay;
 
 /// Exit status of a run that did not finish, or whose data is missing.
-pub const INCOMPLETE: u8 = 3;
+pub const INCOMPLETE: u8 = slotsim_results::EXIT_INCOMPLETE;
 
 /// Signals within this time of the first are the same request. `timeout`, for one, sends its signal twice.
 const DUPLICATE_SIGNAL_INTERVAL: Duration = Duration::from_secs(1);

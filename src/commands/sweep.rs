@@ -122,7 +122,7 @@ fn estimate_point_bytes(grid: &Grid, engine: Engine, path: &Path) -> Result<Vec<
     let manifest = grid.get_manifest();
     let estimate_bytes = |point_index| {
         let scenario = grid.create_scenario(Run { point_index, seed: manifest.first_seed })?;
-        let result_bytes = slotsim_sweep::estimate_result_bytes(&scenario);
+        let result_bytes = slotsim_results::estimate_result_bytes(&scenario);
         if engine == Engine::Virtual {
             return Ok(result_bytes);
         }

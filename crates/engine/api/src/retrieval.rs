@@ -23,11 +23,9 @@ const WINDOW_TIMEOUT_SLOTS: u32 = 2;
 
 /// Returns the total length of the payloads that one node may retrieve for clients at a time.
 pub(crate) fn compute_window_bytes(config: &Config) -> u32 {
-    let validators = &config.placements[..config.validator_count as usize];
-    let mut uplinks: Vec<_> = validators.iter().map(|placement| placement.uplink_bits_per_second).collect();
-    let median_bytes_per_second = *uplinks.select_nth_unstable((validators.len() - 1) / 2).1 as f64 / 8.0;
+    let median_bytes_per_second = config.get_median_uplink() as f64 / 8.0;
     let queue_seconds = QUEUE_SLOTS * config.timing.slot_duration as f64 / SECOND as f64;
-    let uplinks_per_node = validators.len() as f64 / config.get_node_count() as f64;
+    let uplinks_per_node = f64::from(config.validator_count) / config.get_node_count() as f64;
     ((median_bytes_per_second * queue_seconds * uplinks_per_node / TRAFFIC_FACTOR) as u32).max(1)
 }
 

@@ -37,7 +37,6 @@ const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(12);
 const CHECKER_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const EXIT_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
-const INCOMPLETE_EXIT_STATUS: i32 = 3;
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
 const START_LEAD: Nanos = 200 * MILLISECOND;
 const START_LEAD_PER_NODE: Nanos = MILLISECOND;
@@ -95,7 +94,7 @@ fn start_exit_timer(directory: &Path, host_timeout: Duration) -> ExitTimer {
             );
             eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
         });
-        signal_hook::low_level::exit(INCOMPLETE_EXIT_STATUS)
+        signal_hook::low_level::exit(slotsim_results::EXIT_INCOMPLETE.into())
     })
 }
 

@@ -93,9 +93,7 @@ impl SigningState {
 
 /// Returns twice the number of slots that `byte_count` bytes take on the validators' median uplink.
 pub fn estimate_transfer_slots(config: &Config, byte_count: u64) -> f64 {
-    let placements = &config.placements[..config.validator_count as usize];
-    let mut uplinks: Vec<_> = placements.iter().map(|placement| placement.uplink_bits_per_second).collect();
-    let bits_per_second = *uplinks.select_nth_unstable((placements.len() - 1) / 2).1;
+    let bits_per_second = config.get_median_uplink();
     let slot_seconds = config.timing.slot_duration as f64 / SECOND as f64;
     2.0 * 8.0 * byte_count as f64 / bits_per_second as f64 / slot_seconds
 }

@@ -198,6 +198,13 @@ impl Config {
         (self.validator_count as usize).isqrt()
     }
 
+    /// Returns the median of the validators' uplinks, in bits per second.
+    pub fn get_median_uplink(&self) -> u64 {
+        let placements = &self.placements[..self.validator_count as usize];
+        let mut uplinks: Vec<_> = placements.iter().map(|placement| placement.uplink_bits_per_second).collect();
+        *uplinks.select_nth_unstable((placements.len() - 1) / 2).1
+    }
+
     /// Returns Q = ceil(2N/3).
     pub fn get_quorum(&self) -> usize {
         (2 * self.validator_count as usize).div_ceil(3)

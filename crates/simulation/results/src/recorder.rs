@@ -277,7 +277,8 @@ impl Recorder {
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
         }
-        let arrival_reports = open_frame.arrivals.clone();
+        let has_clock_offsets = self.options.faults.load().has_fault(slotsim_scenario::FaultKind::ClockOffset);
+        let arrival_reports = if has_clock_offsets { open_frame.arrivals.clone() } else { Vec::new() };
         let (mut frame, arrivals) =
             open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
         frame.faults = self.schedule.describe_faults(&frame, self.checker.find_proposed_builder(frame.slot));

@@ -166,7 +166,7 @@ impl ScheduleReader {
             let groups = rules.iter().map(|rule| Some(rule.node_groups.as_ref()?[validator.as_usize()]));
             sides.entry(groups.collect::<Option<_>>()?).or_default().insert(validator);
         }
-        sides.into_values().find(|side| 3 * side.len() >= 2 * self.config.validator_count as usize)
+        sides.into_values().find(|side| side.len() >= self.config.get_quorum())
     }
 
     fn was_paused_since(&self, node: NodeId, time: Nanos) -> bool {

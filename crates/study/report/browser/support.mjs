@@ -13,6 +13,7 @@ import { pathToFileURL } from "node:url";
 import { chromium } from "playwright-core";
 
 const TIMEOUT_MS = 120_000;
+// The tests need no GPU, and the browser must send no requests of its own.
 const CHROMIUM_FLAGS = [
   "--disable-gpu",
   "--disable-quic",

@@ -4,7 +4,6 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 
 use crate::{Grid, Run};
-pub use slotsim_results::estimate_result_bytes;
 use slotsim_scenario::{DiskMode, NodeAction, NodeActionCursor};
 use slotsim_types::Nanos;
 use std::path::Path;

@@ -28,7 +28,7 @@ pub use array::{ArrayLayout, ArrayTask};
 pub use difference::{Difference, RatePair};
 pub use dimension::{Dimension, list_fixed_assignments};
 pub use directory::{MANIFEST_FILE, SweepDirectory};
-pub use disk_usage::{check_disk_space, estimate_catch_up_bytes, estimate_result_bytes, format_bytes};
+pub use disk_usage::{check_disk_space, estimate_catch_up_bytes, format_bytes};
 pub use estimate::{Estimate, RateSample};
 pub use execution::{Runner, execute_runs};
 pub use grid::{Axis, Grid, GridOptions, Manifest, Run};

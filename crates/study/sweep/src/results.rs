@@ -4,12 +4,11 @@ use crate::metrics::{Measurement, PairSample, Sample, estimate_difference};
 use crate::{AxisType, Difference, Estimate, METRICS, Run, SweepDirectory};
 use anyhow::Result;
 use serde::{Serialize, Serializer};
-use slotsim_results::{Finding, PromiseStatus, RunDirectory, Summary};
+use slotsim_results::{EXIT_INCOMPLETE, Finding, PromiseStatus, RunDirectory, Summary};
 use slotsim_types::Digest;
 
 pub(crate) const EXIT_VIOLATED: u8 = 1;
-pub(crate) const EXIT_INCOMPLETE: u8 = 3;
-/// The slot length to which the report's "12 s terms" scale protocol times.
+/// The slot length to which the report's "12 s terms" scale protocol times. `page/time-scale.js` must have the same value.
 const REAL_SLOT_MS: f64 = 12_000.0;
 
 #[derive(Debug, Serialize)]

@@ -1,8 +1,9 @@
 //! The results of a sweep as text for a terminal.
 
-use crate::results::{EXIT_INCOMPLETE, list_violations};
+use crate::results::list_violations;
 use crate::{Difference, METRICS, Manifest, Run, RunResult, SweepDirectory, SweepResults, combine_exit_statuses};
 use anyhow::Result;
+use slotsim_results::EXIT_INCOMPLETE;
 use slotsim_results::ModelExcess;
 use std::collections::BTreeMap;
 

@@ -403,7 +403,7 @@ fn disk_estimate_covers_repeated_disk_losses() {
     let entries = fs::read_dir(output.path().join("runs/point-000-seed-5")).unwrap();
     let used_bytes: u64 = entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
     let run = grid.get_manifest().list_runs()[0];
-    let result_bytes = slotsim_sweep::estimate_result_bytes(&grid.create_scenario(run).unwrap());
+    let result_bytes = slotsim_results::estimate_result_bytes(&grid.create_scenario(run).unwrap());
     let total_bytes = result_bytes + slotsim_sweep::estimate_catch_up_bytes(&grid, run).unwrap();
     assert!((result_bytes..total_bytes).contains(&used_bytes), "{result_bytes} {used_bytes} {total_bytes}");
 }

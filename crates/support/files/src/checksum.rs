@@ -29,9 +29,8 @@ pub fn format_number(value: i64) -> String {
 /// Reverses [`format_number`], or parses the bare number of version 0.4.0. Returns `None` if `bytes` are corrupt.
 pub fn parse_number(bytes: &[u8]) -> Option<i64> {
     let text = str::from_utf8(bytes).ok()?.trim();
-    let parse_object =
-        || text.split_whitespace().nth_back(1)?.parse().ok().filter(|&value| format_number(value) == text);
-    text.parse().ok().or_else(parse_object)
+    let document: serde_json::Value = serde_json::from_str(text).ok()?;
+    document.as_i64().or_else(|| document["value"].as_i64().filter(|&value| format_number(value) == text))
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use slotsim_clock::ClockTable;
+use slotsim_files::format_number;
 use slotsim_types::{Config, Nanos};
 
 use crate::layout::{Durability, Layout, read_number, replace_file};
@@ -32,11 +33,6 @@ pub fn is_time_bound_outdated(config: &Config, bound: Nanos, time: Nanos) -> boo
     bound + 1 < time - MAX_SKIPPED_SLOTS * config.timing.slot_duration
 }
 
-/// Every bound has the same length, so that it replaces the previous one within one sector.
-fn format_bound(bound: Nanos) -> String {
-    slotsim_files::format_number(bound)
-}
-
 /// Starts the thread that keeps the bound of `table` at least half a slot ahead of its reading, and calls `on_failure` if
 /// it cannot. The bound reaches `start_time` before this returns. Returns the number of finished writes.
 pub fn start_bound_writer(
@@ -47,7 +43,7 @@ pub fn start_bound_writer(
     on_failure: impl FnOnce(anyhow::Error) + Send + 'static,
 ) -> Result<Arc<AtomicU64>> {
     let (mut bound, path) = (read_time_bound(layout)?.max(start_time - 1), layout.get_time_bound_path());
-    replace_file(&path, format_bound(bound).as_bytes(), Durability::Synced)?;
+    replace_file(&path, format_number(bound).as_bytes(), Durability::Synced)?;
     let write_count = Arc::<AtomicU64>::default();
     let shared_count = write_count.clone();
     let mut write_bounds = move || -> Result<()> {
@@ -61,7 +57,8 @@ pub fn start_bound_writer(
                 thread::sleep(POLL_INTERVAL);
             }
             bound = bound.max(get_needed_bound());
-            file.write_all_at(format_bound(bound).as_bytes(), 0)?;
+            // Every bound has the same length, so it replaces the previous one within one sector.
+            file.write_all_at(format_number(bound).as_bytes(), 0)?;
             file.sync_data()?;
         }
     };
@@ -78,7 +75,7 @@ mod tests {
     fn corrupt_time_bound_is_not_accepted() {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout::new(directory.path()).unwrap();
-        std::fs::write(layout.get_time_bound_path(), format_bound(1999).replacen("1999", "9999", 1)).unwrap();
+        std::fs::write(layout.get_time_bound_path(), format_number(1999).replacen("1999", "9999", 1)).unwrap();
         assert_ne!(read_time_bound(&layout).ok(), Some(9999), "a flipped bit has changed the bound");
     }
 }

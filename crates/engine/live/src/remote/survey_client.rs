@@ -1,4 +1,4 @@
-//! Reads the hosts' stores before a failover, on connections of its own: the checker's wait for the lost host.
+//! Reads the hosts' stores before a failover, on its own connections, because the checker's connections wait for the lost host.
 
 use std::thread;
 

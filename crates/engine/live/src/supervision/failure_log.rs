@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use slotsim_node::{EventLogWriter, LogEntry};
 use slotsim_types::Nanos;
 
-use crate::layout::{Durability, replace_file, sync_path};
+use crate::layout::{Durability, replace_file};
 use crate::stored_data::iter_log_entries;
 
 pub struct FailureLog {
@@ -49,6 +49,7 @@ impl FailureLog {
     }
 
     fn sync_directory(&self) -> Result<()> {
-        self.path.parent().map_or(Ok(()), sync_path)
+        slotsim_files::sync_parent_directory(&self.path)
+            .with_context(|| format!("cannot sync the directory of {}", self.path.display()))
     }
 }

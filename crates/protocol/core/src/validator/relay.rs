@@ -40,9 +40,9 @@ impl Relay {
         let is_candidate = |slot| config.is_proposer_candidate(slot, origin);
         let is_entitled = match announcement {
             Announcement::Block(block) | Announcement::BlockWithEvidence(block, _) => is_candidate(block.slot),
-            // O7.
+            // O7: a candidate of the next slot may announce the head's prevote certificate.
             Announcement::PrevoteCertificate(..) if is_candidate(context.get_slot() + 1) => true,
-            // V8.
+            // V8: a candidate may announce the vote certificate of an earlier block.
             Announcement::VoteCertificate(..)
                 if is_candidate(context.get_slot()) || is_candidate(context.get_slot() + 1) =>
             {
