@@ -11,7 +11,7 @@ let a validator with a stale disk sign twice, as the mutants `r2-wait` and `r1-c
 `skip-absent` provides, and this seed passes with it. The manual's promise excepts three proposers in a row that are down.
 
 **The suite's limit was wrong,** because it lacked that exception. It now extends to the slot of the next running proposer, only under `scheduled`, and only if the proposers of the limit's
-last three slots are all down. That excuses less than the manual does. The limit on signing follows it, because a validator has nothing to prevote before that slot. The summary has only the longest
-time to sign, so that extension applies to every restart of such a run.
+last three slots are all down. That excuses less than the manual does. The limit on signing follows it, because a validator has nothing to prevote before that slot. That extension applies only to
+the restarts of that slot, which the summary lists in `recovery_slots.delayed_signing`.
 
 **Tests.** `finality_resumes_with_the_first_running_scheduled_proposer` runs this seed. `only_three_consecutive_down_proposers_at_the_limit_extend_it` has the cases that still miss the limit.

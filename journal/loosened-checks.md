@@ -18,7 +18,7 @@ A model that wrote none of these changes reviewed them. It put each old check of
 | A node of an unplanned failure counts as unreachable. | Availability is promised only while at most a third is down or unreachable. The new `unplanned_failure_excuses_a_retrieval_only_if_it_stops_the_needed_nodes_at_that_time` has the limits. | The old check was wrong. |
 | A queue drop makes recovery incomplete. | Recovery is promised only once messages arrive. The result is exit status 3, never a pass, and the fuzzer and the suite fail on it. The new `queue_drop_leaves_a_lagging_node_undecided_for_five_saved_slots` has the real violation. | The old check was wrong, by reading. A drop on an unrelated link also counts, because the evidence does not name the recipient. |
 | Slots 31 to 46 of `byzantine` could be empty. | Seeds 1 to 20 with 100 validators, and 1 to 3 with 1,000, lose only slots 36, 38 to 40 and 43 to 45. Our first rule read the clock only at the start of the slot, and failed slot 40, at whose start it is corrected. The bids are sent before that. | Restored. Only slots 36 and 43, in which every builder omits the proof, and a proposer whose clock is a slot or more off, then or at the previous deadline, are excused. |
-| Trials never overlap two failures. | In a copy, three trials on six hosts killed a node or restarted a host just before each of 18 failures. Both checkers held, and no unmarked slot changed. One pair marked 7 slots, and the limit for one failure is 6. Three longer trials were cut off by our own timeout. | Restored. Half of the failures now follow a restart by at most a slot, and such a pair may mark the sum of the manual's limits. `overlapping_failures_change_only_marked_slots` runs four pairs. |
+| Trials never overlap two failures. | In a copy, three trials on six hosts killed a node or restarted a host just before each of 18 failures. Both checkers held, and no unmarked slot changed. One pair marked 7 slots, and the limit for one failure is 6. Three longer trials were cut off by our own timeout. | Restored as `--overlap-percent`. Its default is 0, because a pair has wider limits than a single failure. That share of the failures follows a restart by at most a slot, and such a pair may mark the sum of the manual's limits. `overlapping_failures_change_only_marked_slots` runs four pairs. |
 
 **Not settled either:** at its own 1,000 validators, `gossip-overload` still costs no attacked block its successor. Seeds 101 to 103 lose one slot, and it follows no attack. The study says so.
 
@@ -27,7 +27,7 @@ A model that wrote none of these changes reviewed them. It put each old check of
 [A sole builder's veto](bug-sole-builder-vetoed.md), [a slow relay](bug-slow-relay-delays-observations.md) and [a stale payload](bug-stale-payload-delays-block.md) are fixed.
 
 With the restored checks, seeds 0 to 3,999 and 30,000 to 33,999 pass under `view-merge`. Six fail the second run, by a no-op under a `committee` of at most three:
-1726, 2956, 30066, 30785, 32865 and 33166. Version 0.4.0 has the same no-op in all but the first. We neither traced nor excused them.
+1726, 2956, 30066, 30785, 32865 and 33166. Version 0.4.0 has the same no-op in all but the first. [Seeds 1726 and 2956 are traced](bug-weaker-rules-lose-honest-blocks.md).
 
 ## Changed since 0.4.0
 
@@ -47,8 +47,9 @@ With the restored checks, seeds 0 to 3,999 and 30,000 to 33,999 pass under `view
 | The checker excuses an unflushed record after an earlier one. | The lost range must now match exactly, and the test has the real violation. |
 | `slow_recovery_marks_slots_unless_a_fault_explains_it`, the tests of `honest_blocks.rs`, the check of stored chains, and `compatibility.rs` | Stricter. |
 | Under a weaker rule, an interval's last block may be a no-op. | Right, because a slot outside the interval decides it. 67 of 4,689 seeds need it, and 0.4.0 has the same no-op in 65. It proves the block of seed 1804, so the allowance could hide a regression. It [now needs](bug-weaker-rules-lose-honest-blocks.md) an empty next slot and a fault after the interval. |
-| So may a block that a Byzantine proposer extends after an empty slot. | Right. One of those seeds needs it, with the same no-op on 0.4.0. |
+| So may a block that a Byzantine proposer extends after an empty slot. | Removed: the fuzzer no longer has this excuse. |
 | So may any block under `committee` while validators lie. | Wrong, and [replaced](bug-weaker-rules-lose-honest-blocks.md): the liars in the block's committee must alone reach the threshold. |
+| The suite's limits of 5 slots extend past three crashed proposers in a row. | **Wider.** [The manual has that exception](bug-thirds-seed-4.md), and the protocol is unchanged. A review narrowed the limit on signing to the restart concerned. |
 | An event log that was replaced counts as lost. | The rule for an erased log. A missing log of a running node is an error. |
 | The live probe discarded `overloaded`, `disk_error`, a connect timeout, and a timeout while the node has queued retrievals. | **Weaker, and replaced.** The old check blamed the protocol for the load of other clients. These refusals are now counted, and [leave availability incomplete if the answers end](bug-probe-discards-overloaded-requests.md). |
 | The time of a failed retrieval on several hosts | As strict. [A test fails](bug-history-hosts-fast-false-availability-violation.md) if the probe does not use the node's time. |

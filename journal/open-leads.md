@@ -2,10 +2,6 @@
 
 Independent tests by models saw these once, or read them from the code, during the work on 0.5.0. None has a test yet.
 
-## Verdicts and figures
-
-- The nodes of a host that is lost while the check catches up count as down in the unchecked slots, which once gave a stall the wrong cause.
-
 ## Protocol
 
 - `omit-proof` beside equivocating validators drops timely proofs under the weaker rules. Under `frozen-only`, with 5 of 19 validators equivocating and a `delay` of 62 ms, it drops 3 in 40 slots, and validity is reported to hold.
@@ -14,4 +10,4 @@ Independent tests by models saw these once, or read them from the code, during t
 
 ## Operation
 
-- One wall-clock run on several hosts under client load exited without a request.
+- Once, the port of a host was still in use seconds after SIGKILL of that host, so `resume` exited with 2. `bind_listener` tries once, while the ports of nodes on one machine get 5 s. What held the port is unknown.

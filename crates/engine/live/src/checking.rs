@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
 use slotsim_backend::RealBackend;
-use slotsim_node::Genesis;
+use slotsim_node::{Genesis, LogEntry, LogItem};
 use slotsim_results::{
     DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
     RecorderOptions, RunDirectory, Summary, is_disrupted,
@@ -163,9 +163,15 @@ impl StreamingCheck {
     }
 
     /// Reads the logs of stopped nodes to their end, and returns the latest time that they cover. The slot that
-    /// contains that time stays open.
-    pub fn drain_logs(&mut self) -> Result<Nanos> {
+    /// contains that time stays open. Each checked slot also gets its `failures`, which an earlier coordinator has observed.
+    pub fn drain_logs(&mut self, failures: &[LogEntry]) -> Result<Nanos> {
         while self.tail.feed_until(self.config.get_slot_start(self.get_open_slot() + 1), &mut self.collector)? {
+            let slot = self.get_open_slot();
+            for entry in failures.iter().filter(|entry| self.config.get_slot_at(entry.time) == slot) {
+                if let LogItem::Measurement(failure) = entry.item.clone() {
+                    self.collector.record_measurement(entry.time, failure);
+                }
+            }
             self.check_open_slot()?;
         }
         Ok(self.tail.get_latest_time().max(self.recorder.get_watermark()).max(0))

@@ -202,7 +202,7 @@ impl Coordinator<'_> {
         })?;
         self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
         if has_ended || self.cluster_client.is_none() {
-            self.check.drain_logs()?;
+            self.check.drain_logs(&[])?;
         }
         Ok(has_ended)
     }

@@ -25,7 +25,7 @@ use crate::remote::{
     take_over_hosts,
 };
 use crate::setup::{parse_scenario, reserve_loopback_ports};
-use crate::stored_data::HostData;
+use crate::stored_data::{HostData, iter_log_entries};
 use crate::supervision::ExitTimer;
 use crate::volatile_views::restore_views;
 use crate::{
@@ -99,7 +99,7 @@ pub fn resume(
     let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
     drop(read_timer);
     if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
-        return prepare_again(directory, &plan).map_err(StartError::from)?.run(directory, options);
+        return prepare_unstarted_run(directory, &plan).map_err(StartError::from)?.run(directory, options);
     }
     let genesis = Genesis::read_file(&layout.get_genesis_path()).map_err(StartError::from)?;
     check_scenario_file(directory, &genesis).map_err(StartError::from)?;
@@ -128,7 +128,7 @@ fn check_scenario_file(directory: &RunDirectory, genesis: &Genesis) -> Result<()
 }
 
 /// Prepares a run on one machine that ended before it started a node.
-fn prepare_again(directory: &RunDirectory, plan: &Plan) -> Result<PreparedRun> {
+fn prepare_unstarted_run(directory: &RunDirectory, plan: &Plan) -> Result<PreparedRun> {
     let deployment = Deployment {
         clock: plan.clock,
         host_timeout: Some(plan.host_timeout),
@@ -205,7 +205,8 @@ impl InterruptedRun<'_, '_> {
         // Even if nothing shows that the nodes started, a power loss may have erased the evidence, so this is a restart.
         self.plan.begin_attempt();
         let state = HostState::read(&self.layout, 0)?;
-        let time = check.drain_logs()?.max(state.time);
+        let failures = Vec::from_iter(iter_log_entries(&self.layout.get_failure_log_path()));
+        let time = check.drain_logs(&failures)?.max(state.time);
         self.plan.set_interruption_time(time.max(data.end_time));
         let wall_time_lost = HostState::measure_age(&self.layout, 0);
         for node in iter_nodes(&config) {
