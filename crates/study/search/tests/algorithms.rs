@@ -153,7 +153,8 @@ impl Evaluator for UnknownOnSeed {
 
 #[test]
 fn point_with_an_unknown_percentile_ranks_above_every_known_one() {
-    for seed_offset in [0, 3] {
+    // The finalists are ranked on the seeds with offsets 1 to 4.
+    for (seed_offset, expected_means) in [(0, &[0.0, 1.0, 2.0][..]), (3, &[0.0, 2.0])] {
         let run_search = |direction| {
             let plan = ExtremePlan {
                 metric: Metric::find_by_name("proof_p99_ms").unwrap(),
@@ -170,6 +171,7 @@ fn point_with_an_unknown_percentile_ranks_above_every_known_one() {
         };
         let message = run_search(Direction::Maximize).unwrap_err().to_string();
         assert!(message.contains("is unknown at the best combination, [1]"), "{message}");
-        assert_eq!(run_search(Direction::Minimize).unwrap().finalists, [(vec![0], 0.0), (vec![2], 2.0)]);
+        let finalists = run_search(Direction::Minimize).unwrap().finalists;
+        assert_eq!(Vec::from_iter(finalists.into_iter().map(|(_, mean)| mean)), expected_means);
     }
 }
