@@ -9,7 +9,8 @@ import subprocess
 import sys
 import tempfile
 import tomllib
-from dataclasses import dataclass, field
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 MUTATIONS_FILE = Path(__file__).resolve().with_name("mutations.toml")
@@ -39,7 +40,7 @@ class Mutation:
 
 def run_cargo(workspace: Path, arguments: list[str]) -> str:
     """Returns the standard output of cargo, and exits if it has none because the build failed."""
-    target_directory = {"CARGO_TARGET_DIR": str(WORKSPACE / "target" / "mutations")}
+    target_directory = {"CARGO_TARGET_DIR": str(WORKSPACE / "target/mutations" / workspace.name)}
     result = subprocess.run(
         ["cargo", *arguments],
         cwd=workspace,
@@ -94,9 +95,32 @@ def check_mutation(workspace: Path, mutation: Mutation, seed_count: int) -> bool
     verdict = f"SURVIVED {', '.join(survived)}" if survived else f"caught ({messages})"
     if seed_count > 0:
         verdict += f"; fuzzer: {run_fuzzer(workspace, seed_count)}"
-    print(f"{mutation.name}: {verdict}", flush=True)
+    print(f"{mutation.name} ({workspace.name}): {verdict}\n", end="", flush=True)
     path.write_text(source)
     return not survived
+
+
+def check_suite(suite: str, mutations: list[Mutation], seed_counts: dict[str, int]) -> bool:
+    """Checks the control and `mutations` in a copy of the workspace that is named `suite`.
+
+    Removes their names from `seed_counts`, so that only one suite fuzzes each mutant.
+    """
+    with tempfile.TemporaryDirectory() as directory:
+        workspace = Path(directory) / suite
+        # New modification times keep cargo from reusing the last mutant of an earlier run.
+        ignore = shutil.ignore_patterns(".*", "target", "runs")
+        shutil.copytree(WORKSPACE, workspace, ignore=ignore, copy_function=shutil.copy)
+        tests = sorted({test for mutation in mutations for test in mutation.tests})
+        model_tests = sorted({test for mutation in mutations for test in mutation.model_tests})
+        output = run_tests(workspace, tests, model_tests)
+        tests += model_tests
+        cases = {case for mutation in mutations for case in mutation.cases}
+        failed_cases = sorted(cases.difference(list_passed_cases(workspace, sorted(cases))))
+        if failed := list_unexpected_tests(output, tests, "ok") + failed_cases:
+            sys.exit(f"control: not passed without a mutation: {', '.join(failed)}")
+        print(f"control ({suite}): {len(tests) + len(cases)} passed\n", end="", flush=True)
+        results = [check_mutation(workspace, item, seed_counts.pop(item.name, 0)) for item in mutations]
+    return all(results)
 
 
 def main() -> int:
@@ -108,22 +132,18 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=0, help="also fuzz each mutant")
     arguments = parser.parse_args()
     selected = [mutations[name] for name in arguments.only]
-
-    with tempfile.TemporaryDirectory() as directory:
-        workspace = Path(directory) / "workspace"
-        # New modification times keep cargo from reusing the last mutant of an earlier run.
-        ignore = shutil.ignore_patterns(".*", "target", "runs")
-        shutil.copytree(WORKSPACE, workspace, ignore=ignore, copy_function=shutil.copy)
-        tests = sorted({test for mutation in selected for test in mutation.tests})
-        model_tests = sorted({test for mutation in selected for test in mutation.model_tests})
-        output = run_tests(workspace, tests, model_tests)
-        tests += model_tests
-        cases = {case for mutation in selected for case in mutation.cases}
-        failed_cases = sorted(cases.difference(list_passed_cases(workspace, sorted(cases))))
-        if failed := list_unexpected_tests(output, tests, "ok") + failed_cases:
-            sys.exit(f"control: not passed without a mutation: {', '.join(failed)}")
-        print(f"control: {len(tests)} tests passed", flush=True)
-        results = [check_mutation(workspace, item, arguments.seeds) for item in selected]
+    seed_counts = dict.fromkeys(arguments.only, arguments.seeds)
+    # Each suite has its own build profile, so running them in parallel repeats no mutant's build.
+    suites = {
+        "tests": [replace(item, model_tests=[], cases=[]) for item in selected if item.tests],
+        "models": [replace(item, tests=[], cases=[]) for item in selected if item.model_tests],
+        "cases": [replace(item, tests=[], model_tests=[]) for item in selected if item.cases],
+    }
+    if untested := set(seed_counts) - {item.name for items in suites.values() for item in items}:
+        sys.exit(f"no tests, model_tests or cases for: {', '.join(sorted(untested))}")
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(check_suite, suite, items, seed_counts) for suite, items in suites.items() if items]
+    results = [future.result() for future in futures]
     return 0 if all(results) else 1
 
 
