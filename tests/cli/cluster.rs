@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::thread::sleep;
+use std::sync::{Condvar, Mutex};
+use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
@@ -14,6 +15,8 @@ use slotsim_results::{PromiseStatus, RowOutcome, RunDirectory, SlotRow, Summary}
 use tempfile::TempDir;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// About one for each node of a cluster on the wall clock.
+const RESERVED_CORE_COUNT: usize = 8;
 
 /// 7 validators, of which 5 are a quorum.
 const SMALL_SCENARIO: &str = r#"
@@ -63,7 +66,7 @@ pub fn assert_output(output: &Output, expected_status: i32, expected_text: &str)
 }
 
 thread_local! {
-    static HAS_ALL_CORES: Cell<bool> = const { Cell::new(false) };
+    static HAS_RESERVED_CORES: Cell<bool> = const { Cell::new(false) };
 }
 
 fn lock_file(name: &str, lock: fn(&File) -> std::io::Result<()>) -> File {
@@ -77,22 +80,33 @@ pub fn lock_machine() -> File {
     lock_file("cluster.lock", File::lock)
 }
 
-pub struct CoreReservation {
-    _lock: File,
-}
+/// The number of reservations in this process, and the exclusive lock that they share.
+static RESERVATIONS: Mutex<(usize, Option<File>)> = Mutex::new((0, None));
+static RESERVATION_ENDED: Condvar = Condvar::new();
+
+pub struct CoreReservation(());
 
 impl Drop for CoreReservation {
     fn drop(&mut self) {
-        HAS_ALL_CORES.set(false);
+        HAS_RESERVED_CORES.set(false);
+        let (count, lock) = &mut *RESERVATIONS.lock().unwrap();
+        *count -= 1;
+        lock.take_if(|_| *count == 0);
+        RESERVATION_ENDED.notify_one();
     }
 }
 
-/// Keeps every other test with a [`Workspace`] from running until it is dropped, because the wall clock does not wait for
-/// a node that gets no core. The caller must not have a workspace yet, and must not call [`lock_machine`].
+/// Keeps every test with a [`Workspace`] and no reservation from running until it is dropped, because the wall clock does
+/// not wait for a node that gets no core. Reservations overlap only if each has `RESERVED_CORE_COUNT` cores. The caller
+/// must not have a workspace yet, and must not call [`lock_machine`].
 pub fn reserve_cores() -> CoreReservation {
-    let _lock = lock_file("cores.lock", File::lock);
-    HAS_ALL_CORES.set(true);
-    CoreReservation { _lock }
+    let max_count = (available_parallelism().unwrap().get() / RESERVED_CORE_COUNT).max(1);
+    let reservations = RESERVATION_ENDED.wait_while(RESERVATIONS.lock().unwrap(), |(count, _)| *count == max_count);
+    let (count, lock) = &mut *reservations.unwrap();
+    lock.get_or_insert_with(|| lock_file("cores.lock", File::lock));
+    *count += 1;
+    HAS_RESERVED_CORES.set(true);
+    CoreReservation(())
 }
 
 /// A background command that is killed when a test ends before it does.
@@ -136,7 +150,7 @@ impl Drop for Workspace {
 
 impl Workspace {
     pub fn new(slot_count: u64, additional_settings: &str) -> Workspace {
-        let lock = (!HAS_ALL_CORES.get()).then(|| lock_file("cores.lock", File::lock_shared));
+        let lock = (!HAS_RESERVED_CORES.get()).then(|| lock_file("cores.lock", File::lock_shared));
         let workspace = Workspace(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), lock);
         let scenario = format!("slots = {slot_count}{SMALL_SCENARIO}{additional_settings}");
         fs::write(workspace.get_path("small.toml"), scenario).unwrap();
@@ -190,16 +204,10 @@ impl Workspace {
         serde_json::from_slice(&self.fetch_bytes(node_index, path)?).ok()
     }
 
-    /// The timeout applies to each further slot, so it does not limit the speed of the run.
     pub fn wait_for_saved_slot(&self, node_index: usize, slot: u64) {
-        let mut saved_slot = None;
-        while saved_slot < Some(slot) {
-            let previous_slot = saved_slot;
-            wait_until(&format!("node {node_index}, which has saved {previous_slot:?}, saves slot {slot}"), || {
-                saved_slot = self.fetch_json(node_index, "/v1/status").and_then(|status| status["saved_slot"].as_u64());
-                saved_slot > previous_slot
-            });
-        }
+        wait_until(&format!("node {node_index} saves slot {slot}"), || {
+            self.fetch_json(node_index, "/v1/status").is_some_and(|status| status["saved_slot"].as_u64() >= Some(slot))
+        });
     }
 
     /// Asserts that `output` is that of a complete run in `out` in which every promise holds, and returns its rows.

@@ -1,6 +1,6 @@
 //! End-to-end tests of the `slotsim` binary.
 //!
-//! Clusters on the wall clock run one at a time, because a loaded machine may lose their slots and invalidate their
+//! Clusters on the wall clock get cores of their own, because a loaded machine may lose their slots and invalidate their
 //! timing. No test asserts on speed, and tests wait for conditions rather than for durations.
 
 mod check;
