@@ -8,9 +8,8 @@
 
 **Fix.** In a slot with no save and no `clock-offset`, the lead shrinks by one slot.
 
-**Where else.** The tests of recovery and the needed proposers use the same lead. While a second `clock-offset` is active during the wait, the lead still stays, which marks too many slots.
+**Where else.** The tests of recovery and the needed proposers use the same lead. A second `clock-offset` during the wait [has its own fix](bug-marks-advance-under-second-offset.md).
 
 **Test.** `marks_do_not_advance_while_the_chain_waits_for_true_time`, which failed without the fix. The script passed in its one run, and marked slots 30 to 40.
-`marks_do_not_advance_while_the_chain_waits_under_a_second_offset` shows what remains, and is expected to fail.
 
 **Cost.** None.

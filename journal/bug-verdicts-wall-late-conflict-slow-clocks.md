@@ -9,7 +9,7 @@ true time before the host became silent, but not on the validator's clock.
 
 **Fix.** The checker keeps the slots of a fault of a validator with a slow clock until that validator has saved a later one. They count if it becomes unobserved before then.
 
-**Where else.** By the code, a clock that is ahead by more than the whole silence could still give a late conflict about a slot that true time has not reached. We did not try that case.
+**Where else.** [A clock that is ahead](bug-late-conflict-of-fast-clock.md) had the same effect.
 
 **Test.** `late_conflict_of_a_slow_clock_is_judged_by_the_faults_of_its_slot` fails without the fix. Its conflicts before and after the fault remain violations.
 The script passed 5 of 5 times.

@@ -2,7 +2,7 @@
 
 use crate::arrivals::{Arrival, ArrivalKey, Arrivals, OffsetArrival, OffsetArrivals};
 use crate::histogram::BinScale;
-use crate::recording::{Frame, MilestoneKind, SampleKind};
+use crate::recording::{FastClocks, Frame, MilestoneKind, SampleKind};
 use slotsim_scenario::Scenario;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{Availability, Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
@@ -60,6 +60,16 @@ impl ClockHistory {
                 .then(|| [times.start, times.end - 1].map(|time| config.get_slot_at(time + step.error)))
         });
         std::iter::once(slot).chain(intervals.flatten())
+    }
+
+    pub fn list_fast_clocks(&self, config: &Config, slot: Slot) -> FastClocks {
+        let mut clocks = FastClocks::new();
+        for &validator in self.steps.keys() {
+            for shown_slot in self.iter_shown_slots(config, validator, slot).filter(|&shown_slot| shown_slot > slot) {
+                clocks.entry(shown_slot).or_default().insert(validator);
+            }
+        }
+        clocks
     }
 
     fn was_slow_since(&self, validator: NodeId, time: Nanos) -> bool {

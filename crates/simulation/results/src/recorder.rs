@@ -308,6 +308,9 @@ impl Recorder {
         if !candidate_offsets.is_empty() {
             self.add_entry(Entry::CandidateOffsets(candidate_offsets))?;
         }
+        if has_clock_offsets {
+            self.add_entry(Entry::FastClocks(self.schedule.clocks.list_fast_clocks(&self.options.config, frame.slot)))?;
+        }
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.checker.has_open_failure() {
             self.add_entry(Entry::Failures(FrameFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;

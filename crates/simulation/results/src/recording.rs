@@ -53,7 +53,12 @@ pub(crate) enum Entry {
     OffsetArrivals(crate::arrivals::OffsetArrivals),
     /// The injected clock offsets of a slot's candidates for proposer when its evidence formed. It precedes that frame.
     CandidateOffsets(Vec<(Slot, NodeId, Nanos)>),
+    /// It precedes each frame of a run that has a `clock-offset`.
+    FastClocks(FastClocks),
 }
+
+/// For each slot after that of a frame, the validators whose clocks an injected offset made show it during that frame.
+pub(crate) type FastClocks = BTreeMap<Slot, Bitmap>;
 
 impl Entry {
     /// Returns whether it names only existing nodes and actions, where the checker uses them as indices.

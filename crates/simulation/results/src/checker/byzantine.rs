@@ -34,7 +34,10 @@ impl Checker {
         let is_unobserved = |node: NodeId| self.unobserved.contains(node);
         faults.unobserved_slots.retain(|&node, _| is_unobserved(node));
         for node in std::mem::take(&mut self.byzantine).iter().filter(|&node| is_unobserved(node)) {
-            faults.unobserved_slots.entry(node).or_default().insert(frame.slot - 1);
+            // `fast_clocks` still describes the previous frame.
+            let clocks = self.fast_clocks.iter().flatten().filter(|(_, validators)| validators.contains(node));
+            let shown_slots = clocks.map(|(&slot, _)| slot).chain([frame.slot - 1]);
+            faults.unobserved_slots.entry(node).or_default().extend(shown_slots);
         }
         for node in faults.scheduled.iter() {
             let Some(state) = self.nodes.get_mut(node.as_usize()) else { continue };

@@ -96,8 +96,8 @@ impl Checker {
         let has_saved = std::mem::replace(&mut self.failures.saved_slot, self.saved_slot) < self.saved_slot;
         if has_saved && !self.clock_offset.is_empty() {
             self.failures.lead_slots = (self.saved_slot + 1 - frame.slot.0).0;
-        } else if !frame.faults.iter_kinds().any(|kind| kind == "clock-offset") {
-            // The chain waits for true time.
+        } else if !self.has_quorum_reached(frame, self.get_chain_slot()) {
+            // The chain waits for the clocks.
             self.failures.lead_slots = self.failures.lead_slots.saturating_sub(1);
         }
         for (report, saved_slot) in reports {
@@ -207,6 +207,16 @@ impl Checker {
     /// Returns the slot that a quorum works on during the current frame.
     fn get_chain_slot(&self) -> Slot {
         self.current_slot + self.failures.lead_slots
+    }
+
+    /// Returns whether the clocks of Q validators showed `slot` or a later one during `frame`, which precedes `slot`.
+    fn has_quorum_reached(&self, frame: &Frame, slot: Slot) -> bool {
+        let Some(clocks) = &self.fast_clocks else {
+            // An earlier recording has only the label.
+            return frame.faults.iter_kinds().any(|kind| kind == "clock-offset");
+        };
+        let validators: Bitmap = clocks.range(slot..).flat_map(|(_, validators)| validators.iter()).collect();
+        validators.len() >= self.quorum
     }
 
     /// Marks the slots up to that of the chain, and updates the entry of `failure` in the summary.

@@ -31,7 +31,7 @@ use crate::{
     arrivals::Arrivals,
     attacks::AttackTally,
     histogram::to_milliseconds,
-    recording::{Action, Entry, Frame, SampleKind, SlotConditions},
+    recording::{Action, Entry, FastClocks, Frame, SampleKind, SlotConditions},
     statistics::{Statistics, compute_percentiles},
 };
 use activity::SlotActivity;
@@ -106,6 +106,9 @@ pub(crate) struct Checker {
     /// Those of the latest frame, and those of the next one.
     conditions: SlotConditions,
     next_conditions: SlotConditions,
+    /// Those of the latest frame, and those of the next one; `None` if the recording lacks them.
+    fast_clocks: Option<FastClocks>,
+    next_fast_clocks: Option<FastClocks>,
     next_arrivals: Arrivals,
     next_offset_arrivals: crate::arrivals::OffsetArrivals,
     /// In the order of their first slots.
@@ -158,6 +161,8 @@ impl Checker {
             late_views: BTreeMap::new(),
             conditions: SlotConditions::default(),
             next_conditions: SlotConditions::default(),
+            fast_clocks: None,
+            next_fast_clocks: None,
             next_arrivals: Arrivals::default(),
             next_offset_arrivals: Default::default(),
             excesses: Vec::new(),
@@ -226,6 +231,7 @@ impl Checker {
                 }
             }
             Entry::OffsetArrivals(arrivals) => self.next_offset_arrivals = arrivals.clone(),
+            Entry::FastClocks(clocks) => self.next_fast_clocks = Some(clocks.clone()),
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),
             Entry::End(_) | Entry::Seal(_) => {}
@@ -324,6 +330,7 @@ impl Checker {
         self.conditions = std::mem::take(&mut self.next_conditions);
         self.record_slow_clocks();
         self.update_byzantine_validators(frame);
+        self.fast_clocks = self.next_fast_clocks.take();
         self.clock_offset.union_with(&frame.faults.clock_offset);
         let mut absent_candidates = self.list_candidates(frame.slot, |state| state.is_absent(frame.slot));
         let silent_candidates = self.list_candidates(frame.slot + 1, |state| state.is_down);

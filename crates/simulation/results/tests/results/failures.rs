@@ -103,11 +103,27 @@ fn marks_do_not_advance_while_the_chain_waits_for_true_time() {
     assert_marks_wait_with_the_chain("");
 }
 
-/// An open bug: the checker cannot tell whether an active `clock-offset` is the one that has put the chain ahead.
 #[test]
-#[should_panic(expected = "the marks do not end with the recovery")]
 fn marks_do_not_advance_while_the_chain_waits_under_a_second_offset() {
     assert_marks_wait_with_the_chain("{ kind = 'clock-offset', validators = '0', amount = '10%', slots = '6-11' }");
+    for (validators, amount) in [("0-5", "600%"), ("0-9", "-200%"), ("0-9", "10%")] {
+        assert_marks_wait_with_the_chain(&format!(
+            "{{ kind = 'clock-offset', validators = '{validators}', amount = '{amount}', slots = '6-11' }}"
+        ));
+    }
+}
+
+#[test]
+fn marks_advance_with_a_quorum_of_clocks_that_is_ahead_while_nothing_is_saved() {
+    let faults = "faults = [{ kind = 'clock-offset', validators = '0-6', builders = '0-1', amount = '600%' }]";
+    let mut run = Run::with_scenario(10, &format!("{}{}", "p".repeat(10), "e".repeat(20)), faults, |_, _| {});
+    add_failure(&mut run, get_time(12, 0), NodeExit, 3, None);
+    run.add_measurement(get_time(12, 0), 3, Measurement::NodeDown(NodeId(3)));
+    run.inputs.sort_by_key(|&(time, ..)| time);
+    run.inputs.iter_mut().for_each(|(time, ..)| *time = (*time - get_time(6, 0)).max(0));
+    run.inputs.retain(|&(time, ..)| time < get_time(15, 0));
+    run.add_measurement(get_time(15, 0), 0, Measurement::TimerHostDelay(0));
+    assert_eq!(list_marked_ranges(run), [(6, 21)]);
 }
 
 #[test]

@@ -168,6 +168,26 @@ fn late_conflict_of_a_slow_clock_is_judged_by_the_faults_of_its_slot() {
 }
 
 #[test]
+fn late_conflict_of_a_fast_clock_is_judged_by_the_faults_of_its_slot() {
+    // The clocks show slot 14 in slot 4 of true time, and the validator's host is silent in slots 1 to 8.
+    for (conflict_slot, is_excused) in [(11, false), (14, true), (18, false)] {
+        let faults = "faults = [{ kind = 'equivocate', validators = '3', slots = '14' }, \
+            { kind = 'clock-offset', validators = '0-9', builders = '0-1', amount = '1000%' }]";
+        let mut run = Run::with_scenario(10, &"p".repeat(24), faults, |_, _| {});
+        let prevote = Statement::new_prevote(BlockRef { slot: Slot(conflict_slot), id: OTHER_DIGEST });
+        run.add_event(get_time(conflict_slot, 40), 3, Event::Attested(prevote));
+        run.inputs.sort_by_key(|&(time, ..)| time);
+        run.inputs.iter_mut().for_each(|(time, ..)| *time = (*time - get_time(10, 0)).max(0));
+        let silence = get_time(1, 0)..get_time(9, 0);
+        let late_inputs = run.inputs.iter_mut().filter(|(time, node, _)| node.0 == 3 && silence.contains(time));
+        late_inputs.for_each(|(time, ..)| *time = silence.end);
+        run.add_measurement(silence.start, 3, Measurement::NodeUnobserved(NodeId(3)));
+        let violation = run.check().0.promises.agreement.first_violation;
+        assert_eq!(violation.map(|finding| finding.slot), (!is_excused).then_some(conflict_slot));
+    }
+}
+
+#[test]
 fn view_counts_unless_its_validator_was_byzantine_in_that_slot() {
     let create_run = |fault_slots| {
         let mut run = create_run_with_byzantine("0", fault_slots);
