@@ -1,6 +1,6 @@
 # On the wall clock, a cut of under a second marked no slot
 
-It is fixed for cuts of 200 ms or more, and open for shorter ones.
+This entry covers cuts of 200 ms or more. [Shorter ones](bug-lost-datagram-unmarked.md) have their own fix.
 
 **Found by.** A review of the failover code, by a model.
 
@@ -21,10 +21,7 @@ No other slot was marked, and no cut changed an outcome.
 | 260 ms | 0 of 2 | 2 of 2 |
 | 110 ms | 0 of 3 | 1 of 3 |
 
-**What remains.** A cut of any length can lose datagrams, so no heartbeat interval finds them all. That would take sequence numbers in the nodes' transport.
-`cut_of_100_ms_marks_its_slot` is expected to fail.
-
-**A failed attempt.** Heartbeats every 20 ms, with a cut after 80 ms, made that test pass. We then ran five healthy hosts on one machine, and counted the marked slots.
+**A failed attempt.** Heartbeats every 20 ms, with a cut after 80 ms, found a cut of 100 ms. We then ran five healthy hosts on one machine, and counted the marked slots.
 
 | Conditions | Cut after 200 ms | Cut after 80 ms |
 |---|---|---|

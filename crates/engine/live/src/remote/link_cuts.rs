@@ -268,13 +268,6 @@ mod tests {
         }
     }
 
-    /// An open bug: a cut can lose datagrams although the heartbeats cannot tell it from a host's scheduling delay.
-    #[test]
-    #[should_panic(expected = "the cut marks no slot")]
-    fn cut_of_100_ms_marks_its_slot() {
-        assert_eq!(list_failure_kinds(140), [FailureKind::MessageLoss], "the cut marks no slot");
-    }
-
     #[test]
     fn restarted_host_reports_the_stored_cuts_up_to_its_time_bound() {
         let directory = tempfile::tempdir().unwrap();

@@ -10,7 +10,7 @@ use self::transport::{Received, Transport};
 use crate::driver::Driver;
 use crate::event_loop::{EventLoop, MAX_BATCH_DURATION};
 use crate::sys::{self, WakeTimer};
-use crate::{Command, NodeAddress, NodeError, TransportKey, clock};
+use crate::{Command, LogEntry, LogItem, NodeAddress, NodeError, TransportKey, clock};
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
@@ -43,7 +43,8 @@ impl EventLoop for WallLoop {
         let threads: [(_, fn()); 3] = [("flusher", || ()), ("reader", || ()), ("background", sys::use_idle_scheduling)];
         let mut threads = threads
             .map(|(name, configure)| DiskThread::new(name, configure, sender.clone(), driver.process.notifier.clone()));
-        driver.start_node(stored_state, driver.clock.get_time())?;
+        let start_time = driver.clock.get_time();
+        driver.start_node(stored_state, start_time)?;
         loop {
             self.send_messages(driver)?;
             start_disk_tasks(driver, &mut threads).context("cannot start a disk thread")?;
@@ -73,7 +74,14 @@ impl EventLoop for WallLoop {
             if driver.has_handled_deadline {
                 self.transport.expire_connections(horizon, &mut self.received);
                 self.queue_received_messages(driver);
-                self.log_message_loss(driver);
+                self.transport.queue_datagram_counts(horizon);
+                self.transport.loss_detector.expire_counts(horizon);
+                if self.transport.take_host_drop() {
+                    log_message_loss(driver, driver.clock.get_time());
+                }
+            }
+            if let Some(time) = self.transport.loss_detector.take_loss_time(start_time.max(driver.resume_time)) {
+                log_message_loss(driver, time);
             }
             driver.run_maintenance()?;
         }
@@ -139,13 +147,12 @@ impl WallLoop {
             self.transport.has_host_drop |= !is_held;
         }
     }
+}
 
-    fn log_message_loss(&mut self, driver: &mut Driver) {
-        if self.transport.take_host_drop() {
-            let (kind, node) = (FailureKind::MessageLoss, Some(driver.process.id));
-            driver.log_measurement(Measurement::UnplannedFailure { kind, node, host: None, wall_time_lost: 0 });
-        }
-    }
+fn log_message_loss(driver: &mut Driver, time: Nanos) {
+    let (kind, node) = (FailureKind::MessageLoss, Some(driver.process.id));
+    let failure = Measurement::UnplannedFailure { kind, node, host: None, wall_time_lost: 0 };
+    driver.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(failure) });
 }
 
 fn start_disk_tasks(driver: &mut Driver, [flusher, reader, background]: &mut [DiskThread; 3]) -> io::Result<()> {

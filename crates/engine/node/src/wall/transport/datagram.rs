@@ -1,6 +1,7 @@
 //! Small frames as UDP datagrams, which need no state for a pair of nodes.
 
 use super::frame::{Codec, Frame};
+use super::loss::LossDetector;
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use slotsim_types::Nanos;
@@ -123,11 +124,21 @@ impl DatagramSockets {
     }
 
     /// Appends the valid datagrams that wait on the socket with `socket_index` to `received`.
-    pub fn receive_frames(&mut self, socket_index: usize, codec: &Codec, received: &mut Vec<Received>) {
+    pub fn receive_frames(
+        &mut self,
+        socket_index: usize,
+        codec: &Codec,
+        loss_detector: &mut LossDetector,
+        received: &mut Vec<Received>,
+    ) {
         for _ in 0..MAX_RECEIVE_BATCHES {
             let socket = &self.sockets[socket_index];
             let result = sys::receive_datagrams(socket, &mut self.receive_buffer, |datagram, unix_time| {
                 let envelope = codec.decode_datagram(datagram);
+                match &envelope {
+                    Some(envelope) => loss_detector.count_received_datagram(envelope.from, envelope.stamp.arrival),
+                    None => loss_detector.compare_count(datagram),
+                }
                 received.extend(envelope.map(|envelope| Received {
                     envelope,
                     unix_time,

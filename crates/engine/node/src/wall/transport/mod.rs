@@ -6,6 +6,7 @@
 mod connection;
 mod datagram;
 mod frame;
+mod loss;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use crate::TransportKey;
 use crate::network::{Envelope, Outgoing};
 use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES};
 use frame::Codec;
+use loss::LossDetector;
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
 use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage, TransportModel};
@@ -45,6 +47,7 @@ pub struct Transport {
     addresses: Vec<SocketAddr>,
     datagrams: DatagramSockets,
     streams: Streams,
+    pub loss_detector: LossDetector,
     /// Whether a limit of this host has dropped a message.
     pub has_host_drop: bool,
 }
@@ -56,7 +59,8 @@ impl Transport {
         // The listener is first because it is exclusive: the UDP sockets would share their port with another process.
         let streams = Streams::bind(addresses[node.as_usize()], congestion_control)?;
         let datagrams = DatagramSockets::bind(addresses[node.as_usize()])?;
-        Ok(Transport { codec: Codec::new(config, node, key), addresses, datagrams, has_host_drop: false, streams })
+        let (codec, loss_detector) = (Codec::new(config, node, key), LossDetector::new(config, node, &addresses, key));
+        Ok(Transport { codec, addresses, datagrams, has_host_drop: false, streams, loss_detector })
     }
 
     /// Returns whether a limit of this host has dropped a message since the previous call.
@@ -77,7 +81,17 @@ impl Transport {
         } else {
             let is_queued = self.datagrams.queue_frame(address, frame, is_control);
             self.has_host_drop |= !is_queued;
+            if is_queued {
+                self.loss_detector.count_sent_datagram(to, stamp.arrival, now);
+            }
             is_queued
+        }
+    }
+
+    /// Queues the due counts of [`LossDetector`], behind every datagram that they count. Call it about once a slot.
+    pub fn queue_datagram_counts(&mut self, now: Nanos) {
+        for (to, frame) in self.loss_detector.take_count_frames(now) {
+            self.datagrams.queue_frame(self.addresses[to.as_usize()], frame, false);
         }
     }
 
@@ -115,7 +129,7 @@ impl Transport {
     ) -> io::Result<()> {
         for (socket_index, &is_ready) in readiness[1..].iter().enumerate() {
             if is_ready {
-                self.datagrams.receive_frames(socket_index, &self.codec, received);
+                self.datagrams.receive_frames(socket_index, &self.codec, &mut self.loss_detector, received);
             }
         }
         if !were_streams_watched || readiness[0] {

@@ -229,6 +229,28 @@ fn refuses_peer_without_the_key() {
 }
 
 #[test]
+fn cut_of_100_ms_is_a_loss_in_its_slot() {
+    let (config, ports) = (create_config(), PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), 3).unwrap());
+    let mut addresses = Vec::from_iter(ports.get_addresses().iter().map(|address| address.peer));
+    addresses[1].set_ip([127, 0, 0, 2].into());
+    let [sender, recipient] =
+        [SENDER, RECIPIENT].map(|node| Transport::bind(&config, node, addresses.clone(), KEY).unwrap());
+    let mut pair = Pair { ports, sender, recipient, received: Vec::new() };
+    let cut = config.get_slot_start(Slot(10))..config.get_slot_start(Slot(10)) + 100 * MILLISECOND;
+    for time in [cut.start - 1, cut.start, cut.end] {
+        // Nothing listens on the address of node 2.
+        pair.sender.addresses[1] = addresses[if cut.contains(&time) { 2 } else { 1 }];
+        let stamp = Stamp { arrival: time, host_delay: 0 };
+        assert!(pair.sender.queue_message(Outgoing { to: RECIPIENT, stamp, message: create_block() }, time));
+    }
+    pair.sender.queue_datagram_counts(config.get_observation_deadline(Slot(11)));
+    // This datagram follows the counts.
+    assert!(pair.send_message(create_block()));
+    pair.poll_until(|pair| pair.received.len() == 3);
+    assert_eq!(pair.recipient.loss_detector.take_loss_time(0), Some(cut.start));
+}
+
+#[test]
 fn refuses_old_handshake() {
     let [sender, recipient] = [SENDER, RECIPIENT].map(|node| Codec::new(&create_config(), node, KEY));
     let handshake = join_parts(sender.encode_handshake(RECIPIENT, 0)).try_into().unwrap();
