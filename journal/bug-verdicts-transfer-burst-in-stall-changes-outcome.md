@@ -9,7 +9,7 @@
 **Fix.** A builder refuses transfers once it has accepted 50 within 10 ms of the run's clock, and the first of those is over 150 ms of wall time old.
 A burst that a client really sends at once is accepted as before.
 
-**Where else.** A steady client at the full rate gets 76 transfers into a stall. By the figures above that is 10 ms on these links, and more on slower ones.
+**Where else.** A steady client at the full rate still got [76 transfers into a stall](bug-stall-admits-76-transfers.md).
 
 **Test.** `stall_of_the_clock_turns_no_steady_client_into_a_burst`. It fails without the fix. The script passed 5 of 5 times, with the proof times of its control.
 

@@ -10,7 +10,9 @@ use std::{
 const MAX_TRANSFERS_PER_SECOND: usize = 500;
 /// The run's clock waits if it advances by less than `STALL_RUN_TIME` in `STALL_WALL_TIME`.
 const STALL_RUN_TIME: Nanos = 10 * MILLISECOND;
-const STALL_WALL_TIME: Duration = Duration::from_millis(150);
+/// A client at the full rate has sent `MAX_TRANSFERS_PER_STALL` transfers after this time.
+const STALL_WALL_TIME: Duration =
+    Duration::from_millis((1000 * MAX_TRANSFERS_PER_STALL / MAX_TRANSFERS_PER_SECOND) as u64);
 const MAX_TRANSFERS_PER_STALL: usize = 50;
 
 /// The state that clients may see, and the builder's pending transfers.
@@ -71,7 +73,7 @@ impl Ledger {
         }
         // The transfers of a stall would leave as one burst, which their client has not sent.
         let count = self.submissions.partition_point(|&(_, time)| run_time - time < STALL_RUN_TIME);
-        if count >= MAX_TRANSFERS_PER_STALL && now - self.submissions[count - 1].0 > STALL_WALL_TIME {
+        if count >= MAX_TRANSFERS_PER_STALL && now - self.submissions[count - 1].0 >= STALL_WALL_TIME {
             let message = format!("a builder accepts {MAX_TRANSFERS_PER_STALL} transfers while the run's clock waits");
             return Err(ApiError::new(ErrorCode::RateLimited, message));
         }
@@ -86,7 +88,7 @@ mod tests {
 
     #[test]
     fn stall_of_the_clock_turns_no_steady_client_into_a_burst() {
-        for (interval_micros, expected_count) in [(0, 500), (2000, 76), (10_000, 50)] {
+        for (interval_micros, expected_count) in [(0, 500), (2000, 50), (10_000, 50)] {
             let (mut ledger, start) = (Ledger::default(), Instant::now());
             for now in (0..600).map(|index| start + Duration::from_micros(index * interval_micros)) {
                 if ledger.check_rate(now, SECOND).is_ok() {
