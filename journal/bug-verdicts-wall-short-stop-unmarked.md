@@ -9,7 +9,7 @@
 **Fix.** The check reads each slot's stops from `state.json`, and the agent reports as soon as a node stops or continues.
 
 **Where else.** `resume` uses the same check for the slots that a killed coordinator had left. Several hosts also report earlier now.
-The check does not wait for the report, so a disk that delays it by over 300 ms can still hide a stop at the very end of a slot.
+[A late report](bug-late-report-hides-stop.md) has its own fix.
 
 **Test.** `stop_between_two_reports_is_recorded_on_one_machine`. It fails without the fix. The script passed 3 of 3 times.
 

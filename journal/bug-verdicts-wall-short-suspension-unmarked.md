@@ -8,7 +8,7 @@
 
 **Fix.** On SIGCONT, the agent records the longest gap that ended in the last 500 ms as a stop of its nodes.
 
-**Where else.** `slotsim host` has the same agent, and SIGSTOP ends with the same signal. A gap of up to 40 ms still marks nothing, because the event loop itself waits for 20 ms.
+**Where else.** `slotsim host` has the same agent, and SIGSTOP ends with the same signal. [A gap of up to 40 ms](bug-suspension-under-40-ms-unmarked.md) has its own fix.
 
 **Test.** `gap_of_under_a_second_is_a_suspension_only_with_sigcont`, which does not compile without the fix. The script passed 3 of 3 times, with 18 suspensions.
 

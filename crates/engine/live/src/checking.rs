@@ -19,6 +19,7 @@ use crate::layout::{Layout, iter_nodes};
 use crate::plan::HostState;
 use crate::probe::RetrievalProbe;
 use crate::remote::{ClusterClient, RemoteEvents};
+use crate::stops::StopCursor;
 use crate::tail::{EventSource, LogTail};
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
@@ -55,6 +56,7 @@ pub struct StreamingCheck {
     tail: Box<dyn EventSource + Send>,
     /// The directory with the host's reports; `None` on several hosts, whose stops are in `tail`.
     local_layout: Option<Layout>,
+    stop_cursor: StopCursor,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
 }
@@ -82,6 +84,7 @@ impl StreamingCheck {
         Ok(StreamingCheck {
             tail,
             local_layout: cluster_client.is_none().then_some(layout),
+            stop_cursor: StopCursor::default(),
             audit: StoreAudit::new(&config, stores),
             collector: recorder.create_collector(),
             probe: None,
@@ -137,8 +140,9 @@ impl StreamingCheck {
         self.tail.feed_until(slot_end, &mut self.collector)?;
         if let Some(layout) = &self.local_layout {
             // A power loss can leave a report empty.
-            let stops = HostState::read(layout, 0).unwrap_or_default().stops;
-            stops.record_failures(0, self.config.get_slot_start(slot)..slot_end, &mut self.collector);
+            let state = HostState::read(layout, 0).unwrap_or_default();
+            let times = self.stop_cursor.take_times(self.config.get_slot_start(slot)..slot_end, state.time);
+            state.stops.record_failures(0, times, &mut self.collector);
         }
         self.audit.count_step();
         self.sample_retrievals(slot);
@@ -226,6 +230,16 @@ mod tests {
 
     #[test]
     fn stop_between_two_reports_is_recorded_on_one_machine() {
+        assert_stop_is_recorded(0);
+    }
+
+    #[test]
+    fn stop_is_recorded_if_its_report_follows_the_check_of_its_slot() {
+        assert_stop_is_recorded(3);
+    }
+
+    /// Writes the report of a stop in slot 2 just before the check of `report_slot`.
+    fn assert_stop_is_recorded(report_slot: u64) {
         let (root, text) = (tempfile::tempdir().unwrap(), "slots = 3\nvalidators.count = 4\nbuilders.count = 1");
         let directory = RunDirectory::create(Some(root.path()), "test", crate::ENGINE_NAME, text).unwrap();
         let (scenario, layout) = (parse_scenario(text).unwrap(), Layout::new(directory.get_path()).unwrap());
@@ -234,10 +248,11 @@ mod tests {
         state.stops.add_stop(start..=start + 1, [NodeId(4)].into(), genesis.config.timing.slot_duration);
         let path = layout.get_host_state_path(0);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-        write_checked_json(&path, &state, Durability::Unsynced).unwrap();
         let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
         let mut check = StreamingCheck::open(&directory, Recorder::create(&directory, options).unwrap(), None).unwrap();
-        (0..4).for_each(|_| check.check_open_slot().unwrap());
+        (0..report_slot).for_each(|_| check.check_open_slot().unwrap());
+        write_checked_json(&path, &HostState { time: start + 1, ..state }, Durability::Unsynced).unwrap();
+        (report_slot..4).for_each(|_| check.check_open_slot().unwrap());
         let failures = check.finish(EngineReport::default()).unwrap().unplanned_failures;
         let failures = Vec::from_iter(failures.into_iter().map(|failure| (failure.kind, failure.slot, failure.nodes)));
         assert_eq!(failures, [(FailureKind::NodeStopped, 2, vec![4])]);

@@ -50,10 +50,35 @@ impl StopHistory {
     }
 }
 
+/// The time before which the check has all stops of one host. A slow disk delays the reports, and the check does not wait.
+#[derive(Default)]
+pub struct StopCursor(Option<Nanos>);
+
+impl StopCursor {
+    /// Returns the times whose stops the check of `slot_times` takes from the report of `report_time`. They include those
+    /// that the reports at earlier checks had not reached.
+    pub fn take_times(&mut self, slot_times: Range<Nanos>, report_time: Nanos) -> Range<Nanos> {
+        let complete_time = self.0.get_or_insert(slot_times.start);
+        if report_time <= *complete_time {
+            return slot_times;
+        }
+        std::mem::replace(complete_time, report_time.min(slot_times.end)).min(slot_times.start)..slot_times.end
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::plan::HostState;
+
+    #[test]
+    fn cursor_repeats_only_the_times_that_a_late_report_adds() {
+        let mut cursor = StopCursor::default();
+        // An unreadable report has the time 0.
+        let reports = [(2, 35), (3, 38), (4, 38), (5, 0), (6, 71), (7, 80)];
+        let starts = reports.map(|(slot, report_time)| cursor.take_times(10 * slot..10 * slot + 10, report_time).start);
+        assert_eq!(starts, [20, 30, 40, 50, 38, 70]);
+    }
 
     #[test]
     fn ended_stops_outlast_their_agent_and_cover_only_their_own_slots_and_nodes() {

@@ -21,7 +21,7 @@ use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
 use crate::check_loop::MAX_UNCHECKED_SLOTS;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, Plan};
-use crate::stops::StopHistory;
+use crate::stops::{StopCursor, StopHistory};
 use crate::tail::{EventSource, record_entry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,6 +43,9 @@ struct HostBuffer {
     is_loss_recorded: bool,
     flush_history: FlushHistory,
     stops: StopHistory,
+    /// The time of the report that `stops` is from.
+    report_time: Nanos,
+    stop_cursor: StopCursor,
 }
 
 impl HostBuffer {
@@ -135,6 +138,8 @@ impl RemoteEvents {
                 is_loss_recorded: false,
                 flush_history: flush_histories.get(host_index).cloned().unwrap_or_default(),
                 stops: StopHistory::default(),
+                report_time: 0,
+                stop_cursor: StopCursor::default(),
             }));
             let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
             thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
@@ -167,7 +172,9 @@ impl RemoteEvents {
     /// Records the nodes that were stopped in the slot that ends at `slot_end`.
     fn record_stops(&self, slot_end: Nanos, collector: &mut EventCollector) {
         for (buffer, index) in self.buffers.iter().zip(0..) {
-            buffer.lock().stops.record_failures(index, slot_end - self.slot_duration..slot_end, collector);
+            let HostBuffer { stops, report_time, stop_cursor, .. } = &mut *buffer.lock();
+            let times = stop_cursor.take_times(slot_end - self.slot_duration..slot_end, *report_time);
+            stops.record_failures(index, times, collector);
         }
     }
 
@@ -237,6 +244,7 @@ fn gather_events(
                 (buffer.end_time, buffer.has_later_entries) = (batch.end_time, batch.has_later_entries);
                 buffer.is_loss_recorded = false;
                 buffer.stops.clone_from(&batch.report.0.state.stops);
+                buffer.report_time = batch.report.0.state.time;
                 if let Some(links) = batch.links {
                     buffer.links_end_time = links.end_time;
                     buffer.link_cuts.add_cuts(links.cuts);
@@ -336,6 +344,8 @@ mod tests {
             is_loss_recorded: false,
             flush_history: FlushHistory::default(),
             stops: StopHistory::default(),
+            report_time: 0,
+            stop_cursor: StopCursor::default(),
         }
     }
 

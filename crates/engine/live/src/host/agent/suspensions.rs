@@ -31,7 +31,9 @@ impl SuspensionDetector {
         self.recent_gaps.retain(|&(_, end)| now - end <= MAX_SIGNAL_DELAY);
         self.recent_gaps.extend((now - start > MAX_IDLE_GAP).then_some((start, now)));
         if has_continued {
-            return self.recent_gaps.drain(..).max_by_key(|&(start, end)| end - start);
+            // A suspension that leaves no longer gap is in this wait or the previous one.
+            let longest_gap = self.recent_gaps.drain(..).max_by_key(|&(start, end)| end - start);
+            return longest_gap.or(Some((start - MAX_IDLE_GAP, now)));
         }
         (now - start > MIN_SUSPENSION_DURATION).then_some((start, now))
     }
@@ -59,7 +61,14 @@ mod tests {
         }
         assert_eq!(list_suspensions(&times, Some(1420)), [(890, 1400)]);
         assert_eq!(list_suspensions(&times, None), []);
-        assert_eq!(list_suspensions(&[0, 20, 40], Some(40)), []);
         assert_eq!(list_suspensions(&[0, 1300, 1320], None), [(0, 1300)]);
+    }
+
+    #[test]
+    fn sigcont_without_a_long_gap_is_a_suspension_during_the_last_waits() {
+        let times = [100, 120, 150, 151, 171];
+        assert_eq!(list_suspensions(&times, Some(150)), [(80, 150)]);
+        assert_eq!(list_suspensions(&times, Some(151)), [(110, 151)]);
+        assert_eq!(list_suspensions(&times, None), []);
     }
 }
