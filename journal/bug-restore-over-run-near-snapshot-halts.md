@@ -8,9 +8,14 @@ forbids. `resume` accepted it, and no further slot was saved.
 **Cause.** `compare_store_files` tolerates files of one slot, or 2 s on the wall clock, after the end of the clock, and more after clock
 offsets. The snapshot of slot 16 of the abandoned chain is within that.
 
-**Fix.** None has been tried yet. A snapshot block is committed, so a snapshot file above every lock of the run could be refused without any
-clock.
+**Fix.** A store creates archive and snapshot files only for committed slots, so a file of slot S proves that a quorum has flushed a lock in
+slot S or later. `find_file_above_locks` gives that slot to the comparison of locks, which needs no clock.
 
-**Tests.** `snapshot_above_every_lock_is_refused` is expected to fail.
+**Where else.** A kill or a power loss can keep a file and erase its commit from the log, but not the voters' locks, which precede their votes. Recorded
+and declared disk losses stay exempt. One machine and several hosts share the comparison.
+
+**Tests.** `snapshot_above_every_lock_is_refused`, which failed before, and its twin `snapshot_of_a_commit_that_no_log_shows_is_accepted_if_its_voters_have_their_locks`.
+`store_file_of_a_slot_that_no_clock_had_reached_is_refused` required that files above every lock are accepted. It keeps its cases and results, and the other validators now have
+their locks in the file's slot. The script passes on both clocks, and so does its control.
 
 **Cost.** None.

@@ -40,6 +40,7 @@ pub fn find_old_copy(config: &Config, evidence: EvidenceEnd, hosts: &[StoppedHos
         .or_else(|| find_missing_voter(config, saved_slot, hosts))
         .or_else(|| compare_certificates(config, hosts))
         .or_else(|| compare_store_files(config, hosts))
+        .or_else(|| find_file_above_locks(config, hosts))
 }
 
 /// No protocol clock passes the limit of any host, so every later time proves that the limit is from an old copy.
@@ -68,10 +69,14 @@ fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Op
     let validators = nodes.filter(|(_, data)| config.is_validator(data.node));
     let (holders, mut stale_validators): (Vec<_>, Vec<_>) =
         validators.partition(|(_, node)| node.lock_slot > saved_slot);
+    let lost_store_count = (stale_validators.iter())
+        .filter(|(host, node)| host.is_lost || (!node.is_store_intact && node.disk_loss_slot.is_none()))
+        .count();
     stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(saved_slot));
     let is_tolerated = holders.len() + config.get_witness_threshold() > config.get_quorum();
-    // That many need not have voted.
-    let is_explained = stale_validators.len() <= config.validator_count as usize - config.get_quorum();
+    // That many need not have voted. Declared and erased stores together may not be a quorum, just as neither kind alone may.
+    let is_explained = stale_validators.len() <= config.validator_count as usize - config.get_quorum()
+        && lost_store_count < config.get_quorum();
     let (host, oldest) = stale_validators.iter().min_by_key(|(_, node)| node.lock_slot)?;
     let store_state = match oldest.is_store_intact {
         true => format!("ends in slot {}", oldest.lock_slot),
@@ -141,6 +146,21 @@ fn compare_store_files(config: &Config, hosts: &[StoppedHost]) -> Option<OldCopy
                 node.file_slot
             ),
         })
+    })
+}
+
+/// A store has files only of committed slots, so a quorum has flushed a lock in the slot of each file or later, even if a power
+/// loss has erased the commit from every log.
+fn find_file_above_locks(config: &Config, hosts: &[StoppedHost]) -> Option<OldCopy> {
+    let nodes = hosts.iter().flat_map(|host| host.data.nodes.iter().map(move |node| (host.index, node)));
+    let (host_index, node) = nodes.max_by_key(|(_, node)| node.file_slot)?;
+    compare_locks(config, node.file_slot - 1, hosts).map(|_| OldCopy {
+        host_index,
+        cause: format!(
+            "the store of node {} has a file of slot {}, which the locks of too few validators reach, as after a restore over \
+             the run",
+            node.node, node.file_slot
+        ),
     })
 }
 
@@ -239,7 +259,11 @@ mod tests {
     fn store_file_of_a_slot_that_no_clock_had_reached_is_refused() {
         for (file_slot, max_clock_offset, expected) in [(21, 0, None), (24, 0, Some(0)), (24, 100 * SECOND, None)] {
             let add_file = |data: &mut HostData| {
-                (data.nodes[0].file_slot, data.max_clock_offset) = (Slot(file_slot), max_clock_offset)
+                (data.nodes[0].file_slot, data.max_clock_offset) = (Slot(file_slot), max_clock_offset);
+                // The other validators have voted in that slot, so only the clock decides.
+                if data.nodes[0].node != NodeId(0) {
+                    data.nodes[0].lock_slot = Slot(file_slot);
+                }
             };
             assert_eq!(find_refused_host(20, [20; 7], add_file), expected);
         }
@@ -257,6 +281,43 @@ mod tests {
                 data.nodes[0] = NodeData { lock_slot: Slot(10), disk_loss_slot, is_store_intact, ..data.nodes[0] }
             };
             assert_eq!(find_refused_host(20, [20; 7], lose_votes), expected);
+        }
+    }
+
+    #[test]
+    fn erased_and_declared_stores_are_accepted_only_while_they_are_no_quorum() {
+        let config = Config::new_uniform(7, 2);
+        for (absent_count, declared_count) in (1..=7).flat_map(|count| (0..count.min(5)).map(move |it| (count, it))) {
+            let mut data: Vec<_> = (0..7).map(|index| create_host(&config, index, 20)).collect();
+            for host in &mut data[..absent_count] {
+                host.nodes[0] = NodeData { lock_slot: Slot::GENESIS, is_store_intact: false, ..host.nodes[0] };
+            }
+            let create_stopped_host =
+                |(index, data)| StoppedHost { index, data, reported_time: 0, is_lost: index < declared_count };
+            let hosts: Vec<_> = data.iter().enumerate().map(create_stopped_host).collect();
+            let is_refused = find_old_copy(&config, EvidenceEnd::default(), &hosts).is_some();
+            assert_eq!(
+                is_refused,
+                absent_count >= 5,
+                "{absent_count} absent stores, of which {declared_count} are declared"
+            );
+        }
+    }
+
+    #[test]
+    fn snapshot_of_a_commit_that_no_log_shows_is_accepted_if_its_voters_have_their_locks() {
+        for (lock_slots, disk_loss_slot, is_refused) in [
+            ([15, 15, 16, 16, 16, 16, 16], None, false),
+            ([15, 15, 0, 0, 16, 16, 16], None, false),
+            ([15, 15, 0, 0, 0, 0, 0], Some(Slot(16)), false),
+            ([15, 15, 15, 15, 15, 16, 16], None, true),
+        ] {
+            let add_snapshot = |data: &mut HostData| {
+                let lock_slot = Slot(lock_slots[data.nodes[0].node.as_usize()]);
+                let disk_loss_slot = disk_loss_slot.filter(|_| lock_slot == Slot::GENESIS);
+                data.nodes[0] = NodeData { lock_slot, file_slot: Slot(16), disk_loss_slot, ..data.nodes[0] };
+            };
+            assert_eq!(find_refused_host(15, [15; 7], add_snapshot).is_some(), is_refused, "{lock_slots:?}");
         }
     }
 }

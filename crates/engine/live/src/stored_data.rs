@@ -185,7 +185,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the snapshot of slot 16 is accepted")]
     fn snapshot_above_every_lock_is_refused() {
         assert!(!is_snapshot_refused(8) && is_snapshot_refused(24));
         assert!(is_snapshot_refused(16), "the snapshot of slot 16 is accepted");
