@@ -6,13 +6,14 @@
 
 **Cause.** The old copy lowers the attempt's number, and 0.4.0 kept the hosts' later clock files. They looked like those that a restore over the run leaves.
 
-**Fix.** A host accepts and deletes them if an earlier version wrote its plan and an event log records more restarts than that plan's attempt number, which proves that the
-number was lowered. The times in the clock files cannot order the attempts, because the fast clock outruns wall time, and a copy need not keep modification times.
+**Fix.** A host accepts and deletes them if an earlier version wrote its plan and an event log records a restart for every clock file but the first, which a log from a
+backup does not. The times in the clock files cannot order the attempts, because the fast clock outruns wall time, and a copy need not keep modification times.
 
-**Where else.** One machine has one plan, so its number is never lowered. A backup of such a run of 0.4.0 that is restored over it is not recognized by its clock files.
-If 0.4.0 refused so many starts before the copy that the restarts do not exceed the number, the run is still refused: delete the clock files that the error names.
+**Where else.** One machine has one plan, so its number is never lowered. The first fix compared the restarts with the attempt's number, which also counts failed starts. It
+refused such a run after failed starts, and accepted a backup of one that was restored over it.
 
 **Tests.** `clock_file_that_version_0_4_0_kept_after_lowering_the_attempt_is_accepted`, which fails without the fix. Its twin is
 `host_directory_with_files_of_an_abandoned_attempt_is_refused`. The finder's script passes.
+`clock_file_that_version_0_4_0_kept_is_accepted_after_failed_starts` and `clock_file_without_a_restart_is_refused_after_version_0_4_0_has_lowered_the_attempt` fail with the first fix.
 
 **Cost.** None.

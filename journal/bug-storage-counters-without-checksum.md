@@ -11,7 +11,7 @@ old copy, and a raised `audited-slot.json` let validators delete shards before t
 still read; no flipped bit turns an object into one.
 
 **Where else.** `disk-fault.json`, `plan.json` and `state.json` have the checksum too. `clock-<attempt>.json` stays a bare number, because the manual gives it to
-clients, and every `resume` that starts nodes chooses a new value.
+clients, and every `resume` that starts nodes chooses a new value. Beside running hosts, [their value decides](bug-restore-clock-file-steps-hosts.md).
 
 **Tests.** `corrupt_time_bound_is_not_accepted` and `corrupt_audited_slot_releases_no_unaudited_shard`, which failed before, `every_flipped_bit_is_detected`, and
 `plan_with_a_changed_digit_is_not_accepted`, which was not run without the fix.

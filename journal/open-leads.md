@@ -7,7 +7,3 @@ Independent tests by models saw these once, or read them from the code, during t
 - `omit-proof` beside equivocating validators drops timely proofs under the weaker rules. Under `frozen-only`, with 5 of 19 validators equivocating and a `delay` of 62 ms, it drops 3 in 40 slots, and validity is reported to hold.
 - Under `committee`, pauses and losses beside an equivocator cost 68 slots in several runs, against 56 on d7211fa. In the run that we repeated, each of two pauses costs one more slot.
 - With 4 MB proofs, `whole` gossip, packet loss and exactly Q validators up, most slots are empty, and a check can stay incomplete. Those runs report overloaded links, which is a documented limit.
-
-## Operation
-
-- Once, the port of a host was still in use seconds after SIGKILL of that host, so `resume` exited with 2. `bind_listener` tries once, while the ports of nodes on one machine get 5 s. What held the port is unknown.

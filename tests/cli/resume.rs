@@ -393,8 +393,8 @@ fn resume_host_fixture(workspace: &Workspace) -> Output {
     workspace.execute(&format!("resume out --first-port {} --launcher ./launch", options.rsplit(' ').next().unwrap()))
 }
 
-#[test]
-fn clock_file_that_version_0_4_0_kept_after_lowering_the_attempt_is_accepted() {
+/// Returns the fixture `hosts-interrupted` and the directory of its host 1, which has one restart and a later clock file.
+fn extract_run_with_lowered_attempt() -> (Workspace, PathBuf) {
     let workspace = extract_run("0.4.0", "hosts-interrupted");
     let host_path = workspace.get_path("out/host-data/host-1");
     fs::write(host_path.join("clock-2.json"), "1").unwrap();
@@ -409,9 +409,82 @@ fn clock_file_that_version_0_4_0_kept_after_lowering_the_attempt_is_accepted() {
     let mut log = EventLogWriter::open(&log_path).unwrap();
     log.append_entry(&LogEntry { time, item: LogItem::Measurement(restart) });
     log.write_frames().unwrap();
-    drop(log);
+    (workspace, host_path)
+}
+
+#[test]
+fn clock_file_that_version_0_4_0_kept_after_lowering_the_attempt_is_accepted() {
+    let (workspace, host_path) = extract_run_with_lowered_attempt();
     workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
     assert!(!host_path.join("clock-2.json").exists());
+}
+
+#[test]
+fn clock_file_that_version_0_4_0_kept_is_accepted_after_failed_starts() {
+    let (workspace, _) = extract_run_with_lowered_attempt();
+    for name in ["out/plan.json", "out/host-data/host-0/plan.json", "out/host-data/host-1/plan.json"] {
+        let mut plan = read_json(&workspace, name);
+        plan["attempt"] = 1.into();
+        fs::write(workspace.get_path(name), plan.to_string()).unwrap();
+    }
+    workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
+}
+
+#[test]
+fn clock_file_without_a_restart_is_refused_after_version_0_4_0_has_lowered_the_attempt() {
+    let (workspace, host_path) = extract_run_with_lowered_attempt();
+    fs::write(host_path.join("clock-3.json"), "1").unwrap();
+    assert_output(&resume_host_fixture(&workspace), 2, "is of a later start");
+}
+
+#[test]
+fn changed_key_is_refused_before_any_file_changes() {
+    let workspace = extract_run("0.2.0", "live-interrupted");
+    copy_directory(&workspace, "out", "backup");
+    for key in ["signing_keys", "transport_key"] {
+        let name = "out/nodes/validator-1/secrets.json";
+        let mut secrets = read_json(&workspace, name);
+        secrets["contents"][key] = "0".repeat(64).into();
+        fs::write(workspace.get_path(name), secrets.to_string()).unwrap();
+        assert_refusal(&workspace, "", &format!("`{key}` of node 1 in"));
+    }
+}
+
+#[test]
+fn host_writes_absent_and_corrupt_secret_files_again() {
+    let workspace = extract_run("0.4.0", "hosts-interrupted");
+    fs::remove_file(workspace.get_path("out/host-data/host-1/nodes/validator-1/secrets.json")).unwrap();
+    fs::write(workspace.get_path("out/host-data/host-0/nodes/validator-0/secrets.json"), "").unwrap();
+    workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
+}
+
+#[test]
+fn host_waits_for_a_port_that_a_killed_process_still_has() {
+    let (workspace, (options, _ports)) = (extract_run("0.4.0", "hosts-interrupted"), create_host_options());
+    let first_port = options.rsplit(' ').next().unwrap();
+    let listener = std::net::TcpListener::bind(format!("127.0.0.2:{first_port}")).unwrap();
+    let lock_path = workspace.get_path("out/host-data/host-1/hosts/1/lock");
+    fs::remove_file(&lock_path).unwrap();
+    write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+    let run = workspace.spawn(&format!("resume out --first-port {first_port} --launcher ./launch"));
+    wait_until("host 1 has locked its directory", || lock_path.exists());
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    drop(listener);
+    workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+}
+
+#[test]
+fn resume_beside_running_hosts_does_not_need_its_clock_file() {
+    let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 3);
+    kill_process(run);
+    let slot = workspace.open_run().read_rows().unwrap().len() as u64 + 12;
+    fs::write(workspace.get_path("out/clock-0.json"), "").unwrap();
+    let _run = workspace.spawn("resume out");
+    workspace.wait_for_saved_slot(0, slot);
+    assert_eq!(read_json(&workspace, "out/plan.json")["attempt"], 0);
+    assert!(read_json(&workspace, "out/clock-0.json").is_i64());
 }
 
 #[test]

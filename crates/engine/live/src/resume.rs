@@ -11,6 +11,7 @@ use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation, Secrets};
 use slotsim_results::{FailureKind, Measurement, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_types::NodeId;
 
 use crate::checking::{StreamingCheck, create_recorder_options};
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
@@ -21,8 +22,8 @@ use crate::migration::{is_evidence_unwritten, restore_builder_states};
 use crate::plan::{HostState, Plan, Restart};
 use crate::preflight::check_coordinator_disk;
 use crate::remote::{
-    Bundle, ClusterClient, Launcher, StartFiles, are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts,
-    take_over_hosts,
+    Bundle, ClusterClient, Launcher, StartFiles, are_hosts_silent, check_lost_hosts, find_resumable_plan,
+    find_running_plan, release_hosts, take_over_hosts,
 };
 use crate::setup::{parse_scenario, reserve_loopback_ports};
 use crate::stored_data::{HostData, iter_log_entries};
@@ -127,6 +128,30 @@ fn check_scenario_file(directory: &RunDirectory, genesis: &Genesis) -> Result<()
     Ok(())
 }
 
+/// Fails if a key in `secrets`, which is indexed by node id, was changed. `get_path` returns the file with the keys of a node.
+fn check_secrets(
+    genesis: &Genesis,
+    clock: ClockMode,
+    secrets: &[Secrets],
+    get_path: impl Fn(NodeId) -> PathBuf,
+) -> Result<()> {
+    for (node, Secrets { signing_keys, transport_key }) in iter_nodes(&genesis.config).zip(secrets) {
+        let path = get_path(node);
+        ensure!(
+            genesis.public_keys.matches_secret_key(node, signing_keys),
+            "`signing_keys` of node {node} in {} does not match genesis.json; restore these files",
+            path.display()
+        );
+        // Only the wall clock uses this key.
+        ensure!(
+            clock != ClockMode::Wall || secrets.iter().filter(|it| it.transport_key == *transport_key).nth(1).is_some(),
+            "`transport_key` of node {node} in {} differs from that of the other nodes; copy their value",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 /// Prepares a run on one machine that ended before it started a node.
 fn prepare_unstarted_run(directory: &RunDirectory, plan: &Plan) -> Result<PreparedRun> {
     let deployment = Deployment {
@@ -164,9 +189,10 @@ impl InterruptedRun<'_, '_> {
             "{} has files of a later start than its plan.json, as after a restore over the run; {remedy}",
             root.display()
         );
-        for node in iter_nodes(config) {
-            Secrets::read_file(&layout.get_node_arguments(config, node).secrets)?;
-        }
+        let get_path = |node| layout.get_node_arguments(config, node).secrets;
+        let secrets: Vec<_> =
+            iter_nodes(config).map(|node| Secrets::read_file(&get_path(node))).collect::<Result<_>>()?;
+        check_secrets(&self.genesis, plan.clock, &secrets, get_path)?;
         let data = HostData::read(layout, config, &self.scenario, plan, 0)?;
         let host = StoppedHost { index: 0, data: &data, reported_time: 0, is_lost: false };
         if let Some(OldCopy { cause, .. }) = find_old_copy(config, evidence, &[host]) {
@@ -228,11 +254,17 @@ impl InterruptedRun<'_, '_> {
         let launcher = Launcher::select(&self.layout, changes);
         self.follow_relocated_hosts(&mut bundle, changes)?;
         self.wait_for_silent_hosts(&bundle, changes);
-        if let Some(running_plan) = find_running_plan(&bundle.cluster) {
+        if let Some(running_plan) = find_resumable_plan(&bundle.cluster, &self.plan) {
             // The run directory may be a copy that is older than the hosts' plan.
             if running_plan.get_precedence() > self.plan.get_precedence() {
                 self.plan = running_plan;
                 changes.update_plan(&mut self.plan);
+                self.plan.write_clock(&self.layout)?;
+            } else if running_plan.attempt == self.plan.attempt
+                && running_plan.genesis_unix_nanos.is_some_and(|time| Some(time) != self.plan.genesis_unix_nanos)
+            {
+                // The clock file is absent or corrupt, or was written by a machine with another system time.
+                self.plan.genesis_unix_nanos = running_plan.genesis_unix_nanos;
                 self.plan.write_clock(&self.layout)?;
             }
             // Before the start time is chosen, the hosts of the previous launcher may not all have started.
@@ -259,6 +291,8 @@ impl InterruptedRun<'_, '_> {
 
         ensure!(!self.options.interrupt.load(Ordering::Relaxed), "interrupted before the hosts were started");
         let launcher = launcher.map_err(StartError::from)?;
+        check_secrets(&self.genesis, self.plan.clock, &bundle.secrets, |_| self.layout.get_bundle_path())
+            .map_err(StartError::from)?;
         let has_started = self.plan.has_started();
         self.plan.begin_attempt();
         self.relocate_hosts(&mut bundle, changes).map_err(StartError::from)?;

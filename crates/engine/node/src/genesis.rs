@@ -38,7 +38,7 @@ pub struct Genesis {
 }
 
 /// The key with which the nodes of a run authenticate their frames.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransportKey(#[serde(with = "hex")] pub(crate) [u8; 32]);
 
 /// The contents of one node's secret file.

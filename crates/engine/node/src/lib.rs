@@ -33,6 +33,6 @@ pub use genesis_cache::DecodedGenesis;
 pub use launch::{
     CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX,
 };
-pub use ports::{NodeAddress, PortReservation};
+pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
 pub use store_fingerprint::{mark_store_replaced, may_store_lack_data};

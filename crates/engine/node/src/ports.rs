@@ -7,6 +7,7 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant};
@@ -70,19 +71,27 @@ impl PortReservation {
         let first_ports: BTreeSet<u16> =
             iter_sockets().map(|address| address.port() - address.port() % BLOCK_PORT_COUNT).collect();
         let guards = first_ports.into_iter().map(|port| bind_guard(port).ok()).collect::<Option<_>>()?;
-        let deadline = Instant::now() + RECLAIM_TIMEOUT;
-        while !iter_sockets().all(|address| is_free(&address)) {
-            if Instant::now() > deadline {
-                return None;
-            }
-            std::thread::sleep(RECLAIM_TIMEOUT / 100);
-        }
-        Some(PortReservation { _guards: guards, addresses: addresses.to_vec() })
+        wait_for_ports(iter_sockets()).then(|| PortReservation { _guards: guards, addresses: addresses.to_vec() })
     }
 
     pub fn get_addresses(&self) -> &[NodeAddress] {
         &self.addresses
     }
+}
+
+/// Waits up to `RECLAIM_TIMEOUT` while one of `addresses` is in use. Returns whether each could then be bound.
+pub fn wait_for_ports(addresses: impl IntoIterator<Item = SocketAddr>) -> bool {
+    let deadline = Instant::now() + RECLAIM_TIMEOUT;
+    addresses.into_iter().all(|address| {
+        loop {
+            match probe_port(&address) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() <= deadline => {
+                    std::thread::sleep(RECLAIM_TIMEOUT / 100)
+                }
+                result => return result.is_ok(),
+            }
+        }
+    })
 }
 
 fn read_ephemeral_ports() -> Result<RangeInclusive<u16>> {
@@ -97,7 +106,12 @@ fn bind_guard(first_port: u16) -> std::io::Result<UdpSocket> {
 }
 
 fn is_free(address: &SocketAddr) -> bool {
-    TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+    probe_port(address).is_ok()
+}
+
+fn probe_port(address: &SocketAddr) -> io::Result<()> {
+    TcpListener::bind(address)?;
+    UdpSocket::bind(address).map(drop)
 }
 
 #[cfg(test)]

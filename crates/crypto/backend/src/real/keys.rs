@@ -56,6 +56,12 @@ impl PublicKeys {
         Digest::compute("slotsim/public-keys", self)
     }
 
+    /// Returns whether `secret_key` is that of `node`.
+    pub fn matches_secret_key(&self, node: NodeId, secret_key: &SecretKey) -> bool {
+        self.ed25519.as_chunks().0.get(node.as_usize())
+            == Some(&secret_key.derive_signing_keys().get_ed25519_public_key())
+    }
+
     pub(super) fn get_ed25519_keys(&self, config: &Config) -> Result<&[[u8; 32]], BackendError> {
         split_keys("Ed25519", &self.ed25519, config.get_node_count())
     }

@@ -79,11 +79,9 @@ impl<'a> HostDirectory<'a> {
         // A node that has moved here has no files until its first start, and counts as having lost its disk without them.
         let is_original = |node: &NodeId| plan.membership.moves.iter().all(|node_move| node_move.node != *node);
         for node in plan.list_host_nodes(config, index).into_iter().filter(is_original) {
-            let arguments = layout.get_node_arguments(config, node);
-            // An absent store is a lost disk. The coordinator refuses the restart if there are too many.
-            for path in [arguments.secrets, arguments.event_log] {
-                ensure!(path.exists(), "{} is absent; {remedy}", path.display());
-            }
+            // An absent store is a lost disk, of which the coordinator refuses too many. The bundle has the keys.
+            let path = layout.get_node_arguments(config, node).event_log;
+            ensure!(path.exists(), "{} is absent; {remedy}", path.display());
         }
         Ok(())
     }
@@ -105,7 +103,8 @@ impl<'a> HostDirectory<'a> {
     }
 
     /// Returns whether a version before 0.5.0, whose plan has no checksum, has continued from an old copy of the run directory.
-    /// It kept the later clock files. An event log then has more restarts than the attempt of `stored_plan` counts.
+    /// It kept the later clock files. An event log then has a restart for every clock file but the first, the later ones
+    /// included. A log that was restored from a copy lacks those of the abandoned attempts.
     fn has_obsolete_clock_files(&self, layout: &Layout, stored_plan: &Plan) -> Result<bool> {
         let config = &self.bundle.genesis.config;
         let is_restart = |entry: &LogEntry| {
@@ -114,8 +113,9 @@ impl<'a> HostDirectory<'a> {
         let count_restarts =
             |node| iter_log_entries(&layout.get_node_arguments(config, node).event_log).filter(is_restart).count();
         let nodes = stored_plan.list_host_nodes(config, self.host_index);
+        let restart_count = layout.list_later_clock_paths(0)?.len();
         Ok(read_json::<Value>(&layout.get_plan_path())?.is_some_and(|plan| plan["checksum"].is_null())
-            && nodes.into_iter().any(|node| count_restarts(node) > stored_plan.attempt as usize))
+            && nodes.into_iter().any(|node| count_restarts(node) >= restart_count))
     }
 
     pub fn create_layout(&self) -> Result<Layout> {

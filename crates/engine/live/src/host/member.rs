@@ -1,5 +1,6 @@
 //! One of several hosts: the host agent, with the services that connect it to the rest of the run.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
@@ -8,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use slotsim_clock::ClockMode;
+use slotsim_node::wait_for_ports;
 
 use super::Host;
 use super::agent::AgentEvent;
@@ -91,6 +94,18 @@ fn watch_for_exclusion(service: Arc<DataService>, cluster: ClusterSettings, host
     });
 }
 
+/// Returns the addresses on which host `host_index` and its nodes listen.
+fn list_host_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<SocketAddr> {
+    let Bundle { cluster, genesis, .. } = bundle;
+    let api_addresses = plan.membership.list_api_addresses(&genesis.addresses);
+    let mut addresses = vec![cluster.host_addresses[host_index]];
+    for node in plan.list_host_nodes(&genesis.config, host_index) {
+        addresses.push(api_addresses[node.as_usize()]);
+        addresses.extend((plan.clock == ClockMode::Wall).then_some(genesis.addresses[node.as_usize()].peer));
+    }
+    addresses
+}
+
 fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
     let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
     let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
@@ -122,6 +137,8 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
 
     let layout = directory.create_layout()?;
     let mut host = Host::open(layout.clone(), host_index, bundle.genesis.clone(), Some(bundle.clone()), &mut plan)?;
+    // A killed process keeps its ports until its disk I/O has ended. Whatever binds a port that stays in use reports the error.
+    wait_for_ports(list_host_ports(bundle, &plan, host_index));
     host.state.estimated_time_ratio = preflight.estimate_time_ratio();
     shared_plan.lock().clock_table.clone_from(&plan.clock_table);
     directory.remove_other_run(&layout)?;

@@ -39,6 +39,6 @@ pub use messages::HostReport;
 pub use messages::{Json, Request};
 pub use plan_client::{ClockFigures, PlanClient, report_failure};
 pub use plan_delivery::{check_ownership, deliver_plan, take_over_hosts};
-pub use restart::{are_hosts_silent, check_lost_hosts, find_running_plan, release_hosts};
+pub use restart::{are_hosts_silent, check_lost_hosts, find_resumable_plan, find_running_plan, release_hosts};
 pub use start_files::StartFiles;
 pub use survey_client::SurveyClient;

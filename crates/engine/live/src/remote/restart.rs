@@ -10,6 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use slotsim_channel::Client;
 use slotsim_types::{Config, Nanos};
 
 use super::bundle::ClusterSettings;
@@ -24,16 +25,31 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Sends `request` to all hosts at once, and returns the responses in the order of the hosts.
 fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Result<Plan>> {
-    call_hosts(cluster, |mut client| {
-        let response: PlanResponse = client.send_request(request)?;
-        let clock_offset = get_unix_nanos() - response.unix_nanos;
-        Ok(Plan { genesis_unix_nanos: response.genesis_unix_nanos.map(|time| time + clock_offset), ..response.plan.0 })
-    })
+    call_hosts(cluster, |client| request_plan(client, request, None))
+}
+
+/// Returns a host's plan, with the start of slot 0 on this machine's clock. The response tells that only to within the
+/// duration of the request, so `stored_genesis` is kept if it is in that range.
+fn request_plan(mut client: Client, request: &Request, stored_genesis: Option<i64>) -> Result<Plan> {
+    let sent_at = get_unix_nanos();
+    let response: PlanResponse = client.send_request(request)?;
+    let clock_offsets = [sent_at, get_unix_nanos()].map(|time| time - response.unix_nanos);
+    let genesis_unix_nanos = response.genesis_unix_nanos.map(|time| {
+        let [earliest, latest] = clock_offsets.map(|offset| time + offset);
+        stored_genesis.filter(|stored| (earliest..=latest).contains(stored)).unwrap_or(latest)
+    });
+    Ok(Plan { genesis_unix_nanos, ..response.plan.0 })
+}
+
+/// Like [`find_running_plan`], but keeps the start of slot 0 of `stored_plan` if the hosts confirm it.
+pub fn find_resumable_plan(cluster: &ClusterSettings, stored_plan: &Plan) -> Option<Plan> {
+    let plans = call_hosts(cluster, |client| request_plan(client, &Request::Plan, stored_plan.genesis_unix_nanos));
+    plans.into_iter().flatten().max_by_key(Plan::get_precedence)
 }
 
 /// Returns the newest plan of the hosts that answer; `None` if none does.
 pub fn find_running_plan(cluster: &ClusterSettings) -> Option<Plan> {
-    request_plans(cluster, &Request::Plan).into_iter().flatten().max_by_key(Plan::get_precedence)
+    find_resumable_plan(cluster, &Plan::default())
 }
 
 /// Returns whether every remaining host of `plan` neither answers nor refuses a connection, so that all may still be running.
@@ -115,10 +131,14 @@ pub fn find_interruption_time(
 
 #[cfg(test)]
 mod tests {
-    use slotsim_types::NodeId;
+    use std::net::TcpListener;
+
+    use slotsim_channel::{ServiceKey, serve_requests};
+    use slotsim_types::{NodeId, SECOND};
 
     use super::*;
     use crate::membership::NodeMove;
+    use crate::remote::Json;
 
     #[test]
     fn lost_hosts_may_not_hold_a_quorum_after_a_failover() {
@@ -129,6 +149,23 @@ mod tests {
         for (lost_hosts, expected) in [(&[0, 1, 2][..], "4 of 6 validators"), (&[0, 1, 2, 3, 4], "every host")] {
             let error = check_lost_hosts(&plan, &config, lost_hosts).unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn stored_start_of_slot_0_is_kept_exactly_unless_the_hosts_contradict_it() {
+        const HOUR: Nanos = 3600 * SECOND;
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        // The host's clock is an hour ahead, so slot 0 began at time 0 on this one.
+        serve_requests(listener, key, None, |_: Request| {
+            let (plan, unix_nanos) = (Json(Plan::default()), get_unix_nanos() + HOUR);
+            Ok(borsh::to_vec(&PlanResponse { plan, genesis_unix_nanos: Some(HOUR), unix_nanos })?)
+        });
+        let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address] };
+        for (stored, expected) in [(Some(0), 0..1), (Some(HOUR), 0..HOUR), (Some(-HOUR), 0..HOUR), (None, 0..HOUR)] {
+            let plan = find_resumable_plan(&cluster, &Plan { genesis_unix_nanos: stored, ..Plan::default() }).unwrap();
+            assert!(expected.contains(&plan.genesis_unix_nanos.unwrap()), "{stored:?}: {plan:?}");
         }
     }
 }

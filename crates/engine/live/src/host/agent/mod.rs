@@ -260,7 +260,11 @@ impl Agent {
             return Ok(());
         }
         let Ok(plan) = Plan::read(&self.context.layout) else { return Ok(()) };
-        let genesis_unix_nanos = plan.genesis_unix_nanos.or(self.plan.genesis_unix_nanos);
+        // Only several hosts correct the start of slot 0. On one machine another value is from a corrupt clock file.
+        let genesis_unix_nanos = match self.plan.genesis_unix_nanos {
+            Some(time) if plan.hosts.is_empty() => Some(time),
+            known_time => plan.genesis_unix_nanos.or(known_time),
+        };
         let plan = Plan { genesis_unix_nanos, clock_table: self.plan.clock_table.clone(), ..plan };
         self.timeline.update_schedule(&self.scenario, &plan)?;
         if let Some(bundle) = &self.context.bundle {
