@@ -6,8 +6,8 @@
 
 **Cause.** The refusal took the format version to mean a stored run.
 
-**Fix.** `Scenario::load` refuses such a share in every format. `slotsim fault` still accepts one in a run of format 3 or earlier, where it labels no row.
+**Fix.** `Scenario::load` refuses such a share in every format. So does `slotsim fault`, which had the same mistake. A stored command is replayed as before.
 
-**Test.** `new_run_of_an_earlier_format_refuses_a_share_without_a_node`. It was not run without the fix.
+**Test.** `new_run_of_an_earlier_format_refuses_a_share_without_a_node` and `new_command_in_a_run_of_an_earlier_format_refuses_a_share_without_a_node`. They were not run without the fix.
 
 **Cost.** Such a `scenario.toml` of 0.4.0 needs an edit before it runs again.

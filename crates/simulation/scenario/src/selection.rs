@@ -38,7 +38,7 @@ pub enum LabelKind {
 }
 
 /// The region and the link class of every node.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct NodeLabels {
     /// Of the scenario. A stored run must keep its selections.
     pub format_version: u32,

@@ -97,6 +97,13 @@ impl FaultSchedule {
     /// replayed without this check.
     pub fn apply_new_command(&self, command: &FaultCommand) -> Result<FaultSchedule, ScenarioError> {
         let schedule = self.apply_command(command)?;
+        if let FaultChange::Add(settings) = &command.change {
+            // The scenario of a stored run may have a share that selects no node, but a new command may not.
+            let labels = Arc::new(NodeLabels { is_new_run: true, ..NodeLabels::clone(&self.context.labels) });
+            let seed = schedule.faults[self.faults.len()].timing.seed;
+            Fault::new(settings, &FaultContext { labels, ..self.context.clone() }, seed, command.time)
+                .map_err(|error| error.locate_at("fault", None))?;
+        }
         let slot = self.context.config.get_slot_at(command.time);
         if let Some(fault) = schedule.faults.get(self.faults.len())
             && fault.get_active_times(slot).is_none()

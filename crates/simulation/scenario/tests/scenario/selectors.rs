@@ -188,3 +188,19 @@ fn new_run_of_an_earlier_format_refuses_a_share_without_a_node() {
         slotsim_scenario::Scenario::load("quickstart", &crate::create_overrides(&assignments), &crate::VOTING_RULES);
     assert!(result.unwrap_err().to_string().contains("`10%` rounds down to none of the 7 validators"));
 }
+
+#[test]
+fn new_command_in_a_run_of_an_earlier_format_refuses_a_share_without_a_node() {
+    let scenario = parse_scenario("format_version = 3\nvalidators.count = 7");
+    let schedule = scenario.get_fault_schedule();
+    for (kind, key) in [("crash", "validators"), ("partition", "groups.0.validators")] {
+        let [empty_command, command] = ["10%", "15%"].map(|share| slotsim_scenario::FaultCommand {
+            time: 0,
+            change: slotsim_scenario::FaultChange::parse_add(kind, &[format!("{key}={share}")]).unwrap(),
+        });
+        let message = schedule.apply_new_command(&empty_command).unwrap_err().to_string();
+        assert!(message.contains("`10%` rounds down to none of the 7 validators"), "{message}");
+        schedule.apply_command(&empty_command).expect("a stored command is replayed");
+        schedule.apply_new_command(&command).unwrap();
+    }
+}
