@@ -15,7 +15,7 @@ Read from the code, by a model, and then measured.
 | 30 + 40 | 2 MB | Yes | 3.74 | 3.05 |
 
 The guess was that the builders hold the excess. Up to 1 GB of it was in the host's switch. A scenario that crashes builders now adds 20 payloads for each builder, and every
-validator adds 10 shards, which matter among few validators. Unplanned failures and `resume` stay outside the estimate, which covers scheduled outages.
+validator adds 10 shards, which matter among few validators. [Another entry](bug-restore-preflight-omits-resume.md) covers `resume`.
 
 **Disk.** Tracing 19 nodes for 60 slots added 1.15 MB to their event logs, a fifteenth of the trace's estimate. Each of several hosts now adds its share of a tenth. One machine adds a
 tenth of what exceeds the trace's limit, because the nodes keep logging.

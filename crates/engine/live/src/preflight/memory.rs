@@ -25,6 +25,8 @@ const REBUILT_PAYLOAD_COUNT: f64 = 1.5;
 const BUFFERED_SHARD_COUNT: f64 = 10.0;
 /// What a builder adds to itself, to the validators and to the switch while it replays payloads after a crash.
 const REPLAYED_PAYLOAD_COUNT: f64 = 20.0;
+/// The same for all builders together after `resume`. Every run counts it, so that one which fits can also be resumed.
+const RESUME_TOTAL_PAYLOAD_COUNT: f64 = 60.0;
 /// What a validator adds for verifying and coding a snapshot (journal/retention.md).
 const SNAPSHOT_BYTES: f64 = 8e6;
 /// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
@@ -70,7 +72,9 @@ impl MemoryEstimate {
         });
         let has_builder_crash = (scenario.get_settings().faults.iter())
             .any(|fault| fault.kind == FaultKind::Crash && fault.builders.is_some());
-        let replay_bytes = if has_builder_crash { REPLAYED_PAYLOAD_COUNT * payload_bytes } else { 0.0 };
+        let replayed_count = if has_builder_crash { REPLAYED_PAYLOAD_COUNT } else { 0.0 };
+        let replay_bytes =
+            replayed_count.max(RESUME_TOTAL_PAYLOAD_COUNT / f64::from(config.builder_count)) * payload_bytes;
         let proof_count = if config.gossip.mode == GossipMode::Whole { 0.0 } else { BUFFERED_PROOF_COUNT };
         let proof_bytes = proof_count * f64::from(config.proof_wire_bytes);
         let scenario_text = scenario.to_toml();
@@ -229,6 +233,10 @@ mod tests {
             (16, 8, 8, crash, 2.88e9),
             (4, 40, 2, crash, 2.67e9),
             (30, 40, 2, crash, 3.74e9),
+            // These were killed in slot 60 and resumed.
+            (3, 2, 8, "", 1.24e9),
+            (16, 8, 8, "", 2.36e9),
+            (4, 40, 2, "", 1.61e9),
         ] {
             let text = format!(
                 "slots = 42\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}\nfaults = [{fault}]\n\
