@@ -104,4 +104,36 @@ mod tests {
         let expected = "3 shards of the payload of slot 61 would remain, and 4 are required";
         assert_eq!(check_validators(5), Err(expected.into()));
     }
+
+    /// Holds every shard, and counts the reads.
+    struct CountingStores(usize);
+
+    impl SurveyedStores for CountingStores {
+        fn read_chain(&mut self, _node: NodeId, _after_slot: Slot) -> Result<Option<ChainSegment>> {
+            Ok(None)
+        }
+
+        fn count_holders(
+            &mut self,
+            nodes: &Bitmap,
+            payloads: &[PayloadId],
+            _search: ShardSearch,
+        ) -> Result<Vec<usize>> {
+            self.0 += nodes.len() * payloads.len();
+            Ok(vec![nodes.len(); payloads.len()])
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "which takes over 15 s at 1 GB/s")]
+    fn failover_of_a_long_run_reads_no_more_than_its_time_limit_allows() {
+        let config = create_unkeyed_config(&parse_scenario("validators.count = 16").unwrap());
+        let length = 2_000_000;
+        let payloads: Vec<_> =
+            (1..=10_000).map(|slot| PayloadId { slot: Slot(slot), commitment: Default::default(), length }).collect();
+        let mut stores = CountingStores(0);
+        check_holders(&config, &mut stores, &(0..12).map(NodeId).collect(), &payloads).unwrap();
+        let gigabytes = stores.0 as f64 * f64::from(config.get_shard_length(length)) / 1e9;
+        assert!(gigabytes <= 15.0, "the check reads {gigabytes} GB, which takes over 15 s at 1 GB/s");
+    }
 }
