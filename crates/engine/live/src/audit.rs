@@ -71,6 +71,7 @@ pub struct LocalStores {
     /// Indexed by node. Empty if every store must be readable.
     failure_detectors: Arc<[NodeFailureDetector]>,
     audited_slot_paths: BTreeSet<PathBuf>,
+    retention_slot_count: Option<u64>,
     is_parallel: AtomicBool,
     /// The error of the first read that was abandoned.
     failure: OnceLock<String>,
@@ -88,6 +89,7 @@ impl LocalStores {
             readers: iter_nodes(config).map(open_reader).collect(),
             failure_detectors: iter_nodes(config).map(create_detector).collect(),
             audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
+            retention_slot_count: config.custody_retention_slots,
             is_parallel: AtomicBool::new(true),
             failure: OnceLock::new(),
         }
@@ -104,6 +106,7 @@ impl LocalStores {
             readers: self.readers.clone(),
             failure_detectors: self.failure_detectors.clone(),
             audited_slot_paths: self.audited_slot_paths.clone(),
+            retention_slot_count: self.retention_slot_count,
             is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
             failure: OnceLock::new(),
         }
@@ -146,6 +149,18 @@ impl LocalStores {
         if is_required { self.read_required_store(validator, read) } else { self.read_store(validator, read) }
     }
 
+    /// Returns the highest slot that has left the custody of any store, and so bounds what they can have deleted.
+    fn find_last_deletable_slot(&self) -> Option<Slot> {
+        let slot_count = self.retention_slot_count?;
+        let find_slot = |node| {
+            let custody = self.read_store(node, |reader| reader.read_snapshot_custody().map(Some))?;
+            let snapshot_slot = custody.certificate.as_ref()?.snapshot.slot;
+            let tip_slot = find_chain_end(snapshot_slot, |slot, limit| self.read_chain(node, slot, limit));
+            Some(custody.get_custody_start(tip_slot, slot_count) - 1)
+        };
+        (0..self.readers.len() as u32).map(NodeId).filter_map(find_slot).max()
+    }
+
     fn map_validators<T: Send>(&self, validators: &Bitmap, read: impl Fn(NodeId) -> Option<T> + Send + Sync) -> Vec<T> {
         match self.is_parallel.load(Ordering::Relaxed) {
             true => validators.iter().collect::<Vec<_>>().into_par_iter().filter_map(read).collect(),
@@ -177,18 +192,16 @@ impl Stores for LocalStores {
 
     fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
         let slot = audited_slot.max(self.get_released_slot());
-        let write_file = |path: &PathBuf| write_number(path, slot.0 as i64, Durability::Unsynced);
+        let write_file = |path: &PathBuf| write_number(path, slot.0 as i64, Durability::Synced);
         self.audited_slot_paths.iter().try_for_each(write_file).map_err(|error| io::Error::other(format!("{error:#}")))
     }
 
     fn get_released_slot(&self) -> Slot {
-        Slot(
-            self.audited_slot_paths
-                .iter()
-                .filter_map(|path| read_number(path).ok()??.try_into().ok())
-                .max()
-                .unwrap_or(0),
-        )
+        let read_slot = |path: &PathBuf| match read_number(path) {
+            Ok(number) => number?.try_into().ok().map(Slot),
+            Err(_) => self.find_last_deletable_slot(),
+        };
+        self.audited_slot_paths.iter().filter_map(read_slot).max().unwrap_or_default()
     }
 
     fn set_parallel(&self, is_parallel: bool) {
@@ -315,6 +328,7 @@ mod tests {
 
     use slotsim_node::{EventLogWriter, LogEntry, LogItem};
     use slotsim_results::{FailureKind, Measurement};
+    use slotsim_types::{Aggregate, SnapshotCertificate, SnapshotWrite, Write};
 
     use super::*;
 
@@ -345,6 +359,37 @@ mod tests {
         let mut audit = StoreAudit::new(&config, Arc::new(LocalStores::open(&config, |_| &layout)));
         assert!(audit.read_shard(NodeId(0), payload).is_none());
         audit.check_access().expect_err("the unreadable shard of a holder counts as absent");
+    }
+
+    #[test]
+    fn audited_slot_is_synced_before_it_releases_a_shard() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        stores.release_shards(Slot(10)).unwrap();
+        // This device accepts a write and fails the sync.
+        std::os::unix::fs::symlink("/dev/null", layout.get_audited_slot_path().with_added_extension("tmp")).unwrap();
+        stores.release_shards(Slot(20)).unwrap_err();
+        assert_eq!(stores.get_released_slot(), Slot(10));
+    }
+
+    #[test]
+    fn empty_audited_slot_file_counts_only_slots_out_of_custody_as_released() {
+        let config = Arc::new(Config { custody_retention_slots: Some(32), ..Config::new_uniform(4, 1) });
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        let data_directory = layout.get_node_arguments(&config, NodeId(2)).data_directory;
+        let (mut store, _) = slotsim_store::Store::open(&data_directory, config.clone(), NodeId(2)).unwrap();
+        let snapshot = PayloadId { slot: Slot(64), commitment: Default::default(), length: 1 };
+        let aggregate = Arc::new(Aggregate::new_genesis_certificate(Default::default()));
+        let certificate = SnapshotCertificate { snapshot, aggregate };
+        store.append(Write::Snapshot(SnapshotWrite::Certificate(certificate.into()))).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        stores.release_shards(Slot(10)).unwrap();
+        assert_eq!(stores.get_released_slot(), Slot(10));
+        std::fs::write(layout.get_audited_slot_path(), "").unwrap();
+        stores.release_shards(Slot(10)).unwrap();
+        assert_eq!(stores.get_released_slot(), Slot(30));
     }
 
     #[test]
