@@ -128,15 +128,18 @@ impl RemoteEvents {
             let moves = plan.membership.moves.iter().filter(|it| it.from_host == host_index && is_loss_unchecked);
             let nodes = plan.list_host_nodes(config, host_index).into_iter().chain(moves.map(|it| it.node));
             let queues = nodes.map(|node| (node, VecDeque::new()));
+            let flush_history = flush_histories.get(host_index).cloned();
+            let cursor =
+                EventCursor { time: flush_history.as_ref().map_or(watermark, FlushHistory::get_event_end), ..cursor };
             let buffer = Arc::new(Mutex::new(HostBuffer {
                 queues: queues.collect(),
-                end_time: watermark,
+                end_time: cursor.time,
                 links_end_time: Nanos::MAX,
                 link_cuts: LinkCuts::default(),
                 needed_time: watermark,
                 has_later_entries: true,
                 is_loss_recorded: false,
-                flush_history: flush_histories.get(host_index).cloned().unwrap_or_default(),
+                flush_history: flush_history.unwrap_or_default(),
                 stops: StopHistory::default(),
                 report_time: 0,
                 stop_cursor: StopCursor::default(),
@@ -156,17 +159,13 @@ impl RemoteEvents {
         })
     }
 
-    /// Records the stores that were found lost before `watermark`, and stores the flush positions ahead of the evidence.
-    fn record_lost_stores(&self, watermark: Nanos, collector: &mut EventCollector) -> Result<()> {
-        let mut hosts = Vec::new();
+    /// Records the stores that were found lost before `watermark`.
+    fn record_lost_stores(&self, watermark: Nanos, collector: &mut EventCollector) {
         for buffer in &self.buffers {
-            let history = &mut buffer.lock().flush_history;
-            for (time, node) in history.take_losses(watermark) {
+            for (time, node) in buffer.lock().flush_history.take_losses(watermark) {
                 collector.record_measurement(time, Measurement::DiskLost(node));
             }
-            hosts.push(history.clone());
         }
-        FlushHistories { hosts }.write_file(&self.layout)
     }
 
     /// Records the nodes that were stopped in the slot that ends at `slot_end`.
@@ -291,7 +290,7 @@ impl EventSource for RemoteEvents {
         );
         self.record_link_cuts(watermark, collector);
         self.record_stops(watermark, collector);
-        self.record_lost_stores(watermark, collector)?;
+        self.record_lost_stores(watermark, collector);
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
         let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
@@ -306,6 +305,10 @@ impl EventSource for RemoteEvents {
                 has_later_entries |= !queue.is_empty();
             }
             has_later_entries |= buffer.has_later_entries && !is_lost;
+            if self.cluster_client.get_plan().clock == ClockMode::Wall {
+                let end_time = buffer.end_time;
+                buffer.flush_history.record_event_end(end_time, watermark);
+            }
             // The audit cannot read a lost host's disk from now on, even if the check has not reached its last entry.
             if is_lost && !buffer.is_loss_recorded {
                 for measurement in buffer.record_loss(&self.cluster_client.get_plan(), watermark, self.slot_duration) {
@@ -319,6 +322,9 @@ impl EventSource for RemoteEvents {
                 }
             }
         }
+        // This file must be ahead of the evidence.
+        let hosts = self.buffers.iter().map(|buffer| buffer.lock().flush_history.clone()).collect();
+        FlushHistories { hosts }.write_file(&self.layout)?;
         Ok(has_later_entries)
     }
 

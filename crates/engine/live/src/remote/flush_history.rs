@@ -2,6 +2,7 @@
 //! copy back with the stores, and leaves no other sign.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,10 @@ pub struct FlushHistory {
     positions: StorePositions,
     /// The stores that ended before those positions, each with the time at which the check records that.
     losses: Vec<(Nanos, NodeId)>,
+    /// While its watermark was above the start of one of these and at most the end, the check lacked the host's entries from that
+    /// start on. On the wall clock it passes a host that does not answer.
+    #[serde(default)]
+    event_gaps: Vec<Range<Nanos>>,
     /// The check has the losses before this time.
     #[serde(skip)]
     watermark: Nanos,
@@ -37,13 +42,19 @@ impl FlushHistories {
     pub fn read_file(layout: &Layout, watermark: Nanos) -> FlushHistories {
         let mut histories: FlushHistories =
             read_json(&layout.get_flush_history_path()).ok().flatten().unwrap_or_default();
-        histories.hosts.iter_mut().for_each(|history| history.watermark = watermark);
+        for history in &mut histories.hosts {
+            history.watermark = watermark;
+            history.event_gaps.retain(|gap| gap.start < watermark);
+            history.event_gaps.iter_mut().for_each(|gap| gap.end = gap.end.min(watermark));
+        }
         histories
     }
 
-    /// It needs no sync, because earlier positions are still true bounds.
+    /// Only a gap needs a sync, because earlier positions are still true bounds.
     pub fn write_file(&self, layout: &Layout) -> Result<()> {
-        write_checked_json(&layout.get_flush_history_path(), self, Durability::Unsynced)
+        let has_gaps = self.hosts.iter().any(|history| !history.event_gaps.is_empty());
+        let durability = if has_gaps { Durability::Synced } else { Durability::Unsynced };
+        write_checked_json(&layout.get_flush_history_path(), self, durability)
     }
 }
 
@@ -66,6 +77,19 @@ impl FlushHistory {
             }
         }
         self.positions.extend(positions);
+    }
+
+    /// Notes that the check has reached `watermark` with the host's entries before `end_time`.
+    pub fn record_event_end(&mut self, end_time: Nanos, watermark: Nanos) {
+        if end_time < watermark {
+            self.event_gaps.pop_if(|gap| gap.start == end_time);
+            self.event_gaps.push(end_time..watermark);
+        }
+    }
+
+    /// Returns the time from which the check lacks the host's entries.
+    pub fn get_event_end(&self) -> Nanos {
+        self.event_gaps.iter().find(|gap| gap.end >= self.watermark).map_or(self.watermark, |gap| gap.start)
     }
 
     pub fn clear_positions(&mut self) {
@@ -112,5 +136,22 @@ mod tests {
         let mut history = create_history();
         history.record_report(1 << 40, 2, &[(0, (2, 100)), (1, (3, 0))].into(), StorePositions::new());
         assert_eq!(history.take_losses(Nanos::MAX), []);
+    }
+
+    #[test]
+    fn later_coordinator_continues_with_the_first_entry_that_its_evidence_lacks() {
+        let directory = tempfile::tempdir().unwrap();
+        let (layout, mut history) = (Layout::new(directory.path()).unwrap(), FlushHistory::default());
+        let steps = [(15, 10), (15, 20), (15, 30), (25, 40), (55, 50), (55, 60), (70, 70)];
+        steps.iter().for_each(|&(end_time, watermark)| history.record_event_end(end_time, watermark));
+        FlushHistories { hosts: vec![history] }.write_file(&layout).unwrap();
+        for (end_time, watermark) in steps {
+            assert_eq!(FlushHistories::read_file(&layout, watermark).hosts[0].get_event_end(), end_time.min(watermark));
+        }
+        // The gaps after the evidence are not those of its continuation.
+        FlushHistories::read_file(&layout, 20).write_file(&layout).unwrap();
+        for watermark in [30, 40, 60] {
+            assert_eq!(FlushHistories::read_file(&layout, watermark).hosts[0].get_event_end(), watermark);
+        }
     }
 }
