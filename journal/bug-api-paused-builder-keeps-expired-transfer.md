@@ -9,7 +9,7 @@
 **Fix.** The builder ages its transfers by the skipped deadlines before it handles the next deadline or transfer. A forwarded transfer that it
 handles in that slot or the next may have been queued for the whole pause, so it gets the pause added to its age.
 
-**Where else.** A scheduled clock step adds no age. By the code, a forward step that the builder learns of only after a deadline or a transfer counts as a pause.
+**Where else.** This fix made [a clock step count as a pause](bug-api-clock-step-drops-blocked-transfers.md).
 
 **Test.** `blocked_transfers_age_during_a_pause_but_not_by_a_clock_step` fails without the fix. It also requires that a submission at the end of
 the pause gets its full 2,000 slots. The script passed 5 of 5 times.

@@ -181,8 +181,8 @@ impl Cluster {
     }
 
     pub fn set_clock_offset(&mut self, node: NodeId, clock_offset: Nanos) {
-        self.hosts[node.as_usize()].clock_offset = clock_offset;
-        self.deliver_input(node, Input::ClockStepped);
+        let previous_offset = std::mem::replace(&mut self.hosts[node.as_usize()].clock_offset, clock_offset);
+        self.deliver_input(node, Input::ClockStepped(clock_offset - previous_offset));
     }
 
     /// Returns the running node with id `node`.

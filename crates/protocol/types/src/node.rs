@@ -76,8 +76,9 @@ pub enum Input {
     },
     Timer(Timer),
     /// The node's clock has stepped, in either direction. Timers count elapsed time, so the node sets those again that
-    /// stand for a reading of its clock.
-    ClockStepped,
+    /// stand for a reading of its clock. It holds the step, which is positive if it is forward. An engine with clients must deliver
+    /// it before any other input on the stepped clock.
+    ClockStepped(Nanos),
     /// The oldest outstanding [`Output::Flush`] has completed. There is one for each, even if they shared an fsync.
     Flushed,
     ReadCompleted {

@@ -183,17 +183,13 @@ impl<'process> Driver<'process> {
         self.queue.push(due, urgency, Item::Input(input));
     }
 
-    /// Queues [`Input::ClockStepped`] for the next scheduled step, and for a past one that a fault command has added.
-    fn queue_clock_steps(&mut self, input: &Input, clock_offset: Nanos) {
-        let has_stepped = self.clock_offset.replace(clock_offset).is_some_and(|previous| previous != clock_offset);
-        if has_stepped && !matches!(input, Input::ClockStepped) {
-            self.queue_input(self.now, Input::ClockStepped);
-        }
-        if matches!(input, Input::Start(_) | Input::ClockStepped | Input::Timer(Timer::Deadline(_)))
+    /// Queues [`Input::ClockStepped`] for the next scheduled step. Its amount is known only when it is handled.
+    fn queue_clock_steps(&mut self, input: &Input) {
+        if matches!(input, Input::Start(_) | Input::ClockStepped(_) | Input::Timer(Timer::Deadline(_)))
             && let Some(time) = self.process.environment.find_clock_step(self.now)
             && self.clock_step_time.replace(time) != Some(time)
         {
-            self.queue_input(time, Input::ClockStepped);
+            self.queue_input(time, Input::ClockStepped(0));
         }
     }
 
@@ -256,12 +252,20 @@ impl<'process> Driver<'process> {
     fn handle_input(&mut self, due: Nanos, timed_input: TimedInput) -> Result<(), NodeError> {
         let TimedInput { mut input, mut host_delay } = timed_input;
         // Whatever fell due during a pause happens when the pause ends, and that delay is not the host's.
-        let is_overdue = due < self.resume_time;
+        let (is_overdue, queued_time) = (due < self.resume_time, due);
         let due = due.max(self.resume_time);
         let modelled_start = self.modelled_finish.max(due);
         self.now = self.clock.select_time(modelled_start, || self.clock.get_time());
         let (now, clock_offset) = (self.now, self.process.environment.get_clock_offset(self.now));
-        self.queue_clock_steps(&input, clock_offset);
+        let step = clock_offset - *self.clock_offset.get_or_insert(clock_offset);
+        if let Input::ClockStepped(amount) = &mut input {
+            (*amount, self.clock_offset) = (step, Some(clock_offset));
+        } else if step != 0 {
+            // The node would take the step for elapsed time.
+            self.handle_input(queued_time, TimedInput { input: Input::ClockStepped(step), host_delay: 0 })?;
+            return self.handle_input(queued_time, TimedInput { input, host_delay });
+        }
+        self.queue_clock_steps(&input);
         self.node.set_trace_offset(clock_offset);
         // Within its window the protocol clock lets an input follow one with a later timestamp.
         self.latest_due = self.latest_due.max(due);

@@ -13,7 +13,10 @@ use std::{fs, net::TcpListener, path::Path, sync::Arc};
 const SCENARIO: &str = r#"
 validators.count = 16
 builders.count = 1
-faults = [{ kind = "disk-full", validators = "1", slots = "5" }]
+faults = [
+    { kind = "disk-full", validators = "1", slots = "5" },
+    { kind = "clock-offset", validators = "9", slots = "5-9", amount = "60s" },
+]
 "#;
 
 /// Emits `outputs` and has saved slot 1 once it has started.
@@ -237,4 +240,28 @@ fn bad_sectors_in_the_event_log_and_the_fingerprint_are_corruption_and_no_error(
     };
     std::thread::scope(|scope| _ = scope.spawn(read_files));
     assert!(StoreFingerprint::read(&arguments).unwrap().is_replaced());
+}
+
+#[test]
+fn clock_step_precedes_the_first_input_on_the_stepped_clock() {
+    struct InputRecorder(std::sync::mpsc::Sender<Input>);
+    impl Node for InputRecorder {
+        fn handle_input(&mut self, _context: &mut Context, input: Input) {
+            self.0.send(input).unwrap();
+        }
+
+        fn get_status(&self) -> Status {
+            Status::default()
+        }
+    }
+
+    let (sender, inputs) = std::sync::mpsc::channel();
+    run_validator(tempfile::tempdir().unwrap().path(), 9, Vec::new(), |driver| {
+        driver.node = Box::new(InputRecorder(sender));
+        driver.start_node(None, 0).unwrap();
+        let input = super::TimedInput { input: Input::Timer(Timer::Deadline(Slot(5))), host_delay: 0 };
+        driver.handle_input(driver.process.config.get_observation_deadline(Slot(5)), input).unwrap();
+    });
+    let inputs = Vec::from_iter(inputs.try_iter());
+    assert!(matches!(inputs[..], [Input::Start(_), Input::ClockStepped(step), Input::Timer(_)] if step == 60 * SECOND));
 }

@@ -57,10 +57,11 @@ impl Partition<'_> {
             NodeAction::Pause => machine.is_paused = true,
             NodeAction::Resume => self.resume_node(node_index),
             NodeAction::SetClockOffset(offset) => {
-                machine.clock_offset = self.setup.scenario.get_clock_skew(machine.id) + offset;
+                let step = self.setup.scenario.get_clock_skew(machine.id) + offset - machine.clock_offset;
+                machine.clock_offset += step;
                 machine.update_trace_offset();
                 // A step at time 0 may precede the node's start, so this is an event of a later class.
-                self.schedule_completion(node_index, self.now, Input::ClockStepped);
+                self.schedule_completion(node_index, self.now, Input::ClockStepped(step));
             }
             NodeAction::SetDiskFull(is_disk_full) => {
                 machine.is_disk_full = is_disk_full;

@@ -1,7 +1,7 @@
 //! Client transfers that no saved block has executed yet.
 
 use slotsim_types::{
-    Context, MAX_AGE_SLOTS, MAX_PENDING_TRANSFERS, Message, SharedTransferPool, Slot, Snapshot, Transfer,
+    Context, MAX_AGE_SLOTS, MAX_PENDING_TRANSFERS, Message, Nanos, SharedTransferPool, Slot, Snapshot, Transfer,
     TransferOrigin,
 };
 use std::collections::VecDeque;
@@ -36,7 +36,7 @@ impl Mempool {
         mut age_slots: u32,
         saved: Option<&Snapshot>,
     ) {
-        self.apply_skipped_deadlines(context);
+        self.apply_skipped_deadlines(context, context.now);
         // The message may have been queued for the whole pause. If it was not, the next retransmission lowers the age.
         let (resume_slot, skipped_count) = self.last_pause;
         if (resume_slot..=resume_slot + 1).contains(&context.get_slot()) {
@@ -46,7 +46,7 @@ impl Mempool {
     }
 
     pub fn submit_transfer(&mut self, context: &mut Context, transfer: Transfer, saved: Option<&Snapshot>) {
-        self.apply_skipped_deadlines(context);
+        self.apply_skipped_deadlines(context, context.now);
         if self.insert_transfer(transfer, TransferOrigin::Client, saved) {
             forward_transfer(context, transfer, 0);
         }
@@ -64,14 +64,15 @@ impl Mempool {
         }
     }
 
-    /// A step of the clock is no elapsed time.
-    pub fn handle_clock_step(&mut self, context: &Context) {
-        self.aged_slot = Some(get_last_deadline_slot(context));
+    /// A step of the clock is no elapsed time, but a pause in which it happened is.
+    pub fn handle_clock_step(&mut self, context: &Context, step: Nanos) {
+        self.apply_skipped_deadlines(context, context.now - step);
+        self.aged_slot = Some(get_last_deadline_slot(context, context.now));
     }
 
-    /// Ages the transfers by the deadlines that passed during a pause, except the one whose timer is pending.
-    fn apply_skipped_deadlines(&mut self, context: &Context) {
-        let deadline_slot = get_last_deadline_slot(context);
+    /// Ages the transfers by the deadlines that passed during a pause before `time`, except the one whose timer is pending.
+    fn apply_skipped_deadlines(&mut self, context: &Context, time: Nanos) {
+        let deadline_slot = get_last_deadline_slot(context, time);
         let aged_slot = *self.aged_slot.get_or_insert(deadline_slot);
         let skipped_count = deadline_slot.0.saturating_sub(aged_slot.0 + 1).min(MAX_AGE_SLOTS.into()) as u32;
         if skipped_count > 0 {
@@ -89,8 +90,8 @@ impl Mempool {
 
     /// Drops what is expired, and forwards local transfers again at doubling intervals.
     pub fn handle_deadline(&mut self, context: &mut Context) {
-        self.apply_skipped_deadlines(context);
-        self.aged_slot = Some(get_last_deadline_slot(context));
+        self.apply_skipped_deadlines(context, context.now);
+        self.aged_slot = Some(get_last_deadline_slot(context, context.now));
         self.advance_slot();
         let count = self.due_transfers.len().min(MAX_RETRANSMITTED_MESSAGES / context.config.builder_count as usize);
         self.due_transfers
@@ -99,9 +100,9 @@ impl Mempool {
     }
 }
 
-/// Returns the last slot whose observation deadline has passed.
-fn get_last_deadline_slot(context: &Context) -> Slot {
-    context.config.get_slot_at(context.now - context.config.get_observation_deadline(Slot::GENESIS))
+/// Returns the last slot whose observation deadline has passed at `time`.
+fn get_last_deadline_slot(context: &Context, time: Nanos) -> Slot {
+    context.config.get_slot_at(time - context.config.get_observation_deadline(Slot::GENESIS))
 }
 
 fn forward_transfer(context: &mut Context, transfer: Transfer, age_slots: u32) {
@@ -119,7 +120,7 @@ mod tests {
 
     #[test]
     fn blocked_transfers_age_during_a_pause_but_not_by_a_clock_step() {
-        for (is_clock_step, expected) in [(false, [2000, 2000, 2600]), (true, [2400, 2400, 2600])] {
+        for (step_slots, expected) in [(0, [2000, 2000, 2600]), (100, [2100, 2100, 2600]), (400, [2400, 2400, 2600])] {
             let config = Arc::new(Config::new_uniform(4, 2));
             let backend = slotsim_backend::RealBackend::from_seed(config.clone()).unwrap();
             let saved = Snapshot { slot: Slot(1), state: backend.create_genesis_state() };
@@ -132,8 +133,8 @@ mod tests {
             for slot in (1..=200).chain(601..3000) {
                 context.now = config.get_observation_deadline(Slot(slot));
                 if slot == 601 {
-                    if is_clock_step {
-                        mempool.handle_clock_step(context);
+                    if step_slots > 0 {
+                        mempool.handle_clock_step(context, step_slots * config.timing.slot_duration);
                     }
                     // A new submission and a retransmission of slot 200 precede the overdue deadline.
                     mempool.submit_transfer(context, transfers[2], Some(&saved));
@@ -142,7 +143,7 @@ mod tests {
                 mempool.list_transfers().iter().for_each(|transfer| expiry_slots[transfer.from as usize] = slot);
                 mempool.handle_deadline(context);
             }
-            assert_eq!(expiry_slots, expected, "is_clock_step: {is_clock_step}");
+            assert_eq!(expiry_slots, expected, "step_slots: {step_slots}");
         }
     }
 

@@ -131,10 +131,10 @@ impl Node for Builder {
                 self.executor.start(context, follower, stored.and_then(|stored| stored.snapshot));
                 self.bidder.handle_timer(context);
             }
-            Input::ClockStepped => {
+            Input::ClockStepped(step) => {
                 follower.set_deadline_timer(context);
                 self.bidder.set_timer(context);
-                self.mempool.handle_clock_step(context);
+                self.mempool.handle_clock_step(context, step);
             }
             Input::Timer(Timer::Bid(slot)) if !self.bidder.is_timer_pending(slot) => return,
             Input::Timer(Timer::Deadline(slot)) if !follower.is_deadline_pending(slot) => return,

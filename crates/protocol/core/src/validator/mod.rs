@@ -243,7 +243,7 @@ impl Node for Validator {
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
             Input::Timer(Timer::Uploads) => return self.uploads.handle_timer(context),
             Input::Timer(timer) => self.handle_timer(context, timer),
-            Input::ClockStepped => self.handle_clock_step(context),
+            Input::ClockStepped(_) => self.handle_clock_step(context),
             Input::Flushed => {
                 for statement in self.follower.chain.handle_flushed(context) {
                     self.relay.send_attestation(context, &self.follower, statement);
