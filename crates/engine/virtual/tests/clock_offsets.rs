@@ -72,3 +72,21 @@ fn clock_that_is_behind_exceeds_the_bound_only_beside_a_delay() {
         }
     }
 }
+
+#[test]
+fn clock_that_is_ahead_exceeds_the_bound_only_beside_a_delay() {
+    for (protocol, clocks) in [
+        ("observations = 'always'", "validators = '0-1'\namount = '400ms'"),
+        ("observations = 'always'", "validators = 'all'\nbuilders = 'all'\namount = '400ms'"),
+        ("availability = 'sampling'\nsample_count = 4", "validators = '1'\namount = '880ms'"),
+    ] {
+        let offset = format_fault("clock-offset", "1-40", clocks);
+        let delay = format_fault("delay", "1-40", "groups = [{ validators = '0' }]\namount = '350ms'");
+        for delay in ["", &delay] {
+            let scenario = create_scenario(1, 7, &format!("[protocol]\n{protocol}\n{offset}{delay}"));
+            let bound =
+                slotsim_virtual::run_in_memory(&scenario, Default::default()).unwrap().summary.slots.delay_bound;
+            assert_eq!(bound.exceeded, !delay.is_empty(), "{protocol}, {clocks}: {bound:?}");
+        }
+    }
+}

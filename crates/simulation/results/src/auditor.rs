@@ -77,6 +77,22 @@ impl Auditor {
         StateAudit { has_snapshot: !snapshots.is_empty(), base_slot }
     }
 
+    /// Returns whether a shortage of shards explains a failed [`Auditor::audit_state`], and the `unread` disks could end it.
+    pub fn may_unread_disks_recover_state(checker: &Checker, audit: &mut dyn Audit, unread: &Bitmap) -> bool {
+        let last_slot = checker.saved_slot.min(checker.chain.get_last_slot());
+        list_snapshots(audit, last_slot).into_iter().map(Some).chain([None]).any(|snapshot| {
+            let slots = snapshot.map_or(1, |snapshot| snapshot.slot.0)..=last_slot.0;
+            let payloads = slots.filter_map(|slot| checker.chain.get_proven_payload(Slot(slot)));
+            let mut has_shortage = false;
+            snapshot.into_iter().chain(payloads).all(|payload| {
+                let mut holders = audit.get_shard_holders(payload);
+                has_shortage |= holders.len() < checker.witness_threshold;
+                holders.union_with(unread);
+                holders.len() >= checker.witness_threshold
+            }) && has_shortage
+        })
+    }
+
     /// Executes the proven payloads from `snapshot`, or else from genesis, up to `last_slot`. Returns `None` if one
     /// cannot be rebuilt, or if a state differs from the chain's.
     fn recover_state(

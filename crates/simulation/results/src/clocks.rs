@@ -130,16 +130,38 @@ impl ClockHistory {
         counts
     }
 
-    /// Returns the injected offset of each candidate for proposer whose slot got evidence during `frame`.
+    /// Returns the injected offset of each candidate for proposer whose slot got evidence during `frame`. A positive one
+    /// counts only as far as Q clocks share it, because the others have sent no observation yet.
     pub fn list_candidate_offsets(&self, config: &Config, frame: &Frame) -> Vec<(Slot, NodeId, Nanos)> {
         let mut offsets = Vec::new();
         for milestone in &frame.milestones {
             if let MilestoneKind::EvidenceFormed { slot, .. } = milestone.kind {
-                let find_offset = |node| Some((slot, node, self.find_offset(node, milestone.time)?));
+                let find_offset = |node| {
+                    let offset = self.find_offset(node, milestone.time)?;
+                    Some((slot, node, offset.min(self.find_quorum_lead(config, milestone.time))))
+                };
                 offsets.extend(config.iter_proposer_candidates(slot).filter_map(find_offset));
             }
         }
         offsets
+    }
+
+    /// Returns by how much injected offsets have put at least Q clocks ahead at `time`.
+    fn find_quorum_lead(&self, config: &Config, time: Nanos) -> Nanos {
+        let mut offsets = Vec::from_iter(self.steps.keys().filter_map(|&validator| self.find_offset(validator, time)));
+        offsets.sort_unstable();
+        offsets.into_iter().nth_back(config.get_quorum() - 1).unwrap_or(0).max(0)
+    }
+
+    /// Returns the highest injected offset of any clock during `slot`.
+    pub fn find_max_offset(&self, config: &Config, slot: Slot) -> Option<Nanos> {
+        let (slot_start, slot_end) = (config.get_slot_start(slot), config.get_slot_start(slot + 1));
+        let offsets = self.steps.keys().flat_map(|&validator| {
+            let steps =
+                self.iter_intervals(validator).filter(move |&(step, end)| step.start < slot_end && end > slot_start);
+            steps.map(move |(step, _)| step.error - self.scenario.get_clock_skew(validator))
+        });
+        offsets.max()
     }
 
     /// Returns the injected offset of a clock at `time`, unless it is 0.

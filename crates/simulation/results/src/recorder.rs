@@ -241,7 +241,12 @@ impl Recorder {
             }
             if self.options.config.custody_retention_slots.is_some() {
                 let state = self.auditor.audit_state(&self.checker, audit);
-                self.add_audit_entry(Entry::State(state), audit)?;
+                let unread = self.checker.list_unobserved_validators();
+                let is_undecided = state.base_slot.is_none()
+                    && !unread.is_empty()
+                    && Auditor::may_unread_disks_recover_state(&self.checker, audit, &unread);
+                let entry = if is_undecided { Entry::UnreadState(unread) } else { Entry::State(state) };
+                self.add_audit_entry(entry, audit)?;
             }
         } else if let Some(files) = &mut self.files {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
@@ -274,6 +279,7 @@ impl Recorder {
         let reports = open_frame.take_failure_reports();
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
             let writers = std::mem::take(&mut open_frame.shard_writers);
+            self.custody_auditor.add_writes(&writers);
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
         }
@@ -310,6 +316,9 @@ impl Recorder {
         }
         if has_clock_offsets {
             self.add_entry(Entry::FastClocks(self.schedule.clocks.list_fast_clocks(&self.options.config, frame.slot)))?;
+            if let Some(offset @ 1..) = self.schedule.clocks.find_max_offset(&self.options.config, frame.slot) {
+                self.add_entry(Entry::MaxClockOffset(offset))?;
+            }
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.checker.has_open_failure() {

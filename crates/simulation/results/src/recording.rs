@@ -55,6 +55,10 @@ pub(crate) enum Entry {
     CandidateOffsets(Vec<(Slot, NodeId, Nanos)>),
     /// It precedes each frame of a run that has a `clock-offset`.
     FastClocks(FastClocks),
+    /// The highest injected offset of a validator's clock during the next frame, if it is positive.
+    MaxClockOffset(Nanos),
+    /// It replaces a failed `State` if the disks of these validators, which could not be read, may have had what was missing.
+    UnreadState(Bitmap),
 }
 
 /// For each slot after that of a frame, the validators whose clocks an injected offset made show it during that frame.

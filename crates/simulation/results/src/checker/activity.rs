@@ -37,6 +37,9 @@ pub(super) struct SlotActivity {
     pub candidate_offsets: BTreeMap<NodeId, Nanos>,
     /// Validators whose clock an injected offset had put behind.
     pub slow_clocks: Bitmap,
+    /// Validators whose clock an injected offset had put ahead, and the highest such offset.
+    pub fast_clocks: Bitmap,
+    pub max_clock_offset: Nanos,
     pub host_delay: Option<HostDelay>,
     /// When the proposer requested the previous slot's observations, if it did so after their deadline (O5).
     pub observation_request_time: Option<Nanos>,
@@ -180,8 +183,9 @@ impl Checker {
     /// Adds the contents of `frame` to the slots that they concern. `reporters` is parallel to the frame's actions.
     pub(super) fn add_activity(&mut self, frame: &Frame, reporters: &[Bitmap]) {
         let slow_clocks = self.conditions.slow_clocks.clone();
+        let fast_clocks = self.fast_clocks.iter().flatten().flat_map(|(_, validators)| validators.iter()).collect();
         if let Some(activity) = self.get_activity(frame.slot) {
-            activity.slow_clocks = slow_clocks;
+            (activity.slow_clocks, activity.fast_clocks) = (slow_clocks, fast_clocks);
             activity.fault_label = frame.faults.label.clone();
             activity.host_delay = frame.host_delay;
         }

@@ -17,8 +17,8 @@ const UNSENT_PAYLOAD_FAULTS: [&str; 1] = ["vanish"];
 const UNSENT_PROOF_FAULTS: [&str; 3] = ["vanish", "invalid-proof", "replay-proof"];
 
 impl Checker {
-    /// Counts the honest validators that ran throughout `slot` and reported no arrival of `kind`.
-    fn count_missing_arrivals(&self, slot: Slot, activity: &SlotActivity, kind: SampleKind) -> u64 {
+    /// Counts the honest validators outside `excluded` that ran throughout `slot` and reported no arrival of `kind`.
+    fn count_missing_arrivals(&self, slot: Slot, activity: &SlotActivity, kind: SampleKind, excluded: &Bitmap) -> u64 {
         let mut receivers = Bitmap::default();
         let groups = activity.arrivals.iter().filter(|(key, _)| key.0 == kind);
         groups.for_each(|(_, group)| receivers.union_with(&group.validators));
@@ -32,6 +32,7 @@ impl Checker {
         let needs_view = kind != SampleKind::PayloadArrival || self.config.availability != Availability::Full;
         self.count_validators(|node, state| {
             !receivers.contains(node)
+&& !excluded.contains(node)
                 && !activity.absent_validators.contains(node)
                 && !state.was_byzantine_since(slot)
                 && !state.was_unobserved_since(slot)
@@ -76,7 +77,7 @@ impl Checker {
         };
         let count_missing = |kind, start: Option<Nanos>, unsent_faults: &[&str]| {
             let is_sent = start.is_some() && (get_samples(kind).get_count() > 0 || !activity.has_fault(unsent_faults));
-            if is_sent { self.count_missing_arrivals(slot, activity, kind) } else { 0 }
+            if is_sent { self.count_missing_arrivals(slot, activity, kind, &Bitmap::default()) } else { 0 }
         };
         let missing = MissingArrivals {
             block_count: count_missing(BlockArrival, block.proposal.map(|(_, time)| time), &[]),
@@ -105,13 +106,21 @@ impl Checker {
         };
         let is_sampled = self.config.availability != Availability::Full;
         let payload_report_end = if is_sampled { timing.observation_deadline } else { timing.slot_duration };
-        row.payload_delay_ms = get_arrival_delay(
-            PayloadArrival,
-            missing.payload_count,
-            payload_start,
-            payload_report_end,
-            get_p99(PayloadHostDelay),
-        );
+        // A validator that samples reports arrivals only until its own deadline, which a fast clock reaches early.
+        let missing_count = if is_sampled && missing.payload_count > 0 {
+            self.count_missing_arrivals(slot, activity, PayloadArrival, &activity.fast_clocks)
+        } else {
+            missing.payload_count
+        };
+        let host_delay = get_p99(PayloadHostDelay);
+        let early_deadline = timing.observation_deadline.saturating_sub(activity.max_clock_offset);
+        let early_limit = get_delay(payload_start, Some(early_deadline), host_delay).filter(|&delay| {
+            missing_count < missing.payload_count
+                && delay > to_milliseconds(self.config.get_delay_bound())
+                && get_delay_end(PayloadArrival, missing.payload_count, 99).is_none()
+        });
+        let delay = get_arrival_delay(PayloadArrival, missing_count, payload_start, payload_report_end, host_delay);
+        row.payload_delay_ms = delay.into_iter().chain(early_limit).reduce(f64::max);
         let proof_host_delay = activity.host_delay.and_then(|delay| delay.proof_p99);
         row.proof_delay_ms =
             get_arrival_delay(ProofArrival, missing.proof_count, proof_start, timing.slot_duration, proof_host_delay);

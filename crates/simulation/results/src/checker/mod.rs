@@ -234,6 +234,12 @@ impl Checker {
             Entry::FastClocks(clocks) => self.next_fast_clocks = Some(clocks.clone()),
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),
+            Entry::UnreadState(unread) => self.add_unread_state(unread),
+            Entry::MaxClockOffset(offset) => {
+                if let Some(activity) = self.get_activity(self.next_frame_slot) {
+                    activity.max_clock_offset = *offset;
+                }
+            }
             Entry::End(_) | Entry::Seal(_) => {}
         }
     }

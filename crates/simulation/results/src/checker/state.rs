@@ -2,12 +2,22 @@
 
 use super::Checker;
 use crate::recording::StateAudit;
+use slotsim_types::Bitmap;
 
 const RECOVERED_STATES: &str = "recovered_states";
 
 impl Checker {
     pub fn has_recovered_state(&self) -> bool {
         self.promises.recovery.examined.contains_key(RECOVERED_STATES)
+    }
+
+    pub fn list_unobserved_validators(&self) -> Bitmap {
+        self.list_validators(|node, _| self.unobserved.contains(node))
+    }
+
+    pub(super) fn add_unread_state(&mut self, unread: &Bitmap) {
+        let message = format!("the disks of {} validators could not be read to recover the state", unread.len());
+        self.promises.recovery.add_missing_data(self.saved_slot, message);
     }
 
     /// Checks the attempt to recover the final state, which `occasion` dates.

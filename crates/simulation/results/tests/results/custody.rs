@@ -130,3 +130,36 @@ fn validators_whose_disks_the_audit_cannot_read_are_not_down() {
     assert_eq!((summary.stalls, summary.promises), (expected_summary.stalls, expected_summary.promises));
     assert_eq!(rows, expected_rows);
 }
+
+#[test]
+fn reported_repair_counts_if_its_shard_has_expired_before_the_audit() {
+    // The disks are at the end of the run, and lack the shards. Those of slots 1 to 12 have expired only in the longer run.
+    for (slot_count, first_repaired_slot, expected) in [(60, 1, None), (60, 2, Some(12)), (20, 1, Some(12))] {
+        let settings = "protocol.custody_retention_slots = 40";
+        let mut run = Run::with_scenario(10, &"p".repeat(slot_count), settings, |_, _| {});
+        (run.disks.time, run.disks.unrepaired) = (Some(get_time(slot_count as u64, 0)), create_bitmap(0..4));
+        for node in 0..3 {
+            run.restart_node(node, 5, 5, 0, true);
+            for slot in first_repaired_slot..=5 {
+                let payload = run.disks.blocks[slot - 1].get_payload_id();
+                run.add_event(get_time(7, 100), node, Event::ShardRepaired(payload));
+            }
+        }
+        run.restart_node(3, 12, 12, 0, true);
+        assert_eq!(run.check().0.fault_model_exceeded_in_slot, expected, "{slot_count}, {first_repaired_slot}");
+    }
+}
+
+#[test]
+fn state_is_lost_only_if_the_unread_disks_cannot_have_the_missing_shards() {
+    use PromiseStatus::*;
+    for (holder_count, unread_count, expected) in [(3, 1, Incomplete), (2, 1, Violated), (3, 0, Violated)] {
+        let mut run = Run::with_scenario(10, &"p".repeat(12), "protocol.custody_retention_slots = 40", |_, _| {});
+        run.restart_node(5, 5, 5, 0, true);
+        run.disks.final_holders.insert(Slot(8), create_bitmap(10 - holder_count..10));
+        for node in 0..unread_count {
+            run.add_measurement(get_time(21, 0) - 1, node, Measurement::DiskUnreadable(NodeId(node)));
+        }
+        assert_eq!(run.check().0.promises.recovery.status, expected, "{holder_count}, {unread_count}");
+    }
+}
