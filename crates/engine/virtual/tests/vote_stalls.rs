@@ -7,7 +7,6 @@ use slotsim_virtual::{RunOptions, run_in_memory};
 const MAX_UNSAVED_BLOCK_COUNT: usize = 50;
 
 #[test]
-#[should_panic(expected = "blocks were saved together")]
 fn unsaved_blocks_stay_bounded_during_rolling_restarts() {
     let format_restart = |index| {
         let slot = 3 + index;

@@ -73,13 +73,17 @@ impl SigningState {
             voted_slot: Slot::GENESIS,
             frozen_slot: timely_slots.into_iter().fold(safety.lock.slot, Slot::max),
             first_slot: Slot(u64::MAX),
+            first_late_vote_slot: Slot(u64::MAX),
         }
     }
 
     /// R2, R3: raises the lock to `head`, and takes part from slot t + 1.
-    pub fn finish_recovery(&mut self, recovery_slot: Slot, head: BlockRef) {
+    ///
+    /// V8: no forgotten prevote is above r, so the first prevote may have a late vote for a parent of slot r or higher.
+    pub fn finish_recovery(&mut self, restart_slot: Option<Slot>, recovery_slot: Slot, head: BlockRef) {
         self.raise_lock(head);
         self.first_slot = recovery_slot + 1;
+        self.first_late_vote_slot = restart_slot.unwrap_or(recovery_slot);
     }
 
     /// R3, after the recovery: clocks that were ahead have put t too high. As for r, a correct clock at any later time
@@ -87,6 +91,7 @@ impl SigningState {
     pub fn correct_first_slot(&mut self, clock_slot: Slot) -> bool {
         let previous_slot = self.first_slot;
         self.first_slot = previous_slot.min(clock_slot + 2);
+        self.first_late_vote_slot = self.first_late_vote_slot.min(clock_slot + 1);
         self.first_slot != previous_slot
     }
 }

@@ -14,6 +14,8 @@ pub struct SigningState {
     pub frozen_slot: Slot,
     /// The first slot in which the validator may sign prevotes, votes and blocks.
     pub first_slot: Slot,
+    /// V8: the lowest slot of a block for which the validator may sign a late vote.
+    pub first_late_vote_slot: Slot,
 }
 
 /// A valid block of the current slot, and what the validator holds of its parent.
@@ -103,6 +105,7 @@ impl SigningState {
     pub fn check_vote(&self, config: &Config, now: Nanos, slot: Slot) -> Result<(), VoteRejection> {
         let deadline = config.get_observation_deadline(slot);
         self.check_late_vote(slot)?;
+        require!(slot >= self.first_slot, VoteRejection::Recovering { slot, first_slot: self.first_slot });
         require!(now <= deadline, VoteRejection::DeadlinePassed { now, deadline });
         Ok(())
     }
@@ -113,7 +116,7 @@ impl SigningState {
         use VoteRejection::*;
         let (prevoted_slot, lock_slot) = (self.prevoted_block.slot, self.safety.lock.slot);
         require!(slot > self.voted_slot, AlreadyVoted { slot, voted_slot: self.voted_slot });
-        require!(slot >= self.first_slot, Recovering { slot, first_slot: self.first_slot });
+        require!(slot >= self.first_late_vote_slot, Recovering { slot, first_slot: self.first_late_vote_slot });
         require!(slot >= prevoted_slot, BelowPrevote { slot, prevoted_slot });
         require!(slot >= lock_slot, BelowLock { slot, lock_slot });
         Ok(())

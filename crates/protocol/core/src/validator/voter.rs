@@ -57,7 +57,7 @@ impl Voter {
         custody: &mut Custody,
     ) -> Option<Statement> {
         if let Some(slot) = self.recovery.as_mut().and_then(|recovery| recovery.find_recovery_slot(context, follower)) {
-            self.state.finish_recovery(slot, follower.chain.tree.get_head().reference);
+            self.state.finish_recovery(follower.get_restart_slot(), slot, follower.chain.tree.get_head().reference);
             self.recovery = None;
             context.report(Event::Recovered { first_slot: self.state.first_slot });
         }

@@ -237,7 +237,9 @@ fn memory_and_disk_stay_bounded_through_2000_uncertified_blocks() {
 }
 
 /// Asserts that in no slot up to 2,000 the nodes hold more than 50 blocks each, with their shards and views.
-fn assert_bounded_items(cluster: &mut Cluster) {
+/// Returns the item counts by slot.
+fn assert_bounded_items(cluster: &mut Cluster) -> std::collections::BTreeMap<u64, (usize, usize)> {
+    let mut counts = std::collections::BTreeMap::new();
     let max_count = 3 * 50 * cluster.hosts.len();
     for slot in 2..=2000 {
         cluster.run_until_slot(slot);
@@ -246,7 +248,9 @@ fn assert_bounded_items(cluster: &mut Cluster) {
             memory_count.max(disk_count) <= max_count,
             "slot {slot}: {memory_count} items in memory, {disk_count} on disk"
         );
+        counts.insert(slot, (memory_count, disk_count));
     }
+    counts
 }
 
 /// Returns the outcomes.
@@ -320,11 +324,15 @@ fn memory_stays_bounded_while_all_votes_and_late_votes_are_lost() {
         Message::LateVote(..) => slot < 2003,
         _ => false,
     });
-    assert_bounded_items(&mut cluster);
-    cluster.run_until_slot(2006);
+    let counts = assert_bounded_items(&mut cluster);
+    // The counts have a period of 42 slots, so a single leaked item fails this comparison.
+    for slot in 100..=2000 - 42 {
+        assert_eq!(counts[&(slot + 42)], counts[&slot], "slot {slot}");
+    }
+    cluster.run_until_slot(2007);
     // A10 leaves a block in every third slot from 33, so the first after the loss is of slot 2004.
-    let expected_outcomes = format!("{}{}P", "P".repeat(32), "-".repeat(1971));
-    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 2004), expected_outcomes);
+    let expected_outcomes = format!("{}{}PP", "P".repeat(32), "-".repeat(1971));
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 2005), expected_outcomes);
 }
 
 /// A10: a bid on the block of the previous slot arrives after both timeouts of A4.

@@ -230,7 +230,7 @@ impl Cluster {
         for Validator { signing, .. } in &mut state.validators {
             (signing.voted_slot, signing.safety.lease_slot, signing.frozen_slot) = Default::default();
             if !self.has_late_votes {
-                signing.prevoted_block = BlockRef::default();
+                (signing.prevoted_block, signing.first_late_vote_slot) = Default::default();
                 if signing.first_slot <= state.slot {
                     signing.first_slot = Slot::GENESIS;
                 }
@@ -303,7 +303,7 @@ impl Cluster {
         let observer_count = state.validators.iter().filter(is_counted).count();
         let recovery_slot =
             recovery::find_recovery_slot(&self.config, restart_slot, tip.slot, [(slot, observer_count)])?;
-        state.validators[index].signing.finish_recovery(recovery_slot, head);
+        state.validators[index].signing.finish_recovery(Some(restart_slot), recovery_slot, head);
         state.validators[index].restart_slot = None;
         Some(())
     }

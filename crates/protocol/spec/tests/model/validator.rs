@@ -82,6 +82,7 @@ enum Action {
         has_proof: bool,
     },
     Vote,
+    LateVote(Slot),
     Observe,
     /// Freezes a `timely` view whose observation nobody demands.
     FreezeView,
@@ -133,6 +134,11 @@ impl State {
     fn sign_vote(&mut self, config: &Config) -> Option<()> {
         let slot = self.clock_slot;
         self.signing.check_vote(config, config.get_slot_start(slot), slot).ok()?;
+        self.sign_late_vote(slot)
+    }
+
+    fn sign_late_vote(&mut self, slot: Slot) -> Option<()> {
+        self.signing.check_late_vote(slot).ok()?;
         self.signing.record_vote(create_block(slot));
         self.memory.highest_block_slot = self.memory.highest_block_slot.max(slot);
         self.flush_disk();
@@ -178,7 +184,7 @@ impl State {
             let observer_count = (slot > restart_slot).then_some((slot, config.get_quorum()));
             recovery::find_recovery_slot(config, restart_slot, tip_slot, observer_count)
         })?;
-        self.signing.finish_recovery(recovery_slot, create_block(tip_slot));
+        self.signing.finish_recovery(self.restart_slot, recovery_slot, create_block(tip_slot));
         self.is_recovering = false;
         Some(())
     }
@@ -213,6 +219,7 @@ impl Model for Validator {
                 }));
             }
         }
+        actions.extend((1..state.clock_slot.0).map(Slot).map(Action::LateVote));
         let tip_slots = (state.memory.tip_slot.0 + 1..=state.latest_slot.0).map(Slot);
         actions.extend(tip_slots.map(|tip_slot| Action::Commit { tip_slot }));
         actions.extend([false, true].map(|has_shard| Action::Restart { has_shard }));
@@ -231,6 +238,7 @@ impl Model for Validator {
                 state.sign_prevote(&self.config, &proposal, shard)?
             }
             Action::Vote => state.sign_vote(&self.config)?,
+            Action::LateVote(slot) => state.sign_late_vote(slot)?,
             Action::Observe => state.sign_observation(&self.config)?,
             Action::FreezeView => {
                 state.memory.has_timely_view = true;
