@@ -182,7 +182,6 @@ impl Executor {
             (self.lagging_slot_count, self.peer_download) = (0, None);
             (self.replay_slot_count, self.total_replayed_count, self.has_upload_timed_out) = (0, 0, false);
             follower.payloads.set_snapshots(context, &[]);
-            follower.payloads.reserve_cache_entries(0);
             return;
         };
         if !follower.chain.is_syncing() && !self.snapshot_search.has_candidate_above_head(follower) {
@@ -309,6 +308,7 @@ impl Executor {
             if head.proof.is_some() {
                 self.execute_block(context, follower, &head.block);
             }
+            follower.payloads.reserve_cache_entries(0);
             return None;
         }
         let iter_blocks = || follower.chain.tree.iter_ancestors(&head.reference).map(|entry| &entry.block);
@@ -320,7 +320,32 @@ impl Executor {
         // The child's pre-state differs, so this block is proven.
         match self.execute_or_fetch(context, follower, &path[0], &[path[1].builder]) {
             Some(state) if state.get_root() == path[1].pre_state => self.execute_unsaved_blocks(context, follower),
-            _ => path[1..].iter().any(|block| context.config.is_snapshot_block(block)).then(|| path[0].slot),
+            _ => {
+                self.request_unsaved_payloads(context, follower, &path);
+                path[1..].iter().any(|block| context.config.is_snapshot_block(block)).then(|| path[0].slot)
+            }
+        }
+    }
+
+    /// Requests the next payloads of the proven blocks of `path`, so that their retrievals overlap. A stall of the votes
+    /// makes `path` long. The window is what a validator's uplink sends in half a slot, as at the start of a replay.
+    fn request_unsaved_payloads(&mut self, context: &mut Context, follower: &mut Follower, path: &[Arc<Block>]) {
+        // While the chain is incomplete, or beyond the retention, a snapshot may replace these payloads.
+        let may_have_expired = |retention_slots| path[0].slot + retention_slots < context.get_slot();
+        if follower.chain.is_syncing() || context.config.custody_retention_slots.is_some_and(may_have_expired) {
+            return;
+        }
+        let proven = path.windows(2).filter(|pair| pair[1].parent_proof.is_some());
+        let mut byte_count = 0;
+        for payload in proven.map(|pair| pair[0].get_payload_id()).take(REPLAY_WINDOW_RANGE.1) {
+            byte_count += u64::from(payload.length);
+            if estimate_transfer_slots(context.config, byte_count) > 1.0 {
+                break;
+            }
+            if follower.payloads.get_payload(&payload).is_none() {
+                follower.payloads.reserve_cache_entries(2 * REPLAY_WINDOW_RANGE.1);
+                self.request_payload(context, follower, payload, &[]);
+            }
         }
     }
 
