@@ -30,7 +30,7 @@ The last variant was not taken. It does not make the engines equal either, and t
 
 **Tests.** `losses_depend_on_the_slot_and_not_on_other_messages`, `outcomes_of_equivocation_beside_full_disks_do_not_depend_on_cpu_time` (3 slots differ
 with the old draws) and `outcomes_of_a_split_view_beside_equivocators_do_not_depend_on_cpu_time` (14 slots).
-`restart_changes_no_later_outcome_under_message_loss` is expected to fail: at 25% loss, a restart in slot 2 changes one later outcome with 2 of 12 seeds.
+At 25% loss, a restart in slot 2 still changes one later outcome with 2 of 12 seeds, so [those slots are marked](bug-restart-changes-slots-under-loss.md).
 With the old draws it changed 10 with the first seed alone.
 
 **Cost.** A scenario of format 4 is another sample of the same experiment than before. The stored fuzz cases name format 3, so that they keep

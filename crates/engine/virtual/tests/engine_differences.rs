@@ -70,21 +70,20 @@ fn outcomes_of_equivocation_beside_full_disks_do_not_depend_on_cpu_time() {
     assert!(modelled == slower, "the outcomes depend on the CPU time");
 }
 
-/// Open: journal/bug-link-draws-amplify-differences.md
+/// After an unplanned restart, the checker marks the slots of a `loss` and one on each side. No other may differ.
 #[test]
-#[should_panic(expected = "the outcomes depend on an earlier restart")]
-fn restart_changes_no_later_outcome_under_message_loss() {
-    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0', slots = '2' }"].map(|crash| {
-        let format_scenario = |seed| {
-            format!(
-                "seed = {seed}\nslots = 100\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
-             faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
-            )
-        };
-        Vec::from_iter((1..=20).flat_map(|seed| list_outcomes(&format_scenario(seed)).split_off(10)))
-    });
-    assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven));
-    assert!(undisturbed == restarted, "the outcomes depend on an earlier restart");
+fn restart_changes_later_outcomes_only_under_message_loss() {
+    let mut differing_slots = Vec::new();
+    for seed in 1..=20 {
+        let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0', slots = '2' }"].map(|crash| {
+            list_outcomes(&format!(
+                "seed = {seed}\nslots = 120\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
+                 faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
+            ))
+        });
+        differing_slots.extend((7..=120).filter(|slot| undisturbed[slot - 1] != restarted[slot - 1]));
+    }
+    assert!(differing_slots.iter().all(|slot| (19..=101).contains(slot)), "slots {differing_slots:?} differ");
 }
 
 /// A proposer whose clock is this far ahead receives every bid after its last timeout.

@@ -4,6 +4,8 @@
 //! signs again. While only a fault keeps its nodes from that, it marks only the slots that depend on them. Marks excuse
 //! nothing: every promise is checked in marked slots too.
 
+mod divergence;
+
 use super::Checker;
 use crate::{
     FailureKind, UnplannedFailure,
@@ -28,6 +30,7 @@ pub(super) struct Failures {
     pub listed: Vec<UnplannedFailure>,
     counts: BTreeMap<FailureKind, usize>,
     open: Vec<OpenFailure>,
+    divergence: divergence::Divergence,
     /// The saved slot after the previous frame.
     saved_slot: Slot,
     /// How many slots a `clock-offset` has put the chain ahead of true time.
@@ -93,7 +96,8 @@ impl Checker {
     pub(super) fn update_failures(&mut self, frame: &Frame) {
         let FrameFailures { reports, crashed } = std::mem::take(&mut self.failures.next);
         let quorum_sides = self.failures.next_quorum_sides.take();
-        let has_saved = std::mem::replace(&mut self.failures.saved_slot, self.saved_slot) < self.saved_slot;
+        let previous_saved_slot = std::mem::replace(&mut self.failures.saved_slot, self.saved_slot);
+        let has_saved = previous_saved_slot < self.saved_slot;
         if has_saved && !self.clock_offset.is_empty() {
             self.failures.lead_slots = (self.saved_slot + 1 - frame.slot.0).0;
         } else if !self.has_quorum_reached(frame, self.get_chain_slot()) {
@@ -105,26 +109,31 @@ impl Checker {
             let host = report.host.filter(|_| report.kind != FailureKind::Resume);
             self.add_failure_report(FailureReport { host, ..report }, saved_slot);
         }
+        let may_diverge = self.update_divergence(frame);
+        if may_diverge && self.failures.open.iter().all(|failure| failure.first_report.kind == FailureKind::Stall) {
+            self.mark_diverging_slots(previous_saved_slot + 1);
+        }
         if !self.has_open_failure() {
             return;
         }
         let hindered_nodes = self.list_hindered_nodes(frame, &crashed);
         let needed_validators = self.list_needed_validators(frame, &crashed, quorum_sides);
         let mut open = std::mem::take(&mut self.failures.open);
-        open.retain_mut(|failure| {
+        let ended_failures = open.extract_if(.., |failure| {
             // A node that ends during a pause starts when the pause ends, and changes nothing until then.
             let is_start_paused =
                 |node: NodeId| self.nodes[node.as_usize()].is_down && self.conditions.paused.contains(node);
             let is_irrelevant = |node| hindered_nodes.contains(node) && !needed_validators.contains(node);
-            if frame.slot > failure.report_slot + 1 && failure.pending_nodes.iter().all(is_start_paused)
-                || failure.is_suspended && failure.pending_nodes.iter().all(is_irrelevant)
-            {
+            let is_interrupted = frame.slot > failure.report_slot + 1
+                && failure.pending_nodes.iter().all(is_start_paused)
+                || failure.is_suspended && failure.pending_nodes.iter().all(is_irrelevant);
+            if is_interrupted && !may_diverge {
                 failure.first_unmarked_slot = self.get_chain_slot() + 1;
             }
             self.extend_marks(failure);
             // What a node fails to send in one slot can still decide the next one.
             if frame.slot == failure.report_slot {
-                return true;
+                return false;
             }
             // A node that a fault holds down restarts in any case. Any other restarted node still has its recovery ahead.
             let released_nodes = if failure.first_report.kind.is_repeated() { &hindered_nodes } else { &crashed };
@@ -143,8 +152,11 @@ impl Checker {
                 }
                 self.update_unobserved_nodes();
             }
-            !failure.pending_nodes.is_empty()
+            failure.pending_nodes.is_empty()
         });
+        for failure in Vec::from_iter(ended_failures) {
+            self.failures.divergence.add_ended_failure(failure);
+        }
         self.failures.open = open;
     }
 

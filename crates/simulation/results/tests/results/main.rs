@@ -3,6 +3,7 @@
 mod chain_sources;
 mod custody;
 mod damaged_files;
+mod divergence;
 mod failures;
 mod files;
 mod late_audits;

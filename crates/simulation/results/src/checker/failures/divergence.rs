@@ -1,0 +1,74 @@
+//! Marks the slots that an unplanned failure can change although its nodes have recovered.
+//!
+//! In a stall of the votes, the number of unsaved blocks decides when V8 and A10 apply, so one changed slot shifts all
+//! later ones. Under `loss`, any message can decide a slot, and a failure changes for good which messages are sent.
+
+use super::{Checker, OpenFailure};
+use crate::{FailureKind, recording::Frame};
+use slotsim_spec::stalls::is_long_stall;
+use slotsim_types::Slot;
+
+/// A proposer collects prevotes for two slots after its own, and the votes follow.
+const CERTIFICATION_SLOTS: u64 = 3;
+
+#[derive(Default)]
+pub(super) struct Divergence {
+    /// The latest frame of the current stall of the votes in which a certified block lacked its vote certificate.
+    vote_stall_slot: Option<Slot>,
+    /// Whether `failure` was open during that stall.
+    has_failed_in_stall: bool,
+    /// Whether a `loss` is in force, or no slot was saved on time since it was.
+    has_loss: bool,
+    /// The failure that has ended last, to which the marks are attributed.
+    failure: Option<OpenFailure>,
+}
+
+impl Divergence {
+    pub fn add_ended_failure(&mut self, failure: OpenFailure) {
+        if failure.first_report.kind != FailureKind::Stall {
+            self.failure = Some(failure);
+        }
+    }
+}
+
+impl Checker {
+    /// Returns whether any earlier failure can have changed the slots that were unsaved during `frame`.
+    pub(super) fn update_divergence(&mut self, frame: &Frame) -> bool {
+        let (slot, is_impaired) = (self.get_chain_slot(), frame.faults.is_communication_impaired);
+        // The tip has its vote certificate, and is the first unsaved block.
+        let activities = self.activities.range((self.saved_slot + 2).max(slot - CERTIFICATION_SLOTS)..);
+        let are_votes_late = activities
+            .take_while(|&(&block_slot, _)| is_impaired && block_slot < slot)
+            .any(|(_, activity)| activity.find_main_block(None).is_some_and(|block| block.is_certified()));
+        let has_failure = self.failures.open.iter().any(|failure| failure.first_report.kind != FailureKind::Stall);
+
+        let divergence = &mut self.failures.divergence;
+        if are_votes_late {
+            divergence.vote_stall_slot = Some(frame.slot);
+        }
+        divergence.has_failed_in_stall |= has_failure && divergence.vote_stall_slot.is_some();
+        let has_loss = frame.faults.iter_kinds().any(|kind| kind == "loss");
+        divergence.has_loss |= has_loss;
+        let may_diverge = divergence.has_failed_in_stall || divergence.has_loss;
+        if self.saved_slot + 1 >= slot {
+            divergence.has_loss = has_loss;
+            // While the fault lasts, the undisturbed run may still be stalled, until V8 applies.
+            if divergence
+                .vote_stall_slot
+                .is_some_and(|stall_slot| !is_impaired || is_long_stall(stall_slot, frame.slot))
+            {
+                (divergence.vote_stall_slot, divergence.has_failed_in_stall) = (None, false);
+            }
+        }
+        may_diverge
+    }
+
+    /// Marks the slots from `first_slot` on for the failure that has ended last.
+    pub(super) fn mark_diverging_slots(&mut self, first_slot: Slot) {
+        if let Some(mut failure) = self.failures.divergence.failure.take() {
+            failure.first_unmarked_slot = failure.first_unmarked_slot.max(first_slot);
+            self.extend_marks(&mut failure);
+            self.failures.divergence.failure = Some(failure);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The slots that an unplanned failure marks after its nodes have recovered.
+
+use crate::support::*;
+use slotsim_results::{FailureKind, Measurement};
+use slotsim_types::{Event, NodeId, SECOND};
+
+fn create_run(fault: &str) -> Run {
+    Run::with_scenario(10, &"p".repeat(50), &format!("faults = [{{ {fault} }}]"), |_, _| {})
+}
+
+/// Moves the saves of slots 8 to 19 to slot 20.
+fn stall_votes(run: &mut Run) {
+    for (time, _, input) in &mut run.inputs {
+        if matches!(input, Input::Event(Event::Saved(_))) && (get_time(8, 0)..get_time(20, 0)).contains(time) {
+            *time = get_time(20, 0);
+        }
+    }
+}
+
+/// Returns the marks of a failure of validator 3 in `slot`. If it restarts, it signs again two slots later.
+fn list_marked_ranges(mut run: Run, kind: FailureKind, slot: u64) -> Vec<(u64, u64)> {
+    if kind != FailureKind::Stall {
+        run.restart_node(3, slot, slot, slot - 2, false);
+    }
+    let failure = Measurement::UnplannedFailure { kind, node: Some(NodeId(3)), host: None, wall_time_lost: SECOND };
+    run.add_measurement(get_time(slot, 0), 3, failure);
+    let summary = run.check().0;
+    assert_eq!(summary.unplanned_failures[0].marked_slots, summary.slots.marked_slots);
+    summary.slots.marked_slots.ranges
+}
+
+#[test]
+fn restart_marks_the_slots_of_a_later_message_loss() {
+    let create_run = || create_run("kind = 'loss', amount = '25%', slots = '20-30'");
+    assert_eq!(list_marked_ranges(create_run(), FailureKind::NodeExit, 6), [(5, 8), (19, 31)]);
+    assert_eq!(list_marked_ranges(create_run(), FailureKind::NodeExit, 40), [(39, 42)]);
+    assert_eq!(list_marked_ranges(create_run(), FailureKind::Stall, 6), []);
+}
+
+#[test]
+fn restart_marks_the_rest_of_its_stall_of_the_votes() {
+    for (last_fault_slot, restart_slot, expected) in [(24, 7, (6, 25)), (50, 7, (6, 36)), (50, 4, (3, 6))] {
+        let mut run = create_run(&format!("kind = 'delay', amount = '125ms', slots = '2-{last_fault_slot}'"));
+        stall_votes(&mut run);
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
+    }
+}
+
+#[test]
+fn delay_that_stalls_no_votes_extends_no_marks() {
+    assert_eq!(list_marked_ranges(create_run("kind = 'delay', amount = '20ms'"), FailureKind::NodeExit, 7), [(6, 9)]);
+}
