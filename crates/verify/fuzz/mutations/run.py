@@ -133,9 +133,11 @@ def main() -> int:
     arguments = parser.parse_args()
     selected = [mutations[name] for name in arguments.only]
     seed_counts = dict.fromkeys(arguments.only, arguments.seeds)
-    # Each suite has its own build profile, so running them in parallel repeats no mutant's build.
+    protocol_mutations = [replace(item, model_tests=[], cases=[]) for item in selected if item.tests]
+    # Each kind of test has its own build profile, so running them in parallel repeats no mutant's build.
     suites = {
-        "tests": [replace(item, model_tests=[], cases=[]) for item in selected if item.tests],
+        "tests-0": protocol_mutations[0::2],
+        "tests-1": protocol_mutations[1::2],
         "models": [replace(item, tests=[], cases=[]) for item in selected if item.model_tests],
         "cases": [replace(item, tests=[], model_tests=[]) for item in selected if item.cases],
     }
