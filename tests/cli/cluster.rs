@@ -231,7 +231,7 @@ pub fn assert_promises_hold(directory: &RunDirectory, output: &Output) -> Vec<Sl
 }
 
 #[track_caller]
-fn assert_run_is_checked(
+pub fn assert_run_is_checked(
     directory: &RunDirectory,
     output: &Output,
     may_be_invalid: fn(&Summary) -> bool,

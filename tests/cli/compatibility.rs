@@ -2,16 +2,16 @@
 
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::{fs, io};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::read::GzDecoder;
 use slotsim_history::{CheckOptions, check_history, read_history};
 use slotsim_node::PortReservation;
-use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, compute_percentiles, read_save_times};
+use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, Summary, compute_percentiles, read_save_times};
 
-use crate::cluster::{Workspace, assert_output, get_text, lock_machine, reserve_cores};
+use crate::cluster::{Workspace, assert_output, assert_run_is_checked, get_text, lock_machine, reserve_cores};
 use crate::hosts::write_launcher;
 
 const VERSIONS: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
@@ -98,25 +98,60 @@ fn save_times_of_the_slots_add_up_to_the_summary() {
     }
 }
 
+/// Resumes the run `live-interrupted` of `version` in `workspace`, and returns whether it proves a block after slot 14.
+fn resume_live_run(workspace: &Workspace, version: &str, assert_verdict: impl Fn(&Output) -> Vec<SlotRow>) -> bool {
+    let earlier_rows = check_interrupted_run(workspace, "out");
+    let rows = assert_verdict(&workspace.execute("resume out"));
+    for (row, earlier_row) in rows[..earlier_rows.len()].iter().zip(earlier_rows) {
+        // Since 0.3.0, `proof_delay_ms` excludes the hosts' delay, and an empty slot has a `loss_cause`.
+        assert_eq!(row.proof_delay_ms.is_some(), earlier_row.proof_delay_ms.is_some());
+        assert!(row.proof_delay_ms <= earlier_row.proof_delay_ms);
+        assert_eq!(row.loss_cause.is_some(), row.outcome == RowOutcome::Empty);
+        assert_eq!(row.block_received_count > 0, earlier_row.block_p50_ms.is_some());
+        let earlier_row = SlotRow { block_received_count: row.block_received_count, ..earlier_row };
+        assert_eq!(*row, SlotRow { proof_delay_ms: row.proof_delay_ms, loss_cause: row.loss_cause, ..earlier_row });
+    }
+    let manifest = workspace.open_run().read_manifest().unwrap();
+    assert_eq!((manifest.build_id.is_some(), manifest.resume_build_ids.len()), (version >= "0.3.0", 1));
+    assert_verdict(&workspace.execute("check out"));
+    rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven)
+}
+
 #[test]
 fn interrupted_live_run_continues_from_its_node_data() {
-    for version in VERSIONS {
-        let (_lock, workspace) = (reserve_cores(), extract_run(version, "live-interrupted"));
-        let earlier_rows = check_interrupted_run(&workspace, "out");
-        let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
-        for (row, earlier_row) in rows[..earlier_rows.len()].iter().zip(earlier_rows) {
-            // Since 0.3.0, `proof_delay_ms` excludes the hosts' delay, and an empty slot has a `loss_cause`.
-            assert_eq!(row.proof_delay_ms.is_some(), earlier_row.proof_delay_ms.is_some());
-            assert!(row.proof_delay_ms <= earlier_row.proof_delay_ms);
-            assert_eq!(row.loss_cause.is_some(), row.outcome == RowOutcome::Empty);
-            assert_eq!(row.block_received_count > 0, earlier_row.block_p50_ms.is_some());
-            let earlier_row = SlotRow { block_received_count: row.block_received_count, ..earlier_row };
-            assert_eq!(*row, SlotRow { proof_delay_ms: row.proof_delay_ms, loss_cause: row.loss_cause, ..earlier_row });
-        }
-        let manifest = workspace.open_run().read_manifest().unwrap();
-        assert_eq!((manifest.build_id.is_some(), manifest.resume_build_ids.len()), (version >= "0.3.0", 1));
-        assert!(rows[14..].iter().any(|row| row.outcome == RowOutcome::Proven));
-        workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+    for version in &VERSIONS[2..] {
+        let workspace = extract_run(version, "live-interrupted");
+        assert!(resume_live_run(&workspace, version, |output| workspace.assert_promises_hold_after_outage(output)));
+    }
+    // These versions had only the wall clock. On the paced clock, no outcome depends on the load of the machine.
+    for version in &VERSIONS[..2] {
+        let workspace = extract_run(version, "live-interrupted");
+        let path = workspace.get_path("out/plan.json");
+        fs::write(&path, fs::read_to_string(&path).unwrap().replacen('{', r#"{"clock": "paced","#, 1)).unwrap();
+        // The fixture of 0.1.0 has overloaded slots up to slot 6.
+        let may_be_invalid = |summary: &Summary| {
+            summary.slots.marked_slots.slot_count > 0
+                && summary.host_overloaded_slots.last_range.is_none_or(|(_, slot)| slot <= 6)
+        };
+        assert!(resume_live_run(&workspace, version, |output| assert_run_is_checked(
+            &workspace.open_run(),
+            output,
+            may_be_invalid
+        )));
+    }
+}
+
+#[test]
+fn interrupted_run_on_the_wall_clock_proves_a_block_unless_every_slot_is_overloaded() {
+    let _lock = reserve_cores();
+    for version in &VERSIONS[..2] {
+        let workspace = extract_run(version, "live-interrupted");
+        let has_proven_block =
+            resume_live_run(&workspace, version, |output| workspace.assert_promises_hold_after_outage(output));
+        let ranges = workspace.open_run().read_summary().unwrap().host_overloaded_slots.ranges;
+        // A proven block needs the bids of the previous slot, and the block of the next one.
+        let is_overloaded = |slot| ranges.iter().any(|&(first, last)| (first - 1..=last + 1).contains(&slot));
+        assert!(has_proven_block || (15..=20).all(is_overloaded), "{version}: overloaded slots {ranges:?}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! In the built-in `gossip-overload`, only the overload and the attack together cost honest successors.
+//! In the built-in `gossip-overload`, the overload and the attack together cost honest successors.
 
 use slotsim_results::{RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
@@ -6,9 +6,12 @@ use slotsim_virtual::{RunOptions, run_in_memory};
 
 /// Includes five attacks.
 const SLOT_COUNT: u64 = 20;
+const FIRST_OVERLOAD_SLOT: u64 = 11;
+const VALIDATOR_COUNT: u32 = 300;
 
 fn run_arm(arm_assignments: &[&str]) -> Vec<SlotRow> {
-    let assignments = ["validators.count=300", "extra_slots=4"].iter().chain(arm_assignments);
+    let base_assignments = [&format!("validators.count={VALIDATOR_COUNT}"), "extra_slots=4"];
+    let assignments = base_assignments.iter().chain(arm_assignments);
     let overrides =
         Overrides { assignments: assignments.map(ToString::to_string).collect(), slots: Some(SLOT_COUNT), seed: None };
     let scenario = Scenario::load("gossip-overload", &overrides, &slotsim_core::voting::list_rule_names()).unwrap();
@@ -30,15 +33,32 @@ fn either_cause_alone_leaves_every_block_proven() {
     }
 }
 
+/// The overload alone can split the views of an honest block, in about one run in eight, so several seeds are pooled.
 #[test]
 fn both_causes_cost_honest_successors_of_attacked_blocks() {
-    let rows = run_arm(&[]);
-    let lost_pairs: Vec<_> = rows.array_windows().filter(|[_, row]| row.outcome == RowOutcome::Empty).collect();
-    assert!(!lost_pairs.is_empty());
-    for [parent, row] in lost_pairs {
-        assert!(parent.fault.contains("withhold-proof") && row.fault.is_empty() && !row.proposer_down, "{row:?}");
-        assert_ne!(row.victim_builder, parent.builder, "slot {}", row.slot);
+    let runs = [1, 2, 3, 4].map(|seed| (seed, std::thread::spawn(move || run_arm(&[&format!("seed={seed}")]))));
+    let (mut attack_loss_count, mut overload_loss_count) = (0, 0);
+    for (seed, run) in runs {
+        let rows = run.join().unwrap();
+        let lost_pairs = rows.array_windows().filter(|[_, row]| row.outcome == RowOutcome::Empty);
+        let (attack_losses, overload_losses): (Vec<_>, Vec<_>) =
+            lost_pairs.partition(|[parent, _]| parent.fault.contains("withhold-proof"));
+        assert!(!attack_losses.is_empty(), "seed {seed}");
+        attack_loss_count += attack_losses.len();
+        overload_loss_count += overload_losses.len();
+        for [parent, row] in attack_losses {
+            assert!(row.fault.is_empty() && !row.proposer_down, "seed {seed}: {row:?}");
+            assert_ne!(row.victim_builder, parent.builder, "seed {seed}, slot {}", row.slot);
+        }
+        for [parent, row] in overload_losses {
+            let has_split_views = (1..VALIDATOR_COUNT).contains(&parent.timely_count);
+            assert!(
+                parent.slot >= FIRST_OVERLOAD_SLOT && has_split_views && !row.proposer_down,
+                "seed {seed}: {row:?}"
+            );
+        }
     }
+    assert!(attack_loss_count > 3 * overload_loss_count, "{attack_loss_count} and {overload_loss_count}");
 }
 
 #[test]
