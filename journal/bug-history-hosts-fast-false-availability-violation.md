@@ -14,7 +14,12 @@ the lower limit.
 
 **Tests.** `failed_retrieval_on_several_hosts_has_the_times_of_its_node` runs the probe against a scripted node whose time is ahead of the coordinator's.
 With the fix reverted it fails, with the start of the slot for both times.
-`retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_the_fast_clock` runs the script's scenario with partitions of 12 slots.
+`retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_the_fast_clock` runs the script's scenario with partitions of 12 slots, and passes without the fix.
+
+`partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock` guards the fix on five hosts. A round trip of 12 slots, which is no fault, makes every
+retrieval of three nodes fail, and every tenth slot has a partition that begins 2 ms before the deadline. With the fix reverted, 10 of 10 runs had the false violation.
+With the fix, 24 of 24 passed at load averages above 100. The seed only decides how many requests reach those nodes in the right slot: with the default seed, 6 of 10 reverted runs failed.
+A first design also required a real violation between two partitions. It failed in 5 of 20 runs, because on a slow machine the probe repeats its request, which prolongs the retrieval.
 
 **Script.** The unchanged script ends with a harness error: nodes now continue a retrieval for 8 slots, so none fails in a partition of one slot.
 A copy with partitions of 12 slots passes even without the fix, because a retrieval of 8 slots overlaps its partition although its time is a slot early.

@@ -54,3 +54,24 @@ With the restored checks, seeds 0 to 3,999 and 30,000 to 33,999 pass under `view
 | The live probe discarded `overloaded`, `disk_error`, a connect timeout, and a timeout while the node has queued retrievals. | **Weaker, and replaced.** The old check blamed the protocol for the load of other clients. These refusals are now counted, and [leave availability incomplete if the answers end](bug-probe-discards-overloaded-requests.md). |
 | The time of a failed retrieval on several hosts | As strict. [A test fails](bug-history-hosts-fast-false-availability-violation.md) if the probe does not use the node's time. |
 | Format versions, signatures of helpers, the flush count of the removed mode, and the order in `connect_hosts` | They follow the code, and no check is weaker. |
+
+## Read by a second model
+
+It wrote none of the changes in this table.
+
+| Change | Verdict |
+|---|---|
+| The suite's limit on signing applies to each restart slot. | As strict as in 0.4.0, except after the three crashed proposers of the manual. There the old limit was wrong: R2 waits for a certificate or for observations, and a proposer publishes both. `down_proposers_extend_the_signing_limit_of_only_one_restart` and `proposers_that_have_not_recovered_extend_no_limit` have the misses. |
+| `wait_for_saved_slot` had a timeout for each slot. | **Weaker, and restored.** It accepted one slot in two minutes. The two tests that it was changed for passed with the single timeout at a load average above 100. |
+| The test that replaced the script of [a false violation on several hosts](bug-history-hosts-fast-false-availability-violation.md) | **Weaker:** it passes without the fix. A new test beside it fails in 10 of 10 runs with the fix reverted. |
+| `retrieval_keeps_a_client_while_its_request_is_repeated` blocks until the HEAD request arrives. | **Weaker:** it waits 300 s instead of ten repeats, and passes if HEAD is sent after twice the timeout. The new `head_request_joins_a_retrieval_before_its_first_request_times_out` fails then. |
+| `download_that_advances_outlasts_the_timeout_on_both_clocks` has scripted responses. | Stricter for the timeouts, but **weaker** for `fetch_url`: it passes if that reports no progress. The new `download_that_advances_on_a_socket_is_repeated_after_its_timeout` fails then. |
+| `refusal_at_a_limit_is_no_failed_retrieval_and_a_lack_of_shards_is_one` | Stricter. It has both old codes, and sends them through a socket. |
+| `range_response_holds_one_batch_at_a_time` | As strict. Only its setup moved into a function. |
+| The mutant `a4-timely-proposer` has the case `noop-bid-arrives-first`. | As strict. The case passes without the mutation and fails with it; we ran both. |
+| `cut_counts_from_the_last_heartbeat_and_the_report_waits_until_it_is_certain` expects a cut after a silence of 1 s. | The old value was the bug of unmarked short cuts. It still requires no cut at 200 ms, and the same end of the report. |
+| `cut_that_is_shorter_than_a_second_marks_its_slot`, `client_that_half_closes_gets_its_payload` | Stricter. They were expected to fail, and the second now also compares the payload. |
+| `rate_limit_accepts_500_transfers_in_any_second` | Stricter. It has the old assertions, for each clock alone too. |
+| The tests of `exclusion.rs`, and `pool_of_the_builder_decides_admission_and_status_of_a_transfer` | They follow new arguments. No assertion changed. |
+
+The two new tests of the probe use real timers, and tolerate a delay of 4 s and 2 s. The same model replaced [two tests whose assertions were wrong](bug-flaky-tests.md).

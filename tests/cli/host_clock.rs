@@ -113,3 +113,26 @@ fn retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_th
     let examined = workspace.open_run().read_summary().unwrap().promises.availability.examined;
     assert!(examined.get("excused_retrievals") > Some(&0), "no retrieval failed: {examined:?}");
 }
+
+/// A node of the region `far` fails each retrieval at its ninth deadline. Together with the preceding slot, each therefore
+/// overlaps a partition, and some only by their last 2 ms, which the coordinator's copy of the clock would miss.
+#[test]
+fn partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock() {
+    let settings = r#"seed = 5
+        timing.observation_deadline = "75%"
+        network.time_scale = 1
+        network.regions = [{ name = "near", share = "70%" }, { name = "far", share = "30%" }]
+        network.round_trip_times = [["20ms", "6s"], ["6s", "6s"]]
+        [[faults]]
+        kind = "partition"
+        groups = [{ validators = "region:far", builders = "region:far" }]
+        slots = "10"
+        every = 10
+        offset = "373ms"
+        duration = "10ms""#;
+    let (workspace, (options, _ports)) = (Workspace::new(80, settings), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
+    workspace.assert_promises_hold(&run.wait_for_output());
+    let examined = workspace.open_run().read_summary().unwrap().promises.availability.examined;
+    assert!(examined.get("excused_retrievals") > Some(&0), "no retrieval failed: {examined:?}");
+}

@@ -373,6 +373,23 @@ mod tests {
     }
 
     #[test]
+    fn head_request_joins_a_retrieval_before_its_first_request_times_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        std::thread::spawn(move || {
+            fetch_payload(&create_agent(), address, Slot(7), 10, Duration::from_secs(8), || Some(0))
+        });
+        let streams = [(); 2].map(|()| listener.accept().unwrap().0);
+        for (mut stream, method) in streams.iter().zip(["GET", "HEAD"]) {
+            let lines = BufReader::new(stream).lines().map_while(Result::ok);
+            let head: String = lines.take_while(|line| !line.is_empty()).collect();
+            assert!(head.starts_with(method), "{head}");
+            stream.set_nonblocking(true).unwrap();
+            assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock, "{method}");
+        }
+    }
+
+    #[test]
     fn node_has_a_queue_only_if_its_metrics_say_so() {
         for (body, expected) in
             [("slotsim_http_queued_retrievals 7\n", true), ("slotsim_http_queued_retrievals 0\n", false), ("", false)]
@@ -429,6 +446,25 @@ mod tests {
             });
             assert_eq!((response.is_ok(), &timeouts[..]), (stall_seconds == 1000, expected_timeouts));
         }
+    }
+
+    #[test]
+    fn download_that_advances_on_a_socket_is_repeated_after_its_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            // The first body advances until the client disconnects.
+            for length in [10_000, 2] {
+                let mut stream = listener.accept().unwrap().0;
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\n");
+                _ = (0..length).try_for_each(|_| {
+                    std::thread::sleep(Duration::from_millis(10));
+                    stream.write_all(b"x")
+                });
+            }
+        });
+        assert_eq!(fetch_url(&create_agent(), &url, 10_001, Duration::from_secs(4), || None).unwrap().1, b"xx");
     }
 
     #[test]
