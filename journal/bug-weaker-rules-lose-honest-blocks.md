@@ -42,4 +42,4 @@ Seeds 2 to 9 have no such slot before or after, and the unchanged test passes wi
 **Fix.** The fuzzer computes the block's committee, and excuses a dropped timely proof only if the members that sign false views reach the threshold alone.
 The allowance for an interval's last block is narrower too. It needs a dropped timely proof, an empty next slot, and a fault between the interval's end and the next block.
 
-**Test.** `committee_excuses_a_noop_only_if_its_liars_reach_the_threshold` and `last_block_may_be_a_noop_only_after_an_empty_slot_and_a_later_fault` have the cases that are not excused.
+**Test.** `committee_excuses_a_noop_only_if_its_byzantine_observers_reach_the_threshold` and `last_block_may_be_a_noop_only_after_an_empty_slot_and_a_later_fault` have the cases that are not excused.

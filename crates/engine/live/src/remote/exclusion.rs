@@ -55,25 +55,25 @@ struct SilenceTracker {
     polled_at: Nanos,
     /// A message that was received before this monotonic time may have any age.
     drained_at: Nanos,
-    heard_at: [Nanos; 2],
+    last_received_at: [Nanos; 2],
 }
 
 impl SilenceTracker {
     fn new(now: Nanos) -> SilenceTracker {
-        SilenceTracker { polled_at: now, drained_at: Nanos::MIN, heard_at: [now; 2] }
+        SilenceTracker { polled_at: now, drained_at: Nanos::MIN, last_received_at: [now; 2] }
     }
 
     fn correct_silences(&mut self, now: Nanos, silences: [Duration; 2]) -> [Duration; 2] {
         if now - std::mem::replace(&mut self.polled_at, now) > MAX_RENEWAL_GAP {
             self.drained_at = now + BUFFER_DRAIN_TIME;
         }
-        for (heard_at, silence) in self.heard_at.iter_mut().zip(silences) {
+        for (last_received_at, silence) in self.last_received_at.iter_mut().zip(silences) {
             let received_at = now - silence.as_nanos() as Nanos;
             if received_at >= self.drained_at {
-                *heard_at = received_at;
+                *last_received_at = received_at;
             }
         }
-        self.heard_at.map(|heard_at| Duration::from_nanos((now - heard_at) as u64))
+        self.last_received_at.map(|last_received_at| Duration::from_nanos((now - last_received_at) as u64))
     }
 }
 

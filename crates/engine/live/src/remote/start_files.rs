@@ -1,7 +1,7 @@
 //! Takes back what `resume` has written to start several hosts, if it then refuses their data.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use nix::unistd::Uid;
 use slotsim_files::replace_file_with_mode;
 
-use crate::layout::{Durability, Layout};
+use crate::layout::{Durability, Layout, read_optional_file};
 use crate::plan::Plan;
 
 /// The contents and the metadata of a file; `None` if it is absent.
@@ -33,7 +33,7 @@ impl StartFiles {
             layout.get_bundle_path(),
             layout.get_clock_path(next_attempt),
         ] {
-            let copy = read_copy(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            let copy = read_copy(&path)?;
             copies.push((path, copy));
         }
         Ok(StartFiles { layout: layout.clone(), copies })
@@ -50,11 +50,9 @@ impl StartFiles {
     }
 }
 
-fn read_copy(path: &Path) -> io::Result<FileCopy> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => Ok(Some((result?, fs::symlink_metadata(path)?))),
-    }
+fn read_copy(path: &Path) -> Result<FileCopy> {
+    let Some(bytes) = read_optional_file(path)? else { return Ok(None) };
+    Ok(Some((bytes, fs::symlink_metadata(path).with_context(|| format!("cannot read {}", path.display()))?)))
 }
 
 fn restore_copy(path: &Path, copy: &FileCopy) -> io::Result<()> {

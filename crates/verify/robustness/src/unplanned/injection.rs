@@ -136,7 +136,7 @@ pub(super) struct EarlierFailure {
 
 impl EarlierFailure {
     /// Draws one that leaves the agent of `next_host` running, for the next failure.
-    pub fn draw(cluster: &Cluster, next_host: usize, random: &mut Rng) -> EarlierFailure {
+    pub fn draw_failure(cluster: &Cluster, next_host: usize, random: &mut Rng) -> EarlierFailure {
         let other_hosts = Vec::from_iter(cluster.list_running_hosts().into_iter().filter(|&host| host != next_host));
         let host = random.choice(other_hosts).unwrap_or(next_host);
         let restarts_host = host != next_host && random.bool();

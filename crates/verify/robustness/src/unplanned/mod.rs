@@ -129,7 +129,7 @@ impl Trial {
                 self.inject_failure(&name, slot, |cluster| kind.apply_to_host(cluster, host, timeout, &mut random))?;
                 continue;
             }
-            let earlier = EarlierFailure::draw(&self.cluster, host, &mut self.random);
+            let earlier = EarlierFailure::draw_failure(&self.cluster, host, &mut self.random);
             self.inject_failure(&format!("{earlier}, {name}"), slot, |cluster| {
                 earlier.apply_to_cluster(cluster, timeout, &mut random)?;
                 kind.apply_to_host(cluster, host, timeout, &mut random)
