@@ -10,6 +10,6 @@
 
 **Where else.** `message-loss` is selected from all remaining cuts, whatever their length. The failover on the protocol clock is unchanged.
 
-**Test.** `single_long_cut_of_a_cut_off_host_does_not_blame_its_peer`, which was not run without the fix. The script passed 2 of 2 times, with 24 cuts.
+**Test.** `single_long_cut_of_a_cut_off_host_is_not_attributed_to_its_peer`, which was not run without the fix. The script passed 2 of 2 times, with 24 cuts.
 
 **Cost.** None.

@@ -68,7 +68,7 @@ It wrote none of the changes in this table.
 | `download_that_advances_outlasts_the_timeout_on_both_clocks` has scripted responses. | Stricter for the timeouts, but **weaker** for `fetch_url`: it passes if that reports no progress. The new `download_that_advances_on_a_socket_is_repeated_after_its_timeout` fails then. |
 | `refusal_at_a_limit_is_no_failed_retrieval_and_a_lack_of_shards_is_one` | Stricter. It has both old codes, and sends them through a socket. |
 | `range_response_holds_one_batch_at_a_time` | As strict. Only its setup moved into a function. |
-| The mutant `a4-timely-proposer` has the case `noop-bid-arrives-first`. | As strict. The case passes without the mutation and fails with it; we ran both. |
+| The mutant `a4-timely-proposer` has the case `noop-bid-arrives-first`. | As strict. The case passes without the mutation and fails with it; we ran both. The earlier case still runs as a regression. |
 | `cut_counts_from_the_last_heartbeat_and_the_report_waits_until_it_is_certain` expects a cut after a silence of 1 s. | The old value was the bug of unmarked short cuts. It still requires no cut at 200 ms, and the same end of the report. |
 | `cut_that_is_shorter_than_a_second_marks_its_slot`, `client_that_half_closes_gets_its_payload` | Stricter. They were expected to fail, and the second now also compares the payload. |
 | `rate_limit_accepts_500_transfers_in_any_second` | Stricter. It has the old assertions, for each clock alone too. |

@@ -67,7 +67,7 @@ pub enum EventLogError {
     Corrupt { path: PathBuf, offset: u64 },
     #[error("event log {path} was moved, deleted, truncated or replaced")]
     Missing { path: PathBuf },
-    /// A reader returns it once for each place at which entries may be lost, and then continues.
+    /// A reader returns it once for each offset at which entries may be lost, and then continues.
     #[error("event log {path} was damaged or replaced, and may lack entries")]
     Discontinuity { path: PathBuf },
 }

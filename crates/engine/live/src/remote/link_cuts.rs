@@ -144,15 +144,15 @@ impl LinkMonitor {
     fn record_silences(&mut self, time: Nanos, silences: &[(usize, Duration)]) {
         self.report.end_time = time;
         for &(peer, silence) in silences {
-            let heard_at = time - silence.as_nanos() as Nanos;
-            if time - heard_at > MAX_SILENCE {
-                let start = *self.cut_starts.entry(peer).or_insert(heard_at);
+            let last_received_at = time - silence.as_nanos() as Nanos;
+            if time - last_received_at > MAX_SILENCE {
+                let start = *self.cut_starts.entry(peer).or_insert(last_received_at);
                 self.report.cuts.ends.insert(([self.host_index, peer], start), time);
             } else {
                 self.cut_starts.remove(&peer);
             }
-            if time - heard_at <= MAX_SHORT_CUT {
-                let start = self.cut_starts.get(&peer).copied().unwrap_or(heard_at);
+            if time - last_received_at <= MAX_SHORT_CUT {
+                let start = self.cut_starts.get(&peer).copied().unwrap_or(last_received_at);
                 self.report.end_time = self.report.end_time.min(start);
             }
         }
@@ -213,7 +213,7 @@ mod tests {
     }
 
     #[test]
-    fn last_link_of_a_cut_off_host_to_recover_does_not_blame_its_peer() {
+    fn last_link_of_a_cut_off_host_to_recover_is_not_attributed_to_its_peer() {
         let ends = [(([0, 1], 0), 5 * SECOND), (([0, 2], 0), 5 * SECOND), (([0, 3], 0), 7 * SECOND)].into();
         assert_eq!(LinkCuts { ends }.list_cut_hosts(6 * SECOND..7 * SECOND), [0]);
     }
@@ -259,7 +259,7 @@ mod tests {
     }
 
     #[test]
-    fn single_long_cut_of_a_cut_off_host_does_not_blame_its_peer() {
+    fn single_long_cut_of_a_cut_off_host_is_not_attributed_to_its_peer() {
         let links = Vec::from_iter((1..5).flat_map(|peer| [[0, peer], [peer, 0]]));
         for &long_link in &links {
             let get_end = |link| if link == long_link { 1010 * MILLISECOND } else { 990 * MILLISECOND };

@@ -22,8 +22,8 @@ mod messages;
 mod plan_client;
 mod plan_delivery;
 mod restart;
+mod shard_audit_client;
 mod start_files;
-mod survey_client;
 mod totals;
 
 pub use bundle::{Bundle, ClusterSettings, assign_addresses};
@@ -40,5 +40,5 @@ pub use messages::{Json, Request};
 pub use plan_client::{ClockFigures, PlanClient, report_failure};
 pub use plan_delivery::{check_ownership, deliver_plan, take_over_hosts};
 pub use restart::{are_hosts_silent, check_lost_hosts, find_resumable_plan, find_running_plan, release_hosts};
+pub use shard_audit_client::ShardAuditClient;
 pub use start_files::StartFiles;
-pub use survey_client::SurveyClient;

@@ -9,10 +9,10 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Bitmap, Config, Nanos};
 
 use super::failover::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
-use super::shard_survey::{check_holders, list_proven_payloads};
+use super::shard_audit::{check_holders, list_proven_payloads};
 use crate::layout::iter_nodes;
 use crate::plan::{HostState, Plan};
-use crate::remote::{ClusterSettings, SurveyClient};
+use crate::remote::{ClusterSettings, ShardAuditClient};
 
 /// A refused failover is checked again after this time, because a read may have failed only once.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -53,7 +53,7 @@ impl FailoverCase {
             list_scheduled_faulty_validators(config, &plan.create_fault_schedule(scenario)?, self.report_time);
         faulty.union_with(&validators.subtract(&remaining_nodes.subtract(&self.unrepaired_nodes)));
         check_faulty_count(config, &faulty)?;
-        let mut stores = SurveyClient::new(cluster, node_hosts);
+        let mut stores = ShardAuditClient::new(cluster, node_hosts);
         let payloads = list_proven_payloads(config, &mut stores, &remaining_nodes)?;
         check_holders(config, &mut stores, &validators.subtract(&faulty), &payloads)
     }

@@ -7,7 +7,7 @@ mod failover_check;
 mod failure_log;
 mod health;
 mod protocol_clock;
-mod shard_survey;
+mod shard_audit;
 mod wall_clock;
 
 use anyhow::Result;
@@ -20,7 +20,7 @@ pub use self::failover::{
     check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts_with_tie_break,
 };
 pub use self::protocol_clock::ProtocolSupervisor;
-pub use self::shard_survey::SurveyedStores;
+pub use self::shard_audit::AuditedStores;
 pub use self::wall_clock::WallSupervisor;
 use crate::Notification;
 use crate::hosts::Hosts;

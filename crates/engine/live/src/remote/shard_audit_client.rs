@@ -9,18 +9,18 @@ use slotsim_types::{Bitmap, ChainSegment, NodeId, PayloadId, Slot};
 use super::bundle::ClusterSettings;
 use super::messages::Request;
 use crate::audit::ShardSearch;
-use crate::supervision::SurveyedStores;
+use crate::supervision::AuditedStores;
 
-pub struct SurveyClient {
+pub struct ShardAuditClient {
     clients: Vec<Client>,
     node_hosts: Vec<usize>,
 }
 
-impl SurveyClient {
+impl ShardAuditClient {
     /// `node_hosts` holds the index of each node's host.
-    pub fn new(cluster: &ClusterSettings, node_hosts: Vec<usize>) -> SurveyClient {
+    pub fn new(cluster: &ClusterSettings, node_hosts: Vec<usize>) -> ShardAuditClient {
         let clients = cluster.host_addresses.iter().map(|&address| Client::new(address, cluster.key)).collect();
-        SurveyClient { clients, node_hosts }
+        ShardAuditClient { clients, node_hosts }
     }
 }
 
@@ -28,7 +28,7 @@ fn describe_failure(host_index: usize) -> String {
     format!("the disks of host {host_index} cannot be read")
 }
 
-impl SurveyedStores for SurveyClient {
+impl AuditedStores for ShardAuditClient {
     fn read_chain(&mut self, node: NodeId, after_slot: Slot) -> Result<Option<ChainSegment>> {
         let (host_index, request) =
             (self.node_hosts[node.as_usize()], Request::Chain { node, after_slot, limit: u32::MAX });

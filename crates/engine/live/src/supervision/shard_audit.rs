@@ -12,7 +12,7 @@ const MAX_BATCH_SHARD_COUNT: usize = 16_384;
 const MAX_BATCH_BYTES: usize = 32 << 20;
 
 /// Unlike the checker's reads, these fail instead of waiting for a host.
-pub trait SurveyedStores {
+pub trait AuditedStores {
     fn read_chain(&mut self, node: NodeId, after_slot: Slot) -> Result<Option<ChainSegment>>;
 
     /// Returns for each of `payloads` how many of `validators` hold their shard.
@@ -23,7 +23,7 @@ pub trait SurveyedStores {
 /// Returns the unexpired proven payloads of the longest chain that `nodes` hold together.
 pub fn list_proven_payloads(
     config: &Config,
-    stores: &mut impl SurveyedStores,
+    stores: &mut impl AuditedStores,
     nodes: &Bitmap,
 ) -> Result<Vec<PayloadId>> {
     let (mut tip, mut payloads, mut is_extended) = (None::<Arc<Block>>, Vec::new(), true);
@@ -47,7 +47,7 @@ pub fn list_proven_payloads(
 /// Fails unless W of `validators` hold their shard of each of `payloads`.
 pub fn check_holders(
     config: &Config,
-    stores: &mut impl SurveyedStores,
+    stores: &mut impl AuditedStores,
     validators: &Bitmap,
     payloads: &[PayloadId],
 ) -> Result<()> {
@@ -76,7 +76,7 @@ mod tests {
     /// For each validator, the last slot whose shard is in its archive, and the last one in its log.
     struct FakeStores(Vec<[u64; 2]>);
 
-    impl SurveyedStores for FakeStores {
+    impl AuditedStores for FakeStores {
         fn read_chain(&mut self, _node: NodeId, _after_slot: Slot) -> Result<Option<ChainSegment>> {
             Ok(None)
         }
@@ -108,7 +108,7 @@ mod tests {
     /// Holds every shard, and counts the reads.
     struct CountingStores(usize);
 
-    impl SurveyedStores for CountingStores {
+    impl AuditedStores for CountingStores {
         fn read_chain(&mut self, _node: NodeId, _after_slot: Slot) -> Result<Option<ChainSegment>> {
             Ok(None)
         }
