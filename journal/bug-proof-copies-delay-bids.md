@@ -12,5 +12,6 @@ evidence 282 ms before its slot, but the `noop` bids took 350 ms. At A4's last t
 **Where else.** Builders have the fastest links and still ask eight. The other gossip modes have priority queues.
 
 **Tests.** `late_proof_whose_gossip_exceeds_the_delay_bound_costs_no_successor` and the case `proof-copies-delay-bids` fail without the fix. The mutant is `f5-query-count`.
+Once [the pacing counted packet headers](bug-gossip-late-large-proof-empties-later-slot.md), the mutant passed the case, which therefore has other release times now. The test keeps the original ones.
 
 **Cost.** Such a proposer is less likely to get a late proof of several MB, whose block then becomes a no-op.

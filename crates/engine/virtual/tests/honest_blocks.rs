@@ -250,9 +250,8 @@ fn relays_leave_lossy_connections_the_capacity_for_finality() {
     assert!(saved_counts.iter().sum::<usize>() >= 48, "saved slots of 24: {saved_counts:?}");
 }
 
-/// See journal/bug-gossip-late-large-proof-empties-later-slot.md.
+/// A6. The paced copies keep a home uplink busy for several slots.
 #[test]
-#[should_panic(expected = "BlockLate")]
 fn late_large_proof_costs_no_later_slot_under_whole_gossip() {
     let rows = run_scenario(
         "seed = 14\nslots = 40\nvalidators.count = 10\nbuilders.count = 11\nnetwork.gossip = 'whole'
@@ -265,9 +264,8 @@ fn late_large_proof_costs_no_later_slot_under_whole_gossip() {
     assert_no_row(&rows, |row| row.outcome == RowOutcome::Empty);
 }
 
-/// See journal/bug-lossy-builders-delay-recovery.md.
+/// C6. Builder 3 is ahead of the other three, so it does not pause for them.
 #[test]
-#[should_panic(expected = "slots are empty")]
 fn builders_on_lossy_links_cost_at_most_15_slots() {
     let rows = run_scenario(
         "seed = 100739\nslots = 90\nvalidators.count = 4\nbuilders.count = 4\npayload.size = '2MB'
@@ -281,4 +279,27 @@ fn builders_on_lossy_links_cost_at_most_15_slots() {
     );
     let empty_count = rows.iter().filter(|row| row.outcome == RowOutcome::Empty).count();
     assert!(empty_count <= 15, "{empty_count} slots are empty");
+}
+
+/// A1. The pause keeps the proof of block 4 from every validator, and the observations from the builder.
+#[test]
+fn pause_of_all_validators_costs_no_further_slot_and_proves_no_late_proof_under_committee() {
+    for (hop_delay, builders) in [("40ms", ""), ("90ms", ""), ("40ms", ", builders = 'all'")] {
+        for seed in 1..=6 {
+            let rows = run_scenario(&format!(
+                "seed = {seed}\nslots = 8\nvalidators.count = 4\nbuilders.count = 1\npayload.size = '20kB'
+                 protocol.voting_rule = 'committee'\nprover = {{ proof_wire_size = '300kB', cost = '440ms' }}
+                 faults = [
+                     {{ kind = 'delay', amount = '{hop_delay}' }},
+                     {{ kind = 'pause', slots = '4-5', offset = '500ms', validators = 'all'{builders} }},
+                 ]"
+            ));
+            let outcomes: Vec<_> = rows[3..6].iter().map(|row| row.outcome).collect();
+            assert_eq!(
+                outcomes,
+                [RowOutcome::Noop, RowOutcome::Empty, RowOutcome::Proven],
+                "seed = {seed}, hop_delay = {hop_delay}{builders}"
+            );
+        }
+    }
 }

@@ -5,7 +5,7 @@
 //! and blocks that share their queue would wait behind them.
 
 use slotsim_types::{
-    Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, Priority, Slot, Timer,
+    Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, PACKET_BYTES, Priority, Slot, Timer,
 };
 use std::collections::VecDeque;
 
@@ -145,6 +145,14 @@ fn is_shard_of(message: &Message, slot: Slot) -> bool {
     matches!(message, Message::Shard(shard) if shard.payload.slot == slot)
 }
 
+/// Includes the packet headers under `whole` gossip. Otherwise they would accumulate in the uplink's queue for as long as
+/// a burst lasts, and only in that mode do blocks and votes wait behind them.
 fn get_upload_time(context: &Context, message: &Message) -> Nanos {
-    context.config.get_upload_time(context.node, message.get_wire_size(context.config))
+    let config = context.config;
+    let data_bytes = message.get_wire_size(config) as u64;
+    let byte_count = match config.gossip.mode {
+        GossipMode::Whole => data_bytes * PACKET_BYTES / config.transport.get_packet_data_bytes(),
+        GossipMode::Announced | GossipMode::Segmented => data_bytes,
+    };
+    config.get_upload_time(context.node, byte_count as usize)
 }

@@ -2,7 +2,7 @@
 
 use crate::views::Arrivals;
 use crate::voting::{Ballot, VotingRule};
-use slotsim_types::{Config, Slot, View};
+use slotsim_types::{Config, Nanos, Slot, View};
 
 /// What a builder knows about its head.
 #[derive(Default)]
@@ -24,11 +24,19 @@ pub struct HeadStatus {
     pub has_late_witness: bool,
     /// Whether the proposer of such a slot published observations, and then no block.
     pub has_refused_bids: bool,
+    /// Whether [`get_witness_deadline`] of `bid_slot` has passed.
+    pub has_witness_deadline_passed: bool,
 }
 
 pub struct BidOutcomes {
     pub bids_proven: bool,
     pub bids_noop: bool,
+}
+
+/// A1: returns until when a builder waits for observations before it bids `noop` for an open outcome in `slot`. If their
+/// three hops take longer, that bid arrives after a proposer with evidence has proposed, but before A4's first timeout.
+pub fn get_witness_deadline(config: &Config, slot: Slot) -> Nanos {
+    config.get_slot_start(slot) - config.timing.round_to_tick(config.get_delay_bound() / 6)
 }
 
 /// A1: returns at least one outcome.
@@ -53,9 +61,12 @@ pub fn choose_outcomes(config: &Config, rule: &'static dyn VotingRule, head: &He
     let bids_proven = head.can_extend_proof && head.has_payload && may_prove;
     // A2: without conclusive evidence, a proposer that lacks a large proof signs no block that could fail.
     let may_lack_data = (is_open || !config.has_small_proofs()) && (head.has_late_witness || head.has_refused_bids);
+    // Without this bid, a proposer that is `late` and has no evidence could only accept a late proof or lose its slot.
+    let are_observations_overdue = is_open && head.has_witness_deadline_passed && !head.has_timely_witness;
     // The validators may have refused `proven` for lack of the shards or the proof (V3, V6). After any other empty slot,
     // this bid would only let a proposer drop the proof.
-    let needs_fallback = head.has_late_evidence || head.has_failed_proving_child || may_lack_data;
+    let needs_fallback =
+        head.has_late_evidence || head.has_failed_proving_child || may_lack_data || are_observations_overdue;
     let needs_noop = if rule.has_noop_fallback(config, arrivals, head.bid_slot) { needs_fallback } else { is_open };
     BidOutcomes { bids_proven, bids_noop: needs_noop || !bids_proven }
 }

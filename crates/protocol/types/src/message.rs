@@ -101,6 +101,7 @@ pub enum Message {
     },
     /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
     /// Also from a recovering builder to the builders with higher indices, which then delay their recovery (C6).
+    /// The slot is then that of its saved state.
     Heartbeat(Slot),
     /// F3 and F5: asks for the proof of this block, now or when the recipient obtains it.
     ProofQuery(BlockRef),

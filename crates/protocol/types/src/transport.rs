@@ -5,7 +5,10 @@ use serde::{Deserialize, Serialize};
 /// A paused node drops later messages once it keeps this many bytes, or [`crate::MAX_HELD_INPUT_COUNT`] inputs.
 pub const MAX_HELD_BYTES: usize = 64 << 20;
 
-/// The data bytes of a TCP segment in a packet of 1,500 bytes, with IPv4 and timestamps.
+/// The size of a full TCP packet, with its headers.
+pub const PACKET_BYTES: u64 = 1500;
+
+/// The data bytes of a TCP segment in a packet of [`PACKET_BYTES`], with IPv4 and timestamps.
 pub const SEGMENT_BYTES: u32 = 1448;
 
 /// The congestion window of a new connection: ten segments (RFC 6928).
@@ -48,6 +51,11 @@ impl CongestionControl {
 impl TransportModel {
     pub fn is_ideal(&self) -> bool {
         *self == TransportModel::Ideal
+    }
+
+    /// Returns the data bytes of a packet of [`PACKET_BYTES`].
+    pub fn get_packet_data_bytes(self) -> u64 {
+        if self.is_ideal() { PACKET_BYTES } else { SEGMENT_BYTES.into() }
     }
 
     /// Returns the round trips for which the last of `byte_count` bytes waits on a connection with the initial window.

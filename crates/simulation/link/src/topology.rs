@@ -2,8 +2,8 @@
 
 use crate::{NodeAssignment, Profile};
 use slotsim_types::{
-    CongestionControl, MICROSECOND, MILLISECOND, Nanos, NodeId, Placement, SECOND, SEGMENT_BYTES, TransportModel,
-    derive_random, mix_bits,
+    CongestionControl, MICROSECOND, MILLISECOND, Nanos, NodeId, PACKET_BYTES, Placement, SECOND, SEGMENT_BYTES,
+    TransportModel, derive_random, mix_bits,
 };
 
 /// Fractional bits of a transmission time per byte.
@@ -14,9 +14,6 @@ const SHARE_FRACTION_BITS: u32 = 16;
 
 /// No pair has a latency of fewer ticks, so that the virtual engine's lookahead is positive.
 const LATENCY_FLOOR: Nanos = MICROSECOND;
-
-/// The size of a full TCP packet, with its headers.
-const PACKET_BYTES: u64 = 1500;
 
 /// What Linux adds to the round-trip time, at least, for the retransmission timeout. `time_scale` applies to it.
 const MIN_RETRANSMISSION_TIMEOUT: Nanos = 200 * MILLISECOND;
@@ -99,7 +96,7 @@ impl Topology {
         let tick = options.tick;
         let count_ticks = |time: Nanos| (time as f64 / (options.time_scale * tick as f64)).round() as Nanos;
         let scale_rate = |bits_per_second: u64| ((bits_per_second as f64 * options.time_scale) as u64).max(1);
-        let data_bytes = if options.transport.is_ideal() { PACKET_BYTES } else { SEGMENT_BYTES.into() };
+        let data_bytes = options.transport.get_packet_data_bytes();
         let get_time_per_byte = |bits_per_second| {
             ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES
                 / data_bytes

@@ -111,6 +111,10 @@ impl Bidder {
         {
             return;
         }
+        let (rule, deadline) = (follower.protocol.voting_rule, bidding::get_witness_deadline(config, self.bid_slot));
+        let awaits_observations = context.now < deadline
+            && rule.has_evidence(config)
+            && rule.has_noop_fallback(config, head.get_arrivals(), self.bid_slot);
         let decisions = self.decide_outcomes(context, follower, executor);
         for decision in decisions.into_iter().flatten() {
             let outcome = (decision.parent, decision.proof.is_some());
@@ -118,6 +122,9 @@ impl Bidder {
                 && self.send_bid(context, follower, executor, mempool, &decision)
             {
                 self.offered_outcomes.push(outcome);
+                if awaits_observations && decision.proof.is_some() {
+                    context.set_timer(deadline, Timer::SlotStart(self.bid_slot));
+                }
             }
         }
     }
@@ -169,6 +176,7 @@ impl Bidder {
             has_timely_witness: self.fallback_evidence.find_evidence(&parent, View::Timely).is_some(),
             has_late_witness: self.fallback_evidence.find_evidence(&parent, View::Late).is_some(),
             has_refused_bids: self.active_proposer_slot < self.bid_slot && self.has_proposer_without_block(follower),
+            has_witness_deadline_passed: context.now >= bidding::get_witness_deadline(config, self.bid_slot),
         };
         let BidOutcomes { bids_proven, bids_noop } = bidding::choose_outcomes(config, rule, &status);
         [

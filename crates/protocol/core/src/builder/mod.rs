@@ -80,7 +80,7 @@ impl Builder {
             Message::Repair(RepairMessage::SnapshotPart(part)) => {
                 follower.payloads.handle_snapshot_part(context, from, *part)
             }
-            Message::Heartbeat(_) => return follower.chain.recovery_order.handle_heartbeat(context, from),
+            Message::Heartbeat(slot) => return follower.chain.recovery_order.handle_heartbeat(context, from, slot),
             Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
             Message::Transfer { transfer, age_slots } if context.config.is_builder(from) => {
                 return self.mempool.add_transfer(context, transfer, age_slots, self.executor.get_saved_state());
@@ -105,6 +105,9 @@ impl Builder {
         self.publisher.publish_deferred_proofs(context, follower, &mut self.executor);
         self.shard_supply.advance(context, follower);
         self.executor.advance(context, follower);
+        if let Some(saved) = self.executor.get_saved_state() {
+            follower.chain.recovery_order.state_slot = saved.slot;
+        }
         // Just after a restart, a builder does not know yet how far behind it is.
         let is_starting = follower.get_restart_slot().is_some_and(|slot| context.get_slot() <= slot);
         if is_starting || follower.chain.is_far_behind() || self.executor.is_recovering() {

@@ -1,7 +1,7 @@
 //! C6: the order in which builders recover from the validators. Only builders that send heartbeats count toward it.
 
 use slotsim_spec::recovery::get_recovery_delay_slots;
-use slotsim_types::{Context, Message, Nanos, NodeId};
+use slotsim_types::{Context, Message, Nanos, NodeId, Slot};
 use std::collections::BTreeMap;
 
 const HEARTBEAT_TIMEOUT_SLOTS: Nanos = 2;
@@ -11,12 +11,21 @@ struct Recovery {
     heartbeat_sent_at: Nanos,
 }
 
+/// What the heartbeats of a builder with a lower index have shown.
+struct Predecessor {
+    heartbeat_received_at: Nanos,
+    state_slot: Slot,
+    /// When `state_slot` last changed.
+    progressed_at: Nanos,
+}
+
 #[derive(Default)]
 pub struct RecoveryOrder {
     /// This builder's latest recovery.
     recovery: Option<Recovery>,
-    /// The arrival time of the latest heartbeat from each builder with a lower index.
-    heartbeat_times: BTreeMap<NodeId, Nanos>,
+    /// The slot of this builder's saved state.
+    pub state_slot: Slot,
+    predecessors: BTreeMap<NodeId, Predecessor>,
 }
 
 fn is_heartbeat_recent(context: &Context, time: Nanos) -> bool {
@@ -33,13 +42,16 @@ impl RecoveryOrder {
         let started_at = recovery.map_or(context.now, |recovery| recovery.started_at);
         self.recovery = Some(Recovery { started_at, heartbeat_sent_at: context.now });
         for builder in config.iter_builders().filter(|&builder| builder > node) {
-            context.send(builder, Message::Heartbeat(context.get_slot()));
+            context.send(builder, Message::Heartbeat(self.state_slot));
         }
     }
 
-    pub fn handle_heartbeat(&mut self, context: &Context, from: NodeId) {
+    pub fn handle_heartbeat(&mut self, context: &Context, from: NodeId, state_slot: Slot) {
         if context.config.is_builder(from) && from < context.node {
-            self.heartbeat_times.insert(from, context.now);
+            let unchanged = self.predecessors.get(&from).filter(|previous| previous.state_slot == state_slot);
+            let progressed_at = unchanged.map_or(context.now, |previous| previous.progressed_at);
+            self.predecessors
+                .insert(from, Predecessor { heartbeat_received_at: context.now, state_slot, progressed_at });
         }
     }
 
@@ -49,15 +61,19 @@ impl RecoveryOrder {
     }
 
     /// Returns how many rounds of slow replays precede this builder's. The first has three builders, because one alone may
-    /// have the worst connections, and each further round has four times as many.
+    /// have the worst connections, and each further round has four times as many. A builder that is behind this one, or whose
+    /// replay has stalled, does not count.
     pub fn count_earlier_rounds(&self, context: &Context) -> u32 {
-        (self.count_predecessors(context) + 1).ilog(4)
+        let is_ahead =
+            |it: &&Predecessor| it.state_slot >= self.state_slot && is_heartbeat_recent(context, it.progressed_at);
+        (self.predecessors.values().filter(is_ahead).count() + 1).ilog(4)
     }
 
     fn count_predecessors(&self, context: &Context) -> u32 {
         let (config, recovery) = (context.config, self.find_active_recovery(context));
         if recovery.is_some_and(|recovery| context.has_timed_out(recovery.started_at, config.get_delay_bound())) {
-            self.heartbeat_times.values().filter(|&&time| is_heartbeat_recent(context, time)).count() as u32
+            self.predecessors.values().filter(|it| is_heartbeat_recent(context, it.heartbeat_received_at)).count()
+                as u32
         } else {
             // Heartbeats may still be in transit, so every lower index counts. A validator has none.
             context.node.0.saturating_sub(config.validator_count)
