@@ -72,8 +72,11 @@ impl SlotActivity {
 
     /// Returns the block that the row describes: the saved one, or else the one with the most prevotes.
     pub fn find_main_block(&self, saved_id: Option<Digest>) -> Option<&BlockActivity> {
-        let candidates = self.iter_signed_blocks().filter(|block| saved_id.is_none_or(|id| id == block.id));
-        candidates.max_by_key(|block| block.prevoters.len())
+        match saved_id {
+            // A power loss can erase every event that shows its signature.
+            Some(id) => self.blocks.iter().find(|block| block.id == id),
+            None => self.iter_signed_blocks().max_by_key(|block| block.prevoters.len()),
+        }
     }
 
     /// Adds the arrivals of the main block, of its payload and of its proof to `samples`.

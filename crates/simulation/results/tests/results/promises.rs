@@ -658,3 +658,20 @@ fn missing_data_never_passes() {
     assert!(summary.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Incomplete));
     assert_eq!((summary.slots.outcomes.unsaved, rows.len()), (12, 12));
 }
+
+#[test]
+fn restored_view_counts_although_every_other_event_of_its_block_was_lost() {
+    for (has_restored_view, expected) in [(true, PromiseStatus::Holds), (false, PromiseStatus::Incomplete)] {
+        let mut run = Run::new("pppppeeepppp");
+        run.alter_events(|slot, _, event| slot != 5 || matches!(event, Event::Saved(_)));
+        for node in 0..12 {
+            run.add_measurement(get_time(5, 900), node, Measurement::NodeUnobserved(NodeId(node)));
+            run.restart_node(node, 6, 6, 4, false);
+        }
+        if has_restored_view {
+            let (kind, block) = (StatementKind::Observation(View::Timely), run.disks.blocks[4].get_ref());
+            run.add_event(get_time(8, 906), 0, Event::Attested(Statement { kind, slot: Slot(8), block }));
+        }
+        assert_eq!(run.check().0.promises.validity.status, expected);
+    }
+}
