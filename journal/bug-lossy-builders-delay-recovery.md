@@ -17,7 +17,9 @@ The table has the mean number of empty slots, with 2 MB payloads and 0.1% packet
 | Those that are as far | 14 | 24 | 9 | 20 |
 | Those that also advance (the fix) | 13 | 21 | 9 | 18 |
 
-**Where else.** The other delays of C6 follow from the uplinks' rates, and do not grow under loss.
+**Where else.** The other delays of C6 follow from the uplinks' rates, and do not grow under loss. In one seed, a `false-sync` validator supplied the chain with a forged vote certificate, and the
+builder fetched the payloads of those unsaved blocks one at a time. That cost a sole builder 14 slots instead of 3 in 2 of 24 seeds. Sending it the tip's certificate fixed both, but so does the parallel
+fetch of bd4d035, so we kept only the test `chain_without_a_vote_certificate_does_not_delay_the_replay`.
 
 **What remains.** The finder's links are overloaded before the restart too, and some seeds have up to 31 empty slots even with the pause switched off.
 Such links can also fail a retrieval, which the checker reports as a violation of availability, as on d7211fa.

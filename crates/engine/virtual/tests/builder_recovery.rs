@@ -81,3 +81,19 @@ fn builder_without_congestion_does_not_pause_for_slow_builders() {
     let empty_count = rows[120..].iter().filter(|row| row.block_id.is_none()).count();
     assert!(empty_count <= MAX_EMPTY_SLOT_COUNT, "{empty_count} slots have no block");
 }
+
+/// In these seeds the faulty validator supplies the whole chain with a forged vote certificate.
+#[test]
+fn chain_without_a_vote_certificate_does_not_delay_the_replay() {
+    for seed in [14, 15] {
+        let rows = run_scenario(&format!(
+            "seed = {seed}\nslots = 120\nvalidators.count = 4\nbuilders.count = 1\npayload.size = '2MB'
+             faults = [
+                 {{ kind = 'crash', slots = '100', builders = 'all', disk = 'empty' }},
+                 {{ kind = 'false-sync', validators = 'random:1' }},
+             ]"
+        ));
+        let empty_count = rows.iter().filter(|row| row.block_id.is_none()).count();
+        assert!(empty_count <= MAX_EMPTY_SLOT_COUNT, "{empty_count} slots have no block with seed = {seed}");
+    }
+}
