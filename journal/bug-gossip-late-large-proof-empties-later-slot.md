@@ -20,4 +20,5 @@ without a break, and the excess accumulated. Its chunks took 300 ms to arrive, a
 
 **Test.** `late_large_proof_costs_no_later_slot_under_whole_gossip` was expected to fail before. The script passes.
 
-**Cost.** Runs in which validators pace under `whole` gossip have other digests.
+**Cost.** Runs in which validators pace under `whole` gossip have other digests. We ran the overload experiment again, and the manual has its new figures: with both causes at 6 MB,
+no-ops rose from 17 to 24. In study 3, the `whole` runs of 1 to 4 MB keep their outcomes, and their p99 rises by at most 4 ms. Its text and table are unchanged, and we did not redraw its plots.
