@@ -161,9 +161,10 @@ impl Cubic {
 /// BBR version 1, which paces at a multiple of its bandwidth estimate and does not react to loss.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bbr {
-    /// The highest recent delivery rate, in bytes a round trip, and its age in rounds.
+    /// The maximum of `samples` after the last round that gave a sample, in bytes a round trip.
     bandwidth: u32,
-    bandwidth_age: u32,
+    /// The delivery rates of the latest rounds, newest first; 0 for a round that gave no sample.
+    samples: [u32; Bbr::MAX_BANDWIDTH_AGE + 1],
     /// The estimate at its last rise by a quarter, and the rounds since then that were not application-limited.
     plateau_bandwidth: u32,
     plateau_round_count: u32,
@@ -172,7 +173,7 @@ pub(crate) struct Bbr {
     /// These two are from the latest [`FlightReport`].
     finish: Nanos,
     is_application_limited: bool,
-    /// Some flight of the current round has emptied the socket, so its sample may be far below the path's rate.
+    /// The socket was empty at the start of the current round or during it, so its sample may be far below the path's rate.
     is_round_application_limited: bool,
 }
 
@@ -182,7 +183,7 @@ impl Bbr {
     const PROBING_GAINS: [u64; 8] = [100, 125, 75, 100, 100, 100, 100, 100];
     const PROBING_WINDOW_GAIN: u64 = 200;
     const STARTUP_PLATEAU_ROUND_COUNT: u32 = 3;
-    const MAX_BANDWIDTH_AGE: u32 = 10;
+    const MAX_BANDWIDTH_AGE: usize = 10;
     const MIN_WINDOW_BYTES: u32 = 4 * SEGMENT_BYTES;
 
     /// Returns the rounds since startup ended.
@@ -205,10 +206,14 @@ impl Bbr {
         };
         let delivered_bytes = round.bytes - std::mem::take(&mut self.dropped_bytes);
         let sample = (i128::from(delivered_bytes) * i128::from(round.round_trip_time) / i128::from(interval)) as u32;
-        self.bandwidth_age = self.bandwidth_age.saturating_add(1);
-        let is_sample_limited = std::mem::take(&mut self.is_round_application_limited) || self.is_application_limited;
-        if sample >= self.bandwidth || (self.bandwidth_age > Bbr::MAX_BANDWIDTH_AGE && !is_sample_limited) {
-            (self.bandwidth, self.bandwidth_age) = (sample.max(1), 0);
+        let is_sample_limited = std::mem::replace(&mut self.is_round_application_limited, self.is_application_limited);
+        self.samples.rotate_right(1);
+        self.samples[0] = 0;
+        // A round that the router has dropped entirely has no acknowledgement, and so no sample.
+        if sample >= self.bandwidth || (!is_sample_limited && delivered_bytes > 0) {
+            self.samples[0] = sample;
+            // Below one burst a round trip, the pacing pause would lengthen the rounds and keep their samples low.
+            self.bandwidth = self.samples.into_iter().fold(BURST_BYTES, u32::max);
         }
         let is_in_startup = self.get_probing_round_count().is_none();
         if is_in_startup && self.is_application_limited {
@@ -251,7 +256,7 @@ impl Algorithm {
     pub fn new_bbr() -> Algorithm {
         Algorithm::Bbr(Bbr {
             bandwidth: INITIAL_WINDOW_BYTES,
-            bandwidth_age: 0,
+            samples: std::array::from_fn(|age| if age == 0 { INITIAL_WINDOW_BYTES } else { 0 }),
             dropped_bytes: 0,
             finish: 0,
             plateau_bandwidth: 0,
@@ -312,5 +317,65 @@ impl Controller for Algorithm {
 
     fn restarts_after_idle(&self) -> bool {
         matches!(self, Algorithm::Cubic(_))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP_TIME: Nanos = 1000;
+    /// The bytes of a round's only flight, whether it empties the socket, and whether the router drops it.
+    type TestRound = (u32, bool, bool);
+    const CONTROL_ROUND: TestRound = (200, true, false);
+
+    /// Returns BBR's estimate after one round of 100,000 bytes and then `rounds`.
+    fn estimate_bandwidth(rounds: &[&[TestRound]]) -> u32 {
+        let (mut algorithm, mut window) = (Algorithm::new_bbr(), Window::INITIAL);
+        for (bytes, is_application_limited, is_dropped) in [(100_000, false, false)].into_iter().chain(rounds.concat())
+        {
+            algorithm.record_flight(&FlightReport {
+                byte_count: bytes,
+                round_trip_time: ROUND_TRIP_TIME,
+                queueing_delay: 0,
+                finish: 0,
+                is_application_limited,
+                has_router: true,
+                is_dropped,
+            });
+            let round = Round {
+                bytes,
+                is_window_full: false,
+                is_window_limited: false,
+                loss: Loss::None,
+                round_trip_time: ROUND_TRIP_TIME,
+                start: 0,
+                send_duration: 0,
+                duration: ROUND_TRIP_TIME,
+            };
+            algorithm.resize_window(&mut window, &round);
+        }
+        let Algorithm::Bbr(bbr) = algorithm else { unreachable!() };
+        bbr.bandwidth
+    }
+
+    #[test]
+    fn dropped_rounds_keep_an_old_estimate() {
+        assert_eq!(estimate_bandwidth(&[&[CONTROL_ROUND; 20], &[(50_000, false, true); 3]]), 100_000);
+    }
+
+    #[test]
+    fn first_round_after_an_empty_socket_keeps_an_old_estimate() {
+        assert_eq!(estimate_bandwidth(&[&[CONTROL_ROUND; 20], &[(200, false, false)]]), 100_000);
+    }
+
+    #[test]
+    fn expired_estimate_falls_to_the_highest_recent_sample() {
+        assert_eq!(estimate_bandwidth(&[&[(80_000, false, false); 10], &[(5000, false, false)]]), 80_000);
+    }
+
+    #[test]
+    fn estimate_is_at_least_one_burst() {
+        assert_eq!(estimate_bandwidth(&[&[(200, false, false); 20]]), BURST_BYTES);
     }
 }
