@@ -3,6 +3,7 @@
 //! Signatures are checksums: they reject whatever a built-in fault or a bug produces, but anyone can compute them.
 //! Fragments carry no data, and any data makes them invalid.
 
+use crate::real::MIN_TRANSFER_PAYLOAD_BYTES;
 use bytes::Bytes;
 use slotsim_types::{
     Account, Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment,
@@ -248,6 +249,9 @@ impl ExecutionState for ModelledState {
     }
 
     fn execute(&self, payload: &Payload) -> Arc<dyn ExecutionState> {
+        if (payload.id.length as usize) < MIN_TRANSFER_PAYLOAD_BYTES {
+            return Arc::new(ModelledState { root: self.root });
+        }
         Arc::new(ModelledState { root: Digest::compute("slotsim/modelled/state", &(self.root, payload.id.commitment)) })
     }
 

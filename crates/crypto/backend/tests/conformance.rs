@@ -216,6 +216,18 @@ fn rejects_malformed_fragments_and_incomplete_payloads() {
 }
 
 #[test]
+fn payload_changes_the_state_only_if_a_transfer_fits() {
+    let config = Config::new_uniform(4, 1);
+    for_each_backend(&config, |backend| {
+        let genesis = backend.create_genesis_state();
+        let changes_state = [0, 107, 108].map(|length| {
+            genesis.execute(&build_payload(backend, &config, length).get_payload()).get_root() != genesis.get_root()
+        });
+        assert_eq!(changes_state, [false, false, true]);
+    });
+}
+
+#[test]
 fn execution_is_deterministic_and_survives_a_snapshot() {
     let config = Config::new_uniform(4, 2);
     for_each_backend(&config, |backend| {

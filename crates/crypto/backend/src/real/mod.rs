@@ -14,7 +14,7 @@ mod transfers;
 pub use key_table::KeyTable;
 pub use keys::{KeySet, PublicKeys, SecretKey};
 pub use state::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, MAX_RECEIPT_COUNT};
-pub use transfers::{TRANSFER_BYTES, decode_transfers};
+pub use transfers::{MIN_TRANSFER_PAYLOAD_BYTES, TRANSFER_BYTES, decode_transfers};
 
 use bls::BlsScheme;
 use erasure::ErasureCode;

@@ -8,6 +8,9 @@ use slotsim_types::{ExecutionState, NodeId, Transfer, derive_random, mix_bits};
 /// The encoded size of a transfer: its fields, and pseudo-random bytes with the size of a signature and fee fields.
 pub const TRANSFER_BYTES: usize = 104;
 
+/// A shorter payload has no transfer, so it leaves the state unchanged.
+pub const MIN_TRANSFER_PAYLOAD_BYTES: usize = HEADER_BYTES + TRANSFER_BYTES;
+
 const HEADER_BYTES: usize = 4;
 const FIELD_WORD_COUNT: usize = 3;
 const MAX_GENERATED_AMOUNT: u64 = 1_000;
