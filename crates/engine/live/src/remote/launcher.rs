@@ -36,9 +36,10 @@ struct RecordedLauncher {
 impl RecordedLauncher {
     /// Fails unless `user` recorded the command in this very directory.
     fn check_origin(&self, layout: &Layout, user: Uid) -> Result<()> {
-        let cause = if self.run_directory_inode != fs::metadata(layout.get_root())?.ino() {
+        let metadata = fs::symlink_metadata(layout.get_launcher_path())?;
+        let cause = if self.run_directory_inode != fs::metadata(layout.get_root())?.ino() || is_extracted(&metadata)? {
             "is a copy"
-        } else if fs::symlink_metadata(layout.get_launcher_path())?.uid() != user.as_raw() {
+        } else if metadata.uid() != user.as_raw() {
             "has the launcher.json of another user"
         } else {
             return Ok(());
@@ -48,6 +49,13 @@ impl RecordedLauncher {
             self.launcher.command
         )
     }
+}
+
+/// Returns whether the modification time of a file is outside its lifetime. An archive can set only that time, and an
+/// extracted run directory can get the inode number that its `launcher.json` names.
+fn is_extracted(metadata: &fs::Metadata) -> Result<bool> {
+    let modified_at = metadata.modified()?;
+    Ok(metadata.created().is_ok_and(|created_at| modified_at < created_at) || metadata.mtime() > metadata.ctime())
 }
 
 impl Launcher {
@@ -122,5 +130,21 @@ mod tests {
         recorded.check_origin(&layout, Uid::effective()).unwrap();
         let error = recorded.check_origin(&layout, Uid::from_raw(Uid::effective().as_raw() + 1)).unwrap_err();
         assert!(error.to_string().contains("another user"), "{error}");
+    }
+
+    #[test]
+    fn command_of_an_extracted_file_is_not_run_although_the_inode_number_matches() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        Launcher::record(Some(&Launcher::new("srun".into(), None)), &layout).unwrap();
+        Launcher::select(&layout, &DeploymentChanges::default()).unwrap();
+        let (file, hour) = (File::open(layout.get_launcher_path()).unwrap(), std::time::Duration::from_secs(3600));
+        let metadata = file.metadata().unwrap();
+        let earlier_time = metadata.created().map(|time| time - hour);
+        for time in earlier_time.into_iter().chain([metadata.modified().unwrap() + hour]) {
+            file.set_modified(time).unwrap();
+            let error = Launcher::select(&layout, &DeploymentChanges::default()).unwrap_err();
+            assert!(error.to_string().contains("is a copy"), "{error}");
+        }
     }
 }
