@@ -45,3 +45,9 @@ pub fn get_monotonic_time() -> Nanos {
     let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has a monotonic clock");
     time.tv_sec() * SECOND + time.tv_nsec()
 }
+
+/// Returns `CLOCK_BOOTTIME`, which is like [`get_monotonic_time`] but also counts a suspension of the machine.
+pub fn get_boot_time() -> Nanos {
+    let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has CLOCK_BOOTTIME");
+    time.tv_sec() * SECOND + time.tv_nsec()
+}

@@ -22,7 +22,7 @@ struct Fields {
     barrier: AtomicI64,
     checker_limit: AtomicI64,
     durable_bound: AtomicI64,
-    /// The monotonic time from which the run may have gone on without this host; 0 if it never can.
+    /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
     lease_end: AtomicI64,
     /// The clock stands still while the coordinator has added more fault commands than the agent has passed on.
     added_command_count: AtomicU64,
@@ -142,12 +142,12 @@ impl ClockTable {
         self.get_fields().applied_command_count.store(count as u64, SeqCst);
     }
 
-    /// Sets the positive monotonic time from which the run may have gone on without this host.
+    /// Sets the positive `CLOCK_BOOTTIME` from which the run may have gone on without this host.
     pub fn set_lease_end(&self, time: Nanos) {
         self.get_fields().lease_end.store(time, SeqCst);
     }
 
-    /// Returns whether the reading is still that of the run at the monotonic time `now`.
+    /// Returns whether the reading is still that of the run at the `CLOCK_BOOTTIME` `now`.
     pub fn has_lease(&self, now: Nanos) -> bool {
         let lease_end = self.get_fields().lease_end.load(SeqCst);
         lease_end == 0 || now < lease_end

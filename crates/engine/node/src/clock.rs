@@ -1,7 +1,7 @@
 //! True time, measured from genesis. A node's own clock adds its modelled error to it.
 
 use crate::sys;
-use slotsim_clock::{ClockTable, get_monotonic_time};
+use slotsim_clock::{ClockTable, get_boot_time, get_monotonic_time};
 use slotsim_types::{Config, Nanos, Slot};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -30,7 +30,7 @@ impl Clock {
     pub fn is_current(&self) -> bool {
         match self {
             Clock::Wall => true,
-            Clock::Protocol(table) => table.has_lease(get_monotonic_time()),
+            Clock::Protocol(table) => table.has_lease(get_boot_time()),
         }
     }
 

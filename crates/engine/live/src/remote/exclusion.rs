@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotsim_channel::{Client, Mesh};
-use slotsim_clock::get_monotonic_time;
+use slotsim_clock::get_boot_time;
 use slotsim_types::{Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
@@ -17,7 +17,7 @@ use crate::plan::Plan;
 
 pub const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
-/// A longer gap between two renewals means that this process was stopped.
+/// A longer gap between two renewals means that this process was stopped, or its machine suspended.
 const MAX_RENEWAL_GAP: Nanos = SECOND;
 /// For this long after a stop, a received message may have waited in a socket's buffer since the start of the stop.
 const BUFFER_DRAIN_TIME: Nanos = SECOND;
@@ -53,7 +53,7 @@ fn compute_lease(plan: &Plan, host_index: usize, coordinator_silence: Duration, 
 /// Adds the stops of this process to the silences of the coordinator and the peers, because a failover does not wait for them.
 struct SilenceTracker {
     polled_at: Nanos,
-    /// A message that was received before this monotonic time may have any age.
+    /// A message that was received before this `CLOCK_BOOTTIME` may have any age.
     drained_at: Nanos,
     last_received_at: [Nanos; 2],
 }
@@ -80,9 +80,9 @@ impl SilenceTracker {
 /// Starts a thread that renews the lease of the protocol clock, without which the host's nodes do not report its reading.
 pub fn start_lease_renewal(service: Arc<DataService>, mesh: Arc<Mesh>, host_index: usize, plan: Arc<Mutex<Plan>>) {
     thread::spawn(move || {
-        let mut tracker = SilenceTracker::new(get_monotonic_time());
+        let mut tracker = SilenceTracker::new(get_boot_time());
         loop {
-            let (now, coordinator_silence) = (get_monotonic_time(), service.get_last_request_time().elapsed());
+            let (now, coordinator_silence) = (get_boot_time(), service.get_last_request_time().elapsed());
             let peer_silence = mesh.list_max_silences().into_iter().map(|(_, silence)| silence).max();
             let [coordinator_silence, peer_silence] =
                 tracker.correct_silences(now, [coordinator_silence, peer_silence.unwrap_or_default()]);

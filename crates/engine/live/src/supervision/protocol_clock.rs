@@ -21,11 +21,14 @@ use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
 use crate::membership::{EpochStart, Membership, select_start_time};
 use crate::plan::{HostPhase, HostState, Plan};
+use crate::remote::EXCLUSION_POLL_INTERVAL;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
 
 /// A shorter wait is neither shown nor recorded.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
 const MAX_NAMED_CAUSE_COUNT: usize = 3;
+/// The lease of a lost host ends within this time after its peers have stopped answering it.
+const LEASE_EXPIRY_DELAY: Duration = EXCLUSION_POLL_INTERVAL.saturating_add(Duration::from_millis(500));
 
 /// A wait of the clock that is in progress.
 struct Stall {
@@ -59,6 +62,10 @@ pub struct ProtocolSupervisor {
     absent_hosts: BTreeSet<usize>,
     /// When a host that had timed out last returned.
     returned_at: Option<Duration>,
+    /// The lost hosts that a member reported as silent at their exclusion, so that their leases had expired.
+    expired_lease_hosts: BTreeSet<usize>,
+    /// Measures for how long every member has accepted the proposed epoch.
+    acceptance_timer: ChangeTimer<u64>,
 }
 
 impl Supervisor for ProtocolSupervisor {
@@ -96,7 +103,7 @@ impl Supervisor for ProtocolSupervisor {
             .then(|| FailoverCase::new(&self.config, &plan, states, &members));
         let is_failover_safe = self.failover_check.poll_approval(case.zip(hosts.get_cluster()), &plan, now);
         if self.has_proposed && lost_hosts.is_empty() && members.iter().all(is_current) {
-            self.start_epoch(states, &plan, shared_plan, self.moved_at.elapsed())?;
+            self.start_epoch(states, &plan, shared_plan, self.moved_at.elapsed(), now)?;
         } else if are_members_available
             && (lost_hosts.is_empty() || is_failover_safe)
             && self.propose_epoch(states, shared_plan, plan.revision, &members, &lost_hosts)?
@@ -131,6 +138,8 @@ impl ProtocolSupervisor {
             timed_out_hosts: Vec::new(),
             absent_hosts: BTreeSet::new(),
             returned_at: None,
+            expired_lease_hosts: BTreeSet::new(),
+            acceptance_timer: ChangeTimer::default(),
         }
     }
 
@@ -193,6 +202,8 @@ impl ProtocolSupervisor {
                 return Ok(false);
             }
             self.has_proposed = true;
+            let silent_peers = members.iter().flat_map(|&index| &states[index].silent_peers);
+            self.expired_lease_hosts.extend(silent_peers.filter(|peer| lost_hosts.contains(peer)));
             let moves = list_moves(&self.config, &plan.list_node_hosts(&self.config), members);
             let membership = &mut plan.membership;
             membership.moves.extend(moves);
@@ -204,18 +215,24 @@ impl ProtocolSupervisor {
         })
     }
 
-    /// Starts the proposed epoch once every member has accepted it.
+    /// Starts the proposed epoch once every member has accepted it, and the lease of every lost host has expired.
     fn start_epoch(
-        &self,
+        &mut self,
         states: &[HostState],
         plan: &Plan,
         shared_plan: &SharedPlan,
         wait_duration: Duration,
+        now: Duration,
     ) -> Result<()> {
         let get_acceptance =
             |index: usize| states[index].acceptance.filter(|it| it.proposal_id == plan.membership.proposal_id);
         let acceptances: Option<Vec<_>> = plan.iter_remaining_hosts().map(get_acceptance).collect();
         let Some(acceptances) = acceptances.filter(|_| plan.membership.start.is_none()) else { return Ok(()) };
+        let may_have_lease = (plan.membership.lost_hosts.iter())
+            .any(|(index, moved_at)| moved_at.is_none() && !self.expired_lease_hosts.contains(index));
+        if may_have_lease && self.acceptance_timer.measure_age(plan.membership.epoch, now) < LEASE_EXPIRY_DELAY {
+            return Ok(());
+        }
         let min_time = self.config.get_slot_start(plan.get_start_slot(&self.config)).max(plan.get_time().unwrap_or(0));
         let time = select_start_time(&acceptances, min_time).max(min_time);
         shared_plan.update(|plan| {
@@ -296,6 +313,8 @@ mod tests {
     use slotsim_clock::ClockTable;
 
     use super::*;
+    use crate::layout::Layout;
+    use crate::membership::Acceptance;
     use crate::setup::{create_unkeyed_config, parse_scenario};
 
     const HOST_COUNT: usize = 5;
@@ -313,6 +332,28 @@ mod tests {
             ProtocolSupervisor::new(Arc::new(create_unkeyed_config(&scenario)), scenario, HOST_COUNT, Arc::default()),
             plan,
         )
+    }
+
+    #[test]
+    fn failover_waits_for_the_lease_of_a_host_that_its_peers_still_answered() {
+        for (silent_peers, expected_second) in [(vec![], 102), (vec![3], 102), (vec![4], 100)] {
+            let ((mut supervisor, plan), directory) = (create_supervisor(), tempfile::tempdir().unwrap());
+            let shared_plan = SharedPlan::create(Layout::new(directory.path()).unwrap(), plan, None).unwrap();
+            let mut states = vec![HostState { silent_peers, ..HostState::default() }; HOST_COUNT];
+            assert!(supervisor.propose_epoch(&states, &shared_plan, 0, &[0, 1, 2, 3], &[4]).unwrap());
+            let plan = shared_plan.get_copy();
+            let Membership { epoch, proposal_id, .. } = plan.membership;
+            for state in &mut states {
+                state.acceptance = Some(Acceptance { epoch, proposal_id, time: 0, is_running: true });
+            }
+            let start_second = (100..110).find(|&second| {
+                supervisor
+                    .start_epoch(&states, &plan, &shared_plan, Duration::ZERO, Duration::from_secs(second))
+                    .unwrap();
+                shared_plan.get_copy().membership.start.is_some()
+            });
+            assert_eq!(start_second, Some(expected_second));
+        }
     }
 
     /// Yields the hosts that count as lost in each second. `get_report` maps a host and a second to its number of reports and
