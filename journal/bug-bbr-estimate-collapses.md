@@ -9,7 +9,7 @@ therefore counted if a large message had been written behind the last of them.
 
 **Fix.** A round lowers the estimate only if none of its flights emptied the socket.
 
-**Where else.** CUBIC and Reno have no such estimate. A round whose only flight is such a control message still counts if it ends before the next flight; we have no case of that.
+**Where else.** CUBIC and Reno have no such estimate. A round whose only flight is such a control message counted until [a later fix](bug-link-bbr-zero-sample-stalls-connection.md).
 
 **Test.** The case `bbr-estimate-collapses` fails without the fix.
 

@@ -10,9 +10,10 @@
 hears the coordinator, which would tell it of an exclusion, or all its peers, which would stop answering it. It ends the lease when it
 learns of its exclusion. `is_caught_up` and `ready` are unchanged, as for any node that is cut off.
 
-**Where else.** A host that is cut off from the whole run loses its lease in the same way. By the code, one case remains: a host that is
-cut off from the coordinator alone notices the silence of its peers about a second after they have accepted its exclusion, and a fast run
-could advance by more than a slot in that second. That case was not run.
+**Where else.** A host that is cut off from the whole run loses its lease in the same way. A host that is cut off from the coordinator alone
+notices the silence of its peers a second after they have accepted its exclusion. With two hosts on the fast clock, it served a time that was over a
+slot old in 2 of 6 runs. The new epoch now starts 1.5 s after that acceptance, unless a member had already reported the host as silent, and then none
+of 18 runs did. Only such a failover takes longer. `failover_waits_for_the_lease_of_a_host_that_its_peers_still_answered` does not compile without that change.
 
 **Test.** `host_failures::old_process_of_a_moved_node_reports_no_run_time`, which fails with the binary of 0.4.0, and
 `lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard`.

@@ -9,8 +9,10 @@
 **Fix.** `SilenceTracker` measures from the last message that is known to be recent. After a stop of over a second, the messages of the next second do
 not count, because they may have waited in a socket.
 
-**Where else.** A buffered request of the coordinator renewed the lease in the same way, and is now ignored too. The lease uses the monotonic clock,
-so it does not see a suspension of the machine that also stops that clock; that case was not tried.
+**Where else.** A buffered request of the coordinator renewed the lease in the same way, and is now ignored too. The lease first used `CLOCK_MONOTONIC`, which
+stops while a machine is suspended. We emulated that with a preloaded library that subtracts the stop from that clock, and 73 of 110 answers were 8 s old.
+The lease now uses `CLOCK_BOOTTIME`, and none is. That change has no test in the repository, because a test cannot suspend the machine. A hypervisor that
+stops both clocks leaves the host no sign of the pause.
 
 **Test.** `continued_host_renews_its_lease_only_with_messages_that_follow_the_stop`, which fails without the fix.
 

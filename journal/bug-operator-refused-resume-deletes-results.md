@@ -18,3 +18,6 @@ fails for a cause that arises after the validation still leaves the run without 
 the program of 0.4.0 the first fails, and the second does not end within 150 s. The script passes.
 
 **Cost.** None.
+
+**A failure after the validation.** We later killed the host agent as soon as `resume` had removed the summary. It was started again, and the run ended with all its results. After SIGKILL of the coordinator
+at that stage, `slotsim check` printed the summary of the 12 checked slots, and the next `resume` wrote every file. Nothing is lost, and the old summary would not describe the new attempt, so this is no bug.

@@ -17,3 +17,6 @@ host had reached, because that proposer may complete the certificate later. A By
 `restore-wall-old-copy-false-violation` with this offset added, which failed before.
 
 **Cost.** None.
+
+**The excused host.** We later gave validators of two hosts an offset of 60 s in slot 2, and restored one of those hosts to 25 slots before the others. `resume` accepted it, and all five
+promises held. That host's validator really could have signed those slots before the copy, so a refusal would also refuse intact runs. The limit stays.

@@ -17,3 +17,7 @@ refused such a run after failed starts, and accepted a backup of one that was re
 `clock_file_that_version_0_4_0_kept_is_accepted_after_failed_starts` and `clock_file_without_a_restart_is_refused_after_version_0_4_0_has_lowered_the_attempt` fail with the first fix.
 
 **Cost.** None.
+
+**A restore that is not recognized.** We later backed up such a run, continued it with 0.4.0 for 7 or 40 slots, and restored the backup over it. `resume` accepted it in all three runs, which ended without a
+violation. The continuation reuses the name of a kept clock file, so the restore replaces that file too. After 40 slots the directories differed from the backup only by the coordinator's next clock file, which
+`resume` rewrites, and by a builder's snapshot above its tip, which is ignored. The run therefore continues as from a restore into an empty directory, so this is no bug.

@@ -17,3 +17,13 @@ latest slots. A copy that is less than 2 s old, or whose validators are in no la
 old host.
 
 **Cost.** At a restart on the wall clock, each host reads the chain of one node.
+
+**The accepted copies.** We later ran these once each, with eight validators on four hosts, 600 ms slots and a coordinator that was killed before the copy.
+
+| Copy | Result |
+|---|---|
+| One host, 1.5 s old | Accepted, and all five promises hold |
+| Two hosts, 1.5 s old | Refused, because the others have no quorum |
+| One host, 25 slots old, whose validators have slow disks | Accepted, and all five promises hold |
+
+No wrong record or verdict showed. `resume` has the same files as after a power loss of that host, which it must accept, so the limit stays.

@@ -25,6 +25,7 @@ The nine plots of the studies, the tutorial's plot and the picture of the report
 
 Both new misses against real networks are proof times of `54-bbr-whole-1MB`. Over ten seeds its p50 is 10 to 21% too early, against 0 to 7% on 0.4.0. Commit d7211fa has
 the same shift, so the fix of BBR did not cause it. The recorded nodes did not pace their forwards (A6), which is the likely cause, but we did not confirm that.
+[A later fix of BBR](bug-link-bbr-zero-sample-stalls-connection.md) brought both within 20%, and the manual has its figures.
 
 The first run of study 2 found that [a lower bid could beat a held one](bug-rules-held-noop-bids-let-late-proof-win.md).
 

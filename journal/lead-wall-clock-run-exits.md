@@ -12,4 +12,6 @@ We ran 10 validators and 3 builders on four hosts for 75 slots under `slotsim-hi
 | 500 | 200 kB | 300 ms | The same |
 | 300 | 20 kB | 120 ms | The same |
 
+Eight more runs of `quickstart`, for 30 slots on five hosts with 40 clients, were also complete, and every host exited with 0.
+
 That does not show that there is no bug, so it stays among [the open leads](open-leads.md).

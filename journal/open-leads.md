@@ -1,3 +1,5 @@
 # Leads that nobody has traced
 
 Independent tests by models saw these once, or read them from the code, during the work on 0.5.0. None has a test yet.
+
+- One wall-clock run on several hosts under client load exited without a request. [Twelve runs](lead-wall-clock-run-exits.md) did not repeat it.
