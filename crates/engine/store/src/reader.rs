@@ -2,6 +2,7 @@
 
 use crate::{
     archive::Archive,
+    chain_table::ChainEntry,
     compact_block::CommittedBlock,
     error::Result,
     layout::Layout,
@@ -150,7 +151,10 @@ impl Reader {
             let next = archive.chain.get_next_block(slot).transpose();
             match (&next, &monitor) {
                 (Some(Ok(committed)), _) => cursor = Some(committed.block.slot).filter(|next_slot| *next_slot > slot),
-                (None, Some(monitor)) => monitor.add_suspect(slot + 1),
+                (None, Some(monitor)) if slot < monitor.get_tip_slot() => match archive.chain.get_entry(slot + 1) {
+                    Ok(Some(ChainEntry::Empty { next_block_slot })) => monitor.add_suspect(next_block_slot),
+                    _ => monitor.add_suspect(slot + 1),
+                },
                 _ => {}
             }
             next

@@ -59,6 +59,20 @@ fn one_opening_finds_the_lowest_hole_of_a_damaged_chain() {
 }
 
 #[test]
+fn read_reports_a_corrupt_block_after_empty_slots() {
+    let disk = Disk::new(None);
+    let mut chain = create_proven_chain(&disk.config, 2, 0);
+    for slot in 5..=7 {
+        chain.push(create_child(&disk.config, chain.last().unwrap(), create_payload_id(Slot(slot), 0), true));
+    }
+    let mut store = disk.open_store().0;
+    write_durably(&mut store, chain.iter().flat_map(|block| create_slot_writes(&disk.config, block)).flatten());
+    disk.corrupt_first_occurrence("chain-0000000000", &chain[2].commitment.0);
+    assert_eq!(store.get_reader().iter_blocks(Slot::GENESIS).count(), 2);
+    assert_eq!(store.take_damage().unwrap(), [Damage::Chain(Slot(5))]);
+}
+
+#[test]
 fn disk_faults_at_a_file_boundary_heal_by_syncing() {
     let disk = Disk::new(None);
     let chain = disk.write_proven_history(4100, 0);
