@@ -158,6 +158,19 @@ fn excuses_an_unavailable_payload_only_in_impaired_slots() {
 }
 
 #[test]
+fn accepts_an_unavailable_payload_only_if_it_had_expired_on_some_node() {
+    for (retention_slots, is_reported_earlier, expected_count) in [(9, true, 0), (9, false, 1), (10, true, 1)] {
+        let mut entries = append_operation(Request::Payload { slot: 1 }, create_error(503, "payload_unavailable"));
+        let Entry::Session { genesis, .. } = &mut entries[0] else { unreachable!() };
+        genesis.custody_retention_slots = Some(retention_slots);
+        let (index, slot) = if is_reported_earlier { (entries.len() - 1, 11) } else { (entries.len(), 13) };
+        entries.insert(index, create_operation(slot, 1, Request::Latest, create_records([11])));
+        let report = check_default(&entries);
+        assert_eq!(report.verdicts[&Availability].violation_count, expected_count, "{report}");
+    }
+}
+
+#[test]
 fn rejects_a_repeated_skipped_or_reordered_slot() {
     assert_violation(&append_operation(Request::Event { last_event_id: 5 }, create_records([5])), Order);
     assert_violation(&append_operation(Request::Event { last_event_id: 5 }, create_records([7])), Order);

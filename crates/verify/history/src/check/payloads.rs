@@ -49,7 +49,10 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
         let later_claims = claims[&operation.node].iter().filter(|&&(start_us, _)| start_us > operation.end_us);
         history.genesis.is_expired(slot, later_claims.map(|&(_, saved_slot)| saved_slot).min().unwrap_or(u64::MAX))
     };
+    // The highest slot that any node had reported when the response arrived.
+    let mut saved_slot = 0;
     for operation in iter_operations(history.entries) {
+        saved_slot = saved_slot.max(records::get_reported_slot(operation));
         let (Request::Payload { slot } | Request::Burst { slot }) = operation.request else { continue };
         let Some(record) = history.chain.get(&slot) else { continue };
         let [start_slot, end_slot] = [operation.start_us, operation.end_us].map(|time| history.clock.get_slot(time));
@@ -60,6 +63,8 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
             (_, Some("empty_slot")) => record.outcome == Outcome::Empty,
             (_, Some("noop_slot")) => record.outcome == Outcome::Noop,
             (_, Some("payload_expired")) if is_retention_known => may_have_expired(operation, slot),
+            // A node that lags does not know yet that the others may delete the shards.
+            (_, Some("payload_unavailable")) if history.genesis.is_expired(slot, saved_slot) => true,
             (_, Some("payload_unavailable")) => (options.impaired_slots.iter())
                 .any(|range| start_slot as u64 <= *range.end() && end_slot as u64 >= *range.start()),
             _ => continue,
@@ -75,7 +80,6 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
     let Some((final_slot, entries)) = history.final_audit else {
         return verdict.report_missing_data("the history has no final audit".into());
     };
-    let saved_slot = iter_operations(history.entries).map(records::get_reported_slot).max().unwrap_or(0);
     let retrieved_slots: HashSet<u64> = iter_operations(entries)
         .filter_map(|operation| match (&operation.request, &operation.response) {
             (Request::Payload { slot }, Response::Payload { .. }) => Some(*slot),
