@@ -21,3 +21,4 @@ mod session_tests;
 pub use check::{CheckOptions, Percentiles, Property, Report, Verdict, check_history};
 pub use history::*;
 pub use recorder::{RecordOptions, record_history};
+pub use session::get_time_us;

@@ -6,7 +6,7 @@ use crate::{
     clients::{Client, auditor, auditor::Checkpoint},
     payload::State,
     read_history,
-    session::{Session, Transport},
+    session::{Session, Transport, advance_time},
 };
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -160,7 +160,8 @@ fn read_addresses(path: &Path, allow_remote: bool) -> Result<Vec<Cell<SocketAddr
     read_endpoints(path)?.iter().map(parse_url).collect()
 }
 
-/// Returns the state from which the history at `path` continues. Fails if it is that of another chain.
+/// Returns the state from which the history at `path` continues, and advances the clock to its last response. Fails if it
+/// is the history of another chain.
 fn read_checkpoint(path: &Path, chain_id: Digest) -> Result<Checkpoint> {
     let mut checkpoint = Checkpoint { slot: 0, state: State::new_genesis() };
     for entry in if path.is_file() { read_history(path)? } else { Vec::new() } {
@@ -176,6 +177,7 @@ fn read_checkpoint(path: &Path, chain_id: Digest) -> Result<Checkpoint> {
                 checkpoint =
                     Checkpoint { slot, state: State::decode_snapshot(&snapshot).with_context(describe_error)? };
             }
+            Entry::Operation(operation) => advance_time(operation.end_us),
             _ => {}
         }
     }
@@ -224,6 +226,20 @@ mod tests {
             std::fs::write(&path, serde_json::json!([{"url": "", "chain_id": chain_id}]).to_string()).unwrap();
             assert_eq!(is_own_genesis(&path, genesis).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn time_continues_after_a_history_that_is_ahead_of_the_system_clock() {
+        use crate::{Operation, Request, Response, session::get_time_us};
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let genesis = Verifier::new(include_bytes!("../fixtures/genesis.json")).unwrap().genesis;
+        let (end_us, request, response) = (get_time_us() + 5_000_000, Request::Status, Response::TimedOut);
+        let operation = Operation { client: 0, node: 0, start_us: 0, end_us, request, response };
+        let mut writer = HistoryWriter::open(file.path(), genesis.clone()).unwrap();
+        writer.append_entry(&Entry::Operation(operation)).unwrap();
+        writer.flush().unwrap();
+        read_checkpoint(file.path(), genesis.chain_id).unwrap();
+        assert!(get_time_us() >= end_us);
     }
 
     #[test]

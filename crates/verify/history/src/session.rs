@@ -18,7 +18,11 @@ use std::{
     cell::{Cell, OnceCell, RefCell},
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 /// Longer than a node's own timeout for a payload request at the default slot length.
@@ -27,8 +31,21 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_BODY_BYTES: usize = 17_000_000;
 
+/// A reading of the monotonic clock, and its time in microseconds since the Unix epoch.
+static CLOCK_ORIGIN: LazyLock<(Instant, AtomicU64)> =
+    LazyLock::new(|| (Instant::now(), AtomicU64::new(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)));
+
+/// Returns the time of a history, in microseconds since the Unix epoch. It ignores steps of the system clock, because
+/// the checks order requests and responses by it.
 pub fn get_time_us() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+    let (origin, origin_us) = &*CLOCK_ORIGIN;
+    origin_us.load(Ordering::Relaxed).saturating_add(origin.elapsed().as_micros() as u64)
+}
+
+/// Makes [`get_time_us`] continue from at least `min_time_us`.
+pub fn advance_time(min_time_us: u64) {
+    let (origin, origin_us) = &*CLOCK_ORIGIN;
+    origin_us.fetch_max(min_time_us.saturating_sub(origin.elapsed().as_micros() as u64), Ordering::Relaxed);
 }
 
 pub struct Transport {
