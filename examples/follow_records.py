@@ -33,6 +33,8 @@ PUBLIC_KEY_BYTES = 192
 STALL_TIMEOUT_SECONDS = 10.0
 # The client exits after this long without a record from any node.
 RUN_TIMEOUT_SECONDS = 60.0
+# One node uses at most this much of that timeout, because this process may have been suspended meanwhile.
+MAX_ATTEMPT_SECONDS = 2 * STALL_TIMEOUT_SECONDS
 
 Json = dict[str, Any]
 
@@ -142,10 +144,11 @@ def iter_urls(endpoints_path: Path) -> Iterator[str]:
 
 def follow_records(urls: Iterator[str], chain_id: str | None) -> Iterator[Json]:
     """Yield every saved record once and in order, from whichever of `urls` answers correctly."""
-    verifier, last_slot, last_record_time = None, 0, time.monotonic()
+    verifier, last_slot, stalled_seconds = None, 0, 0.0
     for url in urls:
-        if time.monotonic() - last_record_time > RUN_TIMEOUT_SECONDS:
+        if stalled_seconds > RUN_TIMEOUT_SECONDS:
             sys.exit(f"no node has served slot {last_slot + 1} for {RUN_TIMEOUT_SECONDS} s")
+        stall_start = time.monotonic()
         try:
             with httpx.Client(base_url=url, timeout=STALL_TIMEOUT_SECONDS, trust_env=False) as client:
                 if verifier is None:
@@ -163,12 +166,13 @@ def follow_records(urls: Iterator[str], chain_id: str | None) -> Iterator[Json]:
                             verifier.verify_record(client, last_slot + 1, record)
                             yield record
                             # The timeouts start only now, because the consumer may have blocked.
-                            last_slot, last_record_time = last_slot + 1, time.monotonic()
-                            stall_deadline = last_record_time + STALL_TIMEOUT_SECONDS
+                            last_slot, stalled_seconds, stall_start = last_slot + 1, 0.0, time.monotonic()
+                            stall_deadline = stall_start + STALL_TIMEOUT_SECONDS
                         require(time.monotonic() < stall_deadline, f"no record for {STALL_TIMEOUT_SECONDS} s")
         except (httpx.HTTPError, ValueError, LookupError, TypeError, struct.error) as error:
             print(f"leaving {url}: {error}", file=sys.stderr)
         time.sleep(0.1)
+        stalled_seconds += min(time.monotonic() - stall_start, MAX_ATTEMPT_SECONDS)
 
 
 def main() -> None:
