@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use slotsim_sweep::{Estimate, Metric};
+use slotsim_sweep::{Estimate, Metric, Sample};
 use std::{fmt, str::FromStr};
 
 /// A bound on the mean of a metric over all seeds.
@@ -30,6 +30,12 @@ impl Constraint {
             ">" => value > self.threshold,
             _ => value >= self.threshold,
         }
+    }
+
+    /// Returns a verdict if one of `samples` is an unknown percentile, which ranks above every threshold.
+    pub(crate) fn judge_unknown_samples(&self, samples: &[Sample]) -> Option<Verdict> {
+        let verdict = if self.is_satisfied_by(f64::INFINITY) { Verdict::Satisfied } else { Verdict::Failed };
+        samples.iter().any(|sample| sample.get_value() == f64::INFINITY).then_some(verdict)
     }
 
     /// A metric without a value fails, and equal values of several runs count as exact.

@@ -34,6 +34,8 @@ pub struct LimitPlan {
 #[derive(Clone, Copy, Debug)]
 pub struct Confirmation {
     pub verdict: Verdict,
+    /// The runs that gave a sample, also an unknown one.
+    pub run_count: usize,
     /// Its interval is the one that gave the verdict, and so is wider than a single 95% interval.
     pub estimate: Option<Estimate>,
 }
@@ -108,22 +110,24 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
     while !indices.is_empty() {
         // The first value comes first: if it satisfies the constraint, it is the answer whatever later ones do.
         let index = if indices.start == 0 { 0 } else { indices.start.midpoint(indices.end) };
-        let mut estimate = None;
+        let (mut estimate, mut verdict) = (None, Verdict::Failed);
         for &slot_count in &slot_counts {
             let seed_offsets = 0..EXPLORATION_SEED_COUNT;
             let trials = Trials { phase: Phase::Exploration, points: vec![vec![index]], slot_count, seed_offsets };
-            estimate = constraint.metric.estimate_mean_at(&evaluator.run_trials(trials)?[0], EXPLORATION_QUANTILE);
+            let samples = &evaluator.run_trials(trials)?[0];
+            estimate = constraint.metric.estimate_mean_at(samples, EXPLORATION_QUANTILE);
+            verdict = constraint.judge_unknown_samples(samples).unwrap_or(constraint.judge_estimate(estimate));
             // The interval of a rate without any event allows for a burst, which is too cautious here.
             let is_constant =
                 constraint.metric.is_rate() && estimate.is_some_and(|rate| [0.0, 100.0].contains(&rate.mean));
-            if is_constant || constraint.judge_estimate(estimate) != Verdict::Undecided {
+            if is_constant || verdict != Verdict::Undecided {
                 break;
             }
         }
-        if let (Some(Estimate { mean, .. }), Verdict::Undecided) = (estimate, constraint.judge_estimate(estimate)) {
+        if let (Some(Estimate { mean, .. }), Verdict::Undecided) = (estimate, verdict) {
             undecided_distances.push((index, (mean - constraint.threshold).abs()));
         }
-        if estimate.is_some_and(|estimate| constraint.is_satisfied_by(estimate.mean)) {
+        if estimate.map_or(verdict == Verdict::Satisfied, |estimate| constraint.is_satisfied_by(estimate.mean)) {
             indices.end = index;
         } else {
             indices.start = index + 1;
@@ -157,8 +161,8 @@ fn confirm_values(
         pending.values_mut().zip(results).for_each(|(samples, new_samples)| samples.extend(new_samples));
         pending.retain(|&index, samples| {
             let estimate = constraint.metric.estimate_mean_at(samples, quantile);
-            let verdict = constraint.judge_estimate(estimate);
-            confirmations.insert(index, Confirmation { verdict, estimate });
+            let verdict = constraint.judge_unknown_samples(samples).unwrap_or(constraint.judge_estimate(estimate));
+            confirmations.insert(index, Confirmation { verdict, run_count: samples.len(), estimate });
             verdict == Verdict::Undecided
         });
         used_seed_count = seed_count;

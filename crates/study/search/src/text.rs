@@ -18,9 +18,9 @@ pub fn format_limit(space: &Space, plan: LimitPlan, direction: Direction, limit:
     let get_label = |index: usize| &space.dimensions[0].values[index].label;
     let mut lines = vec![[key, "runs", constraint.metric.name, "constraint"].map(String::from).to_vec()];
     for (&index, result) in &limit.confirmations {
-        let run_count = result.estimate.map_or(0, |estimate| estimate.run_count);
-        let estimate = result.estimate.map_or("no value".into(), |estimate| estimate.to_string());
-        let runs = format!("{run_count} x {} slots", plan.slot_count);
+        let placeholder = if result.run_count == 0 { "no value" } else { "unknown" };
+        let estimate = result.estimate.map_or(placeholder.into(), |estimate| estimate.to_string());
+        let runs = format!("{} x {} slots", result.run_count, plan.slot_count);
         lines.push(vec![get_label(index).clone(), runs, estimate, result.verdict.to_string()]);
     }
     let subject = format!("The {} {key} with {constraint}", get_superlative(direction));

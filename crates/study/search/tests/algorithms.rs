@@ -151,6 +151,31 @@ impl Evaluator for UnknownOnSeed {
     }
 }
 
+/// The value at point i is i, and unknown from point 20 on.
+struct UnknownTail;
+
+impl Evaluator for UnknownTail {
+    fn run_trials(&mut self, trials: Trials) -> anyhow::Result<Vec<Vec<Sample>>> {
+        let get_sample = |index| Sample::Figure(if index < 20 { index as f64 } else { f64::INFINITY });
+        Ok(trials.points.iter().map(|point| vec![get_sample(point[0]); trials.seed_offsets.clone().count()]).collect())
+    }
+}
+
+#[test]
+fn unknown_percentile_satisfies_a_lower_bound_and_fails_an_upper_bound() {
+    for (text, expected) in [
+        ("proof_p99_ms>2.5", (Some(2), Some(3))),
+        ("proof_p99_ms>=500", (Some(19), Some(20))),
+        ("proof_p99_ms<0", (Some(59), None)),
+    ] {
+        let plan =
+            LimitPlan { constraint: text.parse().unwrap(), value_count: 60, slot_count: 30, max_seed_count: None };
+        let limit = find_limit(&mut UnknownTail, plan).unwrap();
+        assert_eq!((limit.get_failed_index(), limit.get_satisfied_index()), expected, "{text}");
+        assert!(limit.confirmations.values().all(|confirmation| confirmation.run_count == 16));
+    }
+}
+
 #[test]
 fn point_with_an_unknown_percentile_ranks_above_every_known_one() {
     // The finalists are ranked on the seeds with offsets 1 to 4.
