@@ -44,13 +44,14 @@ impl Row {
     }
 
     /// Returns whether the first cell is like `#N/A`, `#REF!` or `####`, and a number follows it. If `is_numeric_column`,
-    /// any word in capitals counts, such as the German `#NV`.
+    /// any word in capitals counts, such as the German `#NV`, and so do `#Num!`, `#n/a` and `#Error`.
     fn has_formula_error(&self, is_numeric_column: bool) -> bool {
         let is_capital = |character: char| character.is_uppercase() || "/_".contains(character);
         self.find_prefixed_word().is_some_and(|word| {
             word == "N/A"
                 || word.chars().all(|character| character == '#')
-                || (word.ends_with(['!', '?']) && !word.contains(char::is_lowercase))
+                || (word.ends_with(['!', '?']) && (is_numeric_column || !word.contains(char::is_lowercase)))
+                || (is_numeric_column && ["error", "n/a"].contains(&word.to_lowercase().as_str()))
                 || (is_numeric_column && word.chars().all(is_capital))
         })
     }

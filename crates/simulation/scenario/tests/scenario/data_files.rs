@@ -249,6 +249,13 @@ fn triangle_without_a_diagonal_and_region_named_min_are_read() {
 }
 
 #[test]
+fn formula_error_in_mixed_case_is_refused_in_a_numeric_column() {
+    for cell in ["#Div/0!", "#Name?", "#Error", "#n/a"] {
+        assert_refused(WORKLOAD, format!("proving_ms,payload_bytes\n1,1000\n{cell},2000\n3,3000"), "line 3");
+    }
+}
+
+#[test]
 fn commented_labels_are_skipped_and_formatted_row_numbers_and_errors_are_not() {
     let header = "block,proving_ms,payload_bytes";
     for rows in [
