@@ -40,6 +40,10 @@ impl Mempool {
         // The message may have been queued for the whole pause. If it was not, the next retransmission lowers the age.
         let (resume_slot, skipped_count) = self.last_pause;
         if (resume_slot..=resume_slot + 1).contains(&context.get_slot()) {
+            // Its sender may have dropped the transfer meanwhile. One that was already older was executable.
+            if (MAX_AGE_SLOTS - skipped_count..MAX_AGE_SLOTS).contains(&age_slots) {
+                return;
+            }
             age_slots = age_slots.saturating_add(skipped_count);
         }
         self.insert_transfer(transfer, TransferOrigin::Builder { age_slots }, saved);
@@ -144,6 +148,27 @@ mod tests {
                 mempool.handle_deadline(context);
             }
             assert_eq!(expiry_slots, expected, "step_slots: {step_slots}");
+        }
+    }
+
+    #[test]
+    fn retransmission_that_may_have_expired_during_a_pause_is_ignored() {
+        for (age_slots, expected_count) in [(1599, 2), (1600, 1), (1999, 1), (2048, 2)] {
+            for nonces in [[0, 1], [1, 0]] {
+                let config = Arc::new(Config::new_uniform(4, 2));
+                let backend = slotsim_backend::RealBackend::from_seed(config.clone()).unwrap();
+                let saved = Snapshot { slot: Slot(1), state: backend.create_genesis_state() };
+                let (mut mempool, outputs) = (Mempool::default(), &mut Vec::new());
+                let now = config.get_observation_deadline(Slot(200));
+                let context = &mut Context { now, node: NodeId(4), config: &config, backend: &backend, outputs };
+                mempool.handle_deadline(context);
+                context.now = config.get_observation_deadline(Slot(601));
+                for nonce in nonces {
+                    let transfer = Transfer { from: 0, to: 5000, amount: 1, nonce };
+                    mempool.add_transfer(context, transfer, if nonce == 0 { 0 } else { age_slots }, Some(&saved));
+                }
+                assert_eq!(mempool.list_transfers().len(), expected_count, "age_slots: {age_slots}");
+            }
         }
     }
 
