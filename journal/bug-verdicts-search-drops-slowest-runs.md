@@ -16,5 +16,5 @@ extreme [ranks the combination highest](bug-search-maximum-omits-unknown-percent
 
 **Script.** The unchanged script passes, but skips its sweep, because it does not parse an interval. The search now gives [0.1s, 0.3s), not 20s.
 
-**Cost.** One such seed empties a point's mean. A lower bound such as `block_p99_ms>200` fails there too, and a search for an extreme ends
+**Cost.** One such seed empties a point's mean. A lower bound such as `block_p99_ms>200` failed there too [until a later fix](bug-results-search-lower-bound-denies-solution.md), and a search for an extreme ends
 with an error if its best combination has such a run.
