@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
@@ -151,11 +151,11 @@ impl Trial {
         let slot = cluster.wait_for_saved_slot(min_slot)?;
         let observe_failure = || {
             ensure!(slot < self.reference_rows.len() as u64, "the scenario has no slot left");
-            let start_time = SystemTime::UNIX_EPOCH.elapsed()?;
+            let start_time = Duration::from_micros(slotsim_history::get_time_us());
             let reaction = apply_failure(cluster)?;
             let saved_slot = cluster.wait_for_saved_slot(slot)?;
             cluster.wait_for_saved_slot(saved_slot + 1)?;
-            let outage = start_time..SystemTime::UNIX_EPOCH.elapsed()?;
+            let outage = start_time..Duration::from_micros(slotsim_history::get_time_us());
             cluster.wait_until_ready(saved_slot + SETTLING_SLOTS)?;
             Ok(Injection {
                 name: name.into(),
