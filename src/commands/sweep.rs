@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use slotsim_results::{RunDirectory, Summary, lock_directory};
+use slotsim_results::{Error, RunDirectory, Summary, lock_directory};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_sweep::{
     ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, Run, Runner, Share, SweepDirectory, SweepResults,
@@ -145,6 +145,11 @@ fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
     let manifest = directory.get_manifest();
     let unfinished_runs = directory.list_unfinished_runs(&manifest.list_runs())?;
     if unfinished_runs.is_empty() {
+        for run in manifest.list_runs() {
+            if let Err(error) = write_missing_report(&directory.get_run_path(run)) {
+                eprintln!("warning: cannot write the report: {error:#}");
+            }
+        }
         let results = SweepResults::read(directory)?;
         slotsim_sweep::write_tables(directory, &results)?;
         let report_path = slotsim_report::write_sweep_report(directory, &results)?;
@@ -168,6 +173,19 @@ fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
         }
     }
     Ok(slotsim_sweep::combine_exit_statuses(directory.read_exit_statuses(runs)?))
+}
+
+/// A run is complete before its report exists, so a failure in between leaves a finished run without one.
+fn write_missing_report(run_path: &Path) -> Result<()> {
+    if !run_path.join(slotsim_report::REPORT_FILE).exists() {
+        let _lock = match lock_directory(run_path) {
+            // The holder of the lock writes the report.
+            Err(Error::InUse(_)) => return Ok(()),
+            result => result?,
+        };
+        slotsim_report::write_sweep_run_report(&RunDirectory::open(run_path)?)?;
+    }
+    Ok(())
 }
 
 struct EngineRunner<'a> {

@@ -121,3 +121,15 @@ fn sweeps_on_the_live_engine() {
     let table = fs::read_to_string(workspace.get_path("out/runs.csv")).unwrap();
     assert_eq!(table.matches("holds,holds,holds,holds,holds").count(), 2, "{table}");
 }
+
+#[test]
+fn repeat_writes_the_report_of_a_finished_run_that_has_none() {
+    let workspace = Workspace::new(3, "");
+    let command = "sweep small.toml --vary builders.count=2 --seeds 1 --output out";
+    assert_output(&workspace.execute(command), 0, "0 already finished");
+    let path = workspace.get_path("out/runs/point-000-seed-1/report.html");
+    let expected = fs::read(&path).unwrap();
+    fs::rename(&path, path.with_added_extension("tmp")).unwrap();
+    assert_output(&workspace.execute(command), 0, "1 already finished");
+    assert!(fs::read(&path).unwrap() == expected);
+}
