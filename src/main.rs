@@ -11,6 +11,7 @@ mod engine;
 mod live;
 mod output;
 mod progress;
+mod unstarted_run;
 
 use std::process::ExitCode;
 

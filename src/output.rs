@@ -6,9 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use slotsim_results::{Error, RunDirectory, lock_directory};
 
+use crate::unstarted_run::claim_output_directory;
+
 pub struct NewRun {
     pub directory: RunDirectory,
-    /// Whether the user created the directory, which was empty then.
+    /// Whether the directory existed before this command.
     is_preexisting: bool,
     lock: Option<File>,
 }
@@ -17,8 +19,9 @@ impl NewRun {
     /// Locks the directory that `create_directory` returns for `output`.
     pub fn create(output: Option<&Path>, create_directory: impl FnOnce() -> Result<RunDirectory>) -> Result<NewRun> {
         let is_preexisting = output.is_some_and(Path::exists);
+        let lock = output.map(claim_output_directory).transpose()?;
         let run = NewRun { directory: create_directory()?, is_preexisting, lock: None };
-        match lock_directory(run.directory.get_path()) {
+        match lock.map_or_else(|| lock_directory(run.directory.get_path()), Ok) {
             Ok(lock) => Ok(NewRun { lock: Some(lock), ..run }),
             Err(error @ Error::InUse(_)) => Err(error.into()),
             Err(error) => Err(run.discard(error.into())),

@@ -33,3 +33,4 @@ mod store_damage;
 mod sweep;
 mod terminal;
 mod unplanned;
+mod unstarted_run;

@@ -12,6 +12,7 @@ use std::{
 /// The version of every file in a run directory but the recording, which has its own.
 pub const FORMAT_VERSION: u32 = 4;
 
+pub const LOCK_FILE: &str = "lock";
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const SCENARIO_FILE: &str = "scenario.toml";
 pub const SUMMARY_FILE: &str = "summary.json";
@@ -209,7 +210,7 @@ impl RunDirectory {
 
 /// Takes the exclusive lock of `directory`, which lasts until the result is dropped or the process ends.
 pub fn lock_directory(directory: &Path) -> Result<fs::File> {
-    let path = directory.join("lock");
+    let path = directory.join(LOCK_FILE);
     let file = fs::File::create(&path).with_path(&path)?;
     match file.try_lock() {
         Ok(()) => Ok(file),
@@ -223,11 +224,11 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
     slotsim_files::replace_file(path, bytes, slotsim_files::Durability::Synced).with_path(path)
 }
 
-/// Creates `output`, which must be absent or empty, or else `runs/<name>-<number>`.
+/// Creates `output`, which must be absent or hold at most its lock file, or else `runs/<name>-<number>`.
 pub fn create_output_directory(output: Option<&Path>, name: &str) -> Result<PathBuf> {
     let Some(path) = output else { return create_numbered_directory(Path::new(DEFAULT_PARENT_DIRECTORY), name) };
     fs::create_dir_all(path).with_path(path)?;
-    if fs::read_dir(path).with_path(path)?.next().is_some() {
+    if fs::read_dir(path).with_path(path)?.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == LOCK_FILE)) {
         return Err(Error::OutputNotEmpty(path.to_owned()));
     }
     Ok(path.to_owned())

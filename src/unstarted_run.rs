@@ -1,0 +1,72 @@
+//! Reuses the directory of a run that ended before it had the files that `resume` needs.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use slotsim_report::REPORT_FILE;
+use slotsim_results::{
+    Error, LOCK_FILE, MANIFEST_FILE, RECORDING_FILE, SCENARIO_FILE, SLOTS_CSV_FILE, TRACE_FILE, lock_directory,
+};
+
+const BUNDLE_FILE: &str = "bundle.json";
+
+/// The files that a run can write before its plan and its recording.
+const SETUP_FILES: [&str; 8] = [
+    SCENARIO_FILE,
+    MANIFEST_FILE,
+    REPORT_FILE,
+    BUNDLE_FILE,
+    "disk-probe",
+    "launcher.json",
+    "genesis.json",
+    "plan.json.tmp",
+];
+
+/// A run on several hosts creates these after its bundle and before its plan.
+const RESULT_FILES: [&str; 3] = [RECORDING_FILE, SLOTS_CSV_FILE, TRACE_FILE];
+
+/// Creates and locks `directory`, and removes the files of an unstarted run. Fails if it holds any other file.
+pub fn claim_output_directory(directory: &Path) -> Result<File> {
+    let (is_preexisting, format_path) = (directory.exists(), || directory.display().to_string());
+    fs::create_dir_all(directory).with_context(format_path)?;
+    let list_paths = || -> Result<_> {
+        let paths = list_unstarted_files(directory).with_context(format_path)?;
+        Ok(paths.ok_or_else(|| Error::OutputNotEmpty(directory.into()))?)
+    };
+    list_paths()?;
+    let lock = lock_directory(directory).inspect_err(|error| {
+        if !is_preexisting && !matches!(error, Error::InUse(_)) {
+            _ = fs::remove_file(directory.join(LOCK_FILE));
+            _ = fs::remove_dir(directory);
+        }
+    })?;
+    // The lock file distinguishes a run's `scenario.toml` from the user's, so it must be durable first.
+    lock.sync_all().with_context(format_path)?;
+    // Another run may have used the directory since the first listing.
+    list_paths()?.iter().try_for_each(fs::remove_file).with_context(format_path)?;
+    Ok(lock)
+}
+
+/// Returns the files to remove, in order; `None` unless `directory` is empty or holds only an unstarted run.
+fn list_unstarted_files(directory: &Path) -> io::Result<Option<Vec<PathBuf>>> {
+    let lock_path = directory.join(LOCK_FILE);
+    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    let has_lock = paths.contains(&lock_path) && fs::metadata(&lock_path)?.len() == 0;
+    paths.retain(|path| !has_lock || *path != lock_path);
+    let matches_names = |path: &Path, names: &[&str]| {
+        names.iter().any(|name| path.ends_with(name) || path.ends_with(format!("{name}.tmp")))
+    };
+    let has_no_rows = || {
+        fs::read_to_string(directory.join(SLOTS_CSV_FILE))
+            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |text| text.lines().nth(1).is_none())
+    };
+    let is_removable = |path: &PathBuf| {
+        matches_names(path, &SETUP_FILES)
+            || (matches_names(path, &RESULT_FILES) && directory.join(BUNDLE_FILE).exists() && has_no_rows())
+    };
+    // The bundle outlasts the result files, so an interrupted removal leaves an unstarted run.
+    paths.sort_by_key(|path| path.ends_with(BUNDLE_FILE));
+    Ok(paths.iter().all(|path| has_lock && is_removable(path)).then_some(paths))
+}
