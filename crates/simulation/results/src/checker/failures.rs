@@ -6,9 +6,10 @@
 
 mod divergence;
 
-use super::Checker;
+use super::{Checker, activity::SlotActivity};
 use crate::{
     FailureKind, UnplannedFailure,
+    histogram::Histogram,
     recording::{FailureReport, Frame, FrameFailures},
 };
 use slotsim_spec::ProposerRules;
@@ -85,6 +86,12 @@ impl OpenFailure {
                 NodeStopped | HostUnreachable | MessageLoss => slot <= self.report_slot + 1,
             }
     }
+}
+
+/// Iterates over the samples and arrivals of `activity`, each with the index of its kind.
+pub(super) fn iter_histograms(activity: &SlotActivity) -> impl Iterator<Item = (usize, &Histogram)> {
+    let arrivals = activity.arrivals.iter().map(|(key, group)| (key.0 as usize, &group.times));
+    activity.samples.iter().enumerate().chain(arrivals)
 }
 
 impl Checker {
@@ -216,6 +223,15 @@ impl Checker {
         }
     }
 
+    /// Returns whether the events of a validator that ran in `slot` are missing, and no failure of it had been reported by
+    /// then. `resume` of an old copy finds that for each host that has lost its disk since the copy.
+    pub(super) fn has_missing_events(&self, slot: Slot) -> bool {
+        self.config.iter_validators().map(|node| &self.nodes[node.as_usize()]).any(|state| {
+            let is_unreported = |loss_slot| state.cut_off_slot.is_none_or(|it| it + 1 < loss_slot || it > slot);
+            state.was_unobserved_since(slot) && state.log_loss_slot.is_some_and(|it| it <= slot && is_unreported(it))
+        })
+    }
+
     /// Returns the slot that a quorum works on during the current frame.
     fn get_chain_slot(&self) -> Slot {
         self.current_slot + self.failures.lead_slots
@@ -240,8 +256,7 @@ impl Checker {
         for slot in slots.filter(|_| kind != FailureKind::Stall) {
             let activity = self.activities.entry(Slot(slot)).or_default();
             activity.failure_kinds.insert(kind);
-            let arrivals = activity.arrivals.iter().map(|(key, group)| (key.0 as usize, &group.times));
-            self.statistics.mark_slot(slot, activity.samples.iter().enumerate().chain(arrivals));
+            self.statistics.mark_slot(slot, iter_histograms(activity));
             entry.iter_mut().for_each(|entry| entry.marked_slots.push(slot));
         }
         if let Some(entry) = entry {

@@ -3,10 +3,11 @@
 use super::{
     Checker,
     activity::{BlockActivity, SlotActivity},
+    failures::iter_histograms,
     reasons::explain_split,
 };
 use crate::{
-    Reason, RowOutcome, SlotRow,
+    FailureKind, Reason, RowOutcome, SlotRow,
     attacks::AttackOutcome,
     histogram::{BinScale, to_milliseconds},
     recording::{CounterKind, MilestoneKind, SampleKind},
@@ -92,6 +93,12 @@ impl Checker {
             victim_builder: victim.map(|(builder, _)| builder.0.saturating_sub(self.config.validator_count)),
             ..self.measure_slot(slot, activity, block)
         };
+        let is_caused_by_absence =
+            matches!(reason, Reason::ViewsMissing | Reason::NoQuorum | Reason::NoBlock | Reason::ProposerDown);
+        if is_caused_by_absence && !row.is_marked() && self.has_missing_events(slot) {
+            row.unplanned_failure = FailureKind::Resume.to_string();
+            self.statistics.mark_slot(slot.0, iter_histograms(activity));
+        }
         activity.economics.iter().for_each(|economics| economics.complete_row(&mut row));
         let missing_arrivals = self.measure_delays(&mut row, activity, block);
         let attack_outcome = AttackOutcome {

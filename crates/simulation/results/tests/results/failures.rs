@@ -422,3 +422,21 @@ fn validator_that_restarts_during_a_stall_marks_the_end_of_that_stall() {
     add_failure(&mut run, get_time(7, 0), NodeExit, 3, None);
     assert_eq!(list_marked_ranges(run), [(4, 10), (14, 14)]);
 }
+
+#[test]
+fn views_that_are_missing_with_the_event_log_of_a_lost_host_mark_their_slots() {
+    for is_log_lost in [true, false] {
+        let mut run = create_run("");
+        run.alter_events(|slot, node, event| {
+            let is_view_absent = node < 3 && (10..=12).contains(&slot) && matches!(event, Event::ViewFrozen(_));
+            !is_view_absent && (node != 3 || slot < 5)
+        });
+        let measurement = if is_log_lost { Measurement::NodeUnobserved } else { Measurement::NodeDown };
+        run.add_measurement(get_time(5, 0), 3, measurement(NodeId(3)));
+        let (summary, rows) = run.check();
+        assert!(rows[9..12].iter().all(|row| row.reason == Reason::ViewsMissing || !is_log_lost));
+        let expected: SlotSet = (10..=12).filter(|_| is_log_lost).collect();
+        assert_eq!(rows.iter().filter(|row| row.is_marked()).map(|row| row.slot).collect::<SlotSet>(), expected);
+        assert_eq!(summary.slots.marked_slots, expected);
+    }
+}
