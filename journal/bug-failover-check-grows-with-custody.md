@@ -18,6 +18,7 @@ apply, so the cost is wall time.
 nodes moved, availability no longer held, and the run exited with 1. With the whole check, no node moved, and after `resume` with the killed host's disks every promise held.
 Only a read shows silent damage, so no check of constant length keeps those payloads. Ending each payload's reads at W shards would save a constant factor, 2 in the runs above.
 
-**Test.** `failover_of_a_long_run_reads_no_more_than_its_time_limit_allows` is expected to fail.
+**Test.** `failover_of_a_long_run_reads_no_more_than_its_time_limit_allows` is expected to fail. It counts 40 GB of reads for 10,000 slots, and measures no time. Its assertion holds if the check reads only the
+latest batch, which fails `names_the_first_payload_that_the_remaining_disks_cannot_rebuild`. W shards of each payload would still be 20 GB.
 
 **Cost.** The bug stays open. `custody_retention_slots` bounds the shards that are read.

@@ -12,8 +12,8 @@ the index that the offer gave.
 
 **Where else.** A slow sync of `plan.json` now makes the command wait, and the commands behind it fail without an effect. A coordinator that
 is killed after the write gives exit status 0. If `plan.json` was replaced but its directory could not be synced, the agent could read a
-command that had been refused. The coordinator now keeps that command, and repeats the write before it answers. No test covers that last
-case.
+command that had been refused. The coordinator now keeps that command, and repeats the write before it answers.
+`command_is_kept_and_written_again_if_a_failed_write_has_replaced_the_plan` fails without either part.
 
 **Test.** `request_of_a_client_that_has_given_up_has_no_effect` and
 `command_whose_coordinator_ends_before_it_answers_reports_what_the_plan_holds`. They use the new protocol, and were not run without it.

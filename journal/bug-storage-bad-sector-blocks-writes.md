@@ -8,7 +8,7 @@
 
 **Fix.** After `EIO`, a write replaces the whole page, which needs no read. The rest of the page becomes zeros only if the reads confirm a bad sector by the existing rule.
 
-**Where else.** An unreadable `identity` or `events.flushed` is truncated and written again. No test covers those two. The `drop-unsynced` disk mode still fails on a bad first page.
+**Where else.** An unreadable `identity` or `events.flushed` is truncated and written again. `unreadable_identity_and_flush_position_are_truncated_before_they_are_written` fails without either. The `drop-unsynced` disk mode still fails on a bad first page.
 
 **Tests.** `write_replaces_only_a_confirmed_bad_sector`, which does not compile without the fix. The script passes for the shard index, the chain index and the log.
 

@@ -13,7 +13,7 @@ On the wall clock the script then still failed, because the checker stopped at t
 while it is unreadable. If the other stores then have fewer than W holders beyond any third, the error stands, so an unreadable store cannot make a payload count as lost. `check` still requires every store.
 The final seal failed next, and now omits an unreadable store (`final_seal_omits_only_the_unreadable_store`).
 
-**Where else.** The sync can also report a failed writeback of the past. The file is then written again and synced once more. No test injects that.
+**Where else.** The sync can also report a failed writeback of the past. The file is then written again and synced once more. `failed_sync_is_repeated_once_after_a_rewrite` fails without that.
 
 **Tests.** `failed_sync_is_fatal_for_an_event_log_and_not_for_a_store`, which does not compile without the fix, and
 `unreadable_store_of_a_failed_node_is_an_error_only_if_too_few_holders_remain`. The script passes on the paced and the wall clock.

@@ -10,7 +10,8 @@
 its own findings cost one more pass instead of one each.
 
 **Where else.** A lost snapshot shard starts it too, and is now reported once. A chain hole restarts the node. The store counted a repaired shard as present slightly
-before the validator did, which would have ignored a second loss in that interval; both now learn of it with the same input. That interval has no test.
+before the validator did, which would have ignored a second loss in that interval; both now learn of it with the same input.
+`second_loss_of_a_shard_is_reported_only_once_the_node_knows_of_its_repair` fails without that.
 
 **Tests.** `custody_is_unverified_from_the_first_damage_until_every_lost_shard_is_reported`. The script passes.
 

@@ -2,7 +2,7 @@
 
 use crate::sys::Notifier;
 use slotsim_backend::burn_cpu_time;
-use slotsim_types::{BlockRef, MILLISECOND, Nanos};
+use slotsim_types::{BlockRef, MILLISECOND, Nanos, TransportModel};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -10,6 +10,16 @@ use std::{io, thread};
 
 /// A proof gets no further thread that would have less than this to burn.
 const MIN_THREAD_CPU_TIME: Nanos = 5 * MILLISECOND;
+
+/// Returns the most threads that a proof may use. `is_parallel` selects every core.
+pub fn select_thread_count(is_parallel: bool, transport: TransportModel, get_core_count: fn() -> usize) -> usize {
+    match transport {
+        _ if is_parallel => get_core_count(),
+        // A proof waits for its modelled finish. With one thread, every preemption would make it late.
+        TransportModel::Host => get_core_count().div_ceil(2),
+        _ => 1,
+    }
+}
 
 /// Dropping it cancels its proofs.
 pub struct Prover {
@@ -68,6 +78,12 @@ fn burn_on_threads(cpu_time: Nanos, thread_count: Nanos, is_cancelled: &AtomicBo
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn proof_uses_half_of_the_cores_on_a_real_network() {
+        assert_eq!(select_thread_count(false, TransportModel::Host, || 8), 4);
+        assert_eq!(select_thread_count(false, TransportModel::Host, || 1), 1);
+    }
 
     #[test]
     fn threads_burn_the_whole_cpu_time_together() {

@@ -55,7 +55,11 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
 /// Makes `file`, which is open at `path`, durable. The first sync also reports a failed writeback of the past, after which
 /// the disk may work again.
 pub fn sync_or_rewrite(file: &File, path: &Path) -> io::Result<()> {
-    file.sync_data().or_else(|_| rewrite_pages(path, 0..u64::MAX).and_then(|()| file.sync_data()))
+    retry_failed_sync(path, || file.sync_data())
+}
+
+fn retry_failed_sync(path: &Path, mut sync_file: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    sync_file().or_else(|_| rewrite_pages(path, 0..u64::MAX).and_then(|()| sync_file()))
 }
 
 /// Makes `directory` and the files in it durable.
@@ -91,4 +95,26 @@ pub fn rewrite_pages(path: &Path, offsets: Range<u64>) -> io::Result<()> {
 #[cfg(target_os = "linux")]
 pub fn evict_pages(file: &File, offset: u64, length: Option<std::num::NonZeroU64>) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::DontNeed)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::UNIX_EPOCH;
+
+    #[test]
+    fn failed_sync_is_repeated_once_after_a_rewrite() {
+        for (failure_count, expected_rewrites) in [(0, &[false][..]), (1, &[false, true]), (2, &[false, true])] {
+            let (file, bytes) = (tempfile::NamedTempFile::new().unwrap(), b"abc".repeat(3000));
+            fs::write(&file, &bytes).unwrap();
+            file.as_file().set_modified(UNIX_EPOCH).unwrap();
+            let mut rewrites = Vec::new();
+            let result = retry_failed_sync(file.path(), || {
+                rewrites.push(fs::metadata(&file)?.modified()? != UNIX_EPOCH);
+                if rewrites.len() <= failure_count { Err(Errno::IO.into()) } else { Ok(()) }
+            });
+            assert_eq!((result.is_ok(), &rewrites[..]), (failure_count < 2, expected_rewrites));
+            assert_eq!(fs::read(&file).unwrap(), bytes);
+        }
+    }
 }

@@ -145,3 +145,22 @@ fn command_whose_coordinator_ends_before_it_answers_reports_what_the_plan_holds(
         assert_eq!(send_fault_change(directory.path(), &FaultChange::parse_end("crash").unwrap()).is_ok(), is_recorded);
     }
 }
+
+#[test]
+fn command_is_kept_and_written_again_if_a_failed_write_has_replaced_the_plan() {
+    let server = FaultServer::start(Plan::default());
+    let (layout, plan) = (&server.plan.layout, server.plan.get_copy());
+    // As after a failed sync of the directory, the next write fails and the file has its revision.
+    Plan { revision: plan.revision + 1, ..plan }.write(layout).unwrap();
+    let temporary_path = layout.get_plan_path().with_added_extension("tmp");
+    std::fs::create_dir(&temporary_path).unwrap();
+    let (directory, change) =
+        (server.directory.path().to_owned(), FaultChange::parse_add("pause", &["validators=0".into()]).unwrap());
+    let client = std::thread::spawn(move || send_fault_change(&directory, &change));
+    while server.plan.get_copy().fault_commands.is_empty() && !client.is_finished() {
+        sleep(Duration::from_millis(1));
+    }
+    std::fs::remove_dir(temporary_path).unwrap();
+    assert!(client.join().unwrap().unwrap().starts_with("accepted"));
+    assert_eq!(Plan::read(layout).unwrap().fault_commands.len(), 1);
+}

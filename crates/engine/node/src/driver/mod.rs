@@ -18,7 +18,7 @@ use crate::host_delay::{HostDelays, Receipt};
 use crate::jobs::PendingJobs;
 use crate::network::{Delivery, Envelope, InFlight};
 use crate::process::Process;
-use crate::prover::Prover;
+use crate::prover::{Prover, select_thread_count};
 use crate::queue::TimeQueue;
 use crate::urgency::Urgency;
 use crate::{LogEntry, LogItem, NodeError, clock::Clock};
@@ -98,12 +98,7 @@ impl<'process> Driver<'process> {
     pub fn new(process: &'process mut Process, clock: Clock, store: Store) -> Self {
         let is_parallel = matches!(clock, Clock::Protocol(_)) && !process.config.is_validator(process.id);
         let get_core_count = || thread::available_parallelism().map_or(1, usize::from);
-        let prover_thread_count = match process.config.transport {
-            _ if is_parallel => get_core_count(),
-            // A proof waits for its modelled finish. With one thread, every preemption would make it late.
-            slotsim_types::TransportModel::Host => get_core_count().div_ceil(2),
-            _ => 1,
-        };
+        let prover_thread_count = select_thread_count(is_parallel, process.config.transport, get_core_count);
         Driver {
             prover: Prover::new(prover_thread_count, process.notifier.clone()),
             queue: TimeQueue::new(process.get_bulk_slack()),

@@ -10,6 +10,9 @@ use slotsim_store::Store;
 use slotsim_types::*;
 use std::{fs, net::TcpListener, path::Path, sync::Arc};
 
+#[path = "../../../store/tests/common/mod.rs"]
+mod chains;
+
 const SCENARIO: &str = r#"
 validators.count = 16
 builders.count = 1
@@ -264,4 +267,56 @@ fn clock_step_precedes_the_first_input_on_the_stepped_clock() {
     });
     let inputs = Vec::from_iter(inputs.try_iter());
     assert!(matches!(inputs[..], [Input::Start(_), Input::ClockStepped(step), Input::Timer(_)] if step == 60 * SECOND));
+}
+
+#[test]
+fn unreadable_identity_and_flush_position_are_truncated_before_they_are_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = None;
+    run_validator(directory.path(), 1, Vec::new(), |driver| config = Some(driver.process.config.clone()));
+    let [identity_path, position_path] =
+        ["data/identity", "host-flush-position"].map(|name| directory.path().join(name));
+    let expected_identity = fs::read(&identity_path).unwrap();
+    for path in [&identity_path, &position_path] {
+        fs::File::options().write(true).open(path).unwrap().set_len(4096).unwrap();
+    }
+    let arguments = create_arguments(directory.path(), 1);
+    let open_store = || {
+        inject_read_failure(0, 4096);
+        let paths = arguments.get_external_store_paths();
+        Store::open_audited(&arguments.data_directory, config.unwrap(), NodeId(1), paths).unwrap();
+    };
+    std::thread::scope(|scope| _ = scope.spawn(open_store));
+    assert_eq!(fs::read(identity_path).unwrap(), expected_identity);
+    assert!(fs::metadata(position_path).unwrap().len() < 4096);
+}
+
+#[test]
+fn second_loss_of_a_shard_is_reported_only_once_the_node_knows_of_its_repair() {
+    let directory = tempfile::tempdir().unwrap();
+    run_validator(directory.path(), 0, Vec::new(), |driver| {
+        driver.start_node(None, 0).unwrap();
+        let config = driver.process.config.clone();
+        let chain = chains::create_proven_chain(&config, 3, 1000);
+        let payload = chain[0].get_payload_id();
+        driver.store.append(chains::create_commit(&config, &chain)).unwrap();
+        driver.store.get_flusher().flush().unwrap();
+
+        let job = BackgroundJob::StoreShards(vec![chains::create_shard(&config, payload)]);
+        driver.node = Box::new(ScriptedNode { outputs: vec![Output::Background(job)], ..Default::default() });
+        driver.handle_input(0, super::TimedInput { input: Input::Flushed, host_delay: 0 }).unwrap();
+        let completion = driver.jobs.unstarted_background.pop().unwrap()().unwrap();
+        let disk::Completion::Background(result) = &completion else { panic!("expected a background result") };
+        let input = Input::BackgroundCompleted(result.clone());
+        driver.queue_completion(Ok(completion), 0).unwrap();
+
+        fs::write(directory.path().join("data/shards-0000000000"), []).unwrap();
+        let read_damage = |driver: &mut Driver| {
+            assert_eq!(driver.store.get_reader().read_shard(payload).unwrap(), None);
+            driver.store.take_damage().unwrap()
+        };
+        assert_eq!(read_damage(driver), []);
+        driver.handle_input(0, super::TimedInput { input, host_delay: 0 }).unwrap();
+        assert_eq!(read_damage(driver), [slotsim_store::Damage::Shard(payload)]);
+    });
 }

@@ -359,3 +359,44 @@ fn chunk_overtakes_queued_repair_shards() {
     pair.poll_until(|pair| pair.received.len() == 17);
     assert_eq!(pair.received[0].envelope.message, create_chunk(0));
 }
+
+#[test]
+fn frame_is_received_no_earlier_than_the_retransmission_of_its_first_packet() {
+    const TAIL_BYTES: usize = 100;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    sys::enable_receive_timestamps(&listener).unwrap();
+    let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let stream = listener.accept().unwrap().0;
+    sender.set_nodelay(true).and(stream.set_nonblocking(true)).unwrap();
+    let socket = socket2::Socket::from(stream.try_clone().unwrap());
+    // The filter drops every packet of more than 500 bytes.
+    let filter = [
+        (libc::BPF_LD | libc::BPF_LEN, 0, 0),
+        (libc::BPF_JMP | libc::BPF_JGT, 1, 500),
+        (libc::BPF_RET, 0, 0),
+        (libc::BPF_RET, 0, u32::MAX),
+    ];
+    let filter =
+        filter.map(|(code, false_jump, operand)| socket2::SockFilter::new(code as u16, 0, false_jump, operand));
+    socket.attach_filter(&filter).unwrap();
+
+    let [sender_codec, recipient_codec] = [SENDER, RECIPIENT].map(|node| Codec::new(&create_config(), node, KEY));
+    let message = Message::Gossip(GossipMessage::Chunk(create_fragment(1, 1000)));
+    let frames = [sender_codec.encode_handshake(RECIPIENT, 0), sender_codec.encode_frame(RECIPIENT, STAMP, message)];
+    let bytes = frames.map(join_parts).concat();
+    let (head, tail) = bytes.split_at(bytes.len() - TAIL_BYTES);
+    sender.write_all(head).and_then(|()| sender.write_all(tail)).unwrap();
+    std::thread::sleep(Duration::from_millis(50));
+    let min_time = sys::get_unix_time();
+    // The receipt time is exact to one kernel tick of at most 10 ms.
+    std::thread::sleep(Duration::from_millis(100));
+    socket.detach_filter().unwrap();
+
+    let (mut inbound, mut received) =
+        (connection::Inbound::new(mio::net::TcpStream::from_std(stream), true, 0), Vec::new());
+    while received.is_empty() {
+        sys::poll_descriptors(&mut [rustix::event::PollFd::new(&socket, rustix::event::PollFlags::IN)], true).unwrap();
+        inbound.read_frames(&recipient_codec, 0, &mut received).unwrap();
+    }
+    assert!(received[0].unix_time >= min_time, "the receipt is {} ns too early", min_time - received[0].unix_time);
+}
