@@ -8,7 +8,7 @@
 
 **Fix.** `compute_overlap` says how much of an assignment a later key replaces. Sweeps and searches refuse any overlap with a literal value,
 whose text is its label, and a full one with a variant's assignment. A later key may still refine a variant's table. `fixed_settings` leaves
-out a `--set` that any value replaces.
+out a `--set` that [every value of a dimension](bug-results-sweep-report-omits-effective-set.md) replaces.
 
 **Tests.** Four cases of `validates_every_point`, `later_key_refines_a_variant_which_replaces_a_fixed_setting`, and
 `refuses_a_key_that_a_later_one_replaces` in the search crate. The finder's script passes.

@@ -40,10 +40,14 @@ impl Dimension {
     }
 }
 
-/// Returns those of the `--set` options in `assignments` that no value of `dimensions` replaces.
+/// Returns those of the `--set` options in `assignments` that are in effect at some point of the grid of `dimensions`.
 pub fn list_fixed_assignments(assignments: &[String], dimensions: &[Dimension]) -> Vec<String> {
-    let keys: Vec<_> = dimensions.iter().flat_map(Dimension::list_assigned_keys).collect();
-    let is_fixed = |assignment: &&String| keys.iter().all(|key| compute_overlap(assignment, key) != Overlap::Full);
+    let is_fixed = |assignment: &&String| {
+        let keeps_assignment = |value: &Value| {
+            value.assignments.iter().all(|later| compute_overlap(assignment, parse_key(later)) != Overlap::Full)
+        };
+        dimensions.iter().all(|dimension| dimension.values.iter().any(keeps_assignment))
+    };
     assignments.iter().filter(is_fixed).cloned().collect()
 }
 
@@ -154,6 +158,16 @@ mod tests {
         ] {
             let message = text.parse::<Dimension>().unwrap_err().to_string();
             assert!(message.contains(expected), "{text}: {message}");
+        }
+    }
+
+    #[test]
+    fn assignment_is_fixed_unless_every_value_of_a_dimension_replaces_it() {
+        for (text, expected_count) in
+            [("arm=base(),other(prover.cost=2s)", 1), ("arm=a(prover={}),b(prover.cost=2s)", 0)]
+        {
+            let dimensions = [text, "slots=1,2"].map(|text| text.parse().unwrap());
+            assert_eq!(list_fixed_assignments(&["prover.cost=1s".into()], &dimensions).len(), expected_count, "{text}");
         }
     }
 }
