@@ -97,10 +97,14 @@ fn read_pairs(table: &Table) -> DataResult<Measurements> {
 fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measurements> {
     let header = &table.header;
     let column_count = header.iter_cells().count();
-    let rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
+    let mut rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
+    // pandas labels the margins of a pivot table `All`.
+    let is_aggregate =
+        |row: &Row, column| row.is_aggregate_label(column) || (column_count > 2 && row.get_cell(column) == "All");
+    rows.retain(|row| !is_aggregate(row, 0));
     let has_times = |&column: &usize| rows.iter().any(|row| row.get_cell(column).contains(char::is_numeric));
     let columns: Vec<usize> =
-        (1..column_count).filter(has_times).filter(|&column| !header.is_aggregate_label(column)).collect();
+        (1..column_count).filter(has_times).filter(|&column| !is_aggregate(header, column)).collect();
     let format = NumberFormat::detect(table, &rows, &columns)?;
     let mut measurements = Measurements::default();
     for row in &rows {

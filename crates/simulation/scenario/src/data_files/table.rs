@@ -36,7 +36,8 @@ impl Row {
     }
 
     pub fn is_aggregate_label(&self, column: usize) -> bool {
-        AGGREGATE_LABELS.contains(&normalize_name(self.get_cell(column)).as_str())
+        let cell = self.get_cell(column);
+        AGGREGATE_LABELS.contains(&normalize_name(cell).as_str()) || cell.ends_with(" Total")
     }
 
     fn has_comment_prefix(&self) -> bool {
@@ -78,7 +79,7 @@ impl Row {
 impl Table {
     /// Returns the table whose header is the first row that `is_header` accepts, given that row and the next one.
     pub fn find(text: &str, is_header: impl Fn(&Row, Option<&Row>) -> bool) -> Option<Table> {
-        let text = text.replace("\r\n", "\n").replace('\r', "\n");
+        let text = strip_empty_columns(text.replace("\r\n", "\n").replace('\r', "\n"));
         let (delimiter, header) = DELIMITERS.into_iter().find_map(|delimiter| {
             let mut rows: Vec<Row> = read_rows(&text, delimiter).take(MAX_HEADER_ROW_COUNT).collect();
             let find_next_row = |index: usize| rows[index + 1..].iter().find(|row| !row.has_comment_prefix());
@@ -172,6 +173,18 @@ impl Table {
     }
 }
 
+/// Removes the leading columns that are empty in every line of `text`.
+fn strip_empty_columns(text: String) -> String {
+    let count_columns = |delimiter| {
+        let lines = text.lines().filter(|line| !line.is_empty());
+        lines.map(|line| line.bytes().take_while(|&byte| byte == delimiter).count()).min()
+    };
+    match DELIMITERS.into_iter().filter_map(count_columns).find(|&count| count > 0) {
+        Some(count) => text.lines().flat_map(|line| [line.get(count..).unwrap_or_default(), "\n"]).collect(),
+        None => text,
+    }
+}
+
 /// Iterates over the rows that are neither blank nor comments of one cell. Every line of `text` ends with a line feed alone.
 fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let mut builder = ReaderBuilder::new();
@@ -184,7 +197,13 @@ fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         Row { line: position.line() as usize + skipped_lines.count(), cells }
     });
     // `#` also starts a header or a row whose first column is a row number.
-    rows.filter(|row| row.iter_cells().skip(row.get_cell(0).starts_with('#').into()).any(|cell| !cell.is_empty()))
+    // A comment with an unclosed quote contains the following rows, and stays so that it can be refused.
+    let contains_rows =
+        move |row: &Row| row.get_cell(0).lines().skip(1).any(|line| line.contains(char::from(delimiter)));
+    rows.filter(move |row| {
+        contains_rows(row)
+            || row.iter_cells().skip(row.get_cell(0).starts_with('#').into()).any(|cell| !cell.is_empty())
+    })
 }
 
 fn starts_with_digit(text: &str) -> bool {

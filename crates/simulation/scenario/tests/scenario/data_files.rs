@@ -100,6 +100,30 @@ fn spreadsheet_forms_give_the_same_blocks() {
 }
 
 #[test]
+fn aggregates_and_comments_are_skipped_outside_the_first_column() {
+    for (contents, expected_sizes) in [
+        (",block,proving_ms,payload_bytes\n,1,5,10\n,#2,5,15\n,a Total,5,10\n,3,5,20\n,Total,10,30", [10, 20, 10]),
+        ("proving_ms,payload_bytes,block\n5,10,1\n5,20,2\n10,30,Total\n5,15,Average", [10, 20, 10]),
+        ("proving_ms,payload_bytes,load\n5,10,average\n5,20,high\n5,30,average", [10, 20, 30]),
+    ] {
+        let blocks = list_blocks(&load_with_file(WORKLOAD, contents, &[]).unwrap(), 3);
+        assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.1)), expected_sizes, "{contents}");
+    }
+}
+
+#[test]
+fn comment_with_an_unclosed_quote_is_refused() {
+    assert_refused(WORKLOAD, "proving_ms,payload_bytes\n1,2\n\"# slow\n3,4\n", "line 3: a quoted cell");
+}
+
+#[test]
+fn margins_of_a_pivot_table_are_no_region() {
+    let [matrix, pivot_table] = [",a,b\na,3,90\nb,90,4", ",a,b,All\na,3,90,46\nb,90,4,47\nAll,46,47,47"]
+        .map(|contents| describe_network(&load_with_file(LATENCY, contents, &[]).unwrap()));
+    assert_eq!(pivot_table, matrix);
+}
+
+#[test]
 fn invalid_workload_file_is_refused_with_its_line() {
     for (rows, expected) in [
         ("", "line 1: no data row"),
