@@ -16,3 +16,6 @@ the copy was [a bug of its own](bug-hosts-lost-hosts-backdated.md).
 
 **Cost.** Such a row is marked even if its reason is right, as for slot 33 above. No entry of `unplanned_failures` lists it. Counts such as `timely_count` still omit the lost host in the other rows since the copy,
 as the manual says.
+
+**A mistake.** The first version subtracted each arrival twice from the statistics, which overflowed in the script of that other bug. `mark_for_missing_events_subtracts_each_arrival_once` failed before the correction.
+That script now counts four more marked slots, those of its crash: 9 or 10 in six runs, with a limit of 10.

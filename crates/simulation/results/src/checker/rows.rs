@@ -47,6 +47,9 @@ impl Checker {
         let saved = self.chain.get_slot(slot).filter(|_| slot <= self.final_slot);
         let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
         let block_id = record.as_ref().and_then(|record| record.block_id);
+        // `select_arrivals` copies arrivals into the samples, and a mark must subtract each only once.
+        let markable_histograms = (activity.failure_kinds.is_empty() && self.has_missing_events(slot))
+            .then(|| Vec::from_iter(iter_histograms(&activity).map(|(index, histogram)| (index, histogram.clone()))));
         activity.select_arrivals(record.as_ref());
         activity.include_reported_payloads(&self.config, block_id);
         let (activity, inactive_block) = (&activity, BlockActivity::default());
@@ -95,9 +98,9 @@ impl Checker {
         };
         let is_caused_by_absence =
             matches!(reason, Reason::ViewsMissing | Reason::NoQuorum | Reason::NoBlock | Reason::ProposerDown);
-        if is_caused_by_absence && !row.is_marked() && self.has_missing_events(slot) {
+        if is_caused_by_absence && let Some(histograms) = &markable_histograms {
             row.unplanned_failure = FailureKind::Resume.to_string();
-            self.statistics.mark_slot(slot.0, iter_histograms(activity));
+            self.statistics.mark_slot(slot.0, histograms.iter().map(|(index, histogram)| (*index, histogram)));
         }
         activity.economics.iter().for_each(|economics| economics.complete_row(&mut row));
         let missing_arrivals = self.measure_delays(&mut row, activity, block);

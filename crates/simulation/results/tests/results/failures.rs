@@ -440,3 +440,11 @@ fn views_that_are_missing_with_the_event_log_of_a_lost_host_mark_their_slots() {
         assert_eq!(summary.slots.marked_slots, expected);
     }
 }
+
+#[test]
+fn mark_for_missing_events_subtracts_each_arrival_once() {
+    let mut run = create_run("");
+    run.alter_events(|_, node, event| node > 3 || node < 3 && !matches!(event, Event::ViewFrozen(_)));
+    run.add_measurement(get_time(1, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
+    assert_eq!(list_marked_ranges(run), [(1, 20)]);
+}
