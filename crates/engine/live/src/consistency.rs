@@ -70,11 +70,14 @@ fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Op
     let (holders, mut stale_validators): (Vec<_>, Vec<_>) =
         validators.partition(|(_, node)| node.lock_slot > saved_slot);
     let lost_store_count = (stale_validators.iter())
-        .filter(|(host, node)| host.is_lost || (!node.is_store_intact && node.disk_loss_slot.is_none()))
+        .filter(|(host, node)| {
+            host.is_lost
+                || ((!node.is_store_intact || node.lock_slot < node.voted_slot) && node.disk_loss_slot.is_none())
+        })
         .count();
     stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(saved_slot));
     let is_tolerated = holders.len() + config.get_witness_threshold() > config.get_quorum();
-    // That many need not have voted. Declared and erased stores together may not be a quorum, just as neither kind alone may.
+    // That many need not have voted. Declared, erased and old stores together may not be a quorum, just as no kind alone may.
     let is_explained = stale_validators.len() <= config.validator_count as usize - config.get_quorum()
         && lost_store_count < config.get_quorum();
     let (host, oldest) = stale_validators.iter().min_by_key(|(_, node)| node.lock_slot)?;
@@ -281,6 +284,20 @@ mod tests {
                 data.nodes[0] = NodeData { lock_slot: Slot(10), disk_loss_slot, is_store_intact, ..data.nodes[0] }
             };
             assert_eq!(find_refused_host(20, [20; 7], lose_votes), expected);
+        }
+    }
+
+    #[test]
+    fn stores_that_lack_a_logged_vote_count_toward_a_lost_quorum() {
+        let config = Config::new_uniform(7, 2);
+        for (old_count, voted_slot, expected) in [(2, 20, Some(3)), (1, 20, None), (2, 5, None)] {
+            let mut data: Vec<_> = (0..7).map(|index| create_host(&config, index, 20)).collect();
+            for host in &mut data[..3 + old_count] {
+                host.nodes[0] = NodeData { lock_slot: Slot(5), voted_slot: Slot(voted_slot), ..host.nodes[0] };
+            }
+            let create_stopped_host = |(index, data)| StoppedHost { index, data, reported_time: 0, is_lost: index < 3 };
+            let hosts: Vec<_> = data.iter().enumerate().map(create_stopped_host).collect();
+            assert_eq!(find_old_copy(&config, EvidenceEnd::default(), &hosts).map(|copy| copy.host_index), expected);
         }
     }
 

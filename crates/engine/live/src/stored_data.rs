@@ -34,6 +34,8 @@ pub struct NodeData {
     pub saved_slot: Slot,
     /// The slot of the lock or of the tip in its store, whichever is higher.
     pub lock_slot: Slot,
+    /// The slot of the block of its last vote. It flushed a lock on that block first.
+    pub voted_slot: Slot,
     /// The highest slot in the name of a file of its store.
     pub file_slot: Slot,
     pub is_store_intact: bool,
@@ -62,7 +64,7 @@ impl NodeData {
                 LogItem::Event(Event::Attested(statement)) => {
                     data.signed_at = time;
                     if statement.kind == StatementKind::Vote {
-                        data.disk_loss_slot = None;
+                        (data.voted_slot, data.disk_loss_slot) = (statement.block.slot, None);
                     }
                 }
                 LogItem::Event(Event::Saved(record)) => data.saved_slot = data.saved_slot.max(record.slot),
@@ -208,6 +210,7 @@ mod tests {
             log.write_frames().unwrap();
             assert_eq!(NodeData::read(&layout, &config, node).unwrap().disk_loss_slot, expected_slot);
         }
+        assert_eq!(NodeData::read(&layout, &config, node).unwrap().voted_slot, block.slot);
     }
 
     #[test]
