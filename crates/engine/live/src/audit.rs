@@ -58,6 +58,11 @@ pub trait Stores: Send + Sync {
     /// See [`Audit::get_released_slot`].
     fn get_released_slot(&self) -> Slot;
 
+    /// Returns the nodes of the hosts that a request did not reach since the previous call.
+    fn take_unread_nodes(&self) -> Bitmap {
+        Bitmap::default()
+    }
+
     /// Allows reads to use every core of this machine. It is off while nodes run there.
     fn set_parallel(&self, is_parallel: bool);
 
@@ -301,6 +306,10 @@ impl Audit for StoreAudit {
 
     fn get_released_slot(&mut self) -> Slot {
         self.stores.get_released_slot()
+    }
+
+    fn take_unread_nodes(&mut self) -> Option<Bitmap> {
+        Some(self.stores.take_unread_nodes())
     }
 
     fn list_snapshots(&mut self) -> Vec<PayloadId> {

@@ -138,6 +138,11 @@ pub trait Audit {
         Slot::GENESIS
     }
 
+    /// Returns the nodes whose disks a read did not reach since the previous call, or `None` if that is unknown.
+    fn take_unread_nodes(&mut self) -> Option<Bitmap> {
+        None
+    }
+
     /// Fails once a read was abandoned, so that its result says nothing about the disks.
     fn check_access(&self) -> std::io::Result<()> {
         Ok(())

@@ -240,8 +240,14 @@ impl Recorder {
                 self.add_audit_entry(Entry::Holdings(holdings), audit)?;
             }
             if self.options.config.custody_retention_slots.is_some() {
+                // The validators of a host that has returned stay unobserved while the chain is halted, so only the
+                // reads of this audit tell which disks it lacks.
+                audit.take_unread_nodes();
                 let state = self.auditor.audit_state(&self.checker, audit);
-                let unread = self.checker.list_unobserved_validators();
+                let mut unread = self.checker.list_unobserved_validators();
+                if let Some(unread_nodes) = audit.take_unread_nodes() {
+                    unread = unread.iter().filter(|&validator| unread_nodes.contains(validator)).collect();
+                }
                 let is_undecided = state.base_slot.is_none()
                     && !unread.is_empty()
                     && Auditor::may_unread_disks_recover_state(&self.checker, audit, &unread);

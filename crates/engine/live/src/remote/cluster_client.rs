@@ -1,5 +1,6 @@
 //! The coordinator's view of the hosts, and its access to their stores.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -65,6 +66,8 @@ pub struct ClusterClient {
     has_failed: AtomicBool,
     /// Set once a read of a store was given up, although the host may still have the data.
     has_abandoned_read: AtomicBool,
+    /// The hosts that a request to a store did not reach since [`Stores::take_unread_nodes`].
+    unread_hosts: Mutex<BTreeSet<usize>>,
     is_closed: AtomicBool,
 }
 
@@ -98,6 +101,7 @@ impl ClusterClient {
             has_failed: AtomicBool::new(false),
             is_interrupted,
             has_abandoned_read: AtomicBool::new(false),
+            unread_hosts: Mutex::default(),
             is_closed: AtomicBool::new(false),
             cluster,
         }))
@@ -212,6 +216,7 @@ impl ClusterClient {
             }
             sleep(RETRY_INTERVAL);
         }
+        self.unread_hosts.lock().insert(host_index);
         self.has_abandoned_read.fetch_or(!self.is_lost(host_index) || self.is_unreachable(), Ordering::Relaxed);
         None
     }
@@ -251,6 +256,11 @@ impl Stores for ClusterClient {
 
     fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId> {
         self.request_from_owners::<Vec<_>>(validators, |validators| Request::Snapshots { validators }).concat()
+    }
+
+    fn take_unread_nodes(&self) -> Bitmap {
+        let (hosts, plan) = (std::mem::take(&mut *self.unread_hosts.lock()), self.get_plan());
+        hosts.into_iter().flat_map(|host_index| plan.list_host_nodes(&self.config, host_index)).collect()
     }
 
     fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {

@@ -151,6 +151,18 @@ fn reported_repair_counts_if_its_shard_has_expired_before_the_audit() {
 }
 
 #[test]
+fn unobserved_validator_whose_disk_was_read_excuses_no_lost_state() {
+    for (unread_count, expected) in [(0, PromiseStatus::Violated), (1, PromiseStatus::Incomplete)] {
+        let mut run = Run::with_scenario(10, &"p".repeat(12), "protocol.custody_retention_slots = 40", |_, _| {});
+        run.restart_node(5, 5, 5, 0, true);
+        run.disks.final_holders.insert(Slot(8), create_bitmap(7..10));
+        run.disks.unread_nodes = Some(create_bitmap(0..unread_count));
+        run.add_measurement(get_time(21, 0) - 1, 0, Measurement::DiskUnreadable(NodeId(0)));
+        assert_eq!(run.check().0.promises.recovery.status, expected);
+    }
+}
+
+#[test]
 fn state_is_lost_only_if_the_unread_disks_cannot_have_the_missing_shards() {
     use PromiseStatus::*;
     for (holder_count, unread_count, expected) in [(3, 1, Incomplete), (2, 1, Violated), (3, 0, Violated)] {

@@ -32,6 +32,7 @@ pub struct Disks {
     /// Validators that `filter_shard_holders` leaves out.
     pub unrepaired: Bitmap,
     pub corrupt_slot: Option<Slot>,
+    pub unread_nodes: Option<Bitmap>,
     /// The time whose state they have, if they are ahead of the checker.
     pub time: Option<Nanos>,
     /// The argument of the latest call of `release_shards`.
@@ -39,6 +40,10 @@ pub struct Disks {
 }
 
 impl Audit for Disks {
+    fn take_unread_nodes(&mut self) -> Option<Bitmap> {
+        self.unread_nodes.clone()
+    }
+
     fn get_disk_time(&self) -> DiskTime {
         self.time.map_or(DiskTime::Watermark, |time| DiskTime::Ahead(Some(time)))
     }
