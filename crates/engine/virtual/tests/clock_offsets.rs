@@ -90,3 +90,16 @@ fn clock_that_is_ahead_exceeds_the_bound_only_beside_a_delay() {
         }
     }
 }
+
+#[test]
+fn fast_clock_does_not_hide_the_missing_payload_of_a_clock_with_a_lower_offset() {
+    let faults = [
+        format_fault("loss", "1-40", "groups = [{ validators = '0-0' }]\namount = '100%'"),
+        format_fault("clock-offset", "1-40", "validators = '0-0'\namount = '1ms'"),
+        format_fault("clock-offset", "1-40", "validators = '1-1'\namount = '880ms'"),
+    ];
+    let settings = format!("[protocol]\navailability = 'sampling'\nsample_count = 4\n{}", faults.concat());
+    let rows = slotsim_virtual::run_in_memory(&create_scenario(1, 10, &settings), Default::default()).unwrap().rows;
+    let slot_count = rows.iter().filter(|row| row.payload_delay_ms > Some(500.0)).count();
+    assert!(slot_count >= 20, "the payload is delayed in {slot_count} slots");
+}

@@ -153,15 +153,15 @@ impl ClockHistory {
         offsets.into_iter().nth_back(config.get_quorum() - 1).unwrap_or(0).max(0)
     }
 
-    /// Returns the highest injected offset of any clock during `slot`.
-    pub fn find_max_offset(&self, config: &Config, slot: Slot) -> Option<Nanos> {
+    /// Returns the highest injected offset during `slot` of each clock for which that is positive.
+    pub fn list_max_offsets(&self, config: &Config, slot: Slot) -> Vec<(NodeId, Nanos)> {
         let (slot_start, slot_end) = (config.get_slot_start(slot), config.get_slot_start(slot + 1));
-        let offsets = self.steps.keys().flat_map(|&validator| {
-            let steps =
-                self.iter_intervals(validator).filter(move |&(step, end)| step.start < slot_end && end > slot_start);
-            steps.map(move |(step, _)| step.error - self.scenario.get_clock_skew(validator))
+        let offsets = self.steps.keys().filter_map(|&validator| {
+            let steps = self.iter_intervals(validator).filter(|&(step, end)| step.start < slot_end && end > slot_start);
+            let offset = steps.map(|(step, _)| step.error - self.scenario.get_clock_skew(validator)).max()?;
+            (offset > 0).then_some((validator, offset))
         });
-        offsets.max()
+        offsets.collect()
     }
 
     /// Returns the injected offset of a clock at `time`, unless it is 0.

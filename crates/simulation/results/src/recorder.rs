@@ -322,8 +322,9 @@ impl Recorder {
         }
         if has_clock_offsets {
             self.add_entry(Entry::FastClocks(self.schedule.clocks.list_fast_clocks(&self.options.config, frame.slot)))?;
-            if let Some(offset @ 1..) = self.schedule.clocks.find_max_offset(&self.options.config, frame.slot) {
-                self.add_entry(Entry::MaxClockOffset(offset))?;
+            let offsets = self.schedule.clocks.list_max_offsets(&self.options.config, frame.slot);
+            if !offsets.is_empty() {
+                self.add_entry(Entry::MaxClockOffsets(offsets))?;
             }
         }
         self.add_entry(Entry::Arrivals(arrivals))?;

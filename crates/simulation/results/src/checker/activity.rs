@@ -37,9 +37,9 @@ pub(super) struct SlotActivity {
     pub candidate_offsets: BTreeMap<NodeId, Nanos>,
     /// Validators whose clock an injected offset had put behind.
     pub slow_clocks: Bitmap,
-    /// Validators whose clock an injected offset had put ahead, and the highest such offset.
+    /// Validators whose clock an injected offset had put ahead, and the highest offset of each.
     pub fast_clocks: Bitmap,
-    pub max_clock_offset: Nanos,
+    pub max_clock_offsets: Vec<(NodeId, Nanos)>,
     pub host_delay: Option<HostDelay>,
     /// When the proposer requested the previous slot's observations, if it did so after their deadline (O5).
     pub observation_request_time: Option<Nanos>,

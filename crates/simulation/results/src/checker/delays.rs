@@ -8,6 +8,7 @@ use crate::arrivals::MissingArrivals;
 use crate::histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds};
 use crate::recording::{MilestoneKind, SampleKind};
 use slotsim_types::{Availability, Bitmap, Nanos, NodeId, Slot};
+use std::collections::BTreeSet;
 
 /// The faults under which a block's builder is not an honest holder of its payload, and of its proof.
 pub(super) const PAYLOAD_FAULTS: [&str; 1] = ["withhold-payload"];
@@ -113,12 +114,17 @@ impl Checker {
             missing.payload_count
         };
         let host_delay = get_p99(PayloadHostDelay);
-        let early_deadline = timing.observation_deadline.saturating_sub(activity.max_clock_offset);
-        let early_limit = get_delay(payload_start, Some(early_deadline), host_delay).filter(|&delay| {
-            missing_count < missing.payload_count
-                && delay > to_milliseconds(self.config.get_delay_bound())
-                && get_delay_end(PayloadArrival, missing.payload_count, 99).is_none()
-        });
+        // The limit is the latest of those deadlines at which the p99 arrival was still missing.
+        let is_missing_at = |&offset: &Nanos| {
+            let faster_clocks = activity.max_clock_offsets.iter().filter(|it| it.1 > offset).map(|it| it.0).collect();
+            let count = self.count_missing_arrivals(slot, activity, PayloadArrival, &faster_clocks);
+            count > missing_count && get_delay_end(PayloadArrival, count, 99).is_none()
+        };
+        let offsets = activity.max_clock_offsets.iter().filter(|_| missing_count < missing.payload_count);
+        let offset = BTreeSet::from_iter(offsets.map(|it| it.1)).into_iter().find(is_missing_at);
+        let early_deadline = offset.map(|offset| timing.observation_deadline.saturating_sub(offset));
+        let early_limit = get_delay(payload_start, early_deadline, host_delay)
+            .filter(|&delay| delay > to_milliseconds(self.config.get_delay_bound()));
         let delay = get_arrival_delay(PayloadArrival, missing_count, payload_start, payload_report_end, host_delay);
         row.payload_delay_ms = delay.into_iter().chain(early_limit).reduce(f64::max);
         let proof_host_delay = activity.host_delay.and_then(|delay| delay.proof_p99);

@@ -235,9 +235,9 @@ impl Checker {
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::State(audit) => self.check_state_audit(audit, "at the end of the run"),
             Entry::UnreadState(unread) => self.add_unread_state(unread),
-            Entry::MaxClockOffset(offset) => {
+            Entry::MaxClockOffsets(offsets) => {
                 if let Some(activity) = self.get_activity(self.next_frame_slot) {
-                    activity.max_clock_offset = *offset;
+                    activity.max_clock_offsets.clone_from(offsets);
                 }
             }
             Entry::End(_) | Entry::Seal(_) => {}
