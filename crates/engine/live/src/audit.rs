@@ -20,6 +20,9 @@ use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, Paylo
 use self::node_failure::NodeFailureDetector;
 use crate::layout::{Durability, Layout, iter_nodes, read_number, write_number};
 
+/// Holds an upper bound of the slot in a corrupt `audited-slot.json` that was replaced. Validators do not read it.
+const RELEASE_BOUND_FILE: &str = "release-bound.json";
+
 /// A failed read of a store or an event log is repeated for 3 s.
 pub const READ_RETRIES: ConstantBuilder =
     ConstantBuilder::new().with_delay(Duration::from_millis(50)).with_max_times(60);
@@ -196,17 +199,24 @@ impl Stores for LocalStores {
     }
 
     fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
-        let slot = audited_slot.max(self.get_released_slot());
-        let write_file = |path: &PathBuf| write_number(path, slot.0 as i64, Durability::Synced);
-        self.audited_slot_paths.iter().try_for_each(write_file).map_err(|error| io::Error::other(format!("{error:#}")))
+        let stored_slots = self.audited_slot_paths.iter().filter_map(|path| read_number(path).ok()??.try_into().ok());
+        let (slot, released_slot) = (stored_slots.map(Slot).fold(audited_slot, Slot::max), self.get_released_slot());
+        let write_files = |path: &PathBuf| {
+            if released_slot > slot {
+                write_number(&path.with_file_name(RELEASE_BOUND_FILE), released_slot.0 as i64, Durability::Synced)?;
+            }
+            write_number(path, slot.0 as i64, Durability::Synced)
+        };
+        self.audited_slot_paths.iter().try_for_each(write_files).map_err(|error| io::Error::other(format!("{error:#}")))
     }
 
     fn get_released_slot(&self) -> Slot {
-        let read_slot = |path: &PathBuf| match read_number(path) {
+        let read_slot = |path: PathBuf| match read_number(&path) {
             Ok(number) => number?.try_into().ok().map(Slot),
             Err(_) => self.find_last_deletable_slot(),
         };
-        self.audited_slot_paths.iter().filter_map(read_slot).max().unwrap_or_default()
+        let paths = self.audited_slot_paths.iter().flat_map(|it| [it.clone(), it.with_file_name(RELEASE_BOUND_FILE)]);
+        paths.filter_map(read_slot).max().unwrap_or_default()
     }
 
     fn set_parallel(&self, is_parallel: bool) {
@@ -399,6 +409,8 @@ mod tests {
         std::fs::write(layout.get_audited_slot_path(), "").unwrap();
         stores.release_shards(Slot(10)).unwrap();
         assert_eq!(stores.get_released_slot(), Slot(30));
+        assert_eq!(LocalStores::open(&config, |_| &layout).get_released_slot(), Slot(30));
+        assert_eq!(read_number(&layout.get_audited_slot_path()).unwrap(), Some(10), "unaudited shards are released");
     }
 
     #[test]
