@@ -9,7 +9,7 @@
 **Fix.** `run --output` creates and syncs the lock file first, and holds it throughout. It reuses a directory that has an unheld lock file and otherwise only setup files. On several hosts the evidence
 precedes the plan, so it counts as a setup file beside `bundle.json` while `slots.csv` has no row. A user's own `scenario.toml` has no lock file beside it, and any other file makes `run` refuse as before.
 
-**Where else.** A sweep already restarts its unfinished runs. Without `--output`, a retry takes the next number.
+**Where else.** A sweep already restarts its unfinished runs. Without `--output`, a retry takes the next number. The first version missed the copies of the data files, which a later independent test found.
 
 **Test.** `run_replaces_an_unstarted_run` fails without the fix. `run_keeps_results_and_files_of_the_user` and `run_keeps_a_run_that_is_starting` guard it. With the finder's harness, `run` succeeded after each of
 12 failures during setup, on both engines and on several hosts.

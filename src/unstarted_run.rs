@@ -25,7 +25,7 @@ const SETUP_FILES: [&str; 8] = [
 ];
 
 /// A run on several hosts creates these after its bundle and before its plan.
-const RESULT_FILES: [&str; 3] = [RECORDING_FILE, SLOTS_CSV_FILE, TRACE_FILE];
+const RESULT_FILES: [&str; 5] = [RECORDING_FILE, SLOTS_CSV_FILE, TRACE_FILE, "workload.csv", "latency.csv"];
 
 /// Creates and locks `directory`, and removes the files of an unstarted run. Fails if it holds any other file.
 pub fn claim_output_directory(directory: &Path) -> Result<File> {

@@ -20,6 +20,7 @@ fn create_files(names: &str, contents: &str) -> Workspace {
 fn run_replaces_an_unstarted_run() {
     for names in [
         "lock scenario.toml manifest.json.tmp",
+        "lock scenario.toml manifest.json bundle.json workload.csv latency.csv.tmp",
         "lock scenario.toml manifest.json launcher.json genesis.json bundle.json evidence.bin slots.csv plan.json.tmp",
     ] {
         let workspace = create_files(names, "header\n");
