@@ -75,3 +75,5 @@ It wrote none of the changes in this table.
 | The tests of `exclusion.rs`, and `pool_of_the_builder_decides_admission_and_status_of_a_transfer` | They follow new arguments. No assertion changed. |
 
 The two new tests of the probe use real timers, and tolerate a delay of 4 s and 2 s. The same model replaced [two tests whose assertions were wrong](bug-flaky-tests.md).
+A third model read both replacements, and confirmed that the old assertions were wrong. The manual promises no proven block on an overloaded wall clock, and the
+same fixtures must now prove one on the paced clock. The overload alone loses slots in the studies, and the attack's effect is now required on four seeds instead of one.
