@@ -21,10 +21,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use nix::libc::SI_KERNEL;
 use nix::unistd::{Pid, getppid};
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGCHLD, SIGCONT, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
+use signal_hook::iterator::{SignalsInfo, exfiltrator::WithRawSiginfo};
 use slotsim_channel::generate_random_bytes;
 use slotsim_node::{DecodedGenesis, Genesis, READY_PREFIX};
 use slotsim_scenario::Scenario;
@@ -119,17 +120,22 @@ impl Host {
 }
 
 fn forward_signals(events: Sender<AgentEvent>) -> Result<()> {
-    let mut signals = Signals::new([SIGCHLD, SIGCONT, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
+    let mut signals = SignalsInfo::<WithRawSiginfo>::new([SIGCHLD, SIGCONT, SIGINT, SIGTERM])
+        .context("cannot install signal handlers")?;
     thread::spawn(move || {
-        signals.forever().try_for_each(|signal| {
-            events.send(match signal {
-                SIGCHLD => AgentEvent::ChildChanged,
-                SIGCONT => AgentEvent::Continued,
-                _ => AgentEvent::StopRequested,
-            })
-        })
+        let mut signal_events = signals.forever().filter_map(|info| convert_signal(info.si_signo, info.si_code));
+        signal_events.try_for_each(|event| events.send(event))
     });
     Ok(())
+}
+
+fn convert_signal(signal: i32, code: i32) -> Option<AgentEvent> {
+    match signal {
+        SIGCHLD => Some(AgentEvent::ChildChanged),
+        // When a terminal closes, the kernel sends SIGCONT to its foreground processes although they are running.
+        SIGCONT => (code != SI_KERNEL).then_some(AgentEvent::Continued),
+        _ => Some(AgentEvent::StopRequested),
+    }
 }
 
 /// Returns the pipe to which nodes write their ready lines.
@@ -141,4 +147,16 @@ fn forward_ready_lines(events: Sender<AgentEvent>) -> Result<io::PipeWriter> {
         ids.try_for_each(|id| events.send(AgentEvent::Listening(NodeId(id))))
     });
     Ok(writer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sigcont_of_a_closed_terminal_ends_no_suspension() {
+        assert!(convert_signal(SIGCONT, SI_KERNEL).is_none());
+        assert!(matches!(convert_signal(SIGCONT, nix::libc::SI_USER), Some(AgentEvent::Continued)));
+        assert!(matches!(convert_signal(SIGINT, SI_KERNEL), Some(AgentEvent::StopRequested)));
+    }
 }

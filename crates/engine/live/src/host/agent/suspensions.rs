@@ -28,6 +28,10 @@ impl SuspensionDetector {
     pub fn record_iteration(&mut self, now: Option<Nanos>) -> Option<(Nanos, Nanos)> {
         let has_continued = mem::take(&mut self.has_continued);
         let (start, now) = mem::replace(&mut self.active_at, now).zip(now)?;
+        // After a step back of the wall clock, the nodes wait until it shows `start` again.
+        if start - now > MIN_SUSPENSION_DURATION {
+            return Some((start, start));
+        }
         self.recent_gaps.retain(|&(_, end)| now - end <= MAX_SIGNAL_DELAY);
         self.recent_gaps.extend((now - start > MAX_IDLE_GAP).then_some((start, now)));
         if has_continued {
@@ -62,6 +66,12 @@ mod tests {
         assert_eq!(list_suspensions(&times, Some(1420)), [(890, 1400)]);
         assert_eq!(list_suspensions(&times, None), []);
         assert_eq!(list_suspensions(&[0, 1300, 1320], None), [(0, 1300)]);
+    }
+
+    #[test]
+    fn clock_step_back_of_over_a_second_is_a_suspension_at_the_time_before_it() {
+        assert_eq!(list_suspensions(&[7980, 8000, 3020, 3040], None), [(8000, 8000)]);
+        assert_eq!(list_suspensions(&[7980, 8000, 7990, 8010], None), []);
     }
 
     #[test]
