@@ -56,4 +56,4 @@ cost. The virtual engine now does the same, which stands for a prover on a machi
 | A builder fault with `builders` was missing from the `fault` column in 19 of 30 slots. | A proposer whose clock is ahead proposes during the previous frame, in which the label did not look for the builder. |
 | `clock-offset` refused `"-30%"`. | A share had no sign. |
 
-A share that rounds down to no node still selects none without an error, because stored scenarios may contain one.
+A share that rounds down to no node selects none in a stored scenario. [A new run refuses it](bug-recipients-share-selects-no-node.md).

@@ -333,6 +333,11 @@ impl<'a> Resolver<'a> {
     }
 
     fn select_recipients(&self, default_share: Share) -> SettingResult<NodeSet> {
+        // A stored run of any format may have a share that selects no recipient.
+        if let Some(Recipients(selection)) = self.settings.recipients.clone().filter(|_| self.scope.labels.is_new_run) {
+            let group = NodeGroup { validators: Some(selection), builders: None };
+            group.check_rounding(self.scope).map_err(|error| SettingError::new("recipients", error.message))?;
+        }
         let default_recipients =
             Recipients(NodeSelection::Ranked(NodeOrder::Random, SelectionSize::Share(default_share)));
         self.settings.recipients.as_ref().unwrap_or(&default_recipients).select_validators(self.scope, self.timing.seed)

@@ -204,3 +204,27 @@ fn new_command_in_a_run_of_an_earlier_format_refuses_a_share_without_a_node() {
         schedule.apply_new_command(&command).unwrap();
     }
 }
+
+#[test]
+fn share_without_a_recipient_is_refused_unless_it_is_stored() {
+    for kind in ["split-view", "withhold-payload", "withhold-proof", "withhold-snapshot"] {
+        for (share, is_refused) in [("10%", true), ("fastest:10%", true), ("15%", false), ("0%", false), ("0", false)] {
+            let faults = format!("faults=[{{ kind = '{kind}', recipients = '{share}' }}]");
+            let overrides = crate::create_overrides(&["validators.count=7", &faults]);
+            let file_error = slotsim_scenario::Scenario::load("quickstart", &overrides, &crate::VOTING_RULES).err();
+            let stored_scenario = parse_scenario(&format!("format_version = 4\nvalidators.count = 7\n{faults}"));
+            let change = slotsim_scenario::FaultChange::parse_add(kind, &[format!("recipients={share}")]).unwrap();
+            let command = slotsim_scenario::FaultCommand { time: 0, change };
+            stored_scenario.get_fault_schedule().apply_command(&command).expect("a stored command is replayed");
+            for error in [file_error, stored_scenario.get_fault_schedule().apply_new_command(&command).err()] {
+                assert_eq!(error.is_some(), is_refused, "{kind}, {share}: {error:?}");
+                if let Some(message) = error.map(|error| error.to_string()) {
+                    assert!(
+                        message.contains("recipients") && message.contains("none of the 7 validators"),
+                        "{message}"
+                    );
+                }
+            }
+        }
+    }
+}
