@@ -25,7 +25,7 @@ const REBUILT_PAYLOAD_COUNT: f64 = 1.5;
 const BUFFERED_SHARD_COUNT: f64 = 10.0;
 /// What a builder adds to itself, to the validators and to the switch while it replays payloads after a crash.
 const REPLAYED_PAYLOAD_COUNT: f64 = 20.0;
-/// The same for all builders together after `resume`. Every run counts it, so that one which fits can also be resumed.
+/// The same for all builders of a host after `resume`. Every run counts it, so that one which fits can also be resumed.
 const RESUME_TOTAL_PAYLOAD_COUNT: f64 = 60.0;
 /// What a validator adds for verifying and coding a snapshot (journal/retention.md).
 const SNAPSHOT_BYTES: f64 = 8e6;
@@ -49,6 +49,9 @@ pub struct MemoryEstimate {
     supervisor_bytes: f64,
     /// The part of a node's memory that may be in the host agent's switch instead.
     switch_bytes_per_node: f64,
+    payload_bytes: f64,
+    /// The part of `builder_bytes` that is for replayed payloads.
+    replay_bytes: f64,
 }
 
 impl MemoryEstimate {
@@ -96,11 +99,18 @@ impl MemoryEstimate {
             switch_bytes_per_node: SWITCH_BASE_BYTES_PER_NODE
                 + replay_bytes * f64::from(config.builder_count) / config.get_node_count() as f64
                 + in_flight_bytes.min(SWITCH_PAYLOADS_PER_NODE * payload_bytes),
+            payload_bytes,
+            replay_bytes,
         }
     }
 
     pub fn get_total_bytes(&self, validator_count: f64, builder_count: f64) -> f64 {
-        self.supervisor_bytes + validator_count * self.validator_bytes + builder_count * self.builder_bytes
+        // A host with only some of the builders needs more after `resume` than their share of the total.
+        let resume_bytes = builder_count.min(1.0) * RESUME_TOTAL_PAYLOAD_COUNT * self.payload_bytes;
+        self.supervisor_bytes
+            + validator_count * self.validator_bytes
+            + builder_count * self.builder_bytes
+            + (resume_bytes - builder_count * self.replay_bytes).max(0.0)
     }
 
     /// Returns the address space of the largest process, which has up to `thread_count` threads.
@@ -247,6 +257,14 @@ mod tests {
             let bytes = estimate.get_total_bytes(validator_count.into(), builder_count.into());
             assert!((peak_bytes..2.1 * peak_bytes).contains(&bytes), "{text}: {bytes}");
         }
+    }
+
+    #[test]
+    fn estimate_covers_the_measured_peak_of_one_of_eight_hosts_after_resume() {
+        let text = "slots = 72\nvalidators.count = 8\nbuilders.count = 8\npayload = { size = '8MB', max_size = '8MB' }";
+        let scenario = crate::setup::parse_scenario(text).unwrap();
+        let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_total_bytes(1.0, 1.0);
+        assert!((0.63e9..2.1 * 0.63e9).contains(&bytes), "{bytes}");
     }
 
     #[test]
