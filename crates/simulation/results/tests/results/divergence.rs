@@ -50,3 +50,22 @@ fn restart_marks_the_rest_of_its_stall_of_the_votes() {
 fn delay_that_stalls_no_votes_extends_no_marks() {
     assert_eq!(list_marked_ranges(create_run("kind = 'delay', amount = '20ms'"), FailureKind::NodeExit, 7), [(6, 9)]);
 }
+
+#[test]
+fn votes_that_a_restart_interrupts_are_a_stall_only_if_later_ones_are_late_too() {
+    for (save_slot, expected) in [(10, (7, 10)), (20, (7, 36))] {
+        let mut run = create_run("kind = 'delay', amount = '20ms'");
+        for (time, _, input) in &mut run.inputs {
+            if matches!(input, Input::Event(Event::Saved(_))) && *time >= get_time(8, 0) {
+                *time = get_time(save_slot, 0).max(*time);
+            }
+        }
+        for index in 0..4 {
+            run.restart_node(index, 8, 8, 6, false);
+            let (kind, node) = (FailureKind::Resume, Some(NodeId(index)));
+            let failure = Measurement::UnplannedFailure { kind, node, host: None, wall_time_lost: SECOND };
+            run.add_measurement(get_time(8, 0), index, failure);
+        }
+        assert_eq!(run.check().0.slots.marked_slots.ranges, [expected]);
+    }
+}

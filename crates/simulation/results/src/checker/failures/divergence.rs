@@ -6,7 +6,7 @@
 use super::{Checker, OpenFailure};
 use crate::{FailureKind, recording::Frame};
 use slotsim_spec::stalls::is_long_stall;
-use slotsim_types::Slot;
+use slotsim_types::{Bitmap, Slot};
 
 /// A proposer collects prevotes for two slots after its own, and the votes follow.
 const CERTIFICATION_SLOTS: u64 = 3;
@@ -15,6 +15,8 @@ const CERTIFICATION_SLOTS: u64 = 3;
 pub(super) struct Divergence {
     /// The latest frame of the current stall of the votes in which a certified block lacked its vote certificate.
     vote_stall_slot: Option<Slot>,
+    /// The latest slots in which a failure, outside any such stall, restarted the proposer or too many voters for a quorum.
+    interrupted_slots: Vec<Slot>,
     /// Whether `failure` was open during that stall.
     has_failed_in_stall: bool,
     /// Whether a `loss` is in force, or no slot was saved on time since it was.
@@ -35,10 +37,15 @@ impl Checker {
     /// Returns whether any earlier failure can have changed the slots that were unsaved during `frame`.
     pub(super) fn update_divergence(&mut self, frame: &Frame) -> bool {
         let (slot, is_impaired) = (self.get_chain_slot(), frame.faults.is_communication_impaired);
+        if self.failures.divergence.vote_stall_slot.is_none() && self.has_failure_interrupted_votes(slot) {
+            self.failures.divergence.interrupted_slots.push(slot);
+        }
+        self.failures.divergence.interrupted_slots.retain(|&block_slot| block_slot + CERTIFICATION_SLOTS >= slot);
         // The tip has its vote certificate, and is the first unsaved block.
         let activities = self.activities.range((self.saved_slot + 2).max(slot - CERTIFICATION_SLOTS)..);
         let are_votes_late = activities
             .take_while(|&(&block_slot, _)| is_impaired && block_slot < slot)
+            .filter(|(block_slot, _)| !self.failures.divergence.interrupted_slots.contains(block_slot))
             .any(|(_, activity)| activity.find_main_block(None).is_some_and(|block| block.is_certified()));
         let has_failure = self.failures.open.iter().any(|failure| failure.first_report.kind != FailureKind::Stall);
 
@@ -61,6 +68,22 @@ impl Checker {
             }
         }
         may_diverge
+    }
+
+    /// Returns whether the unplanned restarts of the current frame suffice to prevent the vote certificate of `slot`.
+    fn has_failure_interrupted_votes(&self, slot: Slot) -> bool {
+        let restarts = self.failures.open.iter().filter(|failure| {
+            let kind = failure.first_report.kind;
+            failure.report_slot == self.current_slot && kind != FailureKind::Stall && !kind.is_repeated()
+        });
+        let validators: Bitmap =
+            restarts.flat_map(|failure| failure.nodes.iter()).filter(|&node| self.config.is_validator(node)).collect();
+        !validators.is_empty()
+            && (self.quorum + validators.len() > self.config.validator_count as usize
+                || self
+                    .activities
+                    .get(&slot)
+                    .is_some_and(|activity| validators.contains(self.get_proposer(slot, activity))))
     }
 
     /// Marks the slots from `first_slot` on for the failure that has ended last.
