@@ -11,7 +11,7 @@
 
 The last two fixes are from the [unreleased work](unreleased-fixes.md). Seed 7001935 passed with that work's fixes, and was not traced. No condition of `consistency.rs` changed.
 
-**Where else.** If views are frozen on clocks that are ahead, and both the payload and the proof are on time, the reason is `payload-evicted` although the validators had not yet had the payload. The row has the arrivals on time, so `payload-late` would contradict it; the manual names both cases under that reason.
+**Where else.** Views that were frozen on clocks that were ahead, before a timely payload, have [their own reason](bug-early-views-called-eviction.md).
 
 **Tests.** The four cases fail on 0.4.0. The script passes.
 

@@ -98,3 +98,22 @@ fn payload_that_is_late_for_some_validators_is_no_split_view() {
     let reasons: Vec<_> = rows.iter().filter(|row| (1..67).contains(&row.timely_count)).map(|row| row.reason).collect();
     assert!(!reasons.is_empty() && reasons.iter().all(|&reason| reason == Reason::PayloadLate), "{reasons:?}");
 }
+
+#[test]
+fn view_that_precedes_a_timely_payload_is_no_eviction() {
+    let faults = format_fault("withhold-payload", "5", "release_at = '700ms'")
+        + &format_fault(
+            "clock-offset",
+            "5",
+            "validators = 'all'\noffset = '550ms'\nduration = '50ms'\namount = '400ms'",
+        );
+    let text = include_str!("../../../verify/fuzz/regressions/evicted-payload-reason.toml");
+    let rules = slotsim_core::voting::list_rule_names();
+    let eviction_scenario = slotsim_scenario::Scenario::parse("test", text, &Default::default(), &rules).unwrap();
+    for (scenario, slot, expected) in
+        [(create_scenario(1, 10, &faults), 5, "views-early"), (eviction_scenario, 17, "payload-evicted")]
+    {
+        let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
+        assert_eq!(rows[slot - 1].reason.to_string(), expected);
+    }
+}

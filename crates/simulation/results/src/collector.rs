@@ -98,6 +98,7 @@ impl EventCollector {
                 }
                 if view.payload_received_at.is_none() {
                     frame.viewers_without_payload.entry(view.block.slot).or_default().insert(node);
+                    frame.view_times_without_payload.push(((view.block.slot, node), time));
                 }
                 frame.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
                 frame.add_action(node, Action::ViewFrozen(report), 0);
@@ -163,6 +164,7 @@ impl EventCollector {
             | Measurement::DiskReplaced(node)
             | Measurement::ShardLost { node, .. }
             | Measurement::ShardsKept { node, .. }
+            | Measurement::CustodyComplete { node, .. }
             | Measurement::DiskUnreadable(node)
             | Measurement::NodeUnobserved(node)
             | Measurement::CaughtUp { node, .. }
@@ -232,6 +234,9 @@ impl EventCollector {
             }
             Measurement::ShardLost { node, slot } => frame.add_action(node, Action::ShardLost { slot }, 0),
             Measurement::ShardsKept { node, slot } => frame.add_action(node, Action::ShardsKept { slot }, 0),
+            Measurement::CustodyComplete { node, saved_slot } => {
+                _ = frame.complete_validators.entry(saved_slot).or_default().insert(node)
+            }
             Measurement::DiskUnreadable(node) => frame.add_action(node, Action::DiskUnreadable, 0),
             Measurement::NodeUnobserved(node) => frame.add_action(node, Action::Unobserved, 0),
         }

@@ -23,10 +23,8 @@ pub(crate) struct CustodyAuditor {
     repairs: BTreeMap<Slot, BTreeMap<Slot, Bitmap>>,
     /// For each retained slot, the validators that reported their shard lost and cannot have repaired it since.
     reported_losses: BTreeMap<Slot, Bitmap>,
-    /// The validators that reported a write or repair of their shard of each payload during the latest frame.
-    frame_writers: BTreeMap<PayloadId, Bitmap>,
-    /// The unrepaired validators that have reported one since their latest loss.
-    restored_shards: BTreeMap<PayloadId, Bitmap>,
+    /// [`OpenFrame::complete_validators`] of the latest frame, if the disks are ahead of the checker.
+    pub complete_validators: BTreeMap<Slot, Bitmap>,
 }
 
 impl CustodyAuditor {
@@ -47,11 +45,6 @@ impl CustodyAuditor {
         self.repairs.insert(frame_slot, repairs);
     }
 
-    /// Takes the shard writes of the next frame of an engine whose disks are ahead of the checker.
-    pub fn add_writes(&mut self, writers: &BTreeMap<PayloadId, Bitmap>) {
-        self.frame_writers.clone_from(writers);
-    }
-
     /// Returns the `holders` of the payload of `slot`, without those that repaired their shard in `first_slot` or later.
     pub fn filter_holders_since(&self, holders: Bitmap, slot: Slot, first_slot: Slot) -> Bitmap {
         let repairs = self.repairs.range(first_slot..).filter_map(|(_, repairs)| repairs.get(&slot));
@@ -70,7 +63,6 @@ impl CustodyAuditor {
         checker.iter_shard_losses().for_each(|(validator, slot)| self.rewind_cursor(validator, slot));
         self.update_reported_losses(checker, saved_slot);
         let lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
-        self.update_restored_shards(checker);
         self.advance_cursors(checker, audit);
         let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
         (unrepaired != checker.custody.unrepaired || !lost_payloads.is_empty())
@@ -99,21 +91,6 @@ impl CustodyAuditor {
                 validators.iter().filter(|&node| !is_repaired(node) && checker.has_all_events(node)).collect();
             !validators.is_empty() && slot + slot_count > saved_slot
         });
-    }
-
-    fn update_restored_shards(&mut self, checker: &Checker) {
-        if checker.config.custody_retention_slots.is_none() {
-            return;
-        }
-        let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
-        let has_no_new_loss = |&node: &NodeId| checker.get_disk_loss_slot(node) + 1 < checker.next_frame_slot;
-        self.restored_shards.retain(|payload, validators| {
-            *validators = validators.iter().filter(|&node| unrepaired.contains(node)).filter(has_no_new_loss).collect();
-            !validators.is_empty() && checker.is_retained(payload.slot)
-        });
-        for (payload, writers) in std::mem::take(&mut self.frame_writers) {
-            self.restored_shards.entry(payload).or_default().union_with(&writers);
-        }
     }
 
     /// A restarted validator may have repaired shards by the time of the audit, from a payload that a node still had
@@ -182,14 +159,17 @@ impl CustodyAuditor {
         payload: PayloadId,
         audit: &mut dyn Audit,
     ) -> Bitmap {
-        let holders = audit.filter_shard_holders(validators, payload);
+        let mut holders = audit.filter_shard_holders(validators, payload);
         let lacking = validators.subtract(&holders);
-        match self.restored_shards.get(&payload) {
-            Some(writers) if lacking.count_common(writers) > 0 && has_expired_on_disk(checker, payload.slot, audit) => {
-                validators.subtract(&lacking.subtract(writers))
-            }
-            _ => holders,
+        let reporters = self.complete_validators.range(payload.slot..).flat_map(|(_, reporters)| reporters.iter());
+        // A report in the frame of a loss may precede that loss.
+        let reporters: Bitmap = reporters
+            .filter(|&node| lacking.contains(node) && checker.get_disk_loss_slot(node) + 1 < checker.next_frame_slot)
+            .collect();
+        if !reporters.is_empty() && has_expired_on_disk(checker, payload.slot, audit) {
+            holders.union_with(&reporters);
         }
+        holders
     }
 
     /// Moves each cursor to the first shard that its validators lack. A validator is repaired once its cursor has passed

@@ -64,6 +64,9 @@ pub enum Measurement {
     ShardsKept { node: NodeId, slot: Slot },
     /// The audit of this slot cannot read the node's disk, whose host is lost only in a later slot. No event log holds this variant.
     DiskUnreadable(NodeId),
+    /// The validator has verified its store, and has its shard of each unexpired payload up to `saved_slot` that is not
+    /// lost (P5). Under a retention limit, a live validator records it in each slot in which that holds.
+    CustodyComplete { node: NodeId, saved_slot: Slot },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

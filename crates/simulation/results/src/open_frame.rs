@@ -46,12 +46,16 @@ pub(crate) struct OpenFrame {
     pub timely_views: Vec<(NodeId, FrozenView)>,
     /// By the block's slot, the validators that froze a view without its payload.
     pub viewers_without_payload: BTreeMap<Slot, Bitmap>,
+    /// The true time of each such view.
+    pub view_times_without_payload: Vec<((Slot, NodeId), Nanos)>,
     pub full_queue_nodes: Bitmap,
     pub failures: Vec<FailureReport>,
     /// When a node first reported the record of each slot.
     first_save_times: BTreeMap<Slot, Nanos>,
     /// See [`crate::recording::ShardWrites::writers`].
     pub shard_writers: BTreeMap<PayloadId, Bitmap>,
+    /// By its `saved_slot`, the validators that recorded [`crate::Measurement::CustodyComplete`].
+    pub complete_validators: BTreeMap<Slot, Bitmap>,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
     pub traced: Vec<(Nanos, NodeId, Event)>,
@@ -117,11 +121,13 @@ impl OpenFrame {
         self.disk_loss_times.extend(other.disk_loss_times);
         self.timely_views.extend(other.timely_views);
         merge_bitmaps(&mut self.viewers_without_payload, other.viewers_without_payload);
+        self.view_times_without_payload.extend(other.view_times_without_payload);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
         self.failures.extend(other.failures);
         merge_bitmaps(&mut self.holders_at_failure, other.holders_at_failure);
         other.first_save_times.into_iter().for_each(|(slot, time)| self.add_save_time(slot, time));
         merge_bitmaps(&mut self.shard_writers, other.shard_writers);
+        merge_bitmaps(&mut self.complete_validators, other.complete_validators);
         self.proof_delays.extend(other.proof_delays);
         self.timer_delays.extend(other.timer_delays);
         self.traced.extend(other.traced);
@@ -139,6 +145,28 @@ impl OpenFrame {
                 }
             }
         }
+    }
+
+    /// Adds [`CounterKind::EarlyViews`]. `get_late_viewers` and `get_receivers` return the validators of earlier frames.
+    pub fn count_early_views<'a>(
+        &mut self,
+        get_late_viewers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
+        get_receivers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
+    ) {
+        let (view_times, mut slots) = (BTreeMap::from_iter(self.view_times_without_payload.drain(..)), Vec::new());
+        for (key, arrivals) in self.arrivals.iter().filter(|(key, _)| key.kind == SampleKind::PayloadArrival) {
+            let (late_viewers, mut receivers) =
+                (get_late_viewers(key), get_receivers(key).cloned().unwrap_or_default());
+            for arrival in arrivals.iter().filter(|arrival| receivers.insert(arrival.validator) && arrival.is_for_view)
+            {
+                let follows_view = late_viewers.is_some_and(|viewers| viewers.contains(arrival.validator))
+                    || view_times
+                        .get(&(key.slot, arrival.validator))
+                        .is_some_and(|&time| arrival.reported_at > Some(time));
+                slots.extend(follows_view.then_some(key.slot));
+            }
+        }
+        slots.into_iter().for_each(|slot| self.add_count(slot, CounterKind::EarlyViews, 1));
     }
 
     /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start: a record, payload

@@ -285,11 +285,16 @@ impl Recorder {
         let reports = open_frame.take_failure_reports();
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
             let writers = std::mem::take(&mut open_frame.shard_writers);
-            self.custody_auditor.add_writes(&writers);
+            self.custody_auditor.complete_validators = std::mem::take(&mut open_frame.complete_validators);
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
         }
         let has_clock_offsets = self.options.faults.load().has_fault(slotsim_scenario::FaultKind::ClockOffset);
+        if has_clock_offsets {
+            let checker = &self.checker;
+            open_frame
+                .count_early_views(|key| checker.get_viewers_without_payload(key), |key| checker.get_receivers(key));
+        }
         let arrival_reports = if has_clock_offsets { open_frame.arrivals.clone() } else { Vec::new() };
         let (mut frame, arrivals) =
             open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));

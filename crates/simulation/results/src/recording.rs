@@ -308,10 +308,12 @@ pub(crate) enum CounterKind {
     InputsAfterDeadline,
     /// Validators that reported [`slotsim_types::Event::DeletionOverdue`].
     OverdueDeletions,
+    /// Validators that first received the payload after their view, but within the deadline on a clock that had stepped back.
+    EarlyViews,
 }
 
 impl CounterKind {
-    pub const COUNT: usize = 10;
+    pub const COUNT: usize = 11;
 }
 
 /// The delay that the host added during a slot.

@@ -64,6 +64,8 @@ pub enum Reason {
     DataUncertain,
     /// Proven or no-op. Everything arrived on time, but the payload left the cache before validators derived their shards.
     PayloadEvicted,
+    /// Proven or no-op. Everything arrived on time, but clocks that were ahead had frozen the views before the payload arrived.
+    ViewsEarly,
 }
 
 impl std::fmt::Display for Reason {

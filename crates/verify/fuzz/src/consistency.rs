@@ -168,7 +168,9 @@ impl Results<'_> {
             }
             Reason::DataUncertain => is_noop && timely_count > 0,
             Reason::TimelyProofDropped => is_noop && timely_count >= self.quorum,
-            Reason::PayloadEvicted => has_late_view && has_payload && row.proof_received_count >= view_count,
+            Reason::PayloadEvicted | Reason::ViewsEarly => {
+                has_late_view && has_payload && row.proof_received_count >= view_count
+            }
             Reason::PayloadMissing => is_all_late && !has_payload,
             Reason::PayloadLate => has_late_view && self.can_be_late(row.payload_received_count, row.payload_max_ms),
             Reason::ProofMissing => {

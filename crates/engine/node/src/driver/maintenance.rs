@@ -39,6 +39,18 @@ impl Driver<'_> {
                 Damage::Chain(slot) => return Err(NodeError::CorruptChain(slot)),
             }
         }
+        self.log_complete_custody();
         Ok(())
+    }
+
+    /// A checker that is far behind cannot find the shards on the disk, because they have expired by then.
+    fn log_complete_custody(&mut self) {
+        let (config, node) = (&self.process.config, self.process.id);
+        if config.custody_retention_slots.is_some() && config.is_validator(node) && self.store.is_custody_verified() {
+            let status = self.node.get_status();
+            if status.is_ready || status.missing_shard_count == 0 {
+                self.log_measurement(Measurement::CustodyComplete { node, saved_slot: status.saved_slot });
+            }
+        }
     }
 }

@@ -112,6 +112,7 @@ impl SlotActivity {
         if let Some(block) = self.blocks.iter_mut().find(|block| Some(block.id) == saved_id) {
             let viewer_count = (on_time_count + block.viewers.len()).saturating_sub(config.validator_count as usize);
             block.payload_on_time_count = block.payload_on_time_count.max(viewer_count);
+            block.early_view_count = self.counters[CounterKind::EarlyViews as usize] as usize;
         }
     }
 
@@ -145,6 +146,8 @@ pub(super) struct BlockActivity {
     /// Validators that froze a view without having the payload by the deadline.
     viewers_without_payload: Bitmap,
     pub payload_on_time_count: usize,
+    /// See [`CounterKind::EarlyViews`].
+    pub early_view_count: usize,
     pub proof_on_time_count: usize,
     pub invalid_proof_count: usize,
     pub refusals: Vec<(PrevoteRefusal, Bitmap)>,

@@ -16,7 +16,7 @@ fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
     late_count == 0 || (view_count < config.get_quorum() && missing_count > late_count)
 }
 
-/// A view is then `late` only because its validator could no longer derive its shard.
+/// A view is then `late` only because it preceded the payload, or its validator could no longer derive its shard.
 fn was_data_on_time(block: &BlockActivity) -> bool {
     block.payload_on_time_count.min(block.proof_on_time_count) >= block.viewers.len()
 }
@@ -26,7 +26,8 @@ pub(super) fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
     if are_views_missing(config, block) {
         Reason::ViewsMissing
     } else if was_data_on_time(block) {
-        Reason::PayloadEvicted
+        let late_count = block.receivers.subtract(&block.timely).len();
+        if block.early_view_count > late_count / 2 { Reason::ViewsEarly } else { Reason::PayloadEvicted }
     } else if block.payload_on_time_count < block.proof_on_time_count {
         Reason::PayloadLate
     } else {

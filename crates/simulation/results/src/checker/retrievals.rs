@@ -86,15 +86,16 @@ impl Checker {
 
     /// The audits of the disks do not show that a node returns a payload, so a live run also needs answers to its client.
     pub(super) fn check_client_answers(&mut self) {
-        let Retrievals { answer_slot, refusal_count, requestable_payload_count, .. } = self.retrievals;
-        let unanswered_count = refusal_count + self.retrievals.connection_failure_count;
+        let Retrievals { answer_slot, refusal_count, connection_failure_count, requestable_payload_count, .. } =
+            self.retrievals;
         let lacks_answers = match answer_slot {
-            Some(_) => unanswered_count >= MAX_REFUSAL_COUNT,
+            Some(_) => refusal_count + connection_failure_count >= MAX_REFUSAL_COUNT,
             None => refusal_count > 0 || requestable_payload_count >= MAX_UNRETURNED_PAYLOAD_COUNT,
         };
         if lacks_answers {
             let message = format!(
-                "no node returned a payload to the run's client from this slot on, and {unanswered_count} requests were refused"
+                "no node returned a payload to the run's client from this slot on: {refusal_count} requests were refused, \
+                 and {connection_failure_count} connections to running nodes failed"
             );
             self.promises.availability.add_missing_data(answer_slot.unwrap_or_default() + 1, message);
         }

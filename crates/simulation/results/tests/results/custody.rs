@@ -134,19 +134,28 @@ fn validators_whose_disks_the_audit_cannot_read_are_not_down() {
 #[test]
 fn reported_repair_counts_if_its_shard_has_expired_before_the_audit() {
     // The disks are at the end of the run, and lack the shards. Those of slots 1 to 12 have expired only in the longer run.
-    for (slot_count, first_repaired_slot, expected) in [(60, 1, None), (60, 2, Some(12)), (20, 1, Some(12))] {
+    // Validators 0 to 2 report complete custody in slot 7, and may find a shard lost afterwards.
+    for (slot_count, reported_slot, shard_loss_slot, expected) in [
+        (60, 5, None, None),
+        (60, 4, None, Some(12)),
+        (20, 5, None, Some(12)),
+        (60, 10, Some(7), Some(12)),
+        (60, 10, Some(8), Some(12)),
+    ] {
         let settings = "protocol.custody_retention_slots = 40";
         let mut run = Run::with_scenario(10, &"p".repeat(slot_count), settings, |_, _| {});
         (run.disks.time, run.disks.unrepaired) = (Some(get_time(slot_count as u64, 0)), create_bitmap(0..4));
-        for node in 0..3 {
-            run.restart_node(node, 5, 5, 0, true);
-            for slot in first_repaired_slot..=5 {
-                let payload = run.disks.blocks[slot - 1].get_payload_id();
-                run.add_event(get_time(7, 100), node, Event::ShardRepaired(payload));
+        for node in (0..3).map(NodeId) {
+            run.restart_node(node.0, 5, 5, 0, true);
+            let report = Measurement::CustodyComplete { node, saved_slot: Slot(reported_slot) };
+            run.add_measurement(get_time(7, 100), node.0, report);
+            if let Some(slot) = shard_loss_slot {
+                run.add_measurement(get_time(slot, 900), node.0, Measurement::ShardLost { node, slot: Slot(2) });
             }
         }
         run.restart_node(3, 12, 12, 0, true);
-        assert_eq!(run.check().0.fault_model_exceeded_in_slot, expected, "{slot_count}, {first_repaired_slot}");
+        let exceeded_slot = run.check().0.fault_model_exceeded_in_slot;
+        assert_eq!(exceeded_slot, expected, "{slot_count}, {reported_slot}, {shard_loss_slot:?}");
     }
 }
 

@@ -377,6 +377,9 @@ fn closed_ports_of_running_nodes_leave_availability_incomplete_after_an_answer()
     for (count, expected) in [(15, PromiseStatus::Holds), (16, PromiseStatus::Incomplete)] {
         assert_eq!(check_live_availability("", &[&[Correct], &[Unreachable; 16][..count]].concat()).status, expected);
     }
+    let promise = check_live_availability("", &[&[Correct, Refused], &[Unreachable; 15][..]].concat());
+    let expected = "1 requests were refused, and 15 connections to running nodes failed";
+    assert!(format!("{promise:?}").contains(expected), "{promise:?}");
 }
 
 #[test]
