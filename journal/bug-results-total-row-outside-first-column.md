@@ -6,13 +6,12 @@
 
 **Cause.** Only the first cell of a row was tested for the label of an aggregate.
 
-**Fix.** Columns that are empty from the left edge are removed first. A workload's last rows are also skipped if any column has such a label, unless another row has the same one there,
-as in a column `load` with the values `average` and `high`.
+**Fix.** Columns that are empty from the left edge are removed first. Such a label in any other column refuses the file. A first fix skipped those rows,
+and [lost blocks](bug-results-total-suffix-drops-blocks.md).
 
-**Where else.** A comment in column B, Excel's subtotal `sp1 Total` and pandas' margin `All` in a latency matrix are now skipped too. A comment with an unclosed quote, which
-hid the following rows, is refused.
+**Where else.** A comment in column B is skipped too. Excel's subtotal `sp1 Total`, pandas' margin `All` and a comment with an unclosed quote, which
+hid the following rows, are refused.
 
-**Tests.** `aggregates_and_comments_are_skipped_outside_the_first_column`, `margins_of_a_pivot_table_are_no_region` and `comment_with_an_unclosed_quote_is_refused`, which were not run without the fix.
-The finder's script passes.
+**Tests.** `unambiguous_labels_and_comments_lose_no_block`, `row_that_may_be_an_aggregate_is_refused`, `margins_of_a_pivot_table_are_no_region` and `comment_with_an_unclosed_quote_is_refused`.
 
-**Cost.** A last block is skipped if a text column has a word such as `average` in that row alone.
+**Script.** The finder's script asserts exit status 0, so it stops at the refusal of its second layout. A copy that also accepts a refusal which names the line of the total passes.

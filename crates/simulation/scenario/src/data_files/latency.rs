@@ -1,7 +1,7 @@
 //! `network.latency_file`: round-trip times in milliseconds, as a matrix or as a list of pairs.
 
 use super::numbers::NumberFormat;
-use super::table::{Row, Table};
+use super::table::{Row, Table, refuse_ambiguous_labels};
 use super::{DataError, DataResult};
 use crate::error::describe_unknown_name;
 use crate::latency_matrix::resolve_matrix;
@@ -40,7 +40,7 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
     };
     // The corner of a matrix may say `source`.
     let mut measurements = if let Some(table) = Table::find_with_columns(text, &PAIR_COLUMNS[1..]) {
-        read_pairs(&table)?
+        read_pairs(&table, network.regions.is_some())?
     } else if let Some(table) = Table::find(text, is_matrix_header) {
         read_matrix(&table, network.regions.is_some())?
     } else {
@@ -80,11 +80,14 @@ fn clear_zero_triangle(matrix: &mut [Vec<MatrixEntry>]) {
     }
 }
 
-fn read_pairs(table: &Table) -> DataResult<Measurements> {
+fn read_pairs(table: &Table, are_regions_listed: bool) -> DataResult<Measurements> {
     let [source_column, destination_column, time_column] = PAIR_COLUMNS.map(|name| table.require_column(name));
     let (source_column, destination_column, time_column) = (source_column?, destination_column?, time_column?);
     let mut rows = table.read_data_rows(MAX_ROW_COUNT)?;
     rows.retain(|row| !row.is_aggregate_label(source_column) && !row.is_aggregate_label(destination_column));
+    if !are_regions_listed {
+        refuse_ambiguous_labels(&rows, [source_column, destination_column])?;
+    }
     let format = NumberFormat::detect(table, &rows, &[time_column])?;
     let mut measurements = Measurements::default();
     for row in &rows {
@@ -97,14 +100,13 @@ fn read_pairs(table: &Table) -> DataResult<Measurements> {
 fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measurements> {
     let header = &table.header;
     let column_count = header.iter_cells().count();
-    let mut rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
-    // pandas labels the margins of a pivot table `All`.
-    let is_aggregate =
-        |row: &Row, column| row.is_aggregate_label(column) || (column_count > 2 && row.get_cell(column) == "All");
-    rows.retain(|row| !is_aggregate(row, 0));
+    let rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
+    if !are_regions_listed {
+        refuse_ambiguous_labels(&rows, [0])?;
+    }
     let has_times = |&column: &usize| rows.iter().any(|row| row.get_cell(column).contains(char::is_numeric));
     let columns: Vec<usize> =
-        (1..column_count).filter(has_times).filter(|&column| !is_aggregate(header, column)).collect();
+        (1..column_count).filter(has_times).filter(|&column| !header.is_aggregate_label(column)).collect();
     let format = NumberFormat::detect(table, &rows, &columns)?;
     let mut measurements = Measurements::default();
     for row in &rows {

@@ -16,6 +16,8 @@ pub(super) struct Row {
     /// The line of the file on which the row starts, from 1.
     pub line: usize,
     cells: StringRecord,
+    /// Whether a cell spans several lines and does not end with its closing quote.
+    has_unclosed_quote: bool,
 }
 
 pub(super) struct Table {
@@ -36,8 +38,7 @@ impl Row {
     }
 
     pub fn is_aggregate_label(&self, column: usize) -> bool {
-        let cell = self.get_cell(column);
-        AGGREGATE_LABELS.contains(&normalize_name(cell).as_str()) || cell.ends_with(" Total")
+        find_aggregate_label(self.get_cell(column)).is_some()
     }
 
     fn has_comment_prefix(&self) -> bool {
@@ -117,7 +118,8 @@ impl Table {
     /// Returns the rows after the header, without comments, repeated headers and aggregates. There is at least one.
     pub fn read_data_rows(&self, max_row_count: usize) -> DataResult<Vec<Row>> {
         let is_data = |row: &Row| {
-            row.line > self.header.line && !row.iter_cells().eq(self.header.iter_cells()) && !row.is_aggregate_label(0)
+            let is_skipped = row.iter_cells().eq(self.header.iter_cells()) || row.is_aggregate_label(0);
+            row.line > self.header.line && (row.has_unclosed_quote || !is_skipped)
         };
         let iter_rows = || read_rows(&self.text, self.delimiter).filter(is_data);
         // If every row starts with `#`, then `#1` is a row number.
@@ -125,6 +127,9 @@ impl Table {
         let mut numbered_comment_count = 0;
         let (mut rows, column_count) = (Vec::new(), self.header.cells.len());
         for row in iter_rows() {
+            if row.has_unclosed_quote {
+                return Err(DataError::new(row.line, "a quoted cell contains the following rows; close its quote"));
+            }
             let is_comment = row.has_comment_prefix()
                 && match &first_plain_row {
                     None => !row.has_row_number() && !row.has_formula_error(false),
@@ -146,12 +151,11 @@ impl Table {
                 );
                 return Err(DataError::new(row.line, message));
             }
-            // An unclosed quote makes the following rows part of one cell.
-            let is_row = |line: &str| {
-                is_comment || line.is_empty() || line.split(char::from(self.delimiter)).count() >= column_count
-            };
-            if row.iter_cells().any(|cell| cell.contains('\n') && cell.lines().skip(1).all(is_row)) {
-                return Err(DataError::new(row.line, "a quoted cell contains the following rows; close its quote"));
+            // Two stray quotes make the rows between them part of one cell.
+            let is_row = |line: &str| line.is_empty() || line.split(char::from(self.delimiter)).count() >= column_count;
+            if !is_comment && row.iter_cells().any(|cell| cell.contains('\n') && cell.lines().skip(1).all(is_row)) {
+                let message = "a quoted cell contains the following rows; close its quote on this line";
+                return Err(DataError::new(row.line, message));
             }
             rows.extend((!is_comment).then_some(row));
             if rows.len() > max_row_count {
@@ -173,6 +177,34 @@ impl Table {
     }
 }
 
+/// Returns an error if one of `columns` has a label that may denote an aggregate in some of `rows`, but not in all.
+pub(super) fn refuse_ambiguous_labels(rows: &[Row], columns: impl IntoIterator<Item = usize>) -> DataResult<()> {
+    for column in columns {
+        let find_label = |row: &Row| {
+            let cell = row.get_cell(column);
+            // The margins of pandas' `pivot_table`, and the suffixes of Excel's Subtotal command.
+            find_aggregate_label(cell)
+                .or((cell == "All").then_some("All"))
+                .or([" Total", " Average"].into_iter().find(|suffix| cell.ends_with(suffix)))
+        };
+        if let Some((row, label)) = rows.iter().rev().find_map(|row| Some((row, find_label(row)?)))
+            && rows.iter().any(|other| find_label(other) != Some(label))
+        {
+            let message = format!(
+                "`{}` may label an aggregate of other rows; delete such rows, or change that text if they are data",
+                row.get_cell(column)
+            );
+            return Err(DataError::new(row.line, message));
+        }
+    }
+    Ok(())
+}
+
+fn find_aggregate_label(cell: &str) -> Option<&'static str> {
+    let name = normalize_name(cell);
+    AGGREGATE_LABELS.into_iter().find(|&label| label == name)
+}
+
 /// Removes the leading columns that are empty in every line of `text`.
 fn strip_empty_columns(text: String) -> String {
     let count_columns = |delimiter| {
@@ -189,21 +221,25 @@ fn strip_empty_columns(text: String) -> String {
 fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let mut builder = ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-    let rows = builder.from_reader(text.as_bytes()).into_records().map(|record| {
-        let cells = record.expect("a flexible reader accepts any UTF-8 text");
+    let mut records = builder.from_reader(text.as_bytes()).into_records();
+    let rows = std::iter::from_fn(move || {
+        let cells = records.next()?.expect("a flexible reader accepts any UTF-8 text");
         let position = cells.position().expect("a reader sets the position of each record");
+        let source = &text[position.byte() as usize..records.reader().position().byte() as usize];
         // A record's position precedes the empty lines that the reader skipped.
-        let skipped_lines = text.as_bytes()[position.byte() as usize..].iter().take_while(|&&byte| byte == b'\n');
-        Row { line: position.line() as usize + skipped_lines.count(), cells }
+        let line = position.line() as usize + source.bytes().take_while(|&byte| byte == b'\n').count();
+        let has_unclosed_quote = cells.iter().any(|cell| cell.contains('\n') && !has_closing_quote(source, cell));
+        Some(Row { line, cells, has_unclosed_quote })
     });
     // `#` also starts a header or a row whose first column is a row number.
-    // A comment with an unclosed quote contains the following rows, and stays so that it can be refused.
-    let contains_rows =
-        move |row: &Row| row.get_cell(0).lines().skip(1).any(|line| line.contains(char::from(delimiter)));
-    rows.filter(move |row| {
-        contains_rows(row)
-            || row.iter_cells().skip(row.get_cell(0).starts_with('#').into()).any(|cell| !cell.is_empty())
+    rows.filter(|row| {
+        row.has_unclosed_quote || row.iter_cells().skip(row.has_comment_prefix().into()).any(|cell| !cell.is_empty())
     })
+}
+
+/// Returns whether a quote follows `cell` in `source`, the text of its row. The reader does not require one.
+fn has_closing_quote(source: &str, cell: &str) -> bool {
+    source.split(&cell.replace('"', "\"\"")).skip(1).any(|rest| rest.trim_start().starts_with('"'))
 }
 
 fn starts_with_digit(text: &str) -> bool {

@@ -1,7 +1,7 @@
 //! `workload.file`: a row for each block.
 
 use super::numbers::NumberFormat;
-use super::table::{Row, Table};
+use super::table::{Row, Table, refuse_ambiguous_labels};
 use super::{DataError, DataResult};
 use crate::economics::MAX_BLOCK_VALUE;
 use crate::units::Size;
@@ -32,8 +32,8 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
     let (proving_column, payload_column) =
         (table.require_column(PROVING_COLUMN)?, table.require_column(PAYLOAD_COLUMN)?);
     let value_column = table.find_column(VALUE_COLUMN)?.or(table.find_column("block_value_gwei")?);
-    let mut rows = table.read_data_rows(MAX_ROW_COUNT)?;
-    remove_trailing_aggregates(&mut rows);
+    let rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    refuse_ambiguous_labels(&rows, 0..table.header.iter_cells().count())?;
     let columns: Vec<usize> = [proving_column, payload_column].into_iter().chain(value_column).collect();
     let format = NumberFormat::detect(&table, &rows, &columns)?;
     let parse_row = |row: &Row| {
@@ -67,16 +67,4 @@ pub(super) fn format_rows(rows: &[WorkloadRow]) -> String {
         format!("{},{}{value_cell}\n", row.proving_ms, row.payload_bytes)
     }));
     text
-}
-
-/// Removes the last rows if any column labels them as aggregates. A label that other rows share is a value of its column.
-fn remove_trailing_aggregates(rows: &mut Vec<Row>) {
-    while let [others @ .., last] = &rows[..]
-        && !others.is_empty()
-        && last.iter_cells().enumerate().any(|(column, cell)| {
-            last.is_aggregate_label(column) && others.iter().all(|row| row.get_cell(column) != cell)
-        })
-    {
-        rows.pop();
-    }
 }

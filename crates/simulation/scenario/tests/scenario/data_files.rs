@@ -100,27 +100,49 @@ fn spreadsheet_forms_give_the_same_blocks() {
 }
 
 #[test]
-fn aggregates_and_comments_are_skipped_outside_the_first_column() {
-    for (contents, expected_sizes) in [
-        (",block,proving_ms,payload_bytes\n,1,5,10\n,#2,5,15\n,a Total,5,10\n,3,5,20\n,Total,10,30", [10, 20, 10]),
-        ("proving_ms,payload_bytes,block\n5,10,1\n5,20,2\n10,30,Total\n5,15,Average", [10, 20, 10]),
-        ("proving_ms,payload_bytes,load\n5,10,average\n5,20,high\n5,30,average", [10, 20, 30]),
+fn unambiguous_labels_and_comments_lose_no_block() {
+    for contents in [
+        ",block,proving_ms,payload_bytes\n,1,5,10\n,#2,5,15\n,3,5,20\n,Total,10,30",
+        "block,proving_ms,payload_bytes\n1 Total,5,10\n2 Total,5,20\nGrand Total,10,30",
+        "chunk,block,proving_ms,payload_bytes\n,1 Total,5,10\n,2 Total,5,20",
+        "proving_ms,payload_bytes,statistic\n5,10,mean\n5,20,mean",
+        "proving_ms,payload_bytes\n5,10\n\"# measured again\non GPU 1, twice\",\n5,20",
+        "proving_ms,payload_bytes\n5,10\n5,20\n# é,\" a \"\"slow\"\"\nGPU, twice\n\"",
     ] {
-        let blocks = list_blocks(&load_with_file(WORKLOAD, contents, &[]).unwrap(), 3);
-        assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.1)), expected_sizes, "{contents}");
+        let blocks = list_blocks(&load_with_file(WORKLOAD, contents, &[]).unwrap(), 4);
+        assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.1)), [10, 20, 10, 20], "{contents}");
+    }
+}
+
+#[test]
+fn row_that_may_be_an_aggregate_is_refused() {
+    for (labels, expected) in [
+        (["1", "2", "Total"], "line 4: `Total` may label an aggregate"),
+        (["Total", "2", "Total"], "line 4: `Total`"),
+        (["p99", "mean", "median"], "line 4: `median`"),
+        (["a", "a Total", "b"], "line 3: `a Total`"),
+        (["a Total", "b Total", "Grand Total"], "line 4: `Grand Total`"),
+    ] {
+        let rows = labels.map(|label| format!("5,10,{label}\n")).concat();
+        assert_refused(WORKLOAD, format!("proving_ms,payload_bytes,case\n{rows}"), expected);
     }
 }
 
 #[test]
 fn comment_with_an_unclosed_quote_is_refused() {
-    assert_refused(WORKLOAD, "proving_ms,payload_bytes\n1,2\n\"# slow\n3,4\n", "line 3: a quoted cell");
+    for rows in ["\"# slow\n3,4\n", "\"# slow\n3,4\n\"# fast\n5,6", "\"# slow\n3,\"4\"\n5,6", "Total,\"2\n3,4"] {
+        assert_refused(WORKLOAD, format!("proving_ms,payload_bytes\n1,2\n{rows}"), "line 3: a quoted cell");
+    }
 }
 
 #[test]
 fn margins_of_a_pivot_table_are_no_region() {
-    let [matrix, pivot_table] = [",a,b\na,3,90\nb,90,4", ",a,b,All\na,3,90,46\nb,90,4,47\nAll,46,47,47"]
-        .map(|contents| describe_network(&load_with_file(LATENCY, contents, &[]).unwrap()));
-    assert_eq!(pivot_table, matrix);
+    let pivot_table = ",a,b,All\na,3,90,46\nb,90,4,47\nAll,46,47,47";
+    assert_refused(LATENCY, pivot_table, "line 4: `All` may label an aggregate");
+    assert_refused(LATENCY, "source,destination,round_trip_ms\na,b,9\na,All,9\nb,All,9", "line 4: `All`");
+    let text = format!("{LATENCY}network.regions = [{{ name = 'a', share = 1 }}, {{ name = 'b', share = 1 }}]");
+    let load_network = |contents| describe_network(&load_with_file(&text, contents, &[]).unwrap());
+    assert_eq!(load_network(pivot_table), load_network(",a,b\na,3,90\nb,90,4"));
 }
 
 #[test]
