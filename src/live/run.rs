@@ -30,10 +30,10 @@ pub struct LimitArguments {
     /// Runs on the wall clock even if the preflight estimates more cores than the host has. Timing is then likely to be invalid
     #[arg(long)]
     pub allow_overload: bool,
-    /// How long a live node or host may not answer before it is replaced [default: 30s]
+    /// How long a live node or host may not answer before it is replaced [default: 30s; `resume` keeps the value of the run]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     pub failover_timeout: Option<Duration>,
-    /// How long a live run waits for a node, host or disk before it stops, to be resumed later [default: 2min]
+    /// How long a live run waits for a node, host or disk before it stops, to be resumed later [default: 2min; `resume` keeps the value of the run]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     pub host_timeout: Option<Duration>,
 }
