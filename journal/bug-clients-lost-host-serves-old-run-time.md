@@ -6,7 +6,7 @@
 
 **Cause.** The API read its host's clock, however long ago that host had last heard from the run.
 
-**Fix.** The clock has a lease of 90% of `--failover-timeout`, and `run_time_ms` is null without it. The agent renews the lease while it
+**Fix.** The clock has a lease of 90% of `--failover-timeout` ([later 2.5 s](bug-failover-lease-outlasts-failover.md)), and `run_time_ms` is null without it. The agent renews the lease while it
 hears the coordinator, which would tell it of an exclusion, or all its peers, which would stop answering it. It ends the lease when it
 learns of its exclusion. `is_caught_up` and `ready` are unchanged, as for any node that is cut off.
 

@@ -16,6 +16,9 @@ use super::messages::{Json, PlanResponse, Request};
 use crate::plan::Plan;
 
 pub const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Below the 3 s after which the mesh reports a silent peer. It is independent of `failover_timeout`, because a `resume`
+/// can change that while a host is cut off.
+pub const LEASE_DURATION: Duration = Duration::from_millis(2500);
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer gap between two renewals means that this process was stopped, or its machine suspended.
 const MAX_RENEWAL_GAP: Nanos = SECOND;
@@ -43,10 +46,9 @@ pub fn poll_exclusion(cluster: &ClusterSettings, host_index: usize, peer_index: 
 /// Returns for how much longer the run cannot have gone on without host `host_index`. The coordinator would tell an
 /// excluded host, and its peers would stop answering it. `peer_silence` is the longest of any peer.
 fn compute_lease(plan: &Plan, host_index: usize, coordinator_silence: Duration, peer_silence: Duration) -> Duration {
-    let silence = if peer_silence <= EXCLUSION_POLL_INTERVAL { Duration::ZERO } else { coordinator_silence };
     match plan.membership.lost_hosts.contains_key(&host_index) {
         true => Duration::ZERO,
-        false => plan.failover_timeout.mul_f64(0.9).saturating_sub(silence),
+        false => LEASE_DURATION.saturating_sub(coordinator_silence.min(peer_silence)),
     }
 }
 
@@ -152,26 +154,35 @@ mod tests {
     #[test]
     fn lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard() {
         let plan = Plan { failover_timeout: Duration::from_secs(30), ..create_plan_without_host_0() };
-        for (host_index, seconds) in
-            [(1, [0, 99, 27]), (1, [99, 0, 27]), (1, [20, 20, 7]), (1, [30, 2, 0]), (0, [0, 0, 0])]
-        {
-            let [coordinator_silence, peer_silence, expected] = seconds.map(Duration::from_secs);
-            assert_eq!(compute_lease(&plan, host_index, coordinator_silence, peer_silence), expected, "{seconds:?}");
+        for (host_index, milliseconds) in [
+            (1, [0, 99_000, 2500]),
+            (1, [99_000, 0, 2500]),
+            (1, [2000, 2000, 500]),
+            (1, [30_000, 2500, 0]),
+            (1, [2500, 30_000, 0]),
+            (0, [0, 0, 0]),
+        ] {
+            let [coordinator_silence, peer_silence, expected] = milliseconds.map(Duration::from_millis);
+            assert_eq!(
+                compute_lease(&plan, host_index, coordinator_silence, peer_silence),
+                expected,
+                "{milliseconds:?}"
+            );
         }
     }
 
     #[test]
     fn continued_host_renews_its_lease_only_with_messages_that_follow_the_stop() {
         let plan = Plan { failover_timeout: Duration::from_secs(30), ..Plan::default() };
-        for (stop_seconds, expected) in [(60, [0, 0, 27]), (10, [17, 16, 27])] {
+        for (stop_seconds, expected) in [(60, [0, 0, 2500]), (2, [500, 0, 2500])] {
             let mut tracker = SilenceTracker::new(0);
             // Buffered messages arrive when the process continues, and new ones 2 s later.
-            let lease_seconds = [(0, 0), (1, 1), (2, 0)].map(|(second, silent_seconds)| {
+            let lease_milliseconds = [(0, 0), (1, 1), (2, 0)].map(|(second, silent_seconds)| {
                 let [coordinator_silence, peer_silence] = tracker
                     .correct_silences((stop_seconds + second) * SECOND, [Duration::from_secs(silent_seconds); 2]);
-                compute_lease(&plan, 1, coordinator_silence, peer_silence).as_secs()
+                compute_lease(&plan, 1, coordinator_silence, peer_silence).as_millis()
             });
-            assert_eq!(lease_seconds, expected);
+            assert_eq!(lease_milliseconds, expected);
         }
     }
 }

@@ -31,7 +31,7 @@ pub use cluster::ClusterHosts;
 pub use cluster_client::ClusterClient;
 pub use data_service::{DataService, serve_plan};
 pub use events::RemoteEvents;
-pub use exclusion::{EXCLUSION_POLL_INTERVAL, poll_exclusion};
+pub use exclusion::{EXCLUSION_POLL_INTERVAL, LEASE_DURATION, poll_exclusion};
 pub use launcher::Launcher;
 pub use link_cuts::truncate_stored_cuts;
 pub use messages::HostReport;

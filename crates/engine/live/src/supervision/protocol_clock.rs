@@ -21,14 +21,14 @@ use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
 use crate::membership::{EpochStart, Membership, select_start_time};
 use crate::plan::{HostPhase, HostState, Plan};
-use crate::remote::EXCLUSION_POLL_INTERVAL;
+use crate::remote::LEASE_DURATION;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
 
 /// A shorter wait is neither shown nor recorded.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
 const MAX_NAMED_CAUSE_COUNT: usize = 3;
-/// The lease of a lost host ends within this time after its peers have stopped answering it.
-const LEASE_EXPIRY_DELAY: Duration = EXCLUSION_POLL_INTERVAL.saturating_add(Duration::from_millis(500));
+/// The lease of a lost host ends within this time after the coordinator and a peer have stopped contacting it.
+const LEASE_EXPIRY_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_millis(500));
 
 /// A wait of the clock that is in progress.
 struct Stall {
@@ -62,7 +62,7 @@ pub struct ProtocolSupervisor {
     absent_hosts: BTreeSet<usize>,
     /// When a host that had timed out last returned.
     returned_at: Option<Duration>,
-    /// The lost hosts that a member reported as silent at their exclusion, so that their leases had expired.
+    /// The lost hosts that neither the coordinator nor some member heard at their exclusion, so that their leases had expired.
     expired_lease_hosts: BTreeSet<usize>,
     /// Measures for how long every member has accepted the proposed epoch.
     acceptance_timer: ChangeTimer<u64>,
@@ -203,7 +203,9 @@ impl ProtocolSupervisor {
             }
             self.has_proposed = true;
             let silent_peers = members.iter().flat_map(|&index| &states[index].silent_peers);
-            self.expired_lease_hosts.extend(silent_peers.filter(|peer| lost_hosts.contains(peer)));
+            let has_expired =
+                |&peer: &usize| lost_hosts.contains(&peer) && self.healths[peer].silence >= LEASE_EXPIRY_DELAY;
+            self.expired_lease_hosts.extend(silent_peers.copied().filter(has_expired));
             let moves = list_moves(&self.config, &plan.list_node_hosts(&self.config), members);
             let membership = &mut plan.membership;
             membership.moves.extend(moves);
@@ -336,10 +338,13 @@ mod tests {
 
     #[test]
     fn failover_waits_for_the_lease_of_a_host_that_its_peers_still_answered() {
-        for (silent_peers, expected_second) in [(vec![], 102), (vec![3], 102), (vec![4], 100)] {
+        for (silent_peers, coordinator_silence_seconds, expected_second) in
+            [(vec![], 30, 103), (vec![3], 30, 103), (vec![4], 30, 100), (vec![4], 2, 103)]
+        {
             let ((mut supervisor, plan), directory) = (create_supervisor(), tempfile::tempdir().unwrap());
             let shared_plan = SharedPlan::create(Layout::new(directory.path()).unwrap(), plan, None).unwrap();
             let mut states = vec![HostState { silent_peers, ..HostState::default() }; HOST_COUNT];
+            supervisor.healths[4].silence = Duration::from_secs(coordinator_silence_seconds);
             assert!(supervisor.propose_epoch(&states, &shared_plan, 0, &[0, 1, 2, 3], &[4]).unwrap());
             let plan = shared_plan.get_copy();
             let Membership { epoch, proposal_id, .. } = plan.membership;
