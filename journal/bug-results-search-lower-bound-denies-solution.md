@@ -10,6 +10,6 @@
 
 **Where else.** A search for an extreme already ranked it so. A value without any sample, or with an incomplete run, still fails.
 
-**Test.** `unknown_percentile_satisfies_a_lower_bound_and_fails_an_upper_bound` fails without the fix. The script passes.
+**Test.** `unknown_percentile_satisfies_a_lower_bound_and_fails_an_upper_bound` failed without the fix, and [a later fix](bug-results-search-confirms-false-lower-bound.md) replaced it. The script passes.
 
 **Cost.** One such run decides a value, as it already did for an upper bound.

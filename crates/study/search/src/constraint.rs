@@ -18,7 +18,7 @@ pub struct Constraint {
 pub enum Verdict {
     Satisfied,
     Failed,
-    /// The interval contains the threshold.
+    /// The interval contains the threshold, or an unknown mean can be on either side of it.
     Undecided,
 }
 
@@ -32,10 +32,22 @@ impl Constraint {
         }
     }
 
-    /// Returns a verdict if one of `samples` is an unknown percentile, which ranks above every threshold.
-    pub(crate) fn judge_unknown_samples(&self, samples: &[Sample]) -> Option<Verdict> {
-        let verdict = if self.is_satisfied_by(f64::INFINITY) { Verdict::Satisfied } else { Verdict::Failed };
-        samples.iter().any(|sample| sample.get_value() == f64::INFINITY).then_some(verdict)
+    /// Returns a verdict if one of `samples` is censored. The mean can then be any value above that of the lower limits.
+    pub(crate) fn judge_unknown_samples(&self, samples: &[Sample], quantile: f64) -> Option<Verdict> {
+        samples.iter().find(|sample| matches!(sample, Sample::Censored { .. }))?;
+        let limits = samples.iter().map(|&sample| match sample {
+            Sample::Censored { lower_limit } => Sample::Figure(lower_limit),
+            _ => sample,
+        });
+        let estimate = self.metric.estimate_mean_at(&Vec::from_iter(limits), quantile);
+        Some(match (self.judge_estimate(estimate), self.is_lower_bound()) {
+            (verdict @ Verdict::Satisfied, true) | (verdict @ Verdict::Failed, false) => verdict,
+            _ => Verdict::Undecided,
+        })
+    }
+
+    pub(crate) fn is_lower_bound(&self) -> bool {
+        self.is_satisfied_by(f64::INFINITY)
     }
 
     /// A metric without a value fails, and equal values of several runs count as exact.

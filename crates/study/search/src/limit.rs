@@ -107,6 +107,7 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
     let [short_length, long_length] = EXPLORATION_DIVISORS.map(compute_length);
     let slot_counts = if 2 * short_length <= long_length { vec![short_length, long_length] } else { vec![long_length] };
     let (mut indices, mut undecided_distances) = (0..plan.value_count, Vec::new());
+    let (mut satisfied_index, mut may_unknown_satisfy) = (plan.value_count, constraint.is_lower_bound());
     while !indices.is_empty() {
         // The first value comes first: if it satisfies the constraint, it is the answer whatever later ones do.
         let index = if indices.start == 0 { 0 } else { indices.start.midpoint(indices.end) };
@@ -116,7 +117,9 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
             let trials = Trials { phase: Phase::Exploration, points: vec![vec![index]], slot_count, seed_offsets };
             let samples = &evaluator.run_trials(trials)?[0];
             estimate = constraint.metric.estimate_mean_at(samples, EXPLORATION_QUANTILE);
-            verdict = constraint.judge_unknown_samples(samples).unwrap_or(constraint.judge_estimate(estimate));
+            verdict = constraint
+                .judge_unknown_samples(samples, EXPLORATION_QUANTILE)
+                .unwrap_or(constraint.judge_estimate(estimate));
             // The interval of a rate without any event allows for a burst, which is too cautious here.
             let is_constant =
                 constraint.metric.is_rate() && estimate.is_some_and(|rate| [0.0, 100.0].contains(&rate.mean));
@@ -128,9 +131,15 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
             undecided_distances.push((index, (mean - constraint.threshold).abs()));
         }
         if estimate.map_or(verdict == Verdict::Satisfied, |estimate| constraint.is_satisfied_by(estimate.mean)) {
+            (indices.end, satisfied_index) = (index, index);
+        } else if may_unknown_satisfy && estimate.is_none() && verdict == Verdict::Undecided {
             indices.end = index;
         } else {
             indices.start = index + 1;
+        }
+        // The limit can be on either side of an unknown mean. If no earlier value satisfies the constraint, the later ones remain.
+        if indices.is_empty() && indices.end < satisfied_index {
+            (indices, may_unknown_satisfy) = (indices.end + 1..satisfied_index, false);
         }
     }
     let neighbors = undecided_distances.into_iter().filter(|&(index, _)| (index..=index + 1).contains(&indices.start));
@@ -161,7 +170,8 @@ fn confirm_values(
         pending.values_mut().zip(results).for_each(|(samples, new_samples)| samples.extend(new_samples));
         pending.retain(|&index, samples| {
             let estimate = constraint.metric.estimate_mean_at(samples, quantile);
-            let verdict = constraint.judge_unknown_samples(samples).unwrap_or(constraint.judge_estimate(estimate));
+            let verdict =
+                constraint.judge_unknown_samples(samples, quantile).unwrap_or(constraint.judge_estimate(estimate));
             confirmations.insert(index, Confirmation { verdict, run_count: samples.len(), estimate });
             verdict == Verdict::Undecided
         });

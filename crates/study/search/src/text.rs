@@ -42,7 +42,11 @@ pub fn format_limit(space: &Space, plan: LimitPlan, direction: Direction, limit:
         (_, None) => format!("No {key} in the range is confirmed to satisfy {constraint}."),
     };
     let mut text = format!("{}\n{conclusion}\n", align_columns(&lines));
-    if limit.iter_indices(Verdict::Undecided).next().is_some() {
+    let has_mean = |index| limit.confirmations[&index].estimate.is_some();
+    if !limit.iter_indices(Verdict::Undecided).all(has_mean) {
+        text += "An unknown percentile falls among missing arrivals. More --slots reduce the share that the end of a run cuts off.\n";
+    }
+    if limit.iter_indices(Verdict::Undecided).any(has_mean) {
         text += &format!("A --seeds above {} can decide more values.\n", plan.get_max_seed_count());
     }
     if limit.iter_indices(Verdict::Failed).last() != limit.get_failed_index() {

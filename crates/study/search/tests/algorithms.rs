@@ -151,29 +151,63 @@ impl Evaluator for UnknownOnSeed {
     }
 }
 
-/// The value at point i is i, and unknown from point 20 on.
-struct UnknownTail;
+/// The value at point i is i. From point 20 on it is unknown, and the function returns its lower limit.
+struct UnknownTail(fn(usize) -> f64);
 
 impl Evaluator for UnknownTail {
     fn run_trials(&mut self, trials: Trials) -> anyhow::Result<Vec<Vec<Sample>>> {
-        let get_sample = |index| Sample::Figure(if index < 20 { index as f64 } else { f64::INFINITY });
+        let get_sample = |index| match index {
+            ..20 => Sample::Figure(index as f64),
+            _ => Sample::Censored { lower_limit: self.0(index) },
+        };
         Ok(trials.points.iter().map(|point| vec![get_sample(point[0]); trials.seed_offsets.clone().count()]).collect())
     }
 }
 
 #[test]
-fn unknown_percentile_satisfies_a_lower_bound_and_fails_an_upper_bound() {
-    for (text, expected) in [
-        ("proof_p99_ms>2.5", (Some(2), Some(3))),
-        ("proof_p99_ms>=500", (Some(19), Some(20))),
-        ("proof_p99_ms<0", (Some(59), None)),
+fn unknown_percentile_decides_only_thresholds_below_its_lower_limit() {
+    let [exact_limit, zero_limit]: [fn(usize) -> f64; 2] = [|index| index as f64, |_| 0.0];
+    for (text, get_lower_limit, expected) in [
+        ("proof_p99_ms>2.5", exact_limit, (Some(2), Some(3))),
+        ("proof_p99_ms>2.5", zero_limit, (Some(2), Some(3))),
+        ("proof_p99_ms>19.5", exact_limit, (Some(19), Some(20))),
+        ("proof_p99_ms<0", exact_limit, (Some(59), None)),
     ] {
         let plan =
             LimitPlan { constraint: text.parse().unwrap(), value_count: 60, slot_count: 30, max_seed_count: None };
-        let limit = find_limit(&mut UnknownTail, plan).unwrap();
+        let limit = find_limit(&mut UnknownTail(get_lower_limit), plan).unwrap();
         assert_eq!((limit.get_failed_index(), limit.get_satisfied_index()), expected, "{text}");
         assert!(limit.confirmations.values().all(|confirmation| confirmation.run_count == 16));
     }
+    for (text, get_lower_limit, expected) in [
+        ("proof_p99_ms>47.5", exact_limit, Some(48)),
+        ("proof_p99_ms>47.5", zero_limit, None),
+        ("proof_p99_ms>=500", exact_limit, None),
+    ] {
+        let plan =
+            LimitPlan { constraint: text.parse().unwrap(), value_count: 60, slot_count: 30, max_seed_count: None };
+        let limit = find_limit(&mut UnknownTail(get_lower_limit), plan).unwrap();
+        assert_eq!(limit.get_satisfied_index(), expected, "{text}");
+        assert!(limit.get_failed_index().is_some_and(|index| index < 20), "{text}: {limit:?}");
+    }
+}
+
+/// The 60 points of an [`UnknownTail`] in descending order, as `--maximize` has them.
+struct ReversedTail(UnknownTail);
+
+impl Evaluator for ReversedTail {
+    fn run_trials(&mut self, trials: Trials) -> anyhow::Result<Vec<Vec<Sample>>> {
+        let points = trials.points.iter().map(|point| vec![59 - point[0]]).collect();
+        self.0.run_trials(Trials { points, ..trials })
+    }
+}
+
+#[test]
+fn unknown_percentile_fails_no_upper_bound_above_its_lower_limit() {
+    let constraint = "proof_p99_ms<500".parse().unwrap();
+    let plan = LimitPlan { constraint, value_count: 60, slot_count: 30, max_seed_count: None };
+    let limit = find_limit(&mut ReversedTail(UnknownTail(|index| index as f64)), plan).unwrap();
+    assert_eq!((limit.get_failed_index(), limit.get_satisfied_index()), (None, Some(40)));
 }
 
 #[test]

@@ -18,6 +18,9 @@ pub struct Metric {
     source: Source,
 }
 
+/// Returns the bins of one kind of arrivals, and the number of missing arrivals.
+type GetArrivals = fn(&Histograms) -> (&[(f64, u64)], u64);
+
 enum Source {
     /// The percentage of rows that give `true`, among those that do not give `None`.
     Rows(fn(&SlotRow) -> Option<bool>),
@@ -25,6 +28,8 @@ enum Source {
     Slots(fn(&Summary) -> Option<&SlotSet>),
     /// A figure within a range; `None` if the run has no such value.
     Figure(fn(&Summary) -> Option<f64>, RangeInclusive<f64>),
+    /// The percentile with this percentage of one kind of arrivals.
+    Arrivals(GetArrivals, u64),
     /// A total, divided by the number of unmarked rows. An interrupted run has fewer rows than its `slot_count`.
     Total(fn(&Summary) -> f64, RangeInclusive<f64>),
 }
@@ -33,8 +38,11 @@ enum Source {
 #[derive(Clone, Copy, Debug)]
 pub enum Sample {
     Rate(RateSample),
-    /// Infinity is an unknown value above those that the run measured. A mean or difference that includes it is unknown.
     Figure(f64),
+    /// An unknown figure, whose value is infinity. A mean or difference that includes it is unknown.
+    Censored {
+        lower_limit: f64,
+    },
 }
 
 impl Sample {
@@ -46,6 +54,7 @@ impl Sample {
         match self {
             Sample::Rate(rate) => rate.get_percent(),
             Sample::Figure(value) => value,
+            Sample::Censored { .. } => f64::INFINITY,
         }
     }
 }
@@ -92,7 +101,7 @@ impl Metric {
 
     /// Returns whether this is a percentage of slots.
     pub fn is_rate(&self) -> bool {
-        !matches!(self.source, Source::Figure(..) | Source::Total(..))
+        matches!(self.source, Source::Rows(_) | Source::Slots(_))
     }
 
     pub fn sample_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
@@ -122,6 +131,10 @@ impl Metric {
             Source::Figure(compute_value, _) => {
                 Some(Measurement { sample: Sample::Figure(compute_value(summary)?), events: None })
             }
+            Source::Arrivals(get_arrivals, percent) => {
+                let (bins, missing_count) = get_arrivals(&summary.histograms);
+                Some(Measurement { sample: find_arrival_percentile(bins, missing_count, percent)?, events: None })
+            }
             Source::Total(compute_total, _) => {
                 let row_count = rows.iter().filter(|row| !row.is_marked()).count();
                 let value = compute_ratio(compute_total(summary), row_count as f64)?;
@@ -138,9 +151,14 @@ impl Metric {
     /// Each limit of the interval holds with the probability `quantile`.
     pub fn estimate_mean_at(&self, samples: &[Sample], quantile: f64) -> Option<Estimate> {
         let samples = samples.iter().copied();
-        if let Source::Figure(_, range) | Source::Total(_, range) = &self.source {
+        let range = match &self.source {
+            Source::Figure(_, range) | Source::Total(_, range) => Some(range.clone()),
+            Source::Arrivals(..) => Some(0.0..=f64::INFINITY),
+            Source::Rows(_) | Source::Slots(_) => None,
+        };
+        if let Some(range) = range {
             let values: Vec<_> = samples.map(Sample::get_value).collect();
-            return Estimate::from_values_with_factor(&values, range.clone(), 1.0, quantile);
+            return Estimate::from_values_with_factor(&values, range, 1.0, quantile);
         }
         let rates = samples.filter_map(|sample| if let Sample::Rate(rate) = sample { Some(rate) } else { None });
         Estimate::from_rates_at(&rates.collect::<Vec<_>>(), quantile)
@@ -191,6 +209,15 @@ const fn define_metric(
     compute_value: fn(&Summary) -> Option<f64>,
 ) -> Metric {
     Metric { name, title, unit, source: Source::Figure(compute_value, 0.0..=f64::INFINITY) }
+}
+
+const fn define_arrival_percentile(
+    name: &'static str,
+    title: &'static str,
+    percent: u64,
+    get_arrivals: GetArrivals,
+) -> Metric {
+    Metric { name, title, unit: "ms", source: Source::Arrivals(get_arrivals, percent) }
 }
 
 const fn define_row_rate(name: &'static str, title: &'static str, classify: fn(&SlotRow) -> Option<bool>) -> Metric {
@@ -264,20 +291,20 @@ pub const METRICS: &[Metric] = &[
     define_set_rate("evidence_over_bound_percent", "Evidence delay above the bound", |run| {
         (run.format_version >= 2).then_some(&run.slots.delay_bound.evidence.slots)
     }),
-    define_metric("block_p99_ms", "Block arrival, p99", "ms", |run| {
-        find_arrival_percentile(&run.histograms.block_arrival_ms, run.histograms.missing_arrivals.block_count, 99)
+    define_arrival_percentile("block_p99_ms", "Block arrival, p99", 99, |histograms| {
+        (&histograms.block_arrival_ms, histograms.missing_arrivals.block_count)
     }),
-    define_metric("payload_p50_ms", "Payload arrival, p50", "ms", |run| {
-        find_arrival_percentile(&run.histograms.payload_arrival_ms, run.histograms.missing_arrivals.payload_count, 50)
+    define_arrival_percentile("payload_p50_ms", "Payload arrival, p50", 50, |histograms| {
+        (&histograms.payload_arrival_ms, histograms.missing_arrivals.payload_count)
     }),
-    define_metric("payload_p99_ms", "Payload arrival, p99", "ms", |run| {
-        find_arrival_percentile(&run.histograms.payload_arrival_ms, run.histograms.missing_arrivals.payload_count, 99)
+    define_arrival_percentile("payload_p99_ms", "Payload arrival, p99", 99, |histograms| {
+        (&histograms.payload_arrival_ms, histograms.missing_arrivals.payload_count)
     }),
-    define_metric("proof_p50_ms", "Proof arrival, p50", "ms", |run| {
-        find_arrival_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 50)
+    define_arrival_percentile("proof_p50_ms", "Proof arrival, p50", 50, |histograms| {
+        (&histograms.proof_arrival_ms, histograms.missing_arrivals.proof_count)
     }),
-    define_metric("proof_p99_ms", "Proof arrival, p99", "ms", |run| {
-        find_arrival_percentile(&run.histograms.proof_arrival_ms, run.histograms.missing_arrivals.proof_count, 99)
+    define_arrival_percentile("proof_p99_ms", "Proof arrival, p99", 99, |histograms| {
+        (&histograms.proof_arrival_ms, histograms.missing_arrivals.proof_count)
     }),
     define_metric("time_to_save_p50_ms", "Time to save, p50", "ms", |run| Some(run.time_to_save_ms?.p50)),
     define_metric("time_to_save_p99_ms", "Time to save, p99", "ms", |run| Some(run.time_to_save_ms?.p99)),
@@ -320,9 +347,12 @@ pub const METRICS: &[Metric] = &[
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];
 
-/// Returns infinity if the percentile falls among the `missing_count` arrivals that never happened.
-fn find_arrival_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64) -> Option<f64> {
-    Histograms::find_percentile(bins, missing_count, percent).or((missing_count > 0).then_some(f64::INFINITY))
+/// A percentile among the `missing_count` arrivals is censored. They rank last, so it is at least the percentile of `bins`.
+fn find_arrival_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64) -> Option<Sample> {
+    Histograms::find_percentile(bins, missing_count, percent).map(Sample::Figure).or_else(|| {
+        let lower_limit = Histograms::find_percentile(bins, 0, percent).unwrap_or(0.0);
+        (missing_count > 0).then_some(Sample::Censored { lower_limit })
+    })
 }
 
 fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
