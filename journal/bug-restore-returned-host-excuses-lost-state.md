@@ -9,7 +9,7 @@
 **Fix.** The coordinator notes the hosts that a read did not reach. A disk excuses the state only if a read of that audit missed it.
 
 **Where else.** By the code, the audits of payloads also take an unobserved validator's disk for unread. They can then report missing data instead of a lost payload, but
-never a pass. That is unchanged and was not reproduced; the evidence does not record which of their reads failed.
+never a pass. [A later fix](bug-storage-returned-host-excuses-lost-payloads.md) corrects that.
 
 **Test.** `unobserved_validator_whose_disk_was_read_excuses_no_lost_state`, which does not compile without the fix. The script passed 2 of 2 times, and so did that of
 [the false violation](bug-operator-wall-silent-hosts-false-state-lost.md).

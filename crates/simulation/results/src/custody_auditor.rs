@@ -4,7 +4,7 @@
 //! only for a payload whose holders may have fallen below W.
 
 use crate::{
-    Audit,
+    Audit, DiskTime,
     auditor::list_snapshots,
     checker::{Checker, DiskLoss, MAX_RETRIEVAL_SLOTS},
     open_frame::OpenFrame,
@@ -12,6 +12,9 @@ use crate::{
 };
 use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// An audit that is at most this many slots after its frame has read the disks of that frame.
+const MAX_TIMELY_AUDIT_SLOTS: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct CustodyAuditor {
@@ -218,6 +221,23 @@ pub(crate) fn find_early_repairs(checker: &Checker, frame: &OpenFrame) -> Option
     let unrepaired: Bitmap = checker.custody.unrepaired.iter().filter(is_unrepaired).collect();
     (unrepaired.len() < checker.custody.unrepaired.len())
         .then_some(CustodyAudit { unrepaired, lost_payloads: Vec::new() })
+}
+
+/// Returns the lost payloads of `custody` for which a read of an unobserved validator's disk is conclusive. A late audit may
+/// have read a replacement of that disk, so it shows only a loss that persists.
+pub(crate) fn list_decidable_losses(checker: &Checker, custody: &CustodyAudit, audit: &mut dyn Audit) -> Vec<Slot> {
+    if custody.lost_payloads.is_empty() || checker.list_unobserved_validators().is_empty() {
+        return Vec::new();
+    }
+    let is_timely = matches!(audit.get_disk_time(), DiskTime::Ahead(Some(time))
+        if checker.config.get_slot_at(time) < checker.next_frame_slot + MAX_TIMELY_AUDIT_SLOTS);
+    let mut is_persistent = |slot, holders: &Bitmap| {
+        let payload = checker.chain.get_proven_payload(slot);
+        payload.is_some_and(|payload| audit.get_shard_holders(payload).len() <= holders.len())
+            && !has_expired_on_disk(checker, slot, audit)
+    };
+    let losses = custody.lost_payloads.iter().filter(|(slot, holders)| is_timely || is_persistent(*slot, holders));
+    losses.map(|&(slot, _)| slot).collect()
 }
 
 /// Returns whether the disks, which may be ahead of the checker, have saved the slot that ends the custody of `slot`.

@@ -6,7 +6,7 @@ use crate::{
     attacks::list_attack_targets,
     auditor::{Auditor, read_certified_blocks},
     checker::Checker,
-    custody_auditor::{CustodyAuditor, find_early_repairs},
+    custody_auditor::{CustodyAuditor, find_early_repairs, list_decidable_losses},
     economics::list_slot_economics,
     error::WithPath,
     files::RunFiles,
@@ -235,8 +235,11 @@ impl Recorder {
             }
             let payloads: Vec<_> = self.checker.iter_retained_payloads().collect();
             for batch in payloads.chunks(HOLDINGS_BATCH_LENGTH) {
+                audit.take_unread_nodes();
                 let holdings = batch.iter().map(|&payload| (payload.slot, audit.get_shard_holders(payload)));
-                let holdings = holdings.collect();
+                let holdings: Vec<_> = holdings.collect();
+                let losses = holdings.iter().filter(|(_, holders)| holders.len() < self.checker.witness_threshold);
+                self.add_unread_disks(losses.map(|&(slot, _)| slot).collect(), audit)?;
                 self.add_audit_entry(Entry::Holdings(holdings), audit)?;
             }
             if self.options.config.custody_retention_slots.is_some() {
@@ -356,7 +359,9 @@ impl Recorder {
             self.auditor.restore_state(&self.checker, audit);
         }
         audit.check_access().with_path(RECORDING_FILE.as_ref())?;
+        audit.take_unread_nodes();
         if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
+            self.add_unread_disks(list_decidable_losses(&self.checker, &custody, audit), audit)?;
             self.add_audit_entry(Entry::Custody(custody), audit)?;
         }
         for (node, slot, requested_at, failed_at) in failed_retrievals {
@@ -399,6 +404,12 @@ impl Recorder {
             }
         }
         Ok(())
+    }
+
+    /// Records for the payloads of `slots` which disks `audit` has missed since [`Audit::take_unread_nodes`].
+    fn add_unread_disks(&mut self, slots: Vec<Slot>, audit: &mut dyn Audit) -> Result<()> {
+        let Some(nodes) = audit.take_unread_nodes().filter(|_| !slots.is_empty()) else { return Ok(()) };
+        self.add_audit_entry(Entry::UnreadDisks(slots.into_iter().map(|slot| (slot, nodes.clone())).collect()), audit)
     }
 
     /// Adds `entry` unless a read of `audit` was abandoned.

@@ -59,6 +59,9 @@ pub(crate) enum Entry {
     MaxClockOffsets(Vec<(NodeId, Nanos)>),
     /// It replaces a failed `State` if the disks of these validators, which could not be read, may have had what was missing.
     UnreadState(Bitmap),
+    /// For payloads of the next entry, the nodes whose disks its audit did not reach. For any other payload, the disk of every
+    /// unobserved validator counts as unread.
+    UnreadDisks(BTreeMap<Slot, Bitmap>),
 }
 
 /// For each slot after that of a frame, the validators whose clocks an injected offset made show it during that frame.

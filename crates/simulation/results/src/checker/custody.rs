@@ -73,7 +73,9 @@ impl Checker {
     /// Records that the shards of `holders`, which are fewer than W, were all that remained of the payload of `slot`.
     pub(super) fn add_lost_payload(&mut self, slot: Slot, holders: &Bitmap, occasion: &str) {
         let (holder_count, required_count) = (holders.len(), self.witness_threshold);
-        let unread_count = self.count_validators(|node, _| self.unobserved.contains(node) && !holders.contains(node));
+        let unread_nodes = self.unread_disks.get(&slot).unwrap_or(&self.unobserved);
+        let is_unread = |node| self.unobserved.contains(node) && unread_nodes.contains(node);
+        let unread_count = self.count_validators(|node, _| is_unread(node) && !holders.contains(node));
         if holder_count + unread_count >= required_count {
             let message = format!("the disks of {unread_count} validators could not be read {occasion}");
             self.promises.availability.add_missing_data(slot, message);

@@ -94,6 +94,8 @@ pub(crate) struct Checker {
     byzantine_faults: ByzantineFaults,
     /// Nodes whose events may be missing, because their host stopped answering.
     unobserved: Bitmap,
+    /// The preceding entry, if it is an [`Entry::UnreadDisks`].
+    unread_disks: BTreeMap<Slot, Bitmap>,
     /// Nodes that have a fault that offsets their clock by more than half a slot.
     clock_offset: Bitmap,
     /// The last slot in which a fault could keep running nodes from responding to each other in time.
@@ -154,6 +156,7 @@ impl Checker {
             byzantine: Bitmap::default(),
             byzantine_faults: ByzantineFaults::default(),
             unobserved: Bitmap::default(),
+            unread_disks: BTreeMap::new(),
             clock_offset: Bitmap::default(),
             impaired_slot: None,
             queue_drop_slot: None,
@@ -240,8 +243,10 @@ impl Checker {
                     activity.max_clock_offsets.clone_from(offsets);
                 }
             }
+            Entry::UnreadDisks(disks) => return self.unread_disks.clone_from(disks),
             Entry::End(_) | Entry::Seal(_) => {}
         }
+        self.unread_disks.clear();
     }
 
     pub fn get_progress(&self) -> Progress {

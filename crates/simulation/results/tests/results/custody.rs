@@ -160,6 +160,37 @@ fn reported_repair_counts_if_its_shard_has_expired_before_the_audit() {
 }
 
 #[test]
+fn unobserved_validator_whose_disk_was_read_excuses_no_lost_payload() {
+    for occasion in ["after the disk losses of slot 21", "at the end of the run"] {
+        for (unread_count, expected) in [(0, PromiseStatus::Violated), (1, PromiseStatus::Incomplete)] {
+            let mut run = create_run();
+            run.disks.final_holders.insert(Slot(8), create_bitmap(7..10));
+            run.disks.unread_nodes = Some(create_bitmap(0..unread_count));
+            run.add_measurement(get_time(21, 0) - 1, 0, Measurement::NodeUnobserved(NodeId(0)));
+            for node in (0..7).filter(|_| occasion.contains("losses")) {
+                run.add_measurement(get_time(21, 0), node, Measurement::DiskLost(NodeId(node)));
+            }
+            let availability = run.check().0.promises.availability;
+            assert_eq!(availability.status, expected, "{occasion}");
+            assert!(availability.first_violation.is_none_or(|finding| finding.message.contains(occasion)));
+        }
+    }
+}
+
+#[test]
+fn late_read_of_an_unobserved_disk_proves_no_loss_that_was_repaired() {
+    for (read_slot, expected_count) in [(22, 1), (60, 0)] {
+        let mut run = create_run();
+        run.disks.final_holders.insert(Slot(8), create_bitmap(1..10));
+        (run.disks.unread_nodes, run.disks.time) = (Some(Bitmap::default()), Some(get_time(read_slot, 0)));
+        run.add_measurement(get_time(21, 0) - 1, 0, Measurement::NodeUnobserved(NodeId(0)));
+        run.add_measurement(get_time(21, 0), 0, Measurement::DiskLost(NodeId(0)));
+        (1..7).for_each(|node| run.restart_node(node, 21, 21, 0, true));
+        assert_eq!(run.check().0.lost_payload_count, expected_count, "{read_slot}");
+    }
+}
+
+#[test]
 fn unobserved_validator_whose_disk_was_read_excuses_no_lost_state() {
     for (unread_count, expected) in [(0, PromiseStatus::Violated), (1, PromiseStatus::Incomplete)] {
         let mut run = Run::with_scenario(10, &"p".repeat(12), "protocol.custody_retention_slots = 40", |_, _| {});
