@@ -69,3 +69,8 @@ fn votes_that_a_restart_interrupts_are_a_stall_only_if_later_ones_are_late_too()
         assert_eq!(run.check().0.slots.marked_slots.ranges, [expected]);
     }
 }
+
+#[test]
+fn loss_of_no_messages_extends_no_marks() {
+    assert_eq!(list_marked_ranges(create_run("kind = 'loss', amount = '0%'"), FailureKind::NodeExit, 7), [(6, 9)]);
+}

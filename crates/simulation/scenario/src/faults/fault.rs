@@ -44,7 +44,7 @@ pub(super) struct Fault {
     settings: Arc<FaultSettings>,
     /// Whether each repetition selects its nodes anew.
     is_redrawn: bool,
-    /// False for a selection such as `random:0`, with which the fault does nothing.
+    /// False for a selection such as `random:0` or a `loss` of 0%, with which the fault does nothing.
     pub has_nodes: bool,
 }
 
@@ -120,6 +120,7 @@ impl Fault {
         };
         let has_nodes = match &effect {
             Effect::Validator { validators: nodes } | Effect::Node { nodes, .. } => !nodes.is_empty(),
+            Effect::Network(NetworkRule { effect: NetworkEffect::Loss { parts_per_billion: 0 }, .. }) => false,
             Effect::Network(NetworkRule { node_groups: Some(groups), .. }) if !timing.is_per_slot => {
                 groups.iter().any(|group| *group != groups[0])
             }
