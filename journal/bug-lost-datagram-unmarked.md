@@ -19,7 +19,7 @@ We rejected sequence numbers: relays rotate, so a pair's next datagram can come 
 | No cut; `crash`, `pause`, `partition`, `delay` and `clock-offset` faults | Not run | 0 of 70 slots |
 
 **Where else.** A datagram that a full receive buffer drops is found too, but not between the nodes of one host. TCP turns a cut into a delay, which counts as the host's.
-A loss goes unnoticed if its sender or recipient ends before the count, or if a second short cut loses the count. With slots of under about 100 ms, the count can follow the final row.
+A loss goes unnoticed if its sender or recipient [ends before the count](bug-marks-lost-datagram-before-restart-unmarked.md), or if a second short cut loses the count. With slots of under about 100 ms, the count can follow the final row.
 
 **Tests.** `cut_of_100_ms_is_a_loss_in_its_slot` replaces `cut_of_100_ms_marks_its_slot`, which required this of the heartbeats.
 `only_a_datagram_that_a_running_recipient_lacks_on_a_modelled_link_is_a_loss` has the cases that mark nothing. Neither compiles without the fix.

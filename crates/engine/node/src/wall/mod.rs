@@ -30,6 +30,8 @@ pub struct WallLoop {
     timer: WakeTimer,
     /// A Unix time.
     timer_expiry: Nanos,
+    /// When the next datagram counts are due.
+    count_time: Option<Nanos>,
     received: Vec<Received>,
 }
 
@@ -74,7 +76,6 @@ impl EventLoop for WallLoop {
             if driver.has_handled_deadline {
                 self.transport.expire_connections(horizon, &mut self.received);
                 self.queue_received_messages(driver);
-                self.transport.queue_datagram_counts(horizon);
                 self.transport.loss_detector.expire_counts(horizon);
                 if self.transport.take_host_drop() {
                     log_message_loss(driver, driver.clock.get_time());
@@ -96,6 +97,7 @@ impl WallLoop {
             control: ControlPipe::open()?,
             timer: WakeTimer::new().context("cannot create a timer")?,
             timer_expiry: 0,
+            count_time: None,
             received: Vec::new(),
         })
     }
@@ -107,6 +109,10 @@ impl WallLoop {
                 driver.process.api.get_counters().dropped_messages.inc_by(1);
             }
         }
+        if self.count_time.take_if(|time| *time <= now).is_some() {
+            self.transport.queue_datagram_counts(now);
+        }
+        self.count_time = self.count_time.or_else(|| self.transport.loss_detector.find_next_count_time(now));
         self.transport.send_queued_messages(now);
         Ok(())
     }
@@ -114,7 +120,7 @@ impl WallLoop {
     /// Sleeps until an item is due or a descriptor is ready, and reads the sockets. Returns whether each descriptor is ready.
     fn wait_for_work(&mut self, driver: &mut Driver, now: Nanos) -> io::Result<Vec<bool>> {
         let send_time = self.transport.get_pacing_delay().map_or(Nanos::MAX, |delay| now + delay);
-        let wake_time = driver.queue.get_wake_time().min(send_time);
+        let wake_time = driver.queue.get_wake_time().min(send_time).min(self.count_time.unwrap_or(Nanos::MAX));
         let should_block = wake_time > now && !self.control.has_buffered_command();
         let expiry = clock::convert_to_unix(wake_time);
         if should_block && expiry != self.timer_expiry {

@@ -1,7 +1,7 @@
 //! Finds the datagrams that the real network between two hosts has lost.
 //!
-//! Sender and recipient count them by the slot of their modelled arrival, and the sender then sends its count. A sequence
-//! number would show a loss only with the pair's next datagram, which can be many slots later.
+//! Sender and recipient count them by the quarter slot of their modelled arrival, and the sender then sends its count. A
+//! sequence number would show a loss only with the pair's next datagram, which can be many slots later.
 
 use super::frame::Frame;
 use crate::TransportKey;
@@ -10,6 +10,8 @@ use bytes::Bytes;
 use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, SECOND, TransportModel};
 use std::{collections::BTreeMap, net::SocketAddr};
 
+/// The counts of a slot up to its deadline are compared before the slot is saved. A later restart does not mark it.
+const PERIODS_PER_SLOT: Nanos = 4;
 /// A count follows its last datagram by this time. A cut that loses both is long enough for the hosts' heartbeats.
 const COUNT_DELAY: Nanos = 200 * MILLISECOND;
 /// A node that continues has read what filled its sockets after this time.
@@ -17,12 +19,12 @@ const DRAIN_DURATION: Nanos = SECOND;
 /// A recipient keeps its counts for this time plus three slots.
 const COUNT_RETENTION: Nanos = 5 * SECOND;
 
-/// The datagrams from one node to another whose modelled arrival is in one slot.
+/// The datagrams from one node to another whose modelled arrival is in one period.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct DatagramCount {
     from: NodeId,
     to: NodeId,
-    slot_start: Nanos,
+    period_start: Nanos,
     first_sent_at: Nanos,
     last_sent_at: Nanos,
     count: u64,
@@ -32,12 +34,13 @@ pub struct LossDetector {
     node: NodeId,
     key: [u8; 32],
     slot_duration: Nanos,
+    period_duration: Nanos,
     /// Whether the datagrams to and from each node are counted.
     is_counted: Vec<bool>,
-    /// Both are keyed by the start of the slot and the peer.
+    /// Both are keyed by the start of the period and the peer.
     sent_counts: BTreeMap<(Nanos, NodeId), DatagramCount>,
     received_counts: BTreeMap<(Nanos, NodeId), u64>,
-    /// `received_counts` no longer has the slots that start before this time.
+    /// `received_counts` no longer has the periods that start before this time.
     expired_time: Nanos,
     /// The senders' counts that exceeded the received ones.
     deficits: Vec<DatagramCount>,
@@ -53,6 +56,7 @@ impl LossDetector {
             node,
             key: blake3::derive_key("slotsim datagram count 1", &[key.0, config.chain_id.0].concat()),
             slot_duration: config.timing.slot_duration,
+            period_duration: config.timing.slot_duration / PERIODS_PER_SLOT,
             is_counted: addresses.iter().map(is_counted).collect(),
             sent_counts: BTreeMap::new(),
             received_counts: BTreeMap::new(),
@@ -61,27 +65,38 @@ impl LossDetector {
         }
     }
 
-    fn find_slot_start(&self, peer: NodeId, arrival: Nanos) -> Option<Nanos> {
-        self.is_counted[peer.as_usize()].then(|| arrival.saturating_sub(arrival.rem_euclid(self.slot_duration)))
+    fn find_period_start(&self, peer: NodeId, arrival: Nanos) -> Option<Nanos> {
+        self.is_counted[peer.as_usize()].then(|| self.get_period_start(arrival))
+    }
+
+    fn get_period_start(&self, time: Nanos) -> Nanos {
+        time.saturating_sub(time.rem_euclid(self.slot_duration) % self.period_duration)
+    }
+
+    /// Returns the first time after `now` at which the counts of a further period are due, unless there are no counts.
+    pub fn find_next_count_time(&self, now: Nanos) -> Option<Nanos> {
+        (!self.sent_counts.is_empty())
+            .then(|| self.get_period_start(now - COUNT_DELAY) + self.period_duration + COUNT_DELAY)
     }
 
     pub fn count_sent_datagram(&mut self, to: NodeId, arrival: Nanos, now: Nanos) {
-        let Some(slot_start) = self.find_slot_start(to, arrival) else { return };
-        let first = DatagramCount { from: self.node, to, slot_start, first_sent_at: now, last_sent_at: now, count: 0 };
-        let sent = self.sent_counts.entry((slot_start, to)).or_insert(first);
+        let Some(period_start) = self.find_period_start(to, arrival) else { return };
+        let first =
+            DatagramCount { from: self.node, to, period_start, first_sent_at: now, last_sent_at: now, count: 0 };
+        let sent = self.sent_counts.entry((period_start, to)).or_insert(first);
         (sent.count, sent.last_sent_at) = (sent.count + 1, now);
     }
 
     pub fn count_received_datagram(&mut self, from: NodeId, arrival: Nanos) {
-        if let Some(slot_start) = self.find_slot_start(from, arrival) {
-            *self.received_counts.entry((slot_start, from)).or_default() += 1;
+        if let Some(period_start) = self.find_period_start(from, arrival) {
+            *self.received_counts.entry((period_start, from)).or_default() += 1;
         }
     }
 
     /// Removes the counts that are due at `now`, and returns the frame of each with its recipient.
     pub fn take_count_frames(&mut self, now: Nanos) -> Vec<(NodeId, Frame)> {
-        let ended_slots = ..(now - self.slot_duration, NodeId(0));
-        let counts = self.sent_counts.extract_if(ended_slots, |_, sent| sent.last_sent_at + COUNT_DELAY <= now);
+        let ended_periods = ..(now - self.period_duration, NodeId(0));
+        let counts = self.sent_counts.extract_if(ended_periods, |_, sent| sent.last_sent_at + COUNT_DELAY <= now);
         let encode_count = |(_, sent): (_, DatagramCount)| {
             let encoding = borsh::to_vec(&sent).expect("writing to a Vec cannot fail");
             let mac = Bytes::copy_from_slice(blake3::keyed_hash(&self.key, &encoding).as_bytes());
@@ -96,8 +111,8 @@ impl LossDetector {
             && let Ok(sent) = DatagramCount::try_from_slice(encoding)
             && blake3::keyed_hash(&self.key, encoding) == *mac
             && sent.to == self.node
-            && sent.slot_start >= self.expired_time
-            && self.received_counts.get(&(sent.slot_start, sent.from)) < Some(&sent.count)
+            && sent.period_start >= self.expired_time
+            && self.received_counts.get(&(sent.period_start, sent.from)) < Some(&sent.count)
         {
             self.deficits.push(sent);
         }
@@ -108,11 +123,11 @@ impl LossDetector {
         self.received_counts = self.received_counts.split_off(&(self.expired_time, NodeId(0)));
     }
 
-    /// Returns the start of the first slot with a loss that was found since the previous call. The node last started or
+    /// Returns the start of the first period with a loss that was found since the previous call. The node last started or
     /// continued at `running_since`, and its outage explains the losses before that.
     pub fn take_loss_time(&mut self, running_since: Nanos) -> Option<Nanos> {
         let losses = self.deficits.drain(..).filter(|sent| sent.first_sent_at >= running_since + DRAIN_DURATION);
-        losses.map(|sent| sent.slot_start).min()
+        losses.map(|sent| sent.period_start).min()
     }
 }
 
@@ -136,11 +151,40 @@ mod tests {
         let (time, running_since) = (config.get_slot_start(Slot(10)) + 5, config.get_slot_start(Slot(start_slot)));
         (0..3).for_each(|_| sender.count_sent_datagram(NodeId(1), time, time));
         (0..received_count).for_each(|_| recipient.count_received_datagram(NodeId(0), time));
-        assert!(sender.take_count_frames(config.get_observation_deadline(Slot(10))).is_empty());
+        assert!(sender.take_count_frames(time + COUNT_DELAY).is_empty());
         let now = config.get_observation_deadline(Slot(count_slot));
         recipient.expire_counts(now);
         sender.take_count_frames(now).into_iter().for_each(|(_, frame)| recipient.compare_count(&frame.0.concat()));
         recipient.take_loss_time(running_since).map(|time| config.get_slot_at(time).0)
+    }
+
+    /// Returns whether the recipient learns of a datagram that is lost `loss_offset` into slot 10, if its sender ends at `end_offset`.
+    fn is_loss_found(loss_offset: Nanos, end_offset: Nanos) -> bool {
+        let config = Config::new_uniform(2, 1);
+        let addresses = [1, 2, 2].map(|host| SocketAddr::from(([127, 0, 0, host], 1)));
+        let [mut sender, mut recipient] =
+            [0, 1].map(|node| LossDetector::new(&config, NodeId(node), &addresses, TransportKey([1; 32])));
+        let [mut now, end_time] = [loss_offset, end_offset].map(|offset| config.get_slot_start(Slot(10)) + offset);
+        sender.count_sent_datagram(NodeId(1), now, now);
+        while let Some(time) = sender.find_next_count_time(now).filter(|&time| time < end_time) {
+            now = time;
+            sender.take_count_frames(now).into_iter().for_each(|(_, frame)| recipient.compare_count(&frame.0.concat()));
+        }
+        recipient.take_loss_time(0).is_some_and(|time| config.get_slot_at(time) == Slot(10))
+    }
+
+    #[test]
+    fn loss_before_the_deadline_is_found_within_its_slot() {
+        for offset in [0, 299, 300, 840, 899] {
+            assert!(is_loss_found(offset * MILLISECOND, 1200 * MILLISECOND), "{offset} ms");
+        }
+    }
+
+    /// Open: journal/bug-marks-lost-datagram-before-restart-unmarked.md
+    #[test]
+    #[should_panic(expected = "the count ended with its sender")]
+    fn loss_is_found_if_its_sender_ends_right_after_it() {
+        assert!(is_loss_found(840 * MILLISECOND, 950 * MILLISECOND), "the count ended with its sender");
     }
 
     #[test]

@@ -88,7 +88,7 @@ impl Transport {
         }
     }
 
-    /// Queues the due counts of [`LossDetector`], behind every datagram that they count. Call it about once a slot.
+    /// Queues the due counts of [`LossDetector`], behind every datagram that they count.
     pub fn queue_datagram_counts(&mut self, now: Nanos) {
         for (to, frame) in self.loss_detector.take_count_frames(now) {
             self.datagrams.queue_frame(self.addresses[to.as_usize()], frame, false);
