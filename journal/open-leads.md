@@ -2,5 +2,4 @@
 
 Independent tests by models saw these once, or read them from the code, during the work on 0.5.0. None has a test yet.
 
-- One wall-clock run on several hosts under client load exited without a request. [Twelve runs](lead-wall-clock-run-exits.md) did not repeat it.
 - While the chain is halted, the audit of a lost payload may [take the disks of a host that has returned for unread](bug-restore-returned-host-excuses-lost-state.md), and report missing data instead of the violation.

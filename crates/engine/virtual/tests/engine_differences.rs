@@ -99,3 +99,16 @@ fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {
         assert!(rejected_row.is_none(), "factor {factor}: {rejected_row:?}");
     }
 }
+
+/// Open: journal/bug-marks-packet-loss-changes-unmarked-slots.md
+#[test]
+#[should_panic(expected = "a restart changes much later outcomes")]
+fn outcomes_under_packet_loss_do_not_depend_on_earlier_messages() {
+    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '1', slots = '5' }"].map(|crash| {
+        list_outcomes(&format!(
+            "seed = 88\nslots = 36\nvalidators.count = 4\nbuilders.count = 1\npayload.size = '300kB'\nprover.cost = '2ms'\n\
+             network = {{ time_scale = 3, packet_loss = '1%' }}\nfaults = [{crash}]"
+        ))
+    });
+    assert!(undisturbed[12..] == restarted[12..], "a restart changes much later outcomes");
+}
