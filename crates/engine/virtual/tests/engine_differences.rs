@@ -81,6 +81,7 @@ fn restart_changes_later_outcomes_only_under_message_loss() {
                  faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
             ))
         });
+        assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven), "seed {seed} loses no slot");
         differing_slots.extend((7..=120).filter(|slot| undisturbed[slot - 1] != restarted[slot - 1]));
     }
     assert!(differing_slots.iter().all(|slot| (19..=101).contains(slot)), "slots {differing_slots:?} differ");
