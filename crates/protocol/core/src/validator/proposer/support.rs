@@ -91,7 +91,16 @@ impl<'a> BidAssessment<'a> {
             || (self.parent.view == View::Timely
                 && !self.follower.chain.tree.has_proving_child(self.parent.reference, self.slot))
             || ((config.has_small_proofs() || self.parent.proof.is_some())
-                && (self.follower.payloads.get_payload(&payload).is_some() || self.can_quorum_have_shards(context)))
+                && (self.follower.payloads.get_payload(&payload).is_some()
+                    || (self.can_quorum_have_shards(context) && !self.has_shard_supply_failed(config))))
+    }
+
+    /// Returns whether a `proven` block has failed, and a quorum needs `late` validators. Bids and arrival times then show
+    /// no source of shards, because nodes that lacked the parent's certificate for two slots have evicted its payload.
+    fn has_shard_supply_failed(&self, config: &Config) -> bool {
+        self.parent.reference.slot + 2 < self.slot
+            && self.follower.chain.tree.has_proving_child(self.parent.reference, self.slot)
+            && self.get_viewers(View::Late).len() + config.get_quorum() > config.validator_count as usize
     }
 
     pub fn is_presumed_timely(&self, config: &Config) -> bool {
