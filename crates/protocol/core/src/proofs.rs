@@ -48,6 +48,11 @@ pub fn tracks_holders(config: &Config) -> bool {
     config.gossip.mode == GossipMode::Whole && config.has_gossiped_proofs() && config.has_builder_majority()
 }
 
+/// Returns the proof of which `message` is a copy or a gossip chunk.
+pub fn find_carried_proof(message: &Message) -> Option<&Arc<Proof>> {
+    if let Message::ProofGossip(gossip) = message { gossip.proof.as_ref() } else { message.get_proof() }
+}
+
 /// F6: spares the recipients of proofs in the outputs after `first_index` a relay's second copy.
 pub fn record_recipients(context: &Context, chain: &mut Chain, first_index: usize) {
     if !tracks_holders(context.config) {
@@ -55,8 +60,7 @@ pub fn record_recipients(context: &Context, chain: &mut Chain, first_index: usiz
     }
     for output in &context.outputs[first_index..] {
         let Output::Send { to, message } = output else { continue };
-        let proof =
-            if let Message::ProofGossip(gossip) = message { gossip.proof.as_ref() } else { message.get_proof() };
+        let proof = find_carried_proof(message);
         if let Some(entry) = proof.and_then(|proof| chain.tree.find_entry_mut(&proof.claim.block)) {
             entry.forwarding.holders.insert(*to);
         }

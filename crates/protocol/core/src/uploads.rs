@@ -4,6 +4,7 @@
 //! together, those messages would keep a home uplink busy for longer than the delay bound, and the samples, observations
 //! and blocks that share their queue would wait behind them.
 
+use crate::proofs;
 use slotsim_types::{
     Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, PACKET_BYTES, Priority, Slot, Timer,
 };
@@ -97,7 +98,7 @@ impl UploadQueue {
     }
 
     fn send_message(&mut self, context: &mut Context, peer: NodeId, message: Message) {
-        self.burst_duration += get_upload_time(context, &message);
+        self.burst_duration += get_upload_time(context, &message) + get_idle_time(context, &message);
         context.send(peer, message);
     }
 
@@ -143,6 +144,16 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
 
 fn is_shard_of(message: &Message, slot: Slot) -> bool {
     matches!(message, Message::Shard(shard) if shard.payload.slot == slot)
+}
+
+/// Returns the pause after `message`. A connection in slow start sends below the uplink's rate, and under `whole` gossip a
+/// block would wait behind that backlog. It drains between the copies of a proof that the next slot's prevotes no longer need.
+fn get_idle_time(context: &Context, message: &Message) -> Nanos {
+    let config = context.config;
+    let is_stale = matches!(config.gossip.mode, GossipMode::Whole)
+        && proofs::find_carried_proof(message)
+            .is_some_and(|proof| context.now > config.get_prevote_deadline(proof.claim.block.slot + 1));
+    if is_stale { config.timing.round_to_tick(get_upload_time(context, message) / 2) } else { 0 }
 }
 
 /// Includes the packet headers under `whole` gossip. Otherwise they would accumulate in the uplink's queue for as long as
