@@ -152,8 +152,19 @@ impl RunDirectory {
         Ok(RecordingReader::open(&self.path.join(RECORDING_FILE))?.1.config)
     }
 
-    /// Reads `slots.csv`, ignoring an unterminated last line, which a running or killed run may leave.
+    /// Returns the rows of `slots.csv` in order of slot, also if a spreadsheet has sorted the file. Fails on a gap or a duplicate.
     pub fn read_rows(&self) -> Result<Vec<SlotRow>> {
+        let mut rows = self.read_rows_in_file_order()?;
+        rows.sort_by_key(|row| row.slot);
+        if let Some((slot, row)) = (1..).zip(&rows).find(|(slot, row)| row.slot != *slot) {
+            let message = format!("a row is missing or repeated: expected slot {slot}, found slot {}", row.slot);
+            return Err(message).with_path(&self.path.join(SLOTS_CSV_FILE));
+        }
+        Ok(rows)
+    }
+
+    /// Reads `slots.csv`, ignoring an unterminated last line, which a running or killed run may leave.
+    pub(crate) fn read_rows_in_file_order(&self) -> Result<Vec<SlotRow>> {
         let path = self.path.join(SLOTS_CSV_FILE);
         let bytes = fs::read(&path).with_path(&path)?;
         let length = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);

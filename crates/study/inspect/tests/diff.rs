@@ -37,3 +37,28 @@ fn truncated_table_is_an_error() {
     fs::write(run.path().join(SLOTS_CSV_FILE), "").unwrap();
     assert!(format!("{:#}", compare_runs([run.path(); 2]).unwrap_err()).contains("has 0 rows; expected 22"));
 }
+
+/// Applies `edit` to the lines of `slots.csv` that follow its header.
+fn edit_rows(run: &TempDir, edit: impl Fn(&mut [&str])) {
+    let path = run.path().join(SLOTS_CSV_FILE);
+    let text = fs::read_to_string(&path).unwrap();
+    let mut lines: Vec<_> = text.lines().collect();
+    edit(&mut lines[1..]);
+    fs::write(path, lines.join("\r\n") + "\r\n").unwrap();
+}
+
+#[test]
+fn row_order_is_no_difference() {
+    let (baseline, run) = (create_run(), create_run());
+    let expected = compare_runs([baseline.path(), run.path()]).unwrap();
+    edit_rows(&run, |rows| rows.reverse());
+    assert_eq!(compare_runs([baseline.path(), run.path()]).unwrap(), expected);
+}
+
+#[test]
+fn duplicate_row_is_an_error() {
+    let run = create_run();
+    edit_rows(&run, |rows| rows[4] = rows[3]);
+    let error = format!("{:#}", compare_runs([run.path(); 2]).unwrap_err());
+    assert!(error.contains("expected slot 5, found slot 4"), "{error}");
+}

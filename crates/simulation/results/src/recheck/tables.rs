@@ -39,7 +39,7 @@ impl FileCheck<'_> {
     pub(super) fn read_table(&self) -> Result<(csv::StringRecord, Vec<SlotRow>)> {
         let path = self.directory.get_path().join(SLOTS_CSV_FILE);
         let columns = csv::Reader::from_path(&path).with_path(&path)?.headers().with_path(&path)?.clone();
-        Ok((columns, self.directory.read_rows()?))
+        Ok((columns, self.directory.read_rows_in_file_order()?))
     }
 
     pub(super) fn compare_parquet(&mut self) {
