@@ -100,3 +100,17 @@ test("a sweep says that a run with a violation exceeded the fault model", async 
     assert.match((await downloadLines(page, "violations")).join("\n"), /,fault_model_exceeded_in_slot\n.*,11$/m);
   });
 });
+
+test("a plot names the points whose arrival percentile is unknown", async () => {
+  const fault = '{ kind = "partition", slots = "3", groups = [{ validators = "0" }] }';
+  writeScenario("unknown.toml", "slots = 10", `faults = [${fault}]`);
+  runSlotsim(0, "sweep unknown.toml --vary faults.0.slots=3,3-6 --seeds 1 --output unknown");
+  await inspectPage(getReportUrl("unknown"), async (page) => {
+    assert.match(await page.textContent("#block_p99_ms"), /Not plotted .*: faults.0.slots = 3-6\. .*never happened/);
+    assert.doesNotMatch(await page.textContent("#noop_percent"), /Not plotted/);
+  });
+  await inspectPage(`${getReportUrl("unknown")}#compare=faults.0.slots`, async (page) => {
+    assert.match(await page.textContent("#block_p99_ms"), /No pair of runs has a value/);
+    assert.doesNotMatch(await page.textContent("#noop_percent"), /Not plotted/);
+  });
+});

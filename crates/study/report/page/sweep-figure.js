@@ -15,6 +15,19 @@ function listSeries(axis, entries) {
   return series.filter(({ data }) => data.length > 0);
 }
 
+const MAX_NAMED_POINTS = 3;
+
+/** Returns a note on `points`, which have finished runs and no value of `metric`, or undefined if there are none. */
+function describeOmittedPoints({ axes }, metric, points) {
+  if (points.length === 0) return undefined;
+  const names = points.slice(0, MAX_NAMED_POINTS).map(({ labels }) => describePoint(axes, labels));
+  if (points.length > names.length) names.push(`and ${points.length - names.length} more`);
+  const cause = metric.title.includes("arrival")
+    ? " A percentile is unknown if, in any run, it falls among the arrivals that never happened."
+    : "";
+  return `Not plotted for lack of a value: ${names.join("; ")}.${cause}`;
+}
+
 /**
  * `view` has the axis of each role, the `points` that match the fixed keys, and a `subtitle` that names those. With a
  * `compared` axis, the plot shows the differences from its first value.
@@ -28,13 +41,17 @@ function createMetricFigure(sweep, metricIndex, view) {
     .map((point) => ({ point, row: createRow(sweep, point, metricIndex, compared) }))
     .filter(({ row }) => row?.run_count > 0);
   const title = compared ? `${metric.title}: difference from ${compared.labels[0]}` : metric.title;
-  if (entries.length === 0)
-    return createFigureFrame(
-      { id: metric.name, title, placeholder: compared ? "No pair of runs has a value." : "No run has a value." },
-      null,
-    );
-
   const points = entries.map(({ point }) => point);
+  const omittedPoints = [...d3.difference(view.points, points)].filter(
+    ({ runs, differences }) => runs.length > 0 && (!compared || differences[compared.index]),
+  );
+  const caption = describeOmittedPoints(sweep, metric, omittedPoints);
+  if (entries.length === 0) {
+    const hasRunValue = omittedPoints.some(({ runs }) => runs.some(({ values }) => values[metricIndex] !== null));
+    const placeholder = hasRunValue ? caption : compared ? "No pair of runs has a value." : "No run has a value.";
+    return createFigureFrame({ id: metric.name, title, placeholder }, null);
+  }
+
   const axis = x.unit === null ? createCategoryAxis(x, points) : createQuantityAxis(x, points);
   const grid = layOutPanels(view.panels, points, axis.minWidth);
   const { scale, ticks, tickHeight } = axis.fitToWidth(grid.panelWidth);
@@ -75,12 +92,23 @@ function createMetricFigure(sweep, metricIndex, view) {
     `${compared ? describeComparison(compared) : "Means over seeds"}, with 95% confidence intervals.`,
     compared && DIFFERENCE_NOTE,
     entries.some(isPartial) && "Hollow points lack seeds.",
+    caption,
   ]
     .filter(Boolean)
     .join(" ");
   const [marginBottom, lineHeight] = [tickHeight + 32, LINE_HEIGHT / FONT_SIZE];
   return createFigure(
-    { id: metric.name, title, subtitle, exportNote, rows, legend, isWide: grid.isWide, hasProtocolTimes: true },
+    {
+      id: metric.name,
+      title,
+      subtitle,
+      caption,
+      exportNote,
+      rows,
+      legend,
+      isWide: grid.isWide,
+      hasProtocolTimes: true,
+    },
     () => ({
       height: grid.height + marginBottom,
       marginTop: grid.titleHeight,
