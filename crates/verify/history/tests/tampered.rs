@@ -344,3 +344,32 @@ fn rejects_the_denial_of_an_executed_transfer() {
         assert_eq!(check_default(&entries).get_exit_status(), expected_status);
     }
 }
+
+#[test]
+fn node_that_catches_up_as_the_run_ends_is_missing_data() {
+    let create_status = |is_caught_up, saved_slot| {
+        (Request::Status, Response::Status { is_caught_up, ready: false, slot: 12, run_time_ms: None, saved_slot })
+    };
+    let create_refusal = |code| (Request::Range { from: 1, limit: 4 }, create_error(503, code));
+    let (syncing, caught_up) = (create_status(false, 2), create_status(true, LAST_SLOT));
+    for (answers, expected_status) in [
+        (vec![&syncing, &caught_up], 3),
+        (vec![&create_refusal("not_ready"), &caught_up], 3),
+        (vec![&syncing, &create_status(true, FINAL_SLOT - 1)], 1),
+        (vec![&syncing, &caught_up, &syncing], 1),
+        (vec![&caught_up, &create_refusal("not_ready"), &caught_up], 1),
+        (vec![&create_refusal("disk_error"), &caught_up], 1),
+    ] {
+        let mut entries = edit_operations(|operation| {
+            if operation.node == 2 && matches!(operation.request, Request::Status | Request::Range { .. }) {
+                operation.response = Response::Disconnected;
+            }
+        });
+        for (slot, (request, response)) in (12..).zip(&answers) {
+            entries.push(create_operation(slot, 2, request.clone(), response.clone()));
+        }
+        let report = check_default(&entries);
+        assert_eq!(report.get_exit_status(), expected_status, "{answers:?}: {report}");
+        assert_eq!(report.verdicts[&Recovery].violation_count > 0, expected_status == 1, "{answers:?}: {report}");
+    }
+}

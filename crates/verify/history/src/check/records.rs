@@ -125,7 +125,12 @@ pub fn check_recovery(history: &History, verdict: &mut Verdict) {
         return verdict.report_missing_data("the history has no final audit".into());
     };
     let (mut served_slots, mut caught_up_nodes) = (HashMap::<u32, HashSet<u64>>::new(), HashSet::new());
+    // When each node first reported that it is caught up to `final_slot`.
+    let mut catch_up_times_us = HashMap::<u32, u64>::new();
     for operation in iter_operations(entries) {
+        if operation.response.get_caught_up_slot() >= Some(final_slot) {
+            catch_up_times_us.entry(operation.node).or_insert(operation.end_us);
+        }
         let slots = operation.get_records().iter().map(|record| record.slot);
         served_slots.entry(operation.node).or_default().extend(slots.filter(|slot| (1..=final_slot).contains(slot)));
         if operation.response.get_caught_up_slot().is_some() {
@@ -145,7 +150,13 @@ pub fn check_recovery(history: &History, verdict: &mut Verdict) {
         }
         _ => false,
     };
-    let late_operations = iter_operations(entries).filter(|operation| operation.start_us > deadline_us);
+    // A node that caught up afterwards no longer lags, although the run may have ended before it served its records.
+    let is_outdated = |operation: &Operation| {
+        operation.get_error_code() != Some("disk_error")
+            && catch_up_times_us.get(&operation.node).is_some_and(|&time_us| operation.start_us < time_us)
+    };
+    let late_operations =
+        iter_operations(entries).filter(|operation| operation.start_us > deadline_us && !is_outdated(operation));
     let lagging_nodes: HashSet<u32> = late_operations.filter(is_lagging).map(|operation| operation.node).collect();
     for node in 0..history.genesis.validator_count + history.genesis.builder_count {
         let (served_count, is_caught_up) =
