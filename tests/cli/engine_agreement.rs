@@ -31,3 +31,19 @@ fn split_view_of_a_large_proof_makes_only_its_recipients_timely() {
     faults = [{ kind = "split-view", slots = "2", recipients = 1 }, { kind = "split-view", slots = "5", recipients = 5 }]"#;
     assert_timely_counts(settings, [7, 1, 7, 7, 5, 7, 7, 7]);
 }
+
+#[test]
+fn messages_after_the_deadline_count_toward_their_own_slot() {
+    for option in ["--engine virtual", "--clock fast"] {
+        let workspace = Workspace::new(4, "trace = {}\nfaults = [{ kind = 'withhold-proof', slots = '2' }]");
+        let rows = workspace.assert_promises_hold(&workspace.execute(&format!("run small.toml --output out {option}")));
+        let trace = std::fs::read_to_string(workspace.get_path("out/trace.jsonl")).unwrap();
+        let events = trace.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        let sends = events.filter(|event| event["event"] == "message_sent" && event["to"] != event["node"]);
+        let send_slots: Vec<_> = sends.map(|event| event["time_ms"].as_f64().unwrap() as u64 / 500).collect();
+        for row in &rows {
+            let send_count = send_slots.iter().filter(|&&slot| slot == row.slot).count();
+            assert_eq!(row.messages, send_count as u64, "messages of slot {} with {option}", row.slot);
+        }
+    }
+}

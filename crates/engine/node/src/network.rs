@@ -211,11 +211,20 @@ impl Network {
 
     /// Returns what the node has sent, and what its full queues have dropped, since the previous call.
     pub fn take_traffic(&mut self) -> impl Iterator<Item = Measurement> + use<> {
-        let (byte_count, message_count) =
-            (mem::take(&mut self.sent_byte_count), mem::take(&mut self.sent_message_count));
         let (node, drops) = (self.node, mem::take(&mut self.queue_drop_counts).into_iter());
         drops
             .map(move |(retrieval_slot, message_count)| Measurement::QueueDrops { node, retrieval_slot, message_count })
-            .chain([Measurement::Traffic { byte_count, message_count }])
+            .chain([self.take_sent_counts()])
+    }
+
+    pub fn has_sent_counts(&self) -> bool {
+        self.sent_message_count > 0
+    }
+
+    /// Returns the part of [`Network::take_traffic`] that counts what the node has sent.
+    pub fn take_sent_counts(&mut self) -> Measurement {
+        let (byte_count, message_count) =
+            (mem::take(&mut self.sent_byte_count), mem::take(&mut self.sent_message_count));
+        Measurement::Traffic { byte_count, message_count }
     }
 }

@@ -13,13 +13,15 @@ use std::mem;
 const TRIM_INTERVAL_SLOTS: u64 = 64;
 
 impl Driver<'_> {
-    /// Does nothing unless a deadline was handled since the previous call.
+    /// Only logs late traffic unless a deadline was handled since the previous call.
     pub fn run_maintenance(&mut self) -> Result<(), NodeError> {
         if !mem::take(&mut self.has_handled_deadline) {
+            self.log_late_traffic();
             return Ok(());
         }
         let (config, id, now) = (&self.process.config, self.process.id, self.now);
-        let is_trim_due = (config.get_slot_at(now).0 + u64::from(id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
+        self.maintenance_slot = config.get_slot_at(now);
+        let is_trim_due = (self.maintenance_slot.0 + u64::from(id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
         if config.is_validator(id) && (mem::take(&mut self.has_rebuilt) || is_trim_due) {
             sys::release_freed_memory();
         }
@@ -41,6 +43,15 @@ impl Driver<'_> {
         }
         self.log_complete_custody();
         Ok(())
+    }
+
+    /// What the node sends after a slot's deadline would otherwise count toward the next slot.
+    fn log_late_traffic(&mut self) {
+        let process = &mut *self.process;
+        if process.network.has_sent_counts() && process.config.get_slot_at(self.now) == self.maintenance_slot {
+            let measurement = process.network.take_sent_counts();
+            self.log_measurement(measurement);
+        }
     }
 
     /// A checker that is far behind cannot find the shards on the disk, because they have expired by then.

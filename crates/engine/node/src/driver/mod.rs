@@ -73,6 +73,8 @@ pub struct Driver<'process> {
     /// When the node last started or continued. Whatever fell due before happens then.
     pub resume_time: Nanos,
     pub has_handled_deadline: bool,
+    /// The true slot in which the work after a deadline last ran.
+    maintenance_slot: Slot,
     /// The buffers of a rebuild may have been freed since the last release of memory.
     has_rebuilt: bool,
     /// What clients were last told.
@@ -111,6 +113,7 @@ impl<'process> Driver<'process> {
             now: Nanos::MIN,
             resume_time: Nanos::MIN,
             has_handled_deadline: false,
+            maintenance_slot: Slot::GENESIS,
             has_rebuilt: false,
             latest_due: Nanos::MIN,
             host_delays: HostDelays::default(),
