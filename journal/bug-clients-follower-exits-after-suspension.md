@@ -10,6 +10,7 @@
 
 **Where else.** The stall timeout also counts a suspension, but only makes the client switch node.
 
-**Test.** Only the finder's script, because the project's tests do not install the example's dependencies. It passed 2 of 2 times.
+**Test.** `test_continues_after_a_suspension_longer_than_the_run_timeout` uses a simulated clock and mocks of the example's dependencies, and fails without the fix.
+Its twin requires the exit after 60 s of silence. The finder's script passed 2 of 2 times.
 
 **Cost.** None.
