@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use slotsim_report::REPORT_FILE;
 use slotsim_results::{
-    Error, LOCK_FILE, MANIFEST_FILE, RECORDING_FILE, SCENARIO_FILE, SLOTS_CSV_FILE, TRACE_FILE, lock_directory,
+    Error, LOCK_FILE, MANIFEST_FILE, RECORDING_FILE, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE, TRACE_FILE,
+    lock_directory,
 };
 
 const BUNDLE_FILE: &str = "bundle.json";
@@ -26,6 +27,15 @@ const SETUP_FILES: [&str; 8] = [
 
 /// A run on several hosts creates these after its bundle and before its plan.
 const RESULT_FILES: [&str; 5] = [RECORDING_FILE, SLOTS_CSV_FILE, TRACE_FILE, "workload.csv", "latency.csv"];
+
+/// Fails if `directory` holds one of `input_paths`, which [`claim_output_directory`] could take for a setup file.
+pub fn refuse_inputs_in_directory(directory: &Path, input_paths: &[PathBuf]) -> Result<()> {
+    let Ok(root) = directory.canonicalize() else { return Ok(()) };
+    match input_paths.iter().any(|path| path.canonicalize().is_ok_and(|path| path.starts_with(&root))) {
+        true => Err(Error::OutputNotEmpty(directory.into()).into()),
+        false => Ok(()),
+    }
+}
 
 /// Creates and locks `directory`, and removes the files of an unstarted run. Fails if it holds any other file.
 pub fn claim_output_directory(directory: &Path) -> Result<File> {
@@ -51,6 +61,10 @@ pub fn claim_output_directory(directory: &Path) -> Result<File> {
 
 /// Returns the files to remove, in order; `None` unless `directory` is empty or holds only an unstarted run.
 fn list_unstarted_files(directory: &Path) -> io::Result<Option<Vec<PathBuf>>> {
+    let manifest = RunDirectory::open(directory).and_then(|run| run.read_manifest());
+    if manifest.is_ok_and(|manifest| manifest.state == RunState::Complete) {
+        return Ok(None);
+    }
     let lock_path = directory.join(LOCK_FILE);
     let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     let has_lock = paths.contains(&lock_path) && fs::metadata(&lock_path)?.len() == 0;

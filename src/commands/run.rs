@@ -6,11 +6,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use slotsim_results::RunDirectory;
-use slotsim_scenario::{Overrides, Scenario};
+use slotsim_scenario::{FileCache, Overrides, Scenario};
 
 use crate::engine::{Engine, drive_virtual, finish_run};
 use crate::live;
 use crate::output::NewRun;
+use crate::unstarted_run::refuse_inputs_in_directory;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,7 +42,11 @@ pub struct Arguments {
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { scenario: name, engine, output, slots, seed, threads, assignments, live } = arguments;
     let overrides = Overrides { assignments, slots, seed };
-    let scenario = Scenario::load(&name, &overrides, &slotsim_core::voting::list_rule_names())?;
+    let files = FileCache::default();
+    let scenario = Scenario::load_with_cache(&name, &overrides, &slotsim_core::voting::list_rule_names(), &files)?;
+    if let Some(directory) = &output {
+        refuse_inputs_in_directory(directory, &files.list_paths())?;
+    }
     let create_directory = |description: String| -> Result<_> {
         let directory = RunDirectory::create(output.as_deref(), &name, engine.get_name(), &scenario.to_toml())?;
         eprintln!("{name}: {}, {description}; results in {}", describe_size(&scenario), directory.get_path().display());

@@ -52,3 +52,25 @@ fn run_keeps_a_run_that_is_starting() {
     assert_output(&workspace.execute(COMMAND), 2, "in use");
     assert_eq!(fs::read_to_string(workspace.get_path("out/scenario.toml")).unwrap(), "slots = 3");
 }
+
+#[test]
+fn run_keeps_its_own_inputs() {
+    for (arguments, name, contents) in [
+        ("out/scenario.toml", "out/scenario.toml", "slots = 3\nvalidators.count = 4"),
+        ("quickstart --set workload.file=out/workload.csv", "out/workload.csv", "proving_ms,payload_bytes\n1,1000"),
+    ] {
+        let workspace = create_files("lock scenario.toml bundle.json workload.csv", contents);
+        assert_output(&workspace.execute(&format!("run {arguments} --engine virtual --output ./out")), 2, "not empty");
+        assert_eq!(fs::read_to_string(workspace.get_path(name)).unwrap(), contents);
+    }
+}
+
+#[test]
+fn run_keeps_the_report_of_a_complete_run_without_data_files() {
+    let workspace = Workspace::new(3, "");
+    assert_output(&workspace.execute(COMMAND), 0, "report.html");
+    for name in ["evidence.bin", "slots.csv", "slots.parquet", "nodes.csv", "summary.json"] {
+        fs::remove_file(workspace.get_path("out").join(name)).unwrap();
+    }
+    assert_output(&workspace.execute(COMMAND), 2, "not empty");
+}

@@ -11,6 +11,11 @@ use std::sync::{Arc, Mutex};
 pub struct FileCache(Mutex<HashMap<PathBuf, Arc<[u8]>>>);
 
 impl FileCache {
+    /// Returns the paths of the files that were read.
+    pub fn list_paths(&self) -> Vec<PathBuf> {
+        self.0.lock().expect("no holder of the lock panics").keys().cloned().collect()
+    }
+
     /// Returns the first `max_bytes` of the file at `path`.
     pub(crate) fn read_file(&self, path: &Path, max_bytes: u64) -> io::Result<Arc<[u8]>> {
         let mut files = self.0.lock().expect("no holder of the lock panics");
