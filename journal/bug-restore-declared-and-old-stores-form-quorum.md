@@ -8,7 +8,7 @@
 
 **Fix.** A store counts toward a lost quorum if its lock is below the last vote in its validator's event log. A vote follows the flush of its lock.
 
-**Where else.** If the event log is from the same old copy, this comparison still cannot tell the store from that of a validator that had not voted.
+**Where else.** If the event log is from the same old copy, the [flush position](bug-storage-declared-and-old-node-directories-form-quorum.md) shows that the store is old.
 
 **Test.** `stores_that_lack_a_logged_vote_count_toward_a_lost_quorum`, which does not compile without the fix. The script passed 2 of 2 times.
 

@@ -71,8 +71,8 @@ fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Op
         validators.partition(|(_, node)| node.lock_slot > saved_slot);
     let lost_store_count = (stale_validators.iter())
         .filter(|(host, node)| {
-            host.is_lost
-                || ((!node.is_store_intact || node.lock_slot < node.voted_slot) && node.disk_loss_slot.is_none())
+            let is_old = node.lock_slot < node.voted_slot || node.store_log_end < node.flush_position;
+            host.is_lost || ((!node.is_store_intact || is_old) && node.disk_loss_slot.is_none())
         })
         .count();
     stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(saved_slot));
@@ -294,6 +294,21 @@ mod tests {
             let mut data: Vec<_> = (0..7).map(|index| create_host(&config, index, 20)).collect();
             for host in &mut data[..3 + old_count] {
                 host.nodes[0] = NodeData { lock_slot: Slot(5), voted_slot: Slot(voted_slot), ..host.nodes[0] };
+            }
+            let create_stopped_host = |(index, data)| StoppedHost { index, data, reported_time: 0, is_lost: index < 3 };
+            let hosts: Vec<_> = data.iter().enumerate().map(create_stopped_host).collect();
+            assert_eq!(find_old_copy(&config, EvidenceEnd::default(), &hosts).map(|copy| copy.host_index), expected);
+        }
+    }
+
+    #[test]
+    fn stores_that_end_before_their_latest_flush_count_toward_a_lost_quorum() {
+        let config = Config::new_uniform(7, 2);
+        for (old_count, flush_offset, expected) in [(2, 900, Some(3)), (1, 900, None), (2, 100, None)] {
+            let mut data: Vec<_> = (0..7).map(|index| create_host(&config, index, 20)).collect();
+            let (store_log_end, flush_position) = (Some((1, 100)), Some((1, flush_offset)));
+            for host in &mut data[..3 + old_count] {
+                host.nodes[0] = NodeData { lock_slot: Slot(5), store_log_end, flush_position, ..host.nodes[0] };
             }
             let create_stopped_host = |(index, data)| StoppedHost { index, data, reported_time: 0, is_lost: index < 3 };
             let hosts: Vec<_> = data.iter().enumerate().map(create_stopped_host).collect();

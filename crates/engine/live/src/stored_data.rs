@@ -11,7 +11,7 @@ use slotsim_clock::ClockMode;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
-use slotsim_store::{Reader, StorePosition, read_store_progress};
+use slotsim_store::{Reader, StorePosition, read_latest_flush, read_store_progress};
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot, StatementKind};
 
 use crate::clock_history::ClockHistory;
@@ -40,6 +40,8 @@ pub struct NodeData {
     pub file_slot: Slot,
     pub is_store_intact: bool,
     pub store_log_end: Option<StorePosition>,
+    /// The position of its store's latest flush, which the host keeps outside the node's directory.
+    pub flush_position: Option<StorePosition>,
     /// The slot that the clocks of a quorum had reached at the last loss of its disk that the log records.
     /// `None` if it has voted since, because the new store then had its lock.
     pub disk_loss_slot: Option<Slot>,
@@ -49,6 +51,7 @@ impl NodeData {
     fn read(layout: &Layout, config: &Arc<Config>, node: NodeId) -> Result<NodeData> {
         let arguments = layout.get_node_arguments(config, node);
         let store = read_store_progress(&arguments.data_directory, config, node)?;
+        let paths = arguments.get_external_store_paths();
         let mut data = NodeData {
             node,
             saved_slot: store.tip_slot - 1,
@@ -56,6 +59,7 @@ impl NodeData {
             file_slot: store.file_slot,
             is_store_intact: store.is_intact,
             store_log_end: store.log_end,
+            flush_position: read_latest_flush(&arguments.data_directory, config.clone(), node, paths),
             ..NodeData::default()
         };
         for LogEntry { time, item } in iter_log_entries(&arguments.event_log) {
