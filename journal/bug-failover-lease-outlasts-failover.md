@@ -16,6 +16,7 @@ That host is then lost after a full timeout of silence to the coordinator, which
 
 **Tests.** `failover_waits_for_the_lease_of_a_host_that_its_peers_still_answered` has a new case, and `lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard` has the new durations. They were not run without the fix.
 
-**Script.** The unchanged script passed in 5 of 5 runs for each trigger.
+**Script.** The unchanged script passed in 5 of 5 runs for each trigger. Three runs of the second missed its window on a loaded machine, and failed over after 32 s.
+Four more with the second cut at 17.9 to 18.8 s failed over on time and passed.
 
 **Cost.** `run_time_ms` is null from 2.5 s instead of 27 s after a host has lost both the coordinator and a peer. The failover of a host that is only partly cut off takes up to 3 s longer.

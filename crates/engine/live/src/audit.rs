@@ -66,6 +66,9 @@ pub trait Stores: Send + Sync {
         Bitmap::default()
     }
 
+    /// Declares that no further slot will record the loss of a host, so that a read of a newly lost one is abandoned.
+    fn start_final_audit(&self) {}
+
     /// Allows reads to use every core of this machine. It is off while nodes run there.
     fn set_parallel(&self, is_parallel: bool);
 

@@ -187,6 +187,9 @@ impl StreamingCheck {
     }
 
     pub fn finish(mut self, mut report: EngineReport) -> Result<Summary> {
+        if report.is_complete {
+            self.audit.stores.start_final_audit();
+        }
         match self.recorder.finish([&mut self.collector], &mut self.audit, report.clone()) {
             Err(error) if self.audit.stores.check_access().is_err() => {
                 report.failures.push(error.to_string());

@@ -37,6 +37,8 @@ pub struct HostContact {
     pub failure: Option<(Duration, String)>,
     /// The error with which the host said that it exits.
     pub exit_cause: Option<String>,
+    /// Whether the host was lost when its events were last passed to the checker.
+    was_lost_at_check: bool,
 }
 
 impl HostContact {
@@ -68,6 +70,7 @@ pub struct ClusterClient {
     has_abandoned_read: AtomicBool,
     /// The hosts that a request to a store did not reach since [`Stores::take_unread_nodes`].
     unread_hosts: Mutex<BTreeSet<usize>>,
+    is_final_audit: AtomicBool,
     is_closed: AtomicBool,
 }
 
@@ -87,6 +90,7 @@ impl ClusterClient {
                 plan_version: PlanVersion::default(),
                 failure: None,
                 exit_cause: None,
+                was_lost_at_check: false,
             })
         };
         Ok(Arc::new(ClusterClient {
@@ -102,6 +106,7 @@ impl ClusterClient {
             is_interrupted,
             has_abandoned_read: AtomicBool::new(false),
             unread_hosts: Mutex::default(),
+            is_final_audit: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             cluster,
         }))
@@ -156,6 +161,13 @@ impl ClusterClient {
     /// Returns whether the check continues without the host.
     pub fn is_lost(&self, host_index: usize) -> bool {
         self.is_excluded(host_index) || (self.get_plan().clock == ClockMode::Wall && self.has_timed_out(host_index))
+    }
+
+    /// Like [`ClusterClient::is_lost`], for the caller that tells the checker of the loss.
+    pub fn sample_loss(&self, host_index: usize) -> bool {
+        let is_lost = self.is_lost(host_index);
+        self.get_contact(host_index).was_lost_at_check = is_lost;
+        is_lost
     }
 
     /// Returns whether the run must stop for hosts that do not answer, which is no loss of their disks. On the wall clock
@@ -217,7 +229,10 @@ impl ClusterClient {
             sleep(RETRY_INTERVAL);
         }
         self.unread_hosts.lock().insert(host_index);
-        self.has_abandoned_read.fetch_or(!self.is_lost(host_index) || self.is_unreachable(), Ordering::Relaxed);
+        let is_unrecorded =
+            self.is_final_audit.load(Ordering::Relaxed) && !self.get_contact(host_index).was_lost_at_check;
+        let is_abandoned = is_unrecorded || !self.is_lost(host_index) || self.is_unreachable();
+        self.has_abandoned_read.fetch_or(is_abandoned, Ordering::Relaxed);
         None
     }
 
@@ -276,6 +291,10 @@ impl Stores for ClusterClient {
             .unwrap_or_default()
     }
 
+    fn start_final_audit(&self) {
+        self.is_final_audit.store(true, Ordering::Relaxed);
+    }
+
     fn set_parallel(&self, _is_parallel: bool) {}
 
     fn check_access(&self) -> io::Result<()> {
@@ -309,6 +328,17 @@ mod tests {
             contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));
         }
         cluster_client
+    }
+
+    #[test]
+    fn final_audit_abandons_the_read_of_a_host_that_was_lost_after_the_last_slot() {
+        for is_recorded in [false, true] {
+            let cluster_client = create_cluster_client([11, 0], false);
+            assert!(!is_recorded || cluster_client.sample_loss(0));
+            cluster_client.start_final_audit();
+            assert!(cluster_client.read_chain(NodeId(0), Slot(0), 1).is_none());
+            assert_eq!(cluster_client.check_access().is_ok(), is_recorded);
+        }
     }
 
     #[test]

@@ -296,7 +296,7 @@ impl EventSource for RemoteEvents {
         let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
         buffers.sort_by_cached_key(|&(index, _)| !self.cluster_client.is_lost(index));
         for (index, buffer) in buffers {
-            let (is_lost, mut buffer) = (self.cluster_client.is_lost(index), buffer.lock());
+            let (is_lost, mut buffer) = (self.cluster_client.sample_loss(index), buffer.lock());
             for (&node, queue) in &mut buffer.queues {
                 while let Some(entry) = queue.pop_front_if(|entry| entry.time < watermark) {
                     self.latest_time = self.latest_time.max(entry.time);
