@@ -316,6 +316,10 @@ impl Recorder {
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }
+        let paused_nodes = self.schedule.list_fully_paused_nodes(frame.slot);
+        if !paused_nodes.is_empty() {
+            self.add_entry(Entry::FullyPausedNodes(paused_nodes))?;
+        }
         for economics in list_slot_economics(&self.options.config, &self.workload, &frame) {
             self.add_entry(Entry::Economics(economics))?;
         }

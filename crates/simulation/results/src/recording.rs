@@ -62,6 +62,8 @@ pub(crate) enum Entry {
     /// For payloads of the next entry, the nodes whose disks its audit did not reach. For any other payload, the disk of every
     /// unobserved validator counts as unread.
     UnreadDisks(BTreeMap<Slot, Bitmap>),
+    /// The nodes that a fault pauses during all of the next frame, unless there are none.
+    FullyPausedNodes(Bitmap),
 }
 
 /// For each slot after that of a frame, the validators whose clocks an injected offset made show it during that frame.

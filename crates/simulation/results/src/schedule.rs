@@ -36,6 +36,8 @@ pub(crate) struct ScheduleReader {
     pub clocks: ClockHistory,
     /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
     pause_ends: BTreeMap<NodeId, Nanos>,
+    /// When that pause began, with the pauses that directly preceded it.
+    pause_starts: BTreeMap<NodeId, Nanos>,
     crashed_nodes: BTreeSet<NodeId>,
     full_disk_nodes: BTreeSet<NodeId>,
     /// The validators that have a Byzantine fault in any slot.
@@ -51,6 +53,7 @@ impl ScheduleReader {
             node_actions: NodeActionCursor::new(options.faults.load().clone()),
             clocks: ClockHistory::new(options.scenario.clone()),
             pause_ends: BTreeMap::new(),
+            pause_starts: BTreeMap::new(),
             crashed_nodes: BTreeSet::new(),
             full_disk_nodes: BTreeSet::new(),
             byzantine: Bitmap::default(),
@@ -87,7 +90,12 @@ impl ScheduleReader {
                         faults.clock_offset.insert(timed.node);
                     }
                 }
-                NodeAction::Pause => _ = self.pause_ends.insert(timed.node, Nanos::MAX),
+                NodeAction::Pause => {
+                    let previous_end = self.pause_ends.insert(timed.node, Nanos::MAX);
+                    if previous_end.is_none_or(|end| end < timed.time) {
+                        self.pause_starts.insert(timed.node, timed.time);
+                    }
+                }
                 NodeAction::Resume | NodeAction::Crash => {
                     self.pause_ends.entry(timed.node).and_modify(|end| *end = timed.time.min(*end));
                     self.crashed_nodes.extend((timed.action == NodeAction::Crash).then_some(timed.node));
@@ -141,6 +149,14 @@ impl ScheduleReader {
     /// Returns the nodes that a fault holds down after the frame of the latest call of `describe_faults`.
     pub fn list_crashed_nodes(&self) -> Bitmap {
         self.crashed_nodes.union(&self.full_disk_nodes).copied().collect()
+    }
+
+    /// Returns the nodes that were paused during all of `slot`, that of the latest call of `describe_faults`.
+    pub fn list_fully_paused_nodes(&self, slot: Slot) -> Bitmap {
+        let [start, end] = [slot, slot + 1].map(|slot| self.config.get_slot_start(slot));
+        let pauses =
+            self.pause_starts.iter().filter(|&(&node, &time)| time <= start && self.was_paused_since(node, end - 1));
+        pauses.map(|(&node, _)| node).collect()
     }
 
     /// Returns each set of at least Q validators that no partition separates at some time of `slot`; `None` if the slot has no

@@ -26,6 +26,8 @@ pub(super) struct SlotActivity {
     /// The candidates that were down when the previous slot began, and so sent no heartbeat (S3).
     pub silent_candidates: Vec<NodeId>,
     pub paused_candidates: Vec<NodeId>,
+    /// A fault paused them during the whole slot, so they had no events.
+    pub fully_paused_nodes: Bitmap,
     pub down_validator_count: u32,
     /// Validators that were down, paused or recovering.
     pub absent_validators: Bitmap,

@@ -225,8 +225,9 @@ impl Checker {
 
     /// Returns whether the events of a validator that ran in `slot` are missing, and no failure of it had been reported by
     /// then. `resume` of an old copy finds that for each host that has lost its disk since the copy.
-    pub(super) fn has_missing_events(&self, slot: Slot) -> bool {
-        self.config.iter_validators().map(|node| &self.nodes[node.as_usize()]).any(|state| {
+    pub(super) fn has_missing_events(&self, slot: Slot, activity: &SlotActivity) -> bool {
+        let validators = self.config.iter_validators().filter(|&node| !activity.fully_paused_nodes.contains(node));
+        validators.map(|node| &self.nodes[node.as_usize()]).any(|state| {
             let is_unreported = |loss_slot| state.cut_off_slot.is_none_or(|it| it + 1 < loss_slot || it > slot);
             state.was_unobserved_since(slot) && state.log_loss_slot.is_some_and(|it| it <= slot && is_unreported(it))
         })

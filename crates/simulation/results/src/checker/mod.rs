@@ -243,6 +243,11 @@ impl Checker {
                     activity.max_clock_offsets.clone_from(offsets);
                 }
             }
+            Entry::FullyPausedNodes(nodes) => {
+                if let Some(activity) = self.get_activity(self.next_frame_slot) {
+                    activity.fully_paused_nodes.clone_from(nodes);
+                }
+            }
             Entry::UnreadDisks(disks) => return self.unread_disks.clone_from(disks),
             Entry::End(_) | Entry::Seal(_) => {}
         }

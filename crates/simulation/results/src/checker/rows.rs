@@ -48,7 +48,7 @@ impl Checker {
         let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
         let block_id = record.as_ref().and_then(|record| record.block_id);
         // `select_arrivals` copies arrivals into the samples, and a mark must subtract each only once.
-        let markable_histograms = (activity.failure_kinds.is_empty() && self.has_missing_events(slot))
+        let markable_histograms = (activity.failure_kinds.is_empty() && self.has_missing_events(slot, &activity))
             .then(|| Vec::from_iter(iter_histograms(&activity).map(|(index, histogram)| (index, histogram.clone()))));
         activity.select_arrivals(record.as_ref());
         activity.include_reported_payloads(&self.config, block_id);

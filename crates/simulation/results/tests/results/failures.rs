@@ -427,6 +427,24 @@ fn validator_that_restarts_during_a_stall_marks_the_end_of_that_stall() {
 }
 
 #[test]
+fn validator_that_is_paused_during_a_whole_slot_has_no_missing_events() {
+    for (times, expected) in [
+        ("slots = '5-20'", vec![]),
+        ("slots = '5-10'", vec![(11, 12)]),
+        ("slots = '10-20', offset = '500ms'", vec![(10, 10)]),
+        ("slots = '10', duration = '10ms'", vec![(10, 12)]),
+    ] {
+        let mut run = create_run(&format!("{{ kind = 'pause', validators = '3-3', {times} }}"));
+        run.alter_events(|slot, node, event| {
+            let is_view_absent = node < 3 && (10..=12).contains(&slot) && matches!(event, Event::ViewFrozen(_));
+            !is_view_absent && (node != 3 || slot < 5)
+        });
+        run.add_measurement(get_time(5, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
+        assert_eq!(list_marked_ranges(run), expected, "{times}");
+    }
+}
+
+#[test]
 fn views_that_are_missing_with_the_event_log_of_a_lost_host_mark_their_slots() {
     for is_log_lost in [true, false] {
         let mut run = create_run("");
