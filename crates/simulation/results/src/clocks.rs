@@ -153,15 +153,17 @@ impl ClockHistory {
         offsets.into_iter().nth_back(config.get_quorum() - 1).unwrap_or(0).max(0)
     }
 
-    /// Returns the highest injected offset during `slot` of each clock for which that is positive.
-    pub fn list_max_offsets(&self, config: &Config, slot: Slot) -> Vec<(NodeId, Nanos)> {
+    /// Groups the validators by the highest injected offset of their clocks during `slot`, if that is positive.
+    pub fn list_max_offsets(&self, config: &Config, slot: Slot) -> BTreeMap<Nanos, Bitmap> {
         let (slot_start, slot_end) = (config.get_slot_start(slot), config.get_slot_start(slot + 1));
         let offsets = self.steps.keys().filter_map(|&validator| {
             let steps = self.iter_intervals(validator).filter(|&(step, end)| step.start < slot_end && end > slot_start);
             let offset = steps.map(|(step, _)| step.error - self.scenario.get_clock_skew(validator)).max()?;
             (offset > 0).then_some((validator, offset))
         });
-        offsets.collect()
+        let mut groups: BTreeMap<Nanos, Bitmap> = BTreeMap::new();
+        offsets.for_each(|(validator, offset)| _ = groups.entry(offset).or_default().insert(validator));
+        groups
     }
 
     /// Returns the injected offset of a clock at `time`, unless it is 0.

@@ -55,8 +55,8 @@ pub(crate) enum Entry {
     CandidateOffsets(Vec<(Slot, NodeId, Nanos)>),
     /// It precedes each frame of a run that has a `clock-offset`.
     FastClocks(FastClocks),
-    /// The highest injected offset of each validator's clock during the next frame, if it is positive.
-    MaxClockOffsets(Vec<(NodeId, Nanos)>),
+    /// The validators by the highest injected offset of their clocks during the next frame, if it is positive.
+    MaxClockOffsets(BTreeMap<Nanos, Bitmap>),
     /// It replaces a failed `State` if the disks of these validators, which could not be read, may have had what was missing.
     UnreadState(Bitmap),
     /// For payloads of the next entry, the nodes whose disks its audit did not reach. For any other payload, the disk of every

@@ -240,7 +240,8 @@ impl Checker {
             Entry::UnreadState(unread) => self.add_unread_state(unread),
             Entry::MaxClockOffsets(offsets) => {
                 if let Some(activity) = self.get_activity(self.next_frame_slot) {
-                    activity.max_clock_offsets.clone_from(offsets);
+                    let groups = offsets.iter().map(|(&offset, nodes)| nodes.iter().map(move |node| (node, offset)));
+                    activity.max_clock_offsets = groups.flatten().collect();
                 }
             }
             Entry::FullyPausedNodes(nodes) => {

@@ -235,3 +235,14 @@ fn manual_names_every_column() {
         SlotRow::COLUMNS.iter().filter(|(name, _)| !manual.contains(&format!("`{name}`"))).collect();
     assert!(undocumented.is_empty(), "{undocumented:?}");
 }
+
+#[test]
+fn validators_with_the_same_fast_clock_share_its_offset_in_the_recording() {
+    let [fast_bytes, slow_bytes] = ["20ms", "-20ms"].map(|amount| {
+        let faults =
+            format!("faults = [{{ kind = 'clock-offset', validators = 'all', slots = '1-4', amount = '{amount}' }}]");
+        let (_parent, directory, _) = record_run(Run::with_scenario(1000, "pppp", &faults, |_, _| {}), 1);
+        read_file(&directory, RECORDING_FILE).len()
+    });
+    assert!(fast_bytes < slow_bytes + 4 * 500, "{fast_bytes} bytes with fast clocks, and {slow_bytes} with slow ones");
+}
