@@ -13,6 +13,6 @@ and has not expired. Otherwise nothing shows what the earlier disk held, and ava
 
 **Where else.** The final audit of the holders had the same mistake, and has the same fix. The audit of a save concerns an earlier time, for which the event logs decide. The second read by `check` is unchanged.
 
-**Tests.** `unobserved_validator_whose_disk_was_read_excuses_no_lost_payload` and `late_read_of_an_unobserved_disk_proves_no_loss_that_was_repaired`. They were not run without the fix. The script passed 3 of 3 times.
+**Tests.** `unobserved_validator_whose_disk_was_read_excuses_no_lost_payload` and `late_read_of_an_unobserved_disk_proves_no_loss_that_was_repaired` fail without the fix. The script passed 4 of 4 times.
 
 **Cost.** A further kind of entry in version 5 of the evidence.
