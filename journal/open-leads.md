@@ -1,4 +1,4 @@
 # Leads that nobody has traced
 
-Independent tests by models saw these once, or read them from the code, during the work on 0.5.0. None has a test yet.
+None is open. Each lead from the work on 0.5.0 has its own file.
 
