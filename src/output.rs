@@ -30,18 +30,17 @@ impl NewRun {
 
     /// Removes the files of a run that `error` kept from starting, so that the same command can be run again.
     pub fn discard(self, error: anyhow::Error) -> anyhow::Error {
-        // NFS cannot remove a directory that holds an open file.
-        drop(self.lock);
         let path = self.directory.get_path();
         let remove_files = || {
-            for entry in fs::read_dir(path)? {
-                let entry = entry?;
+            for entry in fs::read_dir(path)?.collect::<Result<Vec<_>, _>>()? {
                 if entry.file_type()?.is_dir() {
                     fs::remove_dir_all(entry.path())
                 } else {
                     fs::remove_file(entry.path())
                 }?;
             }
+            // NFS cannot remove a directory that holds an open file.
+            drop(self.lock);
             if self.is_preexisting { Ok(()) } else { fs::remove_dir(path) }
         };
         if let Err(removal_error) = remove_files().with_context(|| format!("cannot remove {}", path.display())) {
