@@ -34,14 +34,14 @@ fn unsaved_blocks_stay_bounded_during_rolling_restarts() {
 /// The builders must execute the unsaved blocks again, and one retrieval takes a slot under this loss.
 #[test]
 fn builders_that_restart_during_a_stall_bid_again_within_six_slots() {
-    for restart_slot in [14, 30] {
+    for (restart_slot, retention) in [(14, ""), (30, ""), (14, "protocol.custody_retention_slots = 8")] {
         let text = format!(
             "slots = 50\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '20kB'\nprover.cost = '2%'
              faults = [
                  {{ kind = 'loss', amount = '100%', slots = 3, every = 1, offset = '19%', duration = '66%' }},
                  {{ kind = 'delay', amount = '4.5%' }},
                  {{ kind = 'crash', builders = 'all', slots = {restart_slot}, offset = '50%', duration = '5%' }},
-             ]"
+             ]\n{retention}"
         );
         let rows = run_scenario(&text);
         let empty_count = rows[restart_slot..].iter().take_while(|row| row.outcome == RowOutcome::Empty).count();

@@ -331,7 +331,10 @@ impl Executor {
     /// makes `path` long. The window is what a validator's uplink sends in half a slot, as at the start of a replay.
     fn request_unsaved_payloads(&mut self, context: &mut Context, follower: &mut Follower, path: &[Arc<Block>]) {
         // While the chain is incomplete, or beyond the retention, a snapshot may replace these payloads.
-        let may_have_expired = |retention_slots| path[0].slot + retention_slots < context.get_slot();
+        // No payload expires during a stall, in which the head is recent and no later snapshot is certified.
+        let has_later_snapshot = !self.snapshot_search.list_candidates(follower, path[0].slot).is_empty();
+        let block = if has_later_snapshot { &path[0] } else { &follower.chain.tree.get_head().block };
+        let may_have_expired = |retention_slots| block.slot + retention_slots < context.get_slot();
         if follower.chain.is_syncing() || context.config.custody_retention_slots.is_some_and(may_have_expired) {
             return;
         }
