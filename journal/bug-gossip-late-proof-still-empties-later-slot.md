@@ -23,3 +23,4 @@ The table has the empty slots in 200 random runs of 20 slots under `whole` gossi
 **Test.** The fuzz regression `late-proof-on-cold-connections`, which fails without the fix. The script passes.
 
 **Cost.** A proof that has missed the next prevote deadline spreads more slowly: 82 blocks of those runs have no `proof_p99_ms`, against 77 before. No block without an attack became a no-op.
+We ran the overload experiment again. Its 2 MB figures are unchanged; at 6 MB, both causes together give 17 no-ops instead of 24, and no lost slot instead of one. We did not run the five studies again.
