@@ -60,6 +60,8 @@ impl Checker {
                 let reason = match self.check_proven_slot(record, activity, block) {
                     false => Reason::LateProofAccepted,
                     true if block.timely.len() >= self.quorum => Reason::Timely,
+                    // A crash preceded the report of every `timely` view.
+                    true if block.timely.is_empty() => Reason::ViewsMissing,
                     true => explain_split(&self.config, block),
                 };
                 (RowOutcome::Proven, reason)
