@@ -9,7 +9,7 @@
 **Fix.** For the rest of that slot, the node logs its counts after each batch of inputs that sent something. All 22 rows then equalled the trace, under `--clock fast` and `--clock wall`.
 
 **Where else.** The virtual engine counts a handler's messages toward the slot in which it takes the input, and the trace has their times after the modelled work. In 3 of 25 random scenarios,
-up to 10 messages of a row therefore appeared in the trace's next slot, for example 0.04 ms after the boundary, or after the last traced slot. That is the tester's 1 to 3%. Each message counts once, and the
+up to 10 messages of a row therefore appeared in the trace's next slot, for example 0.04 ms after the boundary, or after the last traced slot. That is the reported 1 to 3%. Each message counts once, and the
 manual now states this. A trace also has a node's messages to itself, which use no link. Queue drops are still logged only at the deadline, and a killed node loses the counts that it has not logged.
 
 **Test.** `messages_after_the_deadline_count_toward_their_own_slot` fails without the fix.

@@ -59,7 +59,7 @@ but the disk was quiet then (a probe's fsync took at most 88 ms). No wrong answe
 
 ## Independent review of the changed tests
 
-The reviewer wrote none of these changes. The verdicts come from reading the code and its history.
+The model that reviewed these changes wrote none of them. The verdicts come from reading the code and its history.
 
 | Change | Verdict |
 |---|---|
