@@ -11,4 +11,6 @@ Under V3 they first ask the block's builder, which was the withholder again.
 In 297 random runs with a withholder and false observers, empty slots fell from 99 to 86, but one run that had lost no slot lost two, and no validator was slow in it.
 In 303 runs with loss, crashes or partitions they rose from 1,707 to 1,711. We reverted the change, because it adds lost slots where a quorum is honest.
 
+We also tried a request to both at once. It passed the three seeds and lowered the empty slots of 601 such attacks from 178 to 165, but the same run lost two slots, so we reverted it too.
+
 **Test.** `withheld_payload_costs_no_slot_beside_false_observers_and_a_slow_validator` is expected to fail.
