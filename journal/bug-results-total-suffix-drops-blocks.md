@@ -14,4 +14,4 @@ in a pair's region columns. `refuse_ambiguous_labels` refuses the other cases wi
 
 **Tests.** `unambiguous_labels_and_comments_lose_no_block` and `row_that_may_be_an_aggregate_is_refused`, which fail without the fix. The finder's script passes.
 
-**Cost.** A workload with a text column such as `load`, with the values `average` and `high`, is refused until that text or column is changed. 0.4.0 read it.
+**Cost.** A workload with a text column such as `load`, with the values `average` and `high`, was refused until [a later fix](bug-results-rating-column-refused.md). 0.4.0 read it.

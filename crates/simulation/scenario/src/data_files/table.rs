@@ -9,8 +9,22 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_HEADER_ROW_COUNT: usize = 50;
 
 /// The labels of the rows and columns that a spreadsheet computes from the data, after [`normalize_name`].
-const AGGREGATE_LABELS: [&str; 9] =
-    ["total", "totals", "subtotal", "grandtotal", "sum", "average", "avg", "mean", "median"];
+const AGGREGATE_LABELS: [&str; 12] = [
+    "total",
+    "totals",
+    "subtotal",
+    "grandtotal",
+    "grandaverage",
+    "grandmax",
+    "grandmin",
+    "sum",
+    "average",
+    "avg",
+    "mean",
+    "median",
+];
+
+const QUOTED_ROWS_MESSAGE: &str = "a quoted cell contains the following rows; close its quote on this line";
 
 pub(super) struct Row {
     /// The line of the file on which the row starts, from 1.
@@ -117,6 +131,7 @@ impl Table {
 
     /// Returns the rows after the header, without comments, repeated headers and aggregates. There is at least one.
     pub fn read_data_rows(&self, max_row_count: usize) -> DataResult<Vec<Row>> {
+        self.refuse_quoted_rows()?;
         let is_data = |row: &Row| {
             let is_skipped = row.iter_cells().eq(self.header.iter_cells()) || row.is_aggregate_label(0);
             row.line > self.header.line && (row.has_unclosed_quote || !is_skipped)
@@ -154,8 +169,7 @@ impl Table {
             // Two stray quotes make the rows between them part of one cell.
             let is_row = |line: &str| line.is_empty() || line.split(char::from(self.delimiter)).count() >= column_count;
             if !is_comment && row.iter_cells().any(|cell| cell.contains('\n') && cell.lines().skip(1).all(is_row)) {
-                let message = "a quoted cell contains the following rows; close its quote on this line";
-                return Err(DataError::new(row.line, message));
+                return Err(DataError::new(row.line, QUOTED_ROWS_MESSAGE));
             }
             rows.extend((!is_comment).then_some(row));
             if rows.len() > max_row_count {
@@ -173,6 +187,29 @@ impl Table {
                 Err(DataError::new(None, format!("the file exceeds the limit of {max_row_count} rows")))
             }
             _ => Ok(rows),
+        }
+    }
+
+    /// Returns an error if a later line of any cell resembles a data row or, above the header, repeats the header.
+    fn refuse_quoted_rows(&self) -> DataResult<()> {
+        let header_name = normalize_name(self.header.cells.as_slice());
+        // A row may omit its last cells, but a block has two numbers, and a pair of regions has three cells.
+        let is_data_row = |line: &str| {
+            let cells = line.split(char::from(self.delimiter));
+            let is_number = |cell: &&str| starts_with_digit(cell.trim_start_matches([' ', '"', '.']));
+            let number_count = cells.clone().filter(is_number).count();
+            number_count >= 2 || (number_count == 1 && cells.count() >= self.header.cells.len().min(3))
+        };
+        let contains_rows = |row: &Row| {
+            let mut lines = row.iter_cells().flat_map(|cell| cell.lines().skip(1));
+            match row.line < self.header.line {
+                true => lines.any(|line| normalize_name(line) == header_name),
+                false => lines.any(is_data_row),
+            }
+        };
+        match read_all_rows(&self.text, self.delimiter, Trim::None).find(contains_rows) {
+            Some(row) => Err(DataError::new(row.line, QUOTED_ROWS_MESSAGE)),
+            None => Ok(()),
         }
     }
 }
@@ -219,10 +256,17 @@ fn strip_empty_columns(text: String) -> String {
 
 /// Iterates over the rows that are neither blank nor comments of one cell. Every line of `text` ends with a line feed alone.
 fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    // `#` also starts a header or a row whose first column is a row number.
+    read_all_rows(text, delimiter, Trim::All).filter(|row| {
+        row.has_unclosed_quote || row.iter_cells().skip(row.has_comment_prefix().into()).any(|cell| !cell.is_empty())
+    })
+}
+
+fn read_all_rows(text: &str, delimiter: u8, trim: Trim) -> impl Iterator<Item = Row> {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(trim);
     let mut records = builder.from_reader(text.as_bytes()).into_records();
-    let rows = std::iter::from_fn(move || {
+    std::iter::from_fn(move || {
         let cells = records.next()?.expect("a flexible reader accepts any UTF-8 text");
         let position = cells.position().expect("a reader sets the position of each record");
         let source = &text[position.byte() as usize..records.reader().position().byte() as usize];
@@ -230,10 +274,6 @@ fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         let line = position.line() as usize + source.bytes().take_while(|&byte| byte == b'\n').count();
         let has_unclosed_quote = cells.iter().any(|cell| cell.contains('\n') && !has_closing_quote(source, cell));
         Some(Row { line, cells, has_unclosed_quote })
-    });
-    // `#` also starts a header or a row whose first column is a row number.
-    rows.filter(|row| {
-        row.has_unclosed_quote || row.iter_cells().skip(row.has_comment_prefix().into()).any(|cell| !cell.is_empty())
     })
 }
 

@@ -33,8 +33,9 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
         (table.require_column(PROVING_COLUMN)?, table.require_column(PAYLOAD_COLUMN)?);
     let value_column = table.find_column(VALUE_COLUMN)?.or(table.find_column("block_value_gwei")?);
     let rows = table.read_data_rows(MAX_ROW_COUNT)?;
-    refuse_ambiguous_labels(&rows, 0..table.header.iter_cells().count())?;
     let columns: Vec<usize> = [proving_column, payload_column].into_iter().chain(value_column).collect();
+    let may_label_aggregates = |&column: &usize| !is_rating_column(&rows, column, columns.contains(&0));
+    refuse_ambiguous_labels(&rows, (0..table.header.iter_cells().count()).filter(may_label_aggregates))?;
     let format = NumberFormat::detect(&table, &rows, &columns)?;
     let parse_row = |row: &Row| {
         let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, "B", u32::MAX.into())?;
@@ -67,4 +68,17 @@ pub(super) fn format_rows(rows: &[WorkloadRow]) -> String {
         format!("{},{}{value_cell}\n", row.proving_ms, row.payload_bytes)
     }));
     text
+}
+
+/// Returns whether `column` has only `low`, `average` and `high`, and no `average` row is laid out like an aggregate.
+/// An aggregate has an empty first cell or, if `is_first_column_measured`, ends the table.
+fn is_rating_column(rows: &[Row], column: usize, is_first_column_measured: bool) -> bool {
+    let spellings = [["low", "average", "high"], ["Low", "Average", "High"], ["LOW", "AVERAGE", "HIGH"]];
+    spellings.into_iter().any(|[low, average, high]| {
+        rows.iter().enumerate().all(|(index, row)| {
+            let may_be_aggregate = row.get_cell(0).is_empty() || (is_first_column_measured && index + 1 == rows.len());
+            let cell = row.get_cell(column);
+            cell == low || cell == high || (cell == average && !may_be_aggregate)
+        })
+    })
 }

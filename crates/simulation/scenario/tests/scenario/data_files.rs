@@ -104,6 +104,8 @@ fn unambiguous_labels_and_comments_lose_no_block() {
     for contents in [
         ",block,proving_ms,payload_bytes\n,1,5,10\n,#2,5,15\n,3,5,20\n,Total,10,30",
         "block,proving_ms,payload_bytes\n1 Total,5,10\n2 Total,5,20\nGrand Total,10,30",
+        "block,proving_ms,payload_bytes\n1 Average,5,10\n2 Average,5,20\nGrand Average,5,15",
+        "block,proving_ms,payload_bytes\n1 Max,5,10\n2 Max,5,20\nGrand Max,5,20",
         "chunk,block,proving_ms,payload_bytes\n,1 Total,5,10\n,2 Total,5,20",
         "proving_ms,payload_bytes,statistic\n5,10,mean\n5,20,mean",
         "proving_ms,payload_bytes\n5,10\n\"# measured again\non GPU 1, twice\",\n5,20",
@@ -132,6 +134,44 @@ fn row_that_may_be_an_aggregate_is_refused() {
 fn comment_with_an_unclosed_quote_is_refused() {
     for rows in ["\"# slow\n3,4\n", "\"# slow\n3,4\n\"# fast\n5,6", "\"# slow\n3,\"4\"\n5,6", "Total,\"2\n3,4"] {
         assert_refused(WORKLOAD, format!("proving_ms,payload_bytes\n1,2\n{rows}"), "line 3: a quoted cell");
+    }
+}
+
+#[test]
+fn rows_between_two_stray_quotes_are_refused() {
+    for rows in [
+        "\"# slow\n3,4\n# 12\"",
+        "# a,\"b\n3,4,c\n# d,\"",
+        "3,4,\"a\n5,6\n# b\"",
+        "Total,2,\"a\n3,4,b\"",
+        "\"# slow\n\n3 ms,4\"",
+    ] {
+        assert_refused(WORKLOAD, format!("proving_ms,payload_bytes,note\n1,2\n{rows}\n7,8"), "line 3: a quoted cell");
+    }
+    for contents in [
+        "# run,\"a\nproving_ms,payload_bytes\n1,2\n# run,\"b\nproving_ms,payload_bytes\n3,4",
+        "proving_ms,payload_bytes,\"note\n1,2,a\"\n3,4,b",
+    ] {
+        assert_refused(WORKLOAD, contents, "line 1: a quoted cell");
+    }
+    assert_refused(LATENCY, "source,destination,round_trip_ms\na,b,9\n\"# c\na,b,7\n# d\"", "line 3: a quoted cell");
+}
+
+#[test]
+fn average_in_a_rating_column_is_data() {
+    for contents in [
+        "proving_ms,payload_bytes,load\n5,10,low\n5,20,average\n5,30,high",
+        "block,proving_ms,payload_bytes,load\n1,5,10,Average\n2,5,20,High\n3,5,30,Average",
+    ] {
+        let blocks = list_blocks(&load_with_file(WORKLOAD, contents, &[]).unwrap(), 3);
+        assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.1)), [10, 20, 30], "{contents}");
+    }
+    for contents in [
+        "proving_ms,payload_bytes,load\n5,10,low\n5,30,high\n5,20,average",
+        "proving_ms,payload_bytes,load\n5,10,low\n5,10,Average\n5,30,high",
+        "block,proving_ms,payload_bytes,load\n1,5,10,low\n,5,10,average\n2,5,30,high",
+    ] {
+        assert_refused(WORKLOAD, contents, "may label an aggregate");
     }
 }
 
