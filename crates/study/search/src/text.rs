@@ -44,7 +44,7 @@ pub fn format_limit(space: &Space, plan: LimitPlan, direction: Direction, limit:
     let mut text = format!("{}\n{conclusion}\n", align_columns(&lines));
     let has_mean = |index| limit.confirmations[&index].estimate.is_some();
     if !limit.iter_indices(Verdict::Undecided).all(has_mean) {
-        text += "An unknown percentile falls among missing arrivals. More --slots reduce the share that the end of a run cuts off.\n";
+        text += "An unknown percentile falls among missing arrivals, so only its lower limit is known. A lower threshold can decide more values.\n";
     }
     if limit.iter_indices(Verdict::Undecided).any(has_mean) {
         text += &format!("A --seeds above {} can decide more values.\n", plan.get_max_seed_count());

@@ -133,7 +133,8 @@ impl Metric {
             }
             Source::Arrivals(get_arrivals, percent) => {
                 let (bins, missing_count) = get_arrivals(&summary.histograms);
-                Some(Measurement { sample: find_arrival_percentile(bins, missing_count, percent)?, events: None })
+                let sample = find_arrival_percentile(bins, missing_count, percent, summary.observation_deadline_ms)?;
+                Some(Measurement { sample, events: None })
             }
             Source::Total(compute_total, _) => {
                 let row_count = rows.iter().filter(|row| !row.is_marked()).count();
@@ -348,9 +349,10 @@ pub const METRICS: &[Metric] = &[
 ];
 
 /// A percentile among the `missing_count` arrivals is censored. They rank last, so it is at least the percentile of `bins`.
-fn find_arrival_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64) -> Option<Sample> {
+/// It is also at least `deadline_ms`, up to which validators report every arrival.
+fn find_arrival_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64, deadline_ms: f64) -> Option<Sample> {
     Histograms::find_percentile(bins, missing_count, percent).map(Sample::Figure).or_else(|| {
-        let lower_limit = Histograms::find_percentile(bins, 0, percent).unwrap_or(0.0);
+        let lower_limit = Histograms::find_percentile(bins, 0, percent).unwrap_or(0.0).max(deadline_ms);
         (missing_count > 0).then_some(Sample::Censored { lower_limit })
     })
 }

@@ -467,6 +467,13 @@ fn seed_with_an_unknown_arrival_percentile_leaves_the_mean_and_differences_unkno
             assert_eq!(differences[0].as_ref().unwrap()[index].is_some(), is_known, "the difference of {name}");
         }
     }
+
+    let summary: slotsim_results::Summary = serde_json::from_value(summary).unwrap();
+    let metric = slotsim_sweep::METRICS.iter().find(|metric| metric.name == "proof_p99_ms").unwrap();
+    let Some(slotsim_sweep::Sample::Censored { lower_limit }) = metric.sample_run(&summary, &[]) else {
+        panic!("the sample of proof_p99_ms is not censored");
+    };
+    assert_eq!(lower_limit, summary.observation_deadline_ms);
 }
 
 #[test]
