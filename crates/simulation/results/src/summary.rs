@@ -185,7 +185,7 @@ pub struct SlotSet {
 impl SlotSet {
     pub const MAX_RANGE_COUNT: usize = 200;
 
-    /// Adds `slot` if it is above every member.
+    /// Adds `slot`. A set with unlisted ranges ignores a slot below its last member, which it may already contain.
     pub(crate) fn push(&mut self, slot: u64) {
         self.push_with_limit(slot, Self::MAX_RANGE_COUNT);
     }
@@ -193,7 +193,7 @@ impl SlotSet {
     /// Like [`SlotSet::push`], for a set that lists `max_range_count` ranges.
     pub(crate) fn push_with_limit(&mut self, slot: u64, max_range_count: usize) {
         let range = match self.last_range {
-            Some((_, last)) if slot <= last => return,
+            Some((_, last)) if slot <= last => return self.insert_earlier_slot(slot, max_range_count),
             Some((first, last)) if slot == last + 1 => (first, slot),
             _ => {
                 self.range_count += 1;
@@ -206,6 +206,16 @@ impl SlotSet {
         if self.range_count <= max_range_count as u64 {
             self.ranges.truncate(self.range_count as usize - 1);
             self.ranges.push(range);
+        }
+    }
+
+    fn insert_earlier_slot(&mut self, slot: u64, max_range_count: usize) {
+        let index = self.ranges.partition_point(|&(_, last)| last < slot);
+        if self.range_count == self.ranges.len() as u64 && self.ranges.get(index).is_some_and(|range| slot < range.0) {
+            let mut ranges = std::mem::take(self).ranges;
+            ranges.insert(index, (slot, slot));
+            let slots = ranges.into_iter().flat_map(|(first, last)| first..=last);
+            slots.for_each(|slot| self.push_with_limit(slot, max_range_count));
         }
     }
 }
@@ -289,6 +299,14 @@ pub struct Histograms {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slot_set_accepts_slots_below_its_last_member() {
+        let mut slots = SlotSet::default();
+        [5, 7, 10, 2, 6, 5, 4, 11].into_iter().for_each(|slot| slots.push(slot));
+        assert_eq!(slots.ranges, [(2, 2), (4, 7), (10, 11)]);
+        assert_eq!((slots.slot_count, slots.range_count, slots.longest_range_slots), (7, 3, 4));
+    }
 
     #[test]
     fn slot_set_counts_ranges_beyond_those_it_lists() {

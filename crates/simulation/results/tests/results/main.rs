@@ -7,6 +7,7 @@ mod divergence;
 mod failures;
 mod files;
 mod late_audits;
+mod late_reports;
 mod promises;
 mod rollbacks;
 mod rows;
