@@ -23,5 +23,6 @@ A loss goes unnoticed if its sender or recipient [ends before the count](bug-mar
 
 **Tests.** `cut_of_100_ms_is_a_loss_in_its_slot` replaces `cut_of_100_ms_marks_its_slot`, which required this of the heartbeats.
 `only_a_datagram_that_a_running_recipient_lacks_on_a_modelled_link_is_a_loss` has the cases that mark nothing. Neither compiles without the fix.
+`lost_datagram_is_logged_and_marks_its_slot` follows a loss from a node's process through its event log to the checker. It fails if the node logs the time of the detection instead.
 
 **Cost.** One datagram of 72 bytes for each pair of nodes on different hosts that has exchanged any in a slot. A real network that loses datagrams now makes the timing of a wall-clock run invalid.

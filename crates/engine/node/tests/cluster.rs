@@ -1,12 +1,13 @@
 //! Real node processes under a minimal supervisor. The test program also serves as the node program.
 
 use clap::Parser;
-use slotsim_backend::KeySet;
+use slotsim_backend::{KeySet, ModelledBackend};
 use slotsim_node::*;
+use slotsim_results::{Audit, EngineReport, FailureKind, Measurement, Recorder, RecorderOptions, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Digest, Event, Record, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Digest, Event, Fragment, Nanos, NodeId, PayloadId, Record, Slot};
 use std::io::{BufRead, BufReader, Read};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -70,14 +71,18 @@ impl Cluster {
 
     fn start(faults: &str) -> Cluster {
         let mut cluster = Cluster::create(faults);
-        cluster.children = (0..NODE_COUNT).map(|id| cluster.spawn_node(id)).collect();
-        for child in &mut cluster.children {
+        cluster.start_nodes(NODE_COUNT);
+        cluster
+    }
+
+    fn start_nodes(&mut self, node_count: u32) {
+        self.children = (0..node_count).map(|id| self.spawn_node(id)).collect();
+        for child in &mut self.children {
             let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
             assert!(lines.any(|line| line.unwrap().contains(READY_PREFIX)));
         }
-        cluster.genesis_unix_nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64;
-        (0..NODE_COUNT as usize).for_each(|index| cluster.send_start(index, false));
-        cluster
+        self.genesis_unix_nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64;
+        (0..node_count as usize).for_each(|index| self.send_start(index, false));
     }
 
     fn get_arguments(&self, id: u32) -> NodeArguments {
@@ -187,4 +192,77 @@ fn refuses_secret_file_that_others_can_read() {
     let (status, message) = wait_for_failure(&mut cluster.spawn_node(0));
     assert_eq!(status, Some(2));
     assert!(message.contains("has mode 644"), "{message}");
+}
+
+struct EmptyDisks;
+
+impl Audit for EmptyDisks {
+    fn read_chain(&mut self, _: NodeId, _: Slot, _: u32) -> Option<ChainSegment> {
+        None
+    }
+
+    fn get_shard_holders(&mut self, _: PayloadId) -> Bitmap {
+        Bitmap::default()
+    }
+
+    fn read_shard(&mut self, _: NodeId, _: PayloadId) -> Option<Fragment> {
+        None
+    }
+}
+
+/// Returns the summary of a run that ends with the slot of `time`, and whose only input is `measurement`.
+fn check_measurement(Genesis { config, scenario, .. }: Genesis, time: Nanos, measurement: Measurement) -> Summary {
+    let scenario = Scenario::parse("test", &scenario, &Overrides::default(), &["view-merge"]).unwrap();
+    let recorder = Recorder::new_in_memory(RecorderOptions {
+        backend: Arc::new(ModelledBackend::new(config.clone())),
+        slot_count: config.get_slot_at(time).0,
+        faults: scenario.create_shared_fault_schedule(),
+        trace: None,
+        config,
+        scenario,
+    });
+    let mut collector = recorder.create_collector();
+    collector.record_measurement(time, measurement);
+    let report = EngineReport { is_complete: true, ..Default::default() };
+    recorder.finish([&mut collector], &mut EmptyDisks, report).unwrap()
+}
+
+/// The test takes the role of node 1 on another host, and sends only the count of its one datagram of a slot.
+#[test]
+fn lost_datagram_is_logged_and_marks_its_slot() {
+    let mut cluster = Cluster::create("");
+    let arguments = cluster.get_arguments(0);
+    let mut genesis = Genesis::read_file(&arguments.genesis).unwrap();
+    genesis.addresses[1].peer.set_ip([127, 0, 0, 2].into());
+    genesis.write_file(&arguments.genesis).unwrap();
+    cluster.start_nodes(1);
+
+    // A node ignores the losses before its start. This slot follows that start under any load.
+    let slot = Slot(500);
+    let time = genesis.config.get_slot_start(slot);
+    let key = serde_json::to_value(Secrets::read_file(&arguments.secrets).unwrap().transport_key).unwrap();
+    let key = [hex::decode(key.as_str().unwrap()).unwrap(), genesis.config.chain_id.0.into()].concat();
+    let count = borsh::to_vec(&(NodeId(1), NodeId(0), [time; 3], 1u64)).unwrap();
+    let mac = blake3::keyed_hash(&blake3::derive_key("slotsim datagram count 1", &key), &count);
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    socket.send_to(&[mac.as_bytes(), &count[..]].concat(), genesis.addresses[0].peer).unwrap();
+
+    let (mut log, start) = (EventLogReader::new(arguments.event_log), Instant::now());
+    let (logged_time, failure) = loop {
+        let failure = log.read_entries(usize::MAX).unwrap().into_iter().find_map(|entry| match entry.item {
+            LogItem::Measurement(failure @ Measurement::UnplannedFailure { .. }) => Some((entry.time, failure)),
+            _ => None,
+        });
+        if let Some(failure) = failure {
+            break failure;
+        }
+        assert!(start.elapsed() < Duration::from_secs(120), "node 0 logged no failure");
+        std::thread::sleep(Duration::from_millis(50));
+    };
+    assert_eq!(logged_time, time);
+    let summary = check_measurement(genesis, logged_time, failure);
+    let [failure] = &summary.unplanned_failures[..] else { panic!("{summary}") };
+    assert_eq!((failure.kind, failure.slot, &failure.nodes[..]), (FailureKind::MessageLoss, slot.0, &[0][..]));
+    // The earlier slots are marked because they are unsaved.
+    assert_eq!(summary.slots.marked_slots.ranges, [(1, slot.0)]);
 }
