@@ -173,6 +173,7 @@ impl Checker {
         let mut activities = self.activities.range(saved_slot + 1..);
         let unsaved = activities.find(|(_, activity)| activity.saved_in_slot.is_none_or(|saved_in| saved_in >= slot));
         let first_unsaved_slot = unsaved.map_or(slot, |(&unsaved_slot, _)| unsaved_slot.min(slot));
+        let first_slot = self.find_log_loss_slot(&report).map_or(first_unsaved_slot, |it| it.min(first_unsaved_slot));
 
         let Failures { listed, counts, open, .. } = &mut self.failures;
         let open_index = open.iter().position(|failure| failure.matches_report(&report, frame_slot));
@@ -195,7 +196,7 @@ impl Checker {
                 wall_times_lost: (0, 0),
                 nodes: Bitmap::default(),
                 pending_nodes: Bitmap::default(),
-                first_unmarked_slot: first_unsaved_slot,
+                first_unmarked_slot: first_slot,
                 is_suspended: false,
             });
             open.len() - 1
@@ -206,20 +207,32 @@ impl Checker {
             *earlier_time = earlier_time.saturating_add(std::mem::take(latest_time));
         }
         *latest_time = report.wall_time_lost.max(*latest_time);
-        failure.first_unmarked_slot = failure.first_unmarked_slot.min(first_unsaved_slot);
+        failure.first_unmarked_slot = failure.first_unmarked_slot.min(first_slot);
         if let Some(node) = report.node {
             // The node is not running or cannot be reached, so a request to it may get no answer.
             if !matches!(report.kind, FailureKind::Stall | FailureKind::MessageLoss) {
                 self.nodes[node.as_usize()].cut_off_slot = Some(frame_slot);
             }
-            // A node exits when its event log is truncated or replaced. The rows from `log_loss_slot` on lack its events.
-            let state = &self.nodes[node.as_usize()];
-            let has_lost_log = report.kind == FailureKind::NodeExit && state.was_unobserved_since(slot);
-            if let Some(loss_slot) = state.log_loss_slot.filter(|_| has_lost_log) {
-                failure.first_unmarked_slot = failure.first_unmarked_slot.min(loss_slot);
-            }
             failure.nodes.insert(node);
             failure.pending_nodes.insert(node);
+        }
+    }
+
+    /// Returns the first slot whose row lacks events that were lost in the failure of `report`, if its marks extend to that slot.
+    fn find_log_loss_slot(&self, report: &FailureReport) -> Option<Slot> {
+        let (node, slot) = (report.node?, self.config.get_slot_at(report.time));
+        let state = &self.nodes[node.as_usize()];
+        let loss_slot = state.log_loss_slot.filter(|_| state.was_unobserved_since(slot))?;
+        match report.kind {
+            // A node exits when its event log is truncated or replaced.
+            FailureKind::NodeExit => Some(loss_slot),
+            // A host loses the events that the coordinator has not fetched. Their rows are final only after `resume` of an old copy.
+            FailureKind::HostLost | FailureKind::HostRestart | FailureKind::Resume if loss_slot > self.final_slot => {
+                // The intact log of a paused node ends at the start of its pause.
+                let is_paused = self.activities.get(&(slot - 1)).is_some_and(|it| it.fully_paused_nodes.contains(node));
+                (state.has_lost_disk_since(loss_slot) || !is_paused).then_some(loss_slot)
+            }
+            _ => None,
         }
     }
 

@@ -469,3 +469,37 @@ fn mark_for_missing_events_subtracts_each_arrival_once() {
     run.add_measurement(get_time(1, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
     assert_eq!(list_marked_ranges(run), [(1, 20)]);
 }
+
+/// Returns a run that lacks the events of validator 3 from `loss_slot` on, until a failure of `kind` restarts it in slot 12.
+fn create_run_with_lost_events(faults: &str, loss_slot: u64, kind: FailureKind, is_disk_lost: bool) -> Run {
+    let mut run = create_run(faults);
+    run.restart_node(3, 12, 12, if is_disk_lost { 0 } else { loss_slot - 2 }, is_disk_lost);
+    run.alter_events(|slot, node, _| node != 3 || !(loss_slot..12).contains(&slot));
+    run.add_measurement(get_time(loss_slot, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
+    add_failure(&mut run, get_time(12, 0), kind, 3, Some(1));
+    run
+}
+
+#[test]
+fn failure_of_a_host_marks_the_slots_whose_events_were_lost_with_it() {
+    for (kind, is_disk_lost) in [(HostLost, true), (Resume, true), (HostRestart, false)] {
+        let (summary, rows) = create_run_with_lost_events("", 9, kind, is_disk_lost).check();
+        assert_eq!(summary.unplanned_failures[0].marked_slots.ranges, [(9, 14)], "{kind}");
+        assert_eq!((rows[8].timely_count, &rows[8].unplanned_failure), (9, &kind.to_string()));
+        assert!(rows.iter().all(|row| row.is_marked() || row.timely_count == 10), "{kind}");
+    }
+}
+
+#[test]
+fn failure_of_a_host_does_not_mark_the_slots_since_an_old_copy() {
+    assert_eq!(list_marked_ranges(create_run_with_lost_events("", 3, HostLost, true)), [(11, 14)]);
+}
+
+#[test]
+fn pause_before_the_failure_of_a_host_is_a_loss_of_events_only_with_the_disk() {
+    for (is_disk_lost, first_slot) in [(false, 11), (true, 9)] {
+        let pause = "{ kind = 'pause', validators = '3-3', slots = '10-11' }";
+        let run = create_run_with_lost_events(pause, 9, Resume, is_disk_lost);
+        assert_eq!(list_marked_ranges(run), [(first_slot, 14)]);
+    }
+}
