@@ -26,6 +26,11 @@ pub(crate) struct ClockHistory {
     releases: VecDeque<(BlockRef, MilestoneKind, Nanos)>,
 }
 
+/// Pairs each validator of `groups` with the offset of its group.
+pub(crate) fn flatten_offsets(groups: &BTreeMap<Nanos, Bitmap>) -> Vec<(NodeId, Nanos)> {
+    groups.iter().flat_map(|(&offset, validators)| validators.iter().map(move |node| (node, offset))).collect()
+}
+
 impl ClockHistory {
     pub fn new(scenario: Scenario) -> ClockHistory {
         ClockHistory { scenario, steps: BTreeMap::new(), releases: VecDeque::new() }

@@ -336,7 +336,9 @@ impl Recorder {
             self.add_entry(Entry::FastClocks(self.schedule.clocks.list_fast_clocks(&self.options.config, frame.slot)))?;
             let offsets = self.schedule.clocks.list_max_offsets(&self.options.config, frame.slot);
             if !offsets.is_empty() {
-                self.add_entry(Entry::MaxClockOffsets(offsets))?;
+                let sparse = Entry::SparseMaxClockOffsets(crate::clocks::flatten_offsets(&offsets));
+                let dense = Entry::MaxClockOffsets(offsets);
+                self.add_entry(std::cmp::min_by_key(sparse, dense, |entry| borsh::object_length(entry).ok()))?;
             }
         }
         self.add_entry(Entry::Arrivals(arrivals))?;

@@ -64,6 +64,8 @@ pub(crate) enum Entry {
     UnreadDisks(BTreeMap<Slot, Bitmap>),
     /// The nodes that a fault pauses during all of the next frame, unless there are none.
     FullyPausedNodes(Bitmap),
+    /// It replaces `MaxClockOffsets` if it is shorter.
+    SparseMaxClockOffsets(Vec<(NodeId, Nanos)>),
 }
 
 /// For each slot after that of a frame, the validators whose clocks an injected offset made show it during that frame.

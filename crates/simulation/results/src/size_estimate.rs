@@ -13,6 +13,8 @@ const BYTES_PER_NODE_AND_SLOT: u64 = 2;
 /// The true times of a payload and a proof under `clock-offset`. Many nodes share them, so they add up to a limit.
 const OFFSET_BYTES_PER_NODE_AND_SLOT: u64 = 28;
 const MAX_OFFSET_BYTES_PER_SLOT: u64 = 5_000;
+/// The highest offset of a fast clock, with its validator or the length of a bitmap of validators.
+const BYTES_PER_MAX_OFFSET: u64 = 12;
 const TRACE_BYTES_PER_NODE_AND_SLOT: u64 = 15_000;
 /// A builder sends a message to every validator.
 const TRACE_BYTES_PER_PEER_AND_SLOT: u64 = 300;
@@ -25,9 +27,13 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
     // The scenario is in `scenario.toml`, in the recording's seal and in the report.
     let data_bytes: usize = settings.data_files.iter().map(|file| file.bytes.len()).sum();
     let scenario_bytes = (3 * scenario.to_toml().len() + data_bytes) as u64;
-    let has_clock_offset = settings.faults.iter().any(|fault| fault.kind == FaultKind::ClockOffset);
-    let offset_bytes =
-        u64::from(has_clock_offset) * (node_count * OFFSET_BYTES_PER_NODE_AND_SLOT).min(MAX_OFFSET_BYTES_PER_SLOT);
+    let offset_fault_count = settings.faults.iter().filter(|fault| fault.kind == FaultKind::ClockOffset).count();
+    // Each combination of those faults can give a distinct offset.
+    let offset_count = 2u64.saturating_pow(offset_fault_count as u32).min(node_count + 1) - 1;
+    let group_bytes = BYTES_PER_MAX_OFFSET + 8 * node_count.div_ceil(64);
+    let offset_bytes = u64::from(offset_count > 0)
+        * (node_count * OFFSET_BYTES_PER_NODE_AND_SLOT).min(MAX_OFFSET_BYTES_PER_SLOT)
+        + (offset_count * group_bytes).min(node_count * BYTES_PER_MAX_OFFSET);
     let slot_bytes = slot_count * (BYTES_PER_SLOT + node_count * BYTES_PER_NODE_AND_SLOT + offset_bytes);
     BYTES_PER_RUN + scenario_bytes + node_count * BYTES_PER_NODE + slot_bytes + trace_bytes
 }

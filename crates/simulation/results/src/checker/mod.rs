@@ -240,8 +240,12 @@ impl Checker {
             Entry::UnreadState(unread) => self.add_unread_state(unread),
             Entry::MaxClockOffsets(offsets) => {
                 if let Some(activity) = self.get_activity(self.next_frame_slot) {
-                    let groups = offsets.iter().map(|(&offset, nodes)| nodes.iter().map(move |node| (node, offset)));
-                    activity.max_clock_offsets = groups.flatten().collect();
+                    activity.max_clock_offsets = crate::clocks::flatten_offsets(offsets);
+                }
+            }
+            Entry::SparseMaxClockOffsets(offsets) => {
+                if let Some(activity) = self.get_activity(self.next_frame_slot) {
+                    activity.max_clock_offsets.clone_from(offsets);
                 }
             }
             Entry::FullyPausedNodes(nodes) => {
@@ -349,8 +353,10 @@ impl Checker {
         self.update_byzantine_validators(frame);
         self.fast_clocks = self.next_fast_clocks.take();
         self.clock_offset.union_with(&frame.faults.clock_offset);
-        let mut absent_candidates = self.list_candidates(frame.slot, |state| state.is_absent(frame.slot));
-        let silent_candidates = self.list_candidates(frame.slot + 1, |state| state.is_down);
+        let mut absent_candidates = self.list_candidates(frame.slot, |node| {
+            self.is_node_down(node) || self.nodes[node.as_usize()].is_recovering_in(frame.slot)
+        });
+        let silent_candidates = self.list_candidates(frame.slot + 1, |node| self.is_node_down(node));
         if let Some(activity) = self.get_activity(frame.slot + 1) {
             activity.silent_candidates = silent_candidates;
         }
@@ -383,8 +389,8 @@ impl Checker {
         self.update_recovery();
         self.check_fault_model();
 
-        let down_validator_count = self.count_validators(|_, state| state.is_down) as u32;
-        absent_candidates.extend(self.list_candidates(frame.slot, |state| state.is_down));
+        let down_validator_count = self.count_validators(|node, _| self.is_node_down(node)) as u32;
+        absent_candidates.extend(self.list_candidates(frame.slot, |node| self.is_node_down(node)));
         let paused: Bitmap = self.conditions.paused.iter().chain(self.failures.iter_stopped_nodes()).collect();
         let absent_validators =
             self.list_validators(|node, state| state.is_absent(frame.slot) || paused.contains(node));
@@ -406,9 +412,17 @@ impl Checker {
         self.release_rows(false);
     }
 
+    /// Returns whether `node` is down in the current frame. A pause during all of it explains the end of its event log.
+    fn is_node_down(&self, node: NodeId) -> bool {
+        let state = &self.nodes[node.as_usize()];
+        let is_paused =
+            || self.activities.get(&self.current_slot).is_some_and(|it| it.fully_paused_nodes.contains(node));
+        state.is_down && !(state.is_presumed_down() && is_paused())
+    }
+
     /// Returns the candidates for proposer of `slot` that satisfy `is_listed`.
-    fn list_candidates(&self, slot: Slot, is_listed: impl Fn(&NodeState) -> bool) -> Vec<NodeId> {
-        self.config.iter_proposer_candidates(slot).filter(|node| is_listed(&self.nodes[node.as_usize()])).collect()
+    fn list_candidates(&self, slot: Slot, is_listed: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        self.config.iter_proposer_candidates(slot).filter(|&node| is_listed(node)).collect()
     }
 
     /// Returns the nodes that performed each of the frame's actions.

@@ -82,7 +82,16 @@ impl NodeState {
 
     /// Returns whether the node cannot propose in `slot` (R1).
     pub fn is_absent(&self, slot: Slot) -> bool {
-        self.is_down || self.is_recovering || slot < self.first_signing_slot
+        self.is_down || self.is_recovering_in(slot)
+    }
+
+    pub fn is_recovering_in(&self, slot: Slot) -> bool {
+        self.is_recovering || slot < self.first_signing_slot
+    }
+
+    /// Returns whether it counts as down only because its event log has ended, with no failure reported since then.
+    pub fn is_presumed_down(&self) -> bool {
+        self.is_unobserved && self.cut_off_slot < self.log_loss_slot
     }
 
     pub fn was_down_since(&self, slot: Slot) -> bool {

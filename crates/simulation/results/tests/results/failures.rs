@@ -503,3 +503,23 @@ fn pause_before_the_failure_of_a_host_is_a_loss_of_events_only_with_the_disk() {
         assert_eq!(list_marked_ranges(run), [(first_slot, 14)]);
     }
 }
+
+#[test]
+fn paused_validator_is_not_down_because_its_event_log_ends() {
+    use slotsim_spec::ProposerRules;
+    let node = create_run("").options.config.get_scheduled_proposer(Slot(12));
+    for (is_down, cause) in [(false, LossCause::ProposerPaused), (true, LossCause::ProposerDown)] {
+        let faults = format!("faults = [{{ kind = 'pause', validators = '{node}-{node}', slots = '10-20' }}]");
+        let mut run = Run::with_scenario(10, "pppppppppppepppppppp", &faults, |_, _| {});
+        run.alter_events(|slot, reporter, _| reporter != node.0 || slot < 10);
+        if is_down {
+            run.add_measurement(get_time(10, 0), node.0, Measurement::NodeDown(node));
+        }
+        run.add_measurement(get_time(10, 1), node.0, Measurement::NodeUnobserved(node));
+        let row = &run.check().1[11];
+        assert_eq!(
+            (row.loss_cause, row.proposer_down, row.down_validator_count),
+            (Some(cause), is_down, is_down.into())
+        );
+    }
+}

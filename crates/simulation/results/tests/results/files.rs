@@ -246,3 +246,22 @@ fn validators_with_the_same_fast_clock_share_its_offset_in_the_recording() {
     });
     assert!(fast_bytes < slow_bytes + 4 * 500, "{fast_bytes} bytes with fast clocks, and {slow_bytes} with slow ones");
 }
+
+#[test]
+fn size_estimate_covers_many_distinct_clock_offsets() {
+    let [(fast_bytes, estimated_bytes), (slow_bytes, _)] = [1, -1].map(|sign| {
+        let format_fault = |index| {
+            let amount_us = sign * (10 << index);
+            format!("[[faults]]\nkind = 'clock-offset'\nvalidators = 'random:50%'\namount = '{amount_us}us'\n")
+        };
+        let text = format!("extra_slots = 2\n{}", String::from_iter((0..12).map(format_fault)));
+        let run = Run::with_scenario(1000, "pppp", &text, |_, _| {});
+        let estimated_bytes = estimate_result_bytes(&run.options.scenario);
+        let (_parent, directory, _) = record_run(run, 1);
+        (read_file(&directory, RECORDING_FILE).len() as u64, estimated_bytes)
+    });
+    let base_bytes =
+        estimate_result_bytes(&Run::with_scenario(1000, "pppp", "extra_slots = 2", |_, _| {}).options.scenario);
+    let (offset_bytes, max_bytes) = (fast_bytes - slow_bytes, estimated_bytes - base_bytes);
+    assert!(offset_bytes <= max_bytes, "the offsets take {offset_bytes} bytes; expected at most {max_bytes}");
+}
