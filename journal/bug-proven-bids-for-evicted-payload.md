@@ -18,4 +18,4 @@ Empty slots (4,298), dropped timely proofs (517) and exit statuses are unchanged
 
 **Test.** The fuzz regression `proven-bids-for-evicted-payload`, which fails without the fix. Of 165 variants with other seeds, fault lengths and rules, 37 failed before the fix and none after it.
 
-**Cost.** The two further no-ops above. Fault-free runs do not reach the new condition.
+**Cost.** The two further no-ops above. Fault-free runs do not reach the new condition. The fix also caused [a regression](bug-rules-held-payload-noop-after-two-empty-slots.md), for which we narrowed it.

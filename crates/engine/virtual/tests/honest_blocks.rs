@@ -264,6 +264,25 @@ fn late_large_proof_costs_no_later_slot_under_whole_gossip() {
     assert_no_row(&rows, |row| row.outcome == RowOutcome::Empty);
 }
 
+/// A2. The next slot's `proven` block fails because of a pause, and every builder still holds the payload.
+#[test]
+fn split_block_is_proven_after_two_slots_without_a_quorum() {
+    let rows = run_scenario(
+        "slots = 24
+         validators.count = 16
+         builders.count = 4
+         prover.cost = '420ms'
+         protocol = { voting_rule = 'view-merge-unsigned', availability = 'sampling', sample_count = 6 }
+         faults = [
+             { kind = 'delay', amount = '50ms' },
+             { kind = 'pause', slots = 3, every = 6, offset = '30%', duration = '50%', validators = 'random:50%' },
+             { kind = 'pause', slots = '4-5', every = 6, duration = '1700ms', validators = 'random:40%' },
+         ]",
+    );
+    assert_eq!(rows[2].outcome, RowOutcome::Proven);
+    assert_no_row(&rows, |row| row.outcome == RowOutcome::Noop);
+}
+
 /// C6. Builder 3 is ahead of the other three, so it does not pause for them.
 #[test]
 fn builders_on_lossy_links_cost_at_most_15_slots() {

@@ -98,8 +98,9 @@ impl<'a> BidAssessment<'a> {
     /// Returns whether a `proven` block has failed, and a quorum needs `late` validators. Bids and arrival times then show
     /// no source of shards, because nodes that lacked the parent's certificate for two slots have evicted its payload.
     fn has_shard_supply_failed(&self, config: &Config) -> bool {
-        self.parent.reference.slot + 2 < self.slot
-            && self.follower.chain.tree.has_proving_child(self.parent.reference, self.slot)
+        let parent = self.parent.reference;
+        // An earlier block has failed before that eviction, and so for another reason.
+        self.follower.chain.tree.iter_proving_children(parent, self.slot).any(|child| child.slot > parent.slot + 2)
             && self.get_viewers(View::Late).len() + config.get_quorum() > config.validator_count as usize
     }
 
