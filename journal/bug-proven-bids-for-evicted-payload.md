@@ -1,6 +1,6 @@
 # The chain halted under `frozen-only` after every node had evicted the head's payload
 
-**Found by.** Fuzz seed 80030080. Seeds 80106318 and 80134951 lost a slot to `shard-missing` under `view-merge-unsigned`, and now pass too; we did not trace them.
+**Found by.** Fuzz seed 80030080. Seeds 80106318, 80134951 and 80187092 lost slots to `shard-missing` under the weaker rules, and now pass too; we did not trace them.
 
 **Symptom.** No slot was saved, although the last 12 had no fault. From slot 27 on, each block proved block 1, and most validators refused it with `ShardMissing`.
 
