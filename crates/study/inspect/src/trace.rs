@@ -130,4 +130,17 @@ mod tests {
         let hops: Vec<_> = path.iter().map(|hop| (hop.from.0, hop.sent_ms, hop.received_ms)).collect();
         assert_eq!(hops, [(0, Some(5.0), Some(6.0)), (1, Some(7.0), Some(9.0))]);
     }
+
+    /// Open: journal/bug-explain-pairs-equal-messages.md
+    #[test]
+    #[should_panic(expected = "a receipt has the send time of another copy")]
+    fn equal_messages_in_flight_keep_their_transit_times() {
+        let (sent, received) =
+            (r#""node":0,"event":"message_sent","to":1"#, r#""node":1,"event":"message_received","from":0"#);
+        let lines = [(0, sent), (99, sent), (100, received), (199, received)]
+            .map(|(time, fields)| format!(r#"{{"time_ms":{time},{fields},"kind":"proof","byte_count":9}}"#));
+        let trace = Trace::parse(lines.join("\n").as_bytes(), 0.0, |_| true).unwrap();
+        let mut transit_times = trace.transmissions.iter().filter_map(|hop| Some(hop.received_ms? - hop.sent_ms?));
+        assert!(transit_times.all(|time_ms| time_ms == 100.0), "a receipt has the send time of another copy");
+    }
 }
