@@ -17,4 +17,4 @@ The manual called marked rows complete. Lost events cannot be recovered, so it n
 **Tests.** `failure_of_a_host_marks_the_slots_whose_events_were_lost_with_it` and `pause_before_the_failure_of_a_host_is_a_loss_of_events_only_with_the_disk` fail without the fix.
 The script passed 5 of 5 runs with a killed coordinator and 5 of 5 with a suspended one, each with 6 marked slots.
 
-**Cost.** Such a failure marks one or two more slots.
+**Cost.** A failover marked one or two more slots. `resume --lost-hosts`, with the coordinator killed 2 s before the hosts, marked 7 and 8 slots in two runs, which exceeds the usual limit of 6. The manual lists that case.
