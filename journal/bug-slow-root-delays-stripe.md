@@ -6,12 +6,11 @@
 
 **Cause.** The validator outside the delay bound was the root of a stripe. The repair took four hops of 1,200 ms: a query, an offer, a request and the chunk.
 
-**Fix.** In its second round of repair, a node that has some chunks and queries the publisher also requests from it the stripes that have neither a push nor a download.
-About 32 members query the publisher in that round, which bounds its load. In the trace, the first round preceded the pushes of the other stripes, so a request in it would have duplicated them.
+**Attempt (c7565e2, reverted).** In its second round of repair, a node that had some chunks and queried the publisher also requested from it the stripes that had neither a push
+nor a download. The seed passed. In 303 random runs with loss, crashes or partitions, no-ops fell from 695 to 628, although 16 runs proved fewer blocks.
 
-**Where else.** The same requests cover a root that is down. A node without any chunk, as with one stripe, still waits for an offer.
+An independent test of that change, by a model, then showed a worse bug. Under a uniform `delay`, nodes requested stripes that were already on their way, and the duplicates seem to
+have delayed the builder's proof. With 28 validators, builders on `home` links, 2 MB payloads, a delay of 90 ms and 300 kB proofs, 13 of 16 honest blocks became no-ops, against none before.
+On the default links, duplicate bytes rose 3.7 times. A node cannot tell a slow root from a slow network without the offer.
 
-**Test.** The fuzz regression `slow-root-delays-stripe`, which fails without the fix.
-
-**Cost.** A stripe that is requested in this way can arrive twice. In 303 random runs with loss, crashes or partitions, no-ops fell from 695 to 628 and empty slots from 1,652 to 1,644, although 16 runs proved fewer blocks.
-The totals of 297 runs with a withholder, the calibration figures and the digests of two fault-free runs of 1,000 validators are unchanged. We did not run the five studies again.
+**Test.** `slow_root_of_a_stripe_makes_no_honest_block_a_noop` is expected to fail.

@@ -1,7 +1,7 @@
 //! Pull repair of one payload.
 //!
 //! Each round queries a few more relays. A query stands until the payload is pruned, so a payload that few nodes hold
-//! spreads without further rounds. Chunks are normally requested after an offer, at first each stripe from one peer. A
+//! spreads without further rounds. Chunks are requested only after an offer, at first each stripe from one peer. A
 //! delay that slows the push slows that exchange too, so it causes control messages but few duplicates.
 
 use super::{
@@ -300,9 +300,7 @@ impl Repair {
         };
         let mut targets: Vec<NodeId> =
             (0..QUERIES_PER_ROUND).map(|index| NodeId(relays.start + draw_index(index, relays.len()) as u32)).collect();
-        let queries_publisher =
-            draw_index(QUERIES_PER_ROUND, forest.members.all.len()) < PUBLISHER_QUERY_COUNT << self.round_count;
-        if queries_publisher {
+        if draw_index(QUERIES_PER_ROUND, forest.members.all.len()) < PUBLISHER_QUERY_COUNT << self.round_count {
             targets.push(self.builder);
         }
         let config = context.config;
@@ -322,18 +320,6 @@ impl Repair {
                 self.peers.push(Peer { node, offered_stripes: 0, timeout_count: 0 });
             }
             context.send(node, Message::Gossip(GossipMessage::Query { payload: assembly.id, stripes }));
-        }
-        if queries_publisher && self.round_count == 1 && !assembly.is_empty() {
-            self.request_stalled_stripes(context, assembly);
-        }
-    }
-
-    /// Asks the publisher for the stripes that have neither a push nor a download. An offer would add a round trip.
-    fn request_stalled_stripes(&self, context: &mut Context, assembly: &Assembly) {
-        for (stripe, download) in (0..).zip(&self.downloads) {
-            if download.peer.is_none() && download.push_started_at.is_none() {
-                self.stripes.request_missing(context, assembly, self.builder, stripe);
-            }
         }
     }
 }
