@@ -523,3 +523,23 @@ fn paused_validator_is_not_down_because_its_event_log_ends() {
         );
     }
 }
+
+/// Open: journal/bug-marks-restart-in-pause-changes-unmarked-cause.md
+#[test]
+#[should_panic(expected = "the restart changed the cause of an unmarked slot")]
+fn restart_during_a_pause_changes_no_cause_of_an_unmarked_slot() {
+    use slotsim_spec::ProposerRules;
+    let node = create_run("").options.config.get_scheduled_proposer(Slot(12));
+    let faults = format!("faults = [{{ kind = 'pause', validators = '{node}-{node}', slots = '4-20' }}]");
+    let mut run = Run::with_scenario(10, "pppppppppppepppppppp", &faults, |_, _| {});
+    run.alter_events(|slot, reporter, _| reporter != node.0 || slot < 4);
+    let failure =
+        Measurement::UnplannedFailure { kind: FailureKind::NodeExit, node: Some(node), host: None, wall_time_lost: 0 };
+    run.add_measurement(get_time(6, 0), node.0, Measurement::NodeDown(node));
+    run.add_measurement(get_time(6, 0), node.0, failure);
+    let row = &run.check().1[11];
+    assert!(
+        row.loss_cause == Some(LossCause::ProposerPaused) || !row.unplanned_failure.is_empty(),
+        "the restart changed the cause of an unmarked slot"
+    );
+}
