@@ -1,0 +1,16 @@
+# Runs at full size on 0.5.0
+
+All ran on one machine of 32 cores. Only the 50,000 slots had it to themselves.
+
+| Run | Commit | Result |
+|---|---|---|
+| `standard --engine virtual`, 50,000 slots | eb7d064 | Exit status 0, no empty slot, 307 s |
+| `standard --clock fast`, 1,500 slots, with a SIGKILL near slot 170 | 0f4f26f | `resume` and `check` exit with 0, and 6 slots are marked. |
+| The live robustness suite, with 1,000 validators and 1,000 clients | f5a12bf | All 8 cases pass. |
+| `cargo test --tests` on 2 cores without root | 14a507e, and a slightly later commit for `cli` | Every test passes. The `cli` tests take 22 minutes. |
+| Fuzz seeds 70,000,000 to 70,039,999 | 14a507e | None fails. |
+| Fuzz seeds 80,000,000 to 80,199,999 | 0cfc5c7 | 7 fail. Five pass after later fixes. [80129809](bug-false-observers-lack-shards.md) and [80156006](bug-slow-root-delays-stripe.md) are open. |
+| Fuzz seeds 90,000,000 to 90,039,999 | 0f4f26f | None fails. |
+| Nine recorded runs of the five studies | eb7d064 | Eight have the recorded digest. The one under `whole` gossip differs, since its pacing has changed. |
+
+The protocol changed after the 200,000 seeds, so they do not cover its final form.
