@@ -7,9 +7,14 @@
 **Cause.** A trace has no message ids. `Trace::parse` pairs each receipt with the latest equal send, which is right if the earlier copies
 were lost, and wrong if they are still in flight.
 
-**Fix.** None has been tried. A trace alone cannot tell the two cases apart. Either both engines must trace a sequence number, or `explain`
-must omit the send time where several copies are pending.
+**Fix.** A pair is ambiguous if an equal message on its link has another or an unknown send time, and a listing then shows only one end of it.
+The totals of the timeline do not depend on the pairing. A narrower rule, which hides a time only while several copies are pending, is not enough:
+retries that began before the selected slots alternate with their receipts, so each receipt finds exactly one pending copy, the wrong one.
 
-**Tests.** `equal_messages_in_flight_keep_their_transit_times` is expected to fail.
+**Tests.** `explain_shows_no_transit_time_below_the_delay_of_repeated_messages` fails without the fix.
+`pairs_of_equal_messages_are_ambiguous_unless_they_have_one_send_time` replaces the test that was expected to fail, and includes its trace.
 
-**Cost.** None.
+**Cost.** Messages that repeat, such as relay acknowledgements, are listed with one time instead of two.
+
+**Limit.** If the only copy in the selected slots never arrives in them, and one from before them does, the two are still paired. The selection starts
+one slot before the explained one, so this cannot affect that slot's bids, block, payload or proof.

@@ -142,3 +142,22 @@ fn diff_and_explain_use_the_data_file_that_each_run_had() {
     assert_texts(&workspace, "diff a b", &["workload.table.csv 3 lines, hash", "noop (proof-late) 2 2, 4"]);
     assert_texts(&workspace, "explain b --slot 2", &["2 proof overdue builder"]);
 }
+
+#[test]
+fn explain_shows_no_transit_time_below_the_delay_of_repeated_messages() {
+    let workspace = Workspace::new(30, "faults = [{ kind = 'delay', amount = '1200ms', slots = '1-20' }]");
+    workspace.execute("run small.toml --output out --engine virtual");
+    let output = workspace.execute("explain out --slot 10 --node 0");
+    assert_output(&output, 0, "");
+    let text = get_text(&output);
+    let parse_transit_time = |line: &str| {
+        let cells: Vec<&str> = line.split_whitespace().collect();
+        let is_loopback = cells.ends_with(&["validator", "0", "validator", "0"]);
+        let [sent_ms, received_ms] = [0, 1].map(|index| cells.get(index)?.parse::<f64>().ok());
+        let is_message = cells.iter().filter(|cell| ["validator", "builder"].contains(cell)).count() == 2;
+        (is_message && !is_loopback).then_some(received_ms? - sent_ms?)
+    };
+    let listing = text.split_once("Messages and events of").unwrap().1;
+    let transit_times: Vec<f64> = listing.lines().filter_map(parse_transit_time).collect();
+    assert!(!transit_times.is_empty() && transit_times.iter().all(|&time_ms| time_ms >= 1200.0), "{listing}");
+}

@@ -51,6 +51,8 @@ struct Item {
     to: Option<NodeId>,
     start_ms: Option<f64>,
     end_ms: Option<f64>,
+    /// See `Transmission::is_ambiguous`.
+    is_ambiguous: bool,
 }
 
 pub struct TimelineBuilder<'a> {
@@ -79,7 +81,10 @@ impl TimelineBuilder<'_> {
             let get_time = |item: &Item| if item.from == node { item.start_ms } else { item.end_ms }.or(item.start_ms);
             items.sort_by(|left, right| get_time(left).unwrap_or(0.0).total_cmp(&get_time(right).unwrap_or(0.0)));
             let title = format!("Messages and events of {}", describe_node(self.config, node));
-            listings.push(Listing { title, steps: items.into_iter().map(|item| self.create_step(&[item])).collect() });
+            listings.push(Listing {
+                title,
+                steps: items.into_iter().map(|item| self.create_listed_step(item, item.from == node)).collect(),
+            });
         }
         listings.retain(|listing| !listing.steps.is_empty());
         let mut steps: Vec<Step> = groups.values().map(|items| self.create_step(items)).collect();
@@ -116,7 +121,8 @@ impl TimelineBuilder<'_> {
             let (item, is_chosen) = (Item::from_transmission(bid), self.is_about_block(&bid.message));
             let suffix = if is_chosen { ", chosen" } else { "" };
             let subject = format!("{}, {} gwei{suffix}", item.subject, bid.message.bid_value?);
-            (rank < MAX_LISTED_BID_COUNT || is_chosen).then(|| self.create_step(&[&Item { subject, ..item }]))
+            (rank < MAX_LISTED_BID_COUNT || is_chosen)
+                .then(|| self.create_listed_step(&Item { subject, ..item }, false))
         };
         let title = format!("The highest of {} bids to the proposer", bids.len());
         Listing { title, steps: bids.iter().enumerate().filter_map(create_step).collect() }
@@ -142,8 +148,18 @@ impl TimelineBuilder<'_> {
         let hops = self.trace.find_path(last.to, &last.message).into_iter();
         Some(Listing {
             title: format!("Path of the {name} to {}{suffix}", describe_node(self.config, last.to)),
-            steps: hops.map(|hop| self.create_step(&[&Item::from_transmission(hop)])).collect(),
+            steps: hops.map(|hop| self.create_listed_step(&Item::from_transmission(hop), false)).collect(),
         })
+    }
+
+    /// Of an ambiguous pair of times, keeps the send time if `is_sender_listed`, and otherwise the receipt time.
+    fn create_listed_step(&self, item: &Item, is_sender_listed: bool) -> Step {
+        let step = self.create_step(&[item]);
+        match item.start_ms.and(item.end_ms).filter(|_| item.is_ambiguous) {
+            None => step,
+            Some(_) if is_sender_listed => Step { median_ms: None, end_ms: None, ..step },
+            Some(_) => Step { start_ms: None, ..step },
+        }
     }
 
     fn create_step(&self, items: &[&Item]) -> Step {
@@ -184,7 +200,9 @@ fn describe_node(config: &Config, node: NodeId) -> String {
 }
 
 impl Item {
-    fn from_transmission(Transmission { from, to, message, sent_ms, received_ms }: &Transmission) -> Item {
+    fn from_transmission(
+        Transmission { from, to, message, sent_ms, received_ms, is_ambiguous }: &Transmission,
+    ) -> Item {
         let detail = match (message.view, message.bid_value) {
             (None, _) => "",
             (Some(View::Timely), Some(_)) => " (parent proven)",
@@ -200,6 +218,7 @@ impl Item {
             to: Some(*to),
             start_ms: *sent_ms,
             end_ms: *received_ms,
+            is_ambiguous: *is_ambiguous,
         }
     }
 
@@ -225,6 +244,7 @@ impl Item {
             to: None,
             start_ms: Some(*time_ms),
             end_ms: Some(*time_ms),
+            is_ambiguous: false,
         })
     }
 }

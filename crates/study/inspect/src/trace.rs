@@ -19,6 +19,8 @@ pub struct Transmission {
     pub message: MessageSummary,
     pub sent_ms: Option<f64>,
     pub received_ms: Option<f64>,
+    /// An equal message has another or an unknown `sent_ms`, so the two times may belong to different copies.
+    pub is_ambiguous: bool,
 }
 
 /// A line that is not about a message.
@@ -64,6 +66,7 @@ impl Trace {
                     message,
                     sent_ms: Some(time_ms),
                     received_ms: None,
+                    is_ambiguous: false,
                 });
             } else if fields["event"] == "message_received" {
                 let (from, message) = (NodeId::deserialize(&fields["from"])?, MessageSummary::deserialize(&fields)?);
@@ -71,15 +74,36 @@ impl Trace {
                 // Equal messages are usually retries, so the latest is taken to be the one that arrived.
                 match pending_indices.get_mut(&(from, node, message.clone())).and_then(Vec::pop) {
                     Some(index) => trace.transmissions[index].received_ms = received_ms,
-                    None => {
-                        trace.transmissions.push(Transmission { from, to: node, message, sent_ms: None, received_ms })
-                    }
+                    None => trace.transmissions.push(Transmission {
+                        from,
+                        to: node,
+                        message,
+                        sent_ms: None,
+                        received_ms,
+                        is_ambiguous: false,
+                    }),
                 }
             } else {
                 trace.events.push(NodeEvent { node, time_ms, fields });
             }
         }
+        trace.mark_ambiguous_pairs();
         Ok(trace)
+    }
+
+    /// A trace has no message ids, and any copy may be lost, overtaken or sent before the selected slots.
+    fn mark_ambiguous_pairs(&mut self) {
+        let mut indices_by_message: HashMap<_, Vec<usize>> = HashMap::new();
+        for (index, hop) in self.transmissions.iter().enumerate() {
+            indices_by_message.entry((hop.from, hop.to, hop.message.clone())).or_default().push(index);
+        }
+        for indices in indices_by_message.into_values() {
+            let first_sent_ms = self.transmissions[indices[0]].sent_ms;
+            let is_ambiguous = indices.iter().any(|&index| self.transmissions[index].sent_ms != first_sent_ms);
+            for index in indices {
+                self.transmissions[index].is_ambiguous = is_ambiguous;
+            }
+        }
     }
 
     /// Returns the hops by which `node` first received the item of `message`, from its origin on.
@@ -131,16 +155,23 @@ mod tests {
         assert_eq!(hops, [(0, Some(5.0), Some(6.0)), (1, Some(7.0), Some(9.0))]);
     }
 
-    /// Open: journal/bug-explain-pairs-equal-messages.md
     #[test]
-    #[should_panic(expected = "a receipt has the send time of another copy")]
-    fn equal_messages_in_flight_keep_their_transit_times() {
+    fn pairs_of_equal_messages_are_ambiguous_unless_they_have_one_send_time() {
         let (sent, received) =
             (r#""node":0,"event":"message_sent","to":1"#, r#""node":1,"event":"message_received","from":0"#);
-        let lines = [(0, sent), (99, sent), (100, received), (199, received)]
-            .map(|(time, fields)| format!(r#"{{"time_ms":{time},{fields},"kind":"proof","byte_count":9}}"#));
-        let trace = Trace::parse(lines.join("\n").as_bytes(), 0.0, |_| true).unwrap();
-        let mut transit_times = trace.transmissions.iter().filter_map(|hop| Some(hop.received_ms? - hop.sent_ms?));
-        assert!(transit_times.all(|time_ms| time_ms == 100.0), "a receipt has the send time of another copy");
+        for (events, expected) in [
+            (&[(0, sent), (100, received)][..], false),
+            (&[(0, sent), (0, sent), (100, received), (101, received)], false),
+            (&[(0, sent), (99, sent), (100, received), (199, received)], true),
+            // The first receipt may be of a copy that was sent before the trace starts.
+            (&[(0, sent), (1, received), (100, received)], true),
+            (&[(0, sent), (1, received), (99, sent), (100, received)], true),
+        ] {
+            let format_line =
+                |(time, fields): &_| format!(r#"{{"time_ms":{time},{fields},"kind":"proof","byte_count":9}}"#);
+            let text = events.iter().map(format_line).collect::<Vec<_>>().join("\n");
+            let trace = Trace::parse(text.as_bytes(), 0.0, |_| true).unwrap();
+            assert!(trace.transmissions.iter().all(|hop| hop.is_ambiguous == expected), "{events:?}");
+        }
     }
 }
