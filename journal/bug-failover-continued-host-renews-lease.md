@@ -11,7 +11,7 @@ not count, because they may have waited in a socket.
 
 **Where else.** A buffered request of the coordinator renewed the lease in the same way, and is now ignored too. The lease first used `CLOCK_MONOTONIC`, which
 stops while a machine is suspended. We emulated that with a preloaded library that subtracts the stop from that clock, and 73 of 110 answers were 8 s old.
-The lease now uses `CLOCK_BOOTTIME`, and none is. That change has no test in the repository, because a test cannot suspend the machine. A hypervisor that
+The lease now uses `CLOCK_BOOTTIME`, and none is. `lease_expires_during_a_suspension_of_the_machine` tests that in a time namespace, and fails with `CLOCK_MONOTONIC`. A hypervisor that
 stops both clocks leaves the host no sign of the pause.
 
 **Test.** `continued_host_renews_its_lease_only_with_messages_that_follow_the_stop`, which fails without the fix.

@@ -13,6 +13,8 @@ coordinator ever sent, which an old copy of the run directory lacks.
 
 **Where else.** The help text of `resume` named 30 s and 2 min as its defaults, although it keeps the run's timeouts. The finder also saw that a link's timer restarts when the coordinator loses one of its hosts.
 That host is then lost after a full timeout of silence to the coordinator, which costs time and no answer, and is unchanged.
+The failover can thus begin almost twice the timeout after the first cut. That breaks no promise, because the bound counts from the moment at which the host stops
+answering the coordinator. A refused failover also starts its timeout again when one of the silent hosts returns, on purpose. The manual states both cases.
 
 **Tests.** `failover_waits_for_the_lease_of_a_host_that_its_peers_still_answered` has a new case, and `lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard` has the new durations. They were not run without the fix.
 

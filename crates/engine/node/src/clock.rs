@@ -63,3 +63,34 @@ pub fn convert_from_unix(unix_time: Nanos) -> Nanos {
 pub fn convert_to_unix(time: Nanos) -> Nanos {
     time.saturating_add(GENESIS_UNIX_TIME.load(Ordering::Relaxed))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use slotsim_types::SECOND;
+
+    use super::*;
+
+    const HOUR: Nanos = 3600 * SECOND;
+
+    /// A time namespace puts `CLOCK_BOOTTIME` a day ahead of `CLOCK_MONOTONIC`, as a suspension of that length does.
+    #[test]
+    #[ignore = "needs root"]
+    fn lease_expires_during_a_suspension_of_the_machine() {
+        const CHILD_VARIABLE: &str = "SLOTSIM_TEST_IS_IN_TIME_NAMESPACE";
+        if std::env::var_os(CHILD_VARIABLE).is_none() {
+            let mut command = Command::new("unshare");
+            command.args(["--time", "--boottime", "86400", "--fork"]).arg(std::env::current_exe().unwrap());
+            command.args(["--ignored", "lease_expires_during_a_suspension_of_the_machine"]);
+            let output = command.env(CHILD_VARIABLE, "1").output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+            return;
+        }
+        let table = Arc::new(ClockTable::create().unwrap());
+        for (lease_end, expected) in [(get_monotonic_time() + HOUR, false), (get_boot_time() + HOUR, true)] {
+            table.set_lease_end(lease_end);
+            assert_eq!(Clock::Protocol(table.clone()).is_current(), expected);
+        }
+    }
+}

@@ -111,7 +111,7 @@ impl DataService {
         service.stores.set_parallel(false);
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
         if let Some(mesh) = &mesh {
-            start_lease_renewal(service.clone(), mesh.clone(), host_index, service.plan.clone());
+            start_lease_renewal(service.clone(), mesh.clone(), config.clone(), host_index, service.plan.clone());
         }
         serve_requests(listener, cluster.key, mesh.or(heartbeat_mesh), move |request| handler.handle_request(request));
         Ok(service)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use slotsim_channel::{Client, Mesh};
 use slotsim_clock::get_boot_time;
-use slotsim_types::{Nanos, SECOND};
+use slotsim_types::{Config, Nanos, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
@@ -52,6 +52,28 @@ fn compute_lease(plan: &Plan, host_index: usize, coordinator_silence: Duration, 
     }
 }
 
+/// Returns the silences of the coordinator and of the peers for [`compute_lease`]. `peer_silences` has each peer's index.
+///
+/// A request can be old, or from a coordinator that another has replaced. It therefore counts only while the host also
+/// hears so many peers that they have W validators together with its own. No failover excludes that many.
+fn combine_silences(
+    config: &Config,
+    node_hosts: &[usize],
+    host_index: usize,
+    request_silence: Duration,
+    mut peer_silences: Vec<(usize, Duration)>,
+) -> [Duration; 2] {
+    peer_silences.sort_unstable_by_key(|&(_, silence)| silence);
+    let max_silence = peer_silences.last().map_or(Duration::ZERO, |&(_, silence)| silence);
+    let mut validator_count = 0;
+    let witness_silence =
+        [(host_index, Duration::ZERO)].into_iter().chain(peer_silences).find_map(|(index, silence)| {
+            validator_count += config.iter_validators().filter(|node| node_hosts[node.as_usize()] == index).count();
+            (validator_count >= config.get_witness_threshold()).then_some(silence)
+        });
+    [request_silence.max(witness_silence.unwrap_or(max_silence)), max_silence]
+}
+
 /// Adds the stops of this process to the silences of the coordinator and the peers, because a failover does not wait for them.
 struct SilenceTracker {
     polled_at: Nanos,
@@ -80,14 +102,21 @@ impl SilenceTracker {
 }
 
 /// Starts a thread that renews the lease of the protocol clock, without which the host's nodes do not report its reading.
-pub fn start_lease_renewal(service: Arc<DataService>, mesh: Arc<Mesh>, host_index: usize, plan: Arc<Mutex<Plan>>) {
+pub fn start_lease_renewal(
+    service: Arc<DataService>,
+    mesh: Arc<Mesh>,
+    config: Arc<Config>,
+    host_index: usize,
+    plan: Arc<Mutex<Plan>>,
+) {
     thread::spawn(move || {
         let mut tracker = SilenceTracker::new(get_boot_time());
         loop {
-            let (now, coordinator_silence) = (get_boot_time(), service.get_last_request_time().elapsed());
-            let peer_silence = mesh.list_max_silences().into_iter().map(|(_, silence)| silence).max();
-            let [coordinator_silence, peer_silence] =
-                tracker.correct_silences(now, [coordinator_silence, peer_silence.unwrap_or_default()]);
+            let node_hosts = plan.lock().list_node_hosts(&config);
+            let (now, request_silence) = (get_boot_time(), service.get_last_request_time().elapsed());
+            let silences =
+                combine_silences(&config, &node_hosts, host_index, request_silence, mesh.list_max_silences());
+            let [coordinator_silence, peer_silence] = tracker.correct_silences(now, silences);
             let plan = plan.lock();
             let lease = compute_lease(&plan, host_index, coordinator_silence, peer_silence);
             let lease_end = now.saturating_add(lease.as_nanos().try_into().unwrap_or(Nanos::MAX));
@@ -183,6 +212,26 @@ mod tests {
                 compute_lease(&plan, 1, coordinator_silence, peer_silence).as_millis()
             });
             assert_eq!(lease_milliseconds, expected);
+        }
+    }
+
+    #[test]
+    fn request_renews_the_lease_only_while_a_third_of_the_validators_are_heard() {
+        // W is 3. The last two nodes are builders.
+        let (config, node_hosts) = (Config::new_uniform(7, 2), [0, 1, 2, 3, 3, 3, 4, 0, 0]);
+        for (host_index, milliseconds, expected) in [
+            (0, [0, 9000, 9000, 9000, 9000], 0),
+            (0, [0, 0, 9000, 9000, 9000], 0),
+            (0, [0, 500, 9000, 9000, 100], 2000),
+            (0, [0, 9000, 9000, 0, 9000], 2500),
+            (3, [9000, 9000, 9000, 0, 9000], 2500),
+        ] {
+            let peers = milliseconds.map(Duration::from_millis).into_iter().enumerate();
+            let peers = peers.filter(|&(index, _)| index != host_index).collect();
+            let [coordinator_silence, peer_silence] =
+                combine_silences(&config, &node_hosts, host_index, Duration::ZERO, peers);
+            let lease = compute_lease(&Plan::default(), host_index, coordinator_silence, peer_silence);
+            assert_eq!(lease.as_millis(), expected, "{milliseconds:?}");
         }
     }
 }

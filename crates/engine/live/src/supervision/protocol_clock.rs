@@ -27,7 +27,7 @@ use crate::stopwatch::{ChangeTimer, Stopwatch};
 /// A shorter wait is neither shown nor recorded.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
 const MAX_NAMED_CAUSE_COUNT: usize = 3;
-/// The lease of a lost host ends within this time after the coordinator and a peer have stopped contacting it.
+/// The lease of a lost host ends within this time after the coordinator and the members have stopped contacting it.
 const LEASE_EXPIRY_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_millis(500));
 
 /// A wait of the clock that is in progress.
@@ -62,7 +62,7 @@ pub struct ProtocolSupervisor {
     absent_hosts: BTreeSet<usize>,
     /// When a host that had timed out last returned.
     returned_at: Option<Duration>,
-    /// The lost hosts that neither the coordinator nor some member heard at their exclusion, so that their leases had expired.
+    /// The lost hosts that neither the coordinator nor any member heard at their exclusion, so that their leases had expired.
     expired_lease_hosts: BTreeSet<usize>,
     /// Measures for how long every member has accepted the proposed epoch.
     acceptance_timer: ChangeTimer<u64>,
@@ -202,10 +202,11 @@ impl ProtocolSupervisor {
                 return Ok(false);
             }
             self.has_proposed = true;
-            let silent_peers = members.iter().flat_map(|&index| &states[index].silent_peers);
-            let has_expired =
-                |&peer: &usize| lost_hosts.contains(&peer) && self.healths[peer].silence >= LEASE_EXPIRY_DELAY;
-            self.expired_lease_hosts.extend(silent_peers.copied().filter(has_expired));
+            let has_expired = |host: &usize| {
+                self.healths[*host].silence >= LEASE_EXPIRY_DELAY
+                    && members.iter().all(|&index| states[index].silent_peers.contains(host))
+            };
+            self.expired_lease_hosts.extend(lost_hosts.iter().copied().filter(has_expired));
             let moves = list_moves(&self.config, &plan.list_node_hosts(&self.config), members);
             let membership = &mut plan.membership;
             membership.moves.extend(moves);
@@ -359,6 +360,17 @@ mod tests {
             });
             assert_eq!(start_second, Some(expected_second));
         }
+    }
+
+    #[test]
+    fn lease_has_not_expired_while_any_member_hears_the_lost_host() {
+        let ((mut supervisor, plan), directory) = (create_supervisor(), tempfile::tempdir().unwrap());
+        let shared_plan = SharedPlan::create(Layout::new(directory.path()).unwrap(), plan, None).unwrap();
+        let mut states = vec![HostState { silent_peers: vec![4], ..HostState::default() }; HOST_COUNT];
+        states[2].silent_peers.clear();
+        supervisor.healths[4].silence = Duration::from_secs(30);
+        assert!(supervisor.propose_epoch(&states, &shared_plan, 0, &[0, 1, 2, 3], &[4]).unwrap());
+        assert_eq!(supervisor.expired_lease_hosts, BTreeSet::new());
     }
 
     /// Yields the hosts that count as lost in each second. `get_report` maps a host and a second to its number of reports and
