@@ -1,10 +1,11 @@
 //! The directory of a new run, which is removed again if the run cannot start.
 
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use slotsim_results::{Error, RunDirectory, lock_directory};
+use slotsim_results::{Error, LOCK_FILE, RunDirectory, lock_directory};
 
 use crate::unstarted_run::claim_output_directory;
 
@@ -32,7 +33,7 @@ impl NewRun {
     pub fn discard(self, error: anyhow::Error) -> anyhow::Error {
         let path = self.directory.get_path();
         let remove_files = || {
-            for entry in fs::read_dir(path)?.collect::<Result<Vec<_>, _>>()? {
+            for entry in list_entries_to_remove(path)? {
                 if entry.file_type()?.is_dir() {
                     fs::remove_dir_all(entry.path())
                 } else {
@@ -47,5 +48,28 @@ impl NewRun {
             eprintln!("warning: {removal_error:#}");
         }
         error
+    }
+}
+
+/// The lock file comes last. Without it another command can lock the directory, and `run` replaces no unstarted run.
+fn list_entries_to_remove(path: &Path) -> io::Result<Vec<DirEntry>> {
+    let mut entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
+    entries.sort_by_key(|entry| entry.file_name() == LOCK_FILE);
+    Ok(entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_file_is_removed_last() {
+        let directory = tempfile::tempdir().unwrap();
+        for index in 0..200 {
+            let name = if index == 100 { LOCK_FILE.into() } else { index.to_string() };
+            fs::write(directory.path().join(name), "").unwrap();
+        }
+        let entries = list_entries_to_remove(directory.path()).unwrap();
+        assert_eq!((entries.len(), entries[199].file_name()), (200, LOCK_FILE.into()));
     }
 }
