@@ -9,7 +9,7 @@
 **Fix.** The check keeps the time that each host's reports had reached, and takes the stops from there on. They keep their times, so they mark their own slots.
 We rejected a wait for the report, because a hung disk of one host would then stop the check.
 
-**Where else.** Several hosts had the same gap, and share the fix. A row is final three slots after its save, so an even later report lists the failure and marks only later slots.
+**Where else.** Several hosts had the same gap, and share the fix. A row is final three slots after its save, so an even later report [needed a bounded wait after all](bug-wall-very-late-report-hides-stop.md).
 
 **Tests.** `stop_is_recorded_if_its_report_follows_the_check_of_its_slot` fails without the fix. `cursor_repeats_only_the_times_that_a_late_report_adds` covers old and unreadable reports.
 

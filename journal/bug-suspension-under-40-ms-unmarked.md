@@ -8,7 +8,7 @@
 
 **Fix.** Without such a gap, SIGCONT records the last two waits as the suspension.
 
-**Where else.** The agent learns of a single node's stop from SIGCHLD, and misses one that ends before it gets a core. The manual says so.
+**Where else.** The agent learns of a single node's stop from SIGCHLD, and missed one that ended before it got a core. That has [its own fix](bug-wall-stop-ends-before-agent-runs.md).
 
 **Test.** `sigcont_without_a_long_gap_is_a_suspension_during_the_last_waits` replaces an assertion of the opposite, which passed before the fix.
 

@@ -18,7 +18,7 @@ A forward step marked its slots. A step back marked none, although it made a slo
 
 **Fix.** A step back of over a second counts as a suspension at the time before the step. The manual says whose clock the hosts follow.
 
-**Where else.** A step of up to a second marks nothing in either direction, because scheduling delays and corrections look the same. `max_correction_ms` shows it on several hosts.
+**Where else.** A step of up to a second has [its own fix](bug-wall-small-clock-step-unmarked.md). `max_correction_ms` shows a step on several hosts.
 
 **Test.** `clock_step_back_of_over_a_second_is_a_suspension_at_the_time_before_it`. It was not run without the fix. A step back marked its slots in 3 of 3 runs.
 

@@ -7,7 +7,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use slotsim_results::{RowOutcome, SlotRow};
 
-use crate::cluster::{Workspace, assert_output, get_parent_pid, reserve_cores};
+use crate::cluster::{Workspace, assert_output, get_parent_pid, get_process_state, reserve_cores, wait_until};
 
 /// Much longer than the failover timeout that the tests set.
 const STOP_DURATION: Duration = Duration::from_millis(6250);
@@ -62,6 +62,25 @@ fn node_that_is_stopped_from_outside_invalidates_the_timing_on_the_wall_clock() 
     workspace.wait_for_saved_slot(0, 14);
     kill(pid, Signal::SIGCONT).unwrap();
     assert_output(&run.wait_for_output(), 3, "node-stopped");
+}
+
+#[test]
+fn stop_that_is_reported_many_slots_late_marks_its_own_slots_on_the_wall_clock() {
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(1000, ""));
+    let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
+    workspace.wait_for_saved_slot(0, 1);
+    let agent_pid = get_parent_pid(workspace.read_pid(0).unwrap());
+    kill(Pid::from_raw(agent_pid), Signal::SIGSTOP).unwrap();
+    wait_until("the agent has stopped", || get_process_state(agent_pid) == Some('T'));
+    let stop_slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    workspace.wait_for_saved_slot(0, stop_slot + 10);
+    kill(Pid::from_raw(agent_pid), Signal::SIGCONT).unwrap();
+    workspace.wait_for_saved_slot(0, stop_slot + 16);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "node-stopped");
+    let rows = workspace.open_run().read_rows().unwrap();
+    let unmarked_rows = rows[stop_slot as usize - 1..][..10].iter().filter(|row| !row.is_marked());
+    assert_eq!(Vec::from_iter(unmarked_rows.map(|row| row.slot)), [0; 0], "the stop began in slot {stop_slot}");
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::layout::{Layout, iter_nodes};
 use crate::plan::HostState;
 use crate::probe::RetrievalProbe;
 use crate::remote::{ClusterClient, RemoteEvents};
-use crate::stops::StopCursor;
+use crate::stops::{StopCursor, lacks_stops};
 use crate::tail::{EventSource, LogTail};
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
@@ -56,6 +56,7 @@ pub struct StreamingCheck {
     tail: Box<dyn EventSource + Send>,
     /// The directory with the host's reports; `None` on several hosts, whose stops are in `tail`.
     local_layout: Option<Layout>,
+    cluster_client: Option<Arc<ClusterClient>>,
     stop_cursor: StopCursor,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
@@ -84,6 +85,7 @@ impl StreamingCheck {
         Ok(StreamingCheck {
             tail,
             local_layout: cluster_client.is_none().then_some(layout),
+            cluster_client: cluster_client.cloned(),
             stop_cursor: StopCursor::default(),
             audit: StoreAudit::new(&config, stores),
             collector: recorder.create_collector(),
@@ -131,6 +133,18 @@ impl StreamingCheck {
 
     pub fn has_entries_until(&mut self, time: Nanos) -> bool {
         self.tail.has_entries_until(time)
+    }
+
+    /// On the wall clock: returns whether the check of the open slot could make a row final that an unreported stop must mark.
+    pub fn is_report_overdue(&self) -> bool {
+        let needed_time = self.config.get_slot_start(self.get_open_slot() - 1);
+        match &self.local_layout {
+            Some(layout) => HostState::read(layout, 0).is_ok_and(|state| lacks_stops(&state, needed_time)),
+            None => self.cluster_client.iter().any(|client| {
+                let lacks_report = |index| lacks_stops(&client.get_contact(index).report.state, needed_time);
+                (0..client.get_host_count()).any(|index| !client.is_lost(index) && lacks_report(index))
+            }),
+        }
     }
 
     /// Checks the open slot, which must have ended.

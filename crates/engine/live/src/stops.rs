@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use slotsim_results::{EventCollector, FailureKind, Measurement};
 use slotsim_types::{Nanos, NodeId};
 
+use crate::plan::{HostPhase, HostState};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Stop {
     times: RangeInclusive<Nanos>,
@@ -50,7 +52,12 @@ impl StopHistory {
     }
 }
 
-/// The time before which the check has all stops of one host. A slow disk delays the reports, and the check does not wait.
+/// Returns whether a host that has reported `state` may yet report a stop that began before `time`.
+pub fn lacks_stops(state: &HostState, time: Nanos) -> bool {
+    state.phase == HostPhase::Running && state.time < time
+}
+
+/// The time before which the check has all stops of one host. The reports can be two slots behind the check.
 #[derive(Default)]
 pub struct StopCursor(Option<Nanos>);
 
@@ -69,7 +76,6 @@ impl StopCursor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::HostState;
 
     #[test]
     fn cursor_repeats_only_the_times_that_a_late_report_adds() {

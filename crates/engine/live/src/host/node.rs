@@ -161,6 +161,11 @@ impl HostedNode {
             if !running.is_paused && matches!(waitid(Id::Pid(running.get_pid()), flags), Ok(WaitStatus::Stopped(..))))
     }
 
+    /// Returns whether a stop from outside has ended since the previous call. The kernel keeps that until it is read.
+    pub fn take_outside_continuation(&self) -> bool {
+        matches!(&self.state, NodeState::Running(running) if running.take_continuation() && !running.is_paused)
+    }
+
     pub fn is_listening(&self) -> bool {
         matches!(&self.state, NodeState::Running(running) if running.is_listening)
     }
@@ -309,6 +314,14 @@ impl RunningNode {
         let _guard = crate::job_control::defer_suspension();
         self.is_paused = is_paused;
         self.send_signal(if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT });
+        // The end of a `pause` fault is no unplanned failure.
+        self.take_continuation();
+    }
+
+    /// Returns whether the process was stopped and has continued since the previous call.
+    fn take_continuation(&self) -> bool {
+        let flags = WaitPidFlag::WCONTINUED | WaitPidFlag::WNOHANG;
+        matches!(waitid(Id::Pid(self.get_pid()), flags), Ok(WaitStatus::Continued(_)))
     }
 
     /// A node that cannot be given a command has exited or hangs. Either way it is reported once it is reaped.
@@ -349,6 +362,7 @@ impl ExitCause {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::net::UnixStream;
     use std::process::Stdio;
     use std::sync::Arc;
 
@@ -371,6 +385,30 @@ mod tests {
         ] {
             assert_eq!(ExitCause::classify(status, is_killed, is_stopping, has_disk_full_fault), expected, "{status}");
         }
+    }
+
+    #[test]
+    fn ended_stop_is_found_once_unless_it_was_a_pause() {
+        let child = std::process::Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let (pid, commands) = (Pid::from_raw(child.id() as i32), CommandChannel::Socket(UnixStream::pair().unwrap().0));
+        let mut node = HostedNode::new(NodeId(0), false, ActiveFaults::default());
+        node.state = NodeState::Running(RunningNode::new(NodeProcess { child, commands, stderr_offset: 0 }, true));
+        let wait_for_stop = || waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED | WaitPidFlag::WNOWAIT).unwrap();
+
+        kill(pid, Signal::SIGSTOP).unwrap();
+        wait_for_stop();
+        kill(pid, Signal::SIGCONT).unwrap();
+        let after_stop =
+            [node.is_stopped_from_outside(), node.take_outside_continuation(), node.take_outside_continuation()];
+
+        let NodeState::Running(running) = &mut node.state else { unreachable!() };
+        running.set_paused(true);
+        wait_for_stop();
+        running.set_paused(false);
+        let after_pause = node.take_outside_continuation();
+        let NodeState::Running(mut running) = node.state else { unreachable!() };
+        running.process.child.kill().and_then(|()| running.process.child.wait()).unwrap();
+        assert_eq!((after_stop, after_pause), ([false, true, false], false));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The host agent's event loop. It repeatedly brings each node's process into the state that the faults require.
 
+mod clock_steps;
 mod disk_faults;
 mod epochs;
 mod exits;
@@ -25,6 +26,7 @@ use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction};
 use slotsim_store::DiskFault;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
+use self::clock_steps::ClockStepDetector;
 use self::suspensions::SuspensionDetector;
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
@@ -94,7 +96,8 @@ pub struct Agent {
     started_at: Instant,
     reported_at: Instant,
     suspension_detector: SuspensionDetector,
-    stops_updated_at: Nanos,
+    step_detector: ClockStepDetector,
+    stops_updated_at: Option<Nanos>,
     is_report_due: bool,
     stop_requested_at: Option<Instant>,
 }
@@ -142,7 +145,8 @@ impl Agent {
             started_at: Instant::now(),
             reported_at: Instant::now(),
             suspension_detector: SuspensionDetector::default(),
-            stops_updated_at: 0,
+            step_detector: ClockStepDetector::default(),
+            stops_updated_at: None,
             is_report_due: true,
             stop_requested_at: None,
         };
