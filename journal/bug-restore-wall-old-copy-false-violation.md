@@ -27,3 +27,4 @@ old host.
 | One host, 25 slots old, whose validators have slow disks | Accepted, and all five promises hold |
 
 No wrong record or verdict showed. `resume` has the same files as after a power loss of that host, which it must accept, so the limit stays.
+Records do change if [every host is restored](bug-restore-every-host-from-one-copy.md).

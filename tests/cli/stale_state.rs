@@ -3,10 +3,14 @@
 use std::fs::{self, File};
 use std::process::Command;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use slotsim_results::PromiseStatus;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, wait_until};
+use crate::cluster::{
+    Process, Workspace, assert_output, get_parent_pid, get_process_state, get_text, lock_machine, reserve_cores,
+    wait_until,
+};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 
 pub const SHORT_SLOTS: &str = "--set timing.slot=120ms --set prover.cost=1ms";
@@ -131,4 +135,40 @@ fn host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes() {
     fs::remove_file(fifo_path).unwrap();
     let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+}
+
+/// No file that remains shows the slots after the copy. See `journal/bug-restore-every-host-from-one-copy.md`.
+#[test]
+#[should_panic(expected = "a saved slot has changed")]
+fn restoring_every_host_from_one_copy_changes_no_saved_slot_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    workspace.wait_for_saved_slot(0, 2);
+    wait_until("every node listens", || (0..9).all(|index| workspace.read_pid(index).is_some()));
+    kill_process(run);
+    let node_pids = Vec::from_iter((0..9).map(|index| workspace.read_pid(index).unwrap()));
+    let pids = [&node_pids[..], &Vec::from_iter(node_pids.iter().copied().map(get_parent_pid))].concat();
+    let send_signal = |signal| pids.iter().for_each(|&pid| kill(Pid::from_raw(pid), signal).unwrap());
+    send_signal(Signal::SIGSTOP);
+    let is_stopped = |pid| {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads
+            .all(|it| get_process_state(it.file_name().to_str().unwrap().parse().unwrap()).is_none_or(|it| it == 'T'))
+    };
+    wait_until("every thread has stopped", || pids.iter().all(is_stopped));
+    copy_directory(&workspace, "disks", "copy");
+    send_signal(Signal::SIGCONT);
+    let last_slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap() + 6;
+    let fetch_record = || {
+        workspace.wait_for_saved_slot(0, last_slot);
+        workspace.fetch_json(0, &format!("/v1/slots/{last_slot}")).unwrap()
+    };
+    let record = fetch_record();
+    hosts.into_iter().for_each(kill_process);
+    wait_until("the nodes have ended", || node_pids.iter().all(|&pid| get_process_state(pid).is_none()));
+
+    copy_directory(&workspace, "copy", "disks");
+    let (_run, _hosts) = (workspace.spawn("resume out"), [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index)));
+    assert_eq!(fetch_record(), record, "a saved slot has changed");
 }
