@@ -50,6 +50,11 @@ impl Failures {
         self.open.iter().any(|failure| failure.pending_nodes.contains(node))
     }
 
+    /// Iterates over the nodes that the reports of the next frame name.
+    pub fn iter_reported_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.next.reports.iter().filter_map(|(report, _)| report.node)
+    }
+
     /// Iterates over the nodes without which the wall clock went on during the next frame.
     pub fn iter_stopped_nodes(&self) -> impl Iterator<Item = NodeId> {
         let is_stop = |kind| matches!(kind, FailureKind::NodeStopped | FailureKind::HostUnreachable);
@@ -134,7 +139,9 @@ impl Checker {
             let is_interrupted = frame.slot > failure.report_slot + 1
                 && failure.pending_nodes.iter().all(is_start_paused)
                 || failure.is_suspended && failure.pending_nodes.iter().all(is_irrelevant);
-            if is_interrupted && !may_diverge {
+            // An undisturbed node runs during the rest of a slot in which its pause begins or ends.
+            let is_partly_paused = failure.pending_nodes.iter().any(|node| self.is_partly_paused(node));
+            if is_interrupted && !may_diverge && !is_partly_paused {
                 failure.first_unmarked_slot = self.get_chain_slot() + 1;
             }
             self.extend_marks(failure);
@@ -173,7 +180,10 @@ impl Checker {
         let mut activities = self.activities.range(saved_slot + 1..);
         let unsaved = activities.find(|(_, activity)| activity.saved_in_slot.is_none_or(|saved_in| saved_in >= slot));
         let first_unsaved_slot = unsaved.map_or(slot, |(&unsaved_slot, _)| unsaved_slot.min(slot));
-        let first_slot = self.find_log_loss_slot(&report).map_or(first_unsaved_slot, |it| it.min(first_unsaved_slot));
+        let restarted_node = report.node.filter(|_| !report.kind.is_repeated());
+        let pause_start_slot = restarted_node.and_then(|node| self.find_pause_start_slot(node));
+        let first_slot =
+            self.find_log_loss_slot(&report).into_iter().chain(pause_start_slot).fold(first_unsaved_slot, Slot::min);
 
         let Failures { listed, counts, open, .. } = &mut self.failures;
         let open_index = open.iter().position(|failure| failure.matches_report(&report, frame_slot));

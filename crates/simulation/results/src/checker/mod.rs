@@ -15,6 +15,7 @@ mod fault_model;
 mod findings;
 mod late_audits;
 mod nodes;
+mod pauses;
 mod pending_rows;
 mod reasons;
 mod recovery;
@@ -44,6 +45,7 @@ use failures::Failures;
 pub use findings::Findings;
 use late_audits::LateAudits;
 use nodes::NodeState;
+use pauses::Pauses;
 use pending_rows::PendingRow;
 use recovery::RecoveryCounts;
 pub(crate) use retrievals::MAX_RETRIEVAL_SLOTS;
@@ -120,6 +122,7 @@ pub(crate) struct Checker {
     pub audited_slot: Slot,
     late_audits: LateAudits,
     failures: Failures,
+    pauses: Pauses,
     clock_effects: ClockEffects,
     unreported_signatures: UnreportedSignatures,
     stalls: Stalls,
@@ -173,6 +176,7 @@ impl Checker {
             audited_slot: Slot::GENESIS,
             late_audits: LateAudits::default(),
             failures: Failures::default(),
+            pauses: Pauses::default(),
             clock_effects: ClockEffects::default(),
             unreported_signatures: UnreportedSignatures::default(),
             stalls: Stalls::default(),
@@ -353,9 +357,9 @@ impl Checker {
         self.update_byzantine_validators(frame);
         self.fast_clocks = self.next_fast_clocks.take();
         self.clock_offset.union_with(&frame.faults.clock_offset);
-        let mut absent_candidates = self.list_candidates(frame.slot, |node| {
-            self.is_node_down(node) || self.nodes[node.as_usize()].is_recovering_in(frame.slot)
-        });
+        self.record_states_before_failures();
+        let mut absent_candidates =
+            self.list_candidates(frame.slot, |node| self.is_node_down(node) || self.is_node_recovering(node));
         let silent_candidates = self.list_candidates(frame.slot + 1, |node| self.is_node_down(node));
         if let Some(activity) = self.get_activity(frame.slot + 1) {
             activity.silent_candidates = silent_candidates;
@@ -407,17 +411,10 @@ impl Checker {
         self.add_late_saves(frame);
         self.statistics.add_frame(frame, &arrivals);
         self.update_failures(frame);
+        self.update_pause_start_slots();
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);
         self.check_late_audits();
         self.release_rows(false);
-    }
-
-    /// Returns whether `node` is down in the current frame. A pause during all of it explains the end of its event log.
-    fn is_node_down(&self, node: NodeId) -> bool {
-        let state = &self.nodes[node.as_usize()];
-        let is_paused =
-            || self.activities.get(&self.current_slot).is_some_and(|it| it.fully_paused_nodes.contains(node));
-        state.is_down && !(state.is_presumed_down() && is_paused())
     }
 
     /// Returns the candidates for proposer of `slot` that satisfy `is_listed`.

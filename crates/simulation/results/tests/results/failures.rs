@@ -524,9 +524,7 @@ fn paused_validator_is_not_down_because_its_event_log_ends() {
     }
 }
 
-/// Open: journal/bug-marks-restart-in-pause-changes-unmarked-cause.md
 #[test]
-#[should_panic(expected = "the restart changed the cause of an unmarked slot")]
 fn restart_during_a_pause_changes_no_cause_of_an_unmarked_slot() {
     use slotsim_spec::ProposerRules;
     let node = create_run("").options.config.get_scheduled_proposer(Slot(12));
@@ -542,4 +540,61 @@ fn restart_during_a_pause_changes_no_cause_of_an_unmarked_slot() {
         row.loss_cause == Some(LossCause::ProposerPaused) || !row.unplanned_failure.is_empty(),
         "the restart changed the cause of an unmarked slot"
     );
+}
+
+/// Returns a run with an empty slot 12, and the proposer of that slot. `faults` has `NODE` in place of its index.
+fn create_run_with_paused_proposer(faults: &str) -> (Run, u32) {
+    use slotsim_spec::ProposerRules;
+    let node = create_run("").options.config.get_scheduled_proposer(Slot(12)).0;
+    let faults = format!("faults = [{}]", faults.replace("NODE", &format!("validators = '{node}-{node}'")));
+    (Run::with_scenario(10, "pppppppppppepppppppp", &faults, |_, _| {}), node)
+}
+
+#[test]
+fn failure_during_a_pause_keeps_the_state_that_an_undisturbed_run_shows() {
+    let pause = "{ kind = 'pause', NODE, slots = '4-20' }";
+    let crash_and_pause = format!("{{ kind = 'crash', NODE, slots = '3-4' }}, {pause}");
+    // A node whose `crash` ends during a pause is down in an undisturbed run too.
+    for (faults, is_down) in [(pause, false), (&crash_and_pause, true)] {
+        let [expected_rows, rows, rows_after_two_failures] = [&[][..], &[6], &[6, 8]].map(|failure_slots| {
+            let (mut run, node) = create_run_with_paused_proposer(faults);
+            run.alter_events(|slot, reporter, _| reporter != node || slot < 3);
+            for &slot in failure_slots.iter().chain(is_down.then_some(&3)) {
+                run.add_measurement(get_time(slot, 0), node, Measurement::NodeDown(NodeId(node)));
+            }
+            failure_slots.iter().for_each(|&slot| add_failure(&mut run, get_time(slot, 0), Resume, node, None));
+            let rows = run.check().1.into_iter().skip(9);
+            Vec::from_iter(rows.map(|row| {
+                (row.reason, row.loss_cause, row.proposer_down, row.down_validator_count, row.unplanned_failure)
+            }))
+        });
+        assert_eq!(expected_rows[2].2, is_down);
+        assert_eq!(rows, expected_rows, "{faults}");
+        assert_eq!(rows_after_two_failures, expected_rows, "{faults}");
+    }
+}
+
+#[test]
+fn recovery_that_a_pause_interrupts_changes_no_cause_of_an_unmarked_slot() {
+    // The second pause ends within slot 12, in which an undisturbed node can still propose.
+    for (times, is_marked) in [("slots = '7-13'", false), ("slots = '7-12', duration = '6010ms'", true)] {
+        let (mut run, node) = create_run_with_paused_proposer(&format!("{{ kind = 'pause', NODE, {times} }}"));
+        add_restart(&mut run, 6, NodeExit, node, None);
+        run.alter_events(|_, _, event| !matches!(event, Event::Recovered { .. }));
+        run.add_event(get_time(14, 0), node, Event::Recovered { first_slot: Slot(15) });
+        let row = &run.check().1[11];
+        assert_eq!(row.is_marked(), is_marked, "{times}");
+        assert!(is_marked || row.loss_cause == Some(LossCause::ProposerPaused), "{:?}", row.loss_cause);
+    }
+}
+
+#[test]
+fn failure_of_a_paused_node_marks_the_slot_within_which_its_pause_began() {
+    for (times, first_slot) in [("slots = '9-11', offset = '600ms'", 9), ("slots = '9-11'", 10)] {
+        let mut run = create_run(&format!("{{ kind = 'pause', validators = '3-3', {times} }}"));
+        run.restart_node(3, 11, 12, 7, false);
+        run.alter_events(|slot, node, _| node != 3 || !(9..12).contains(&slot));
+        add_failure(&mut run, get_time(11, 0), NodeExit, 3, None);
+        assert_eq!(list_marked_ranges(run), [(first_slot, 14)], "{times}");
+    }
 }
