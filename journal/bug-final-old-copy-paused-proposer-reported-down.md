@@ -8,8 +8,8 @@
 
 **Fix.** Until a failure of it is reported, such a node does not count as down in a slot that the pause covers.
 
-**Where else.** `reason`, `proposer_down`, `down_validator_count` and the choice among the candidates for proposer used the same state, and have the same fix. After the failure the node has no process until its
-pause ends, so it is down in those slots.
+**Where else.** `reason`, `proposer_down`, `down_validator_count` and the choice among the candidates for proposer used the same state, and have the same fix. The slots
+[after the failure](bug-marks-restart-in-pause-changes-unmarked-cause.md) and [before the pause](bug-operator-old-copy-partial-pause-slot-down.md) were fixed later.
 
 **Test.** `paused_validator_is_not_down_because_its_event_log_ends` fails without the fix. The script passes.
 

@@ -14,7 +14,7 @@ the copy was [a bug of its own](bug-hosts-lost-hosts-backdated.md).
 
 **Test.** `views_that_are_missing_with_the_event_log_of_a_lost_host_mark_their_slots` fails without the fix. In the run above those slots are marked, beside running hosts and after a restart of all of them.
 
-**Cost.** Such a row is marked even if its reason is right, as for slot 33 above. No entry of `unplanned_failures` lists it. Counts such as `timely_count` still omit the lost host in the other rows since the copy,
+**Cost.** Such a row is marked even if its reason is right, as for slot 33 above. Later fixes [extended the rule](bug-marks-old-copy-false-unmarked-reason.md) and [listed these marks](bug-marks-resume-marks-without-failure-entry.md). Counts such as `timely_count` still omit the lost host in the other rows since the copy,
 as the manual says.
 
 **A mistake.** The first version subtracted each arrival twice from the statistics, which overflowed in the script of that other bug. `mark_for_missing_events_subtracts_each_arrival_once` failed before the correction.

@@ -11,7 +11,7 @@ Only a `node-exit` extended them to the first slot with lost events.
 **Fix.** `host-lost`, `host-restart` and `resume` extend them too, unless the row of that slot is final. That takes an old copy, and marking every slot since one was [a bug](bug-hosts-lost-hosts-backdated.md).
 The intact log of a paused node ends early without a loss, and extends nothing.
 
-**Where else.** `resume --lost-hosts` and a host's power loss lose events in the same way, and have the same fix. After an old copy, counts and reasons still come from the remaining nodes, as the manual says.
+**Where else.** `resume --lost-hosts` and a host's power loss lose events in the same way, and have the same fix. After an old copy, counts still come from the remaining nodes, and [doubtful reasons are marked](bug-marks-old-copy-false-unmarked-reason.md).
 The manual called marked rows complete. Lost events cannot be recovered, so it now says that their counts omit them.
 
 **Tests.** `failure_of_a_host_marks_the_slots_whose_events_were_lost_with_it` and `pause_before_the_failure_of_a_host_is_a_loss_of_events_only_with_the_disk` fail without the fix.

@@ -10,7 +10,7 @@ A client got `payload_unavailable`, and availability held.
 **Fix.** The auditor keeps, for each retained slot, the validators that reported their shard lost, and have since been running and observed without repairing it.
 If those leave fewer than W possible holders, the payload is lost. If the unrepaired validators only may have left fewer, availability is incomplete.
 
-**Where else.** Lost disks take the same path, and give `incomplete`. Damage that no validator reports before the expiry stays unknown.
+**Where else.** Lost disks take the same path, and have [a fix of their own](bug-marks-late-audit-misses-erased-disks.md). Damage that no validator reports before the expiry stays unknown.
 
 **Test.** `payload_that_expires_before_its_audit_is_judged_by_the_reports` has a case of each verdict, and fails without the fix. The script passed 5 of 5 times.
 

@@ -153,6 +153,10 @@ impl AttackTally {
         }
     }
 
+    pub fn has_target(&self, slot: Slot) -> bool {
+        self.pending_targets.contains_key(&slot)
+    }
+
     pub fn discard_targets(&mut self, slot: Slot) {
         self.pending_targets.remove(&slot);
     }

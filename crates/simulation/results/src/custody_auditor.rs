@@ -26,6 +26,11 @@ pub(crate) struct CustodyAuditor {
     repairs: BTreeMap<Slot, BTreeMap<Slot, Bitmap>>,
     /// For each retained slot, the validators that reported their shard lost and cannot have repaired it since.
     reported_losses: BTreeMap<Slot, Bitmap>,
+    /// For each retained slot, the validators that restarted without their shard and cannot have written it since. It is
+    /// kept only if the disks are ahead of the checker.
+    erased_shards: BTreeMap<Slot, Bitmap>,
+    /// [`OpenFrame::shard_writers`] of the latest frame, if the disks are ahead of the checker.
+    pub shard_writers: Option<BTreeMap<PayloadId, Bitmap>>,
     /// [`OpenFrame::complete_validators`] of the latest frame, if the disks are ahead of the checker.
     pub complete_validators: BTreeMap<Slot, Bitmap>,
 }
@@ -65,6 +70,7 @@ impl CustodyAuditor {
         }
         checker.iter_shard_losses().for_each(|(validator, slot)| self.rewind_cursor(validator, slot));
         self.update_reported_losses(checker, saved_slot);
+        self.update_erased_shards(checker, &losses, saved_slot);
         let lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
         self.advance_cursors(checker, audit);
         let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
@@ -96,10 +102,33 @@ impl CustodyAuditor {
         });
     }
 
+    fn update_erased_shards(&mut self, checker: &Checker, losses: &[DiskLoss], saved_slot: Slot) {
+        let Some((slot_count, writers)) = checker.config.custody_retention_slots.zip(self.shard_writers.take()) else {
+            return self.erased_shards.clear();
+        };
+        let first_slot = saved_slot + 1 - slot_count;
+        if !self.erased_shards.is_empty() {
+            let unobserved = checker.config.iter_validators().filter(|&node| !checker.has_all_events(node)).collect();
+            self.erased_shards.retain(|&slot, validators| {
+                *validators = validators.subtract(&unobserved);
+                !validators.is_empty() && slot >= first_slot
+            });
+        }
+        if !losses.is_empty() {
+            let slots = (first_slot.0..=saved_slot.0).map(Slot);
+            for slot in slots.filter(|&slot| checker.chain.get_proven_payload(slot).is_some()) {
+                self.erased_shards.entry(slot).or_default().union_with(&list_former_holders(losses, slot, saved_slot));
+            }
+        }
+        for (payload, writers) in writers {
+            self.erased_shards.entry(payload.slot).and_modify(|validators| *validators = validators.subtract(&writers));
+        }
+    }
+
     /// A restarted validator may have repaired shards by the time of the audit, from a payload that a node still had
     /// in memory. Those of saved payloads that it certainly lacked at its restart therefore do not count.
     ///
-    /// The disks may have deleted the shards of a payload that expired after the frame. Only the reports then count.
+    /// The disks may have deleted the shards of a payload that expired after the frame. Only the events then count.
     fn find_lost_payloads(
         &mut self,
         checker: &Checker,
@@ -125,14 +154,13 @@ impl CustodyAuditor {
         let payloads = slots.filter_map(|slot| checker.chain.get_proven_payload(Slot(slot)));
         let mut lost_payloads = Vec::new();
         for payload in Vec::from_iter(payloads.filter(is_endangered)) {
-            let has_lost_shard = |loss: &&DiskLoss| {
-                loss.first_absent_slot.is_some_and(|slot| (slot..=saved_slot).contains(&payload.slot))
-            };
-            let former_holders = losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect();
+            let former_holders = list_former_holders(losses, payload.slot, saved_slot);
             let holders = audit.get_shard_holders(payload).subtract(&former_holders);
             if holders.len() < checker.witness_threshold && has_expired_on_disk(checker, payload.slot, audit) {
-                let reporters = self.reported_losses.get(&payload.slot).cloned().unwrap_or_default();
-                let possible_holders = Bitmap::from_iter(checker.config.iter_validators()).subtract(&reporters);
+                let lacking = [&self.reported_losses, &self.erased_shards].map(|losses| losses.get(&payload.slot));
+                let validators = Bitmap::from_iter(checker.config.iter_validators()).subtract(&former_holders);
+                let possible_holders =
+                    lacking.into_iter().flatten().fold(validators, |validators, lacking| validators.subtract(lacking));
                 let may_be_lost = match self.holder_counts.get(payload.slot.0 as usize) {
                     None | Some(0) => unrepaired_count + checker.byzantine.len() >= checker.witness_threshold,
                     Some(&count) => (count as usize) < checker.witness_threshold + unrepaired_count,
@@ -208,6 +236,13 @@ impl CustodyAuditor {
             pending.entry(slot + 1).or_default().union_with(&holders);
         }
     }
+}
+
+/// Returns the validators of `losses` that restarted without their shard of `slot`, if that is at most `saved_slot`.
+fn list_former_holders(losses: &[DiskLoss], slot: Slot, saved_slot: Slot) -> Bitmap {
+    let has_lost_shard =
+        |loss: &&DiskLoss| loss.first_absent_slot.is_some_and(|first_slot| (first_slot..=saved_slot).contains(&slot));
+    losses.iter().filter(has_lost_shard).map(|loss| loss.validator).collect()
 }
 
 /// Returns the validators that were certainly unrepaired at the first disk loss of `frame`, the next one of `checker`; `None` if

@@ -288,6 +288,7 @@ impl Recorder {
         let reports = open_frame.take_failure_reports();
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
             let writers = std::mem::take(&mut open_frame.shard_writers);
+            self.custody_auditor.shard_writers = Some(writers.clone());
             self.custody_auditor.complete_validators = std::mem::take(&mut open_frame.complete_validators);
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
@@ -342,7 +343,7 @@ impl Recorder {
             }
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
-        if !reports.is_empty() || self.checker.has_open_failure() {
+        if !reports.is_empty() || self.checker.needs_crashed_nodes() {
             self.add_entry(Entry::Failures(FrameFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
             if let Some(sides) = self.schedule.list_quorum_sides(frame.slot) {
                 self.add_entry(Entry::QuorumSides(sides))?;

@@ -25,12 +25,16 @@ pub(super) const RECOVERY_SLOTS: u64 = 3;
 pub(super) struct Failures {
     /// Describes the next frame.
     next: FrameFailures,
+    /// Whether the recording has that description.
+    has_next: bool,
     /// The [`crate::recording::Entry::QuorumSides`] of the next frame.
     pub next_quorum_sides: Option<Vec<Bitmap>>,
     /// In the order of their first reports.
     pub listed: Vec<UnplannedFailure>,
     counts: BTreeMap<FailureKind, usize>,
     open: Vec<OpenFailure>,
+    /// By the slot from which events are missing, the index in `listed` of the entry for their marks, unless that is full.
+    missing_events_indices: BTreeMap<Slot, Option<usize>>,
     divergence: divergence::Divergence,
     /// The saved slot after the previous frame.
     saved_slot: Slot,
@@ -43,6 +47,17 @@ impl Failures {
     pub fn prepare_frame(&mut self, failures: &FrameFailures) {
         self.next.reports.extend(&failures.reports);
         self.next.crashed.clone_from(&failures.crashed);
+        self.has_next = true;
+    }
+
+    /// Adds an entry without nodes or marks to `listed`, and returns its index; `None` if that is full for `kind`.
+    fn add_entry(&mut self, kind: FailureKind, slot: Slot, host: Option<u32>) -> Option<usize> {
+        let count = self.counts.entry(kind).or_default();
+        *count += 1;
+        let index = (*count <= MAX_LISTED_FAILURE_COUNT).then_some(self.listed.len())?;
+        let (nodes, marked_slots) = Default::default();
+        self.listed.push(UnplannedFailure { kind, slot: slot.0, nodes, host, marked_slots, wall_seconds_lost: 0.0 });
+        Some(index)
     }
 
     /// Returns whether `node` has yet to recover from an unplanned failure.
@@ -100,7 +115,12 @@ pub(super) fn iter_histograms(activity: &SlotActivity) -> impl Iterator<Item = (
 }
 
 impl Checker {
-    pub fn has_open_failure(&self) -> bool {
+    /// Returns whether the next frame needs its [`FrameFailures`] even if it has no report.
+    pub fn needs_crashed_nodes(&self) -> bool {
+        self.has_open_failure() || !self.unobserved.is_empty()
+    }
+
+    fn has_open_failure(&self) -> bool {
         !self.failures.open.is_empty()
     }
 
@@ -120,6 +140,11 @@ impl Checker {
             // Every host reports the same `resume`.
             let host = report.host.filter(|_| report.kind != FailureKind::Resume);
             self.add_failure_report(FailureReport { host, ..report }, saved_slot);
+        }
+        if std::mem::take(&mut self.failures.has_next) {
+            for node in self.unobserved.subtract(&crashed).iter().filter(|&node| !self.failures.is_node_pending(node)) {
+                self.nodes[node.as_usize()].record_possible_start(frame.slot);
+            }
         }
         let may_diverge = self.update_divergence(frame);
         if may_diverge && self.failures.open.iter().all(|failure| failure.first_report.kind == FailureKind::Stall) {
@@ -185,21 +210,10 @@ impl Checker {
         let first_slot =
             self.find_log_loss_slot(&report).into_iter().chain(pause_start_slot).fold(first_unsaved_slot, Slot::min);
 
-        let Failures { listed, counts, open, .. } = &mut self.failures;
-        let open_index = open.iter().position(|failure| failure.matches_report(&report, frame_slot));
+        let open_index = self.failures.open.iter().position(|failure| failure.matches_report(&report, frame_slot));
         let open_index = open_index.unwrap_or_else(|| {
-            let count = counts.entry(report.kind).or_default();
-            *count += 1;
-            let index = (*count <= MAX_LISTED_FAILURE_COUNT).then_some(listed.len());
-            listed.extend(index.map(|_| UnplannedFailure {
-                kind: report.kind,
-                slot: slot.0,
-                nodes: Vec::new(),
-                host: report.host,
-                marked_slots: Default::default(),
-                wall_seconds_lost: 0.0,
-            }));
-            open.push(OpenFailure {
+            let index = self.failures.add_entry(report.kind, slot, report.host);
+            self.failures.open.push(OpenFailure {
                 first_report: report,
                 index,
                 report_slot: frame_slot,
@@ -209,9 +223,9 @@ impl Checker {
                 first_unmarked_slot: first_slot,
                 is_suspended: false,
             });
-            open.len() - 1
+            self.failures.open.len() - 1
         });
-        let failure = &mut open[open_index];
+        let failure = &mut self.failures.open[open_index];
         let (earlier_time, latest_time) = &mut failure.wall_times_lost;
         if std::mem::replace(&mut failure.report_slot, frame_slot) < frame_slot && report.kind.is_repeated() {
             *earlier_time = earlier_time.saturating_add(std::mem::take(latest_time));
@@ -246,14 +260,39 @@ impl Checker {
         }
     }
 
-    /// Returns whether the events of a validator that ran in `slot` are missing, and no failure of it had been reported by
-    /// then. `resume` of an old copy finds that for each host that has lost its disk since the copy.
-    pub(super) fn has_missing_events(&self, slot: Slot, activity: &SlotActivity) -> bool {
-        let validators = self.config.iter_validators().filter(|&node| !activity.fully_paused_nodes.contains(node));
-        validators.map(|node| &self.nodes[node.as_usize()]).any(|state| {
+    /// Returns those of the validators and `builder` that ran in `slot`, whose events are missing, and of which no failure had
+    /// been reported by then. `resume` of an old copy finds that for each host that has lost its disk since the copy.
+    pub(super) fn list_nodes_with_missing_events(
+        &self,
+        slot: Slot,
+        activity: &SlotActivity,
+        builder: Option<NodeId>,
+    ) -> Vec<NodeId> {
+        let nodes =
+            self.config.iter_validators().chain(builder).filter(|&node| !activity.fully_paused_nodes.contains(node));
+        let nodes = nodes.filter(|node| {
+            let Some(state) = self.nodes.get(node.as_usize()) else { return false };
             let is_unreported = |loss_slot| state.cut_off_slot.is_none_or(|it| it + 1 < loss_slot || it > slot);
-            state.was_unobserved_since(slot) && state.log_loss_slot.is_some_and(|it| it <= slot && is_unreported(it))
-        })
+            state.was_unobserved_since(slot)
+                && state.get_first_unobserved_slot().is_some_and(|it| it <= slot && is_unreported(it))
+        });
+        nodes.collect()
+    }
+
+    /// Lists the mark of `slot` for the missing events of `nodes`. The failure that erased them may be reported much later,
+    /// so the mark belongs to a `resume` in the slot from which they are missing.
+    pub(super) fn add_missing_events_mark(&mut self, slot: Slot, nodes: &[NodeId]) {
+        let loss_slots = nodes.iter().filter_map(|node| self.nodes[node.as_usize()].get_first_unobserved_slot());
+        let (loss_slot, failures) = (loss_slots.min().unwrap_or(slot), &mut self.failures);
+        let known_index = failures.missing_events_indices.get(&loss_slot).copied();
+        let index = known_index.unwrap_or_else(|| failures.add_entry(FailureKind::Resume, loss_slot, None));
+        failures.missing_events_indices.insert(loss_slot, index);
+        if let Some(entry) = index.map(|index| &mut failures.listed[index]) {
+            entry.marked_slots.push(slot.0);
+            entry.nodes.extend(nodes.iter().map(|node| node.0));
+            entry.nodes.sort_unstable();
+            entry.nodes.dedup();
+        }
     }
 
     /// Returns the slot that a quorum works on during the current frame.
@@ -290,6 +329,12 @@ impl Checker {
         }
     }
 
+    /// Returns how many slots after its first signature still depend on the absence of `node`. Under `skip-absent` the prevotes
+    /// of a slot select the proposer two slots later (S2).
+    fn count_selection_slots(&self, node: NodeId) -> u64 {
+        u64::from(self.config.is_validator(node) && !self.config.proposer_selection.is_scheduled())
+    }
+
     /// Returns whether `node` could sign during the current slot. A builder shows that by saving a slot after its restart,
     /// or while finality stalls, by having every saved slot and its state once the time of a recovery has passed.
     fn has_recovered(&self, node: NodeId, failure: &OpenFailure) -> bool {
@@ -299,10 +344,11 @@ impl Checker {
         if kind == FailureKind::Stall {
             true
         } else if kind.is_repeated() {
-            saved_slot >= failure.report_slot && !state.is_lagging
+            saved_slot >= failure.report_slot + self.count_selection_slots(node) && !state.is_lagging
         } else if self.config.is_validator(node) {
             // A restart during a stall of finality can change the slot in which that stall ends.
-            !state.is_absent(self.get_chain_slot()) && Some(saved_slot + 1) >= state.restart_slot
+            !state.is_absent(self.get_chain_slot() - self.count_selection_slots(node))
+                && Some(saved_slot + 1) >= state.restart_slot
         } else {
             let is_current = state.saved_slot >= self.saved_slot
                 && state.restart_slot.is_some_and(|slot| slot + RECOVERY_SLOTS <= self.current_slot);
@@ -326,8 +372,10 @@ impl Checker {
         let is_short =
             |side: &&Bitmap| side.count_common(&running) >= self.quorum && side.count_common(&signing) < self.quorum;
         let voters = sides.iter().filter(is_short).flat_map(Bitmap::iter);
-        let candidates = self.config.iter_proposer_candidates(slot);
-        voters.chain(candidates).filter(|&node| recovering.contains(node)).collect()
+        let candidates = self.config.iter_proposer_candidates(slot).filter(|&node| {
+            running.contains(node) && self.nodes[node.as_usize()].is_absent(slot - self.count_selection_slots(node))
+        });
+        voters.filter(|&node| recovering.contains(node)).chain(candidates).collect()
     }
 
     /// Returns the nodes that only a fault keeps from signing, if they do not sign. A fault holds the `crashed` ones down.

@@ -20,6 +20,8 @@ pub(super) struct NodeState {
     is_unobserved: bool,
     /// The last slot in which it became unobserved while it was running.
     pub log_loss_slot: Option<Slot>,
+    /// If it became unobserved while it was down, the first slot since then in which no fault held it down.
+    unobserved_start_slot: Option<Slot>,
     /// The last slot in which it was observed again.
     reobserved_slot: Option<Slot>,
     /// A validator between its restart and the end of R2.
@@ -92,6 +94,18 @@ impl NodeState {
     /// Returns whether it counts as down only because its event log has ended, with no failure reported since then.
     pub fn is_presumed_down(&self) -> bool {
         self.is_unobserved && self.cut_off_slot < self.log_loss_slot
+    }
+
+    /// Notes that no fault holds the node down in `slot`, so it may be running although it is unobserved.
+    pub fn record_possible_start(&mut self, slot: Slot) {
+        if self.is_unobserved && self.is_down {
+            self.unobserved_start_slot.get_or_insert(slot);
+        }
+    }
+
+    /// Returns the first slot in which it may have run during its latest time without an event log.
+    pub fn get_first_unobserved_slot(&self) -> Option<Slot> {
+        self.log_loss_slot.or(self.unobserved_start_slot)
     }
 
     pub fn was_down_since(&self, slot: Slot) -> bool {
@@ -242,6 +256,7 @@ impl Checker {
             Action::Unobserved => {
                 if !state.is_unobserved {
                     state.log_loss_slot = (!state.is_down).then_some(self.current_slot);
+                    state.unobserved_start_slot = None;
                 }
                 (state.is_down, state.is_unobserved) = (true, true);
             }

@@ -48,11 +48,11 @@ impl Checker {
         (slot > self.final_slot && self.conditions.paused.contains(node)).then_some(slot)
     }
 
-    /// Returns whether `node` is down in the current frame. A pause during all of it explains the end of its event log.
+    /// Returns whether `node` is down in the current frame.
     pub(super) fn is_node_down(&self, node: NodeId) -> bool {
         let state = &self.nodes[node.as_usize()];
         state.is_down
-            && !(state.is_presumed_down() && self.is_fully_paused(node))
+            && !(state.is_presumed_down() && self.may_pause_explain_log_end(node))
             && self.find_undisturbed_state(node).is_none_or(|state| state.is_down)
     }
 
@@ -63,6 +63,14 @@ impl Checker {
 
     pub(super) fn is_partly_paused(&self, node: NodeId) -> bool {
         self.conditions.paused.contains(node) && !self.is_fully_paused(node)
+    }
+
+    /// The intact log of a paused node ends before its pause, which may begin only in the next frame.
+    fn may_pause_explain_log_end(&self, node: NodeId) -> bool {
+        let has_log_just_ended = self.nodes[node.as_usize()].log_loss_slot == Some(self.current_slot);
+        self.is_fully_paused(node)
+            || (has_log_just_ended || self.conditions.paused.contains(node))
+                && !self.failures.iter_reported_nodes().any(|reported_node| reported_node == node)
     }
 
     fn is_fully_paused(&self, node: NodeId) -> bool {

@@ -48,7 +48,9 @@ impl Checker {
         let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
         let block_id = record.as_ref().and_then(|record| record.block_id);
         // `select_arrivals` copies arrivals into the samples, and a mark must subtract each only once.
-        let markable_histograms = (activity.failure_kinds.is_empty() && self.has_missing_events(slot, &activity))
+        let builder = record.as_ref().and_then(|record| record.builder).map(|index| self.config.get_builder_id(index));
+        let unobserved_nodes = self.list_nodes_with_missing_events(slot, &activity, builder);
+        let markable_histograms = (activity.failure_kinds.is_empty() && !unobserved_nodes.is_empty())
             .then(|| Vec::from_iter(iter_histograms(&activity).map(|(index, histogram)| (index, histogram.clone()))));
         activity.select_arrivals(record.as_ref());
         activity.include_reported_payloads(&self.config, block_id);
@@ -98,9 +100,12 @@ impl Checker {
             victim_builder: victim.map(|(builder, _)| builder.0.saturating_sub(self.config.validator_count)),
             ..self.measure_slot(slot, activity, block)
         };
-        let is_caused_by_absence =
-            matches!(reason, Reason::ViewsMissing | Reason::NoQuorum | Reason::NoBlock | Reason::ProposerDown);
-        if is_caused_by_absence && let Some(histograms) = &markable_histograms {
+        // Further events cannot refute a quorum of timely views or an unsaved slot. They can change any other reason, and
+        // the result of any attack.
+        let depends_on_all_events =
+            !matches!(reason, Reason::Timely | Reason::Unsaved) || self.attacks.has_target(slot);
+        if depends_on_all_events && let Some(histograms) = &markable_histograms {
+            self.add_missing_events_mark(slot, &unobserved_nodes);
             row.unplanned_failure = FailureKind::Resume.to_string();
             self.statistics.mark_slot(slot.0, histograms.iter().map(|(index, histogram)| (*index, histogram)));
         }

@@ -215,3 +215,39 @@ fn state_is_lost_only_if_the_unread_disks_cannot_have_the_missing_shards() {
         assert_eq!(run.check().0.promises.recovery.status, expected, "{holder_count}, {unread_count}");
     }
 }
+
+#[test]
+fn payload_that_lost_disks_destroy_is_reported_although_it_expires_before_its_audit() {
+    #[derive(Clone, Copy, Debug)]
+    enum Change {
+        Repair,
+        Write,
+        LogLoss,
+    }
+    // The disks are at the end of the run, where slot 3 has expired. Four validators restart with empty disks in slot 6, and
+    // up to three more in `restart_slot`. A `Change` in slot 7 may give validator 0 its shard back.
+    for (last_node, restart_slot, change, expected) in [
+        (6, 6, None, true),
+        (6, 8, None, true),
+        (5, 6, None, false),
+        (5, 8, None, false),
+        (6, 8, Some(Change::Repair), false),
+        (6, 8, Some(Change::Write), false),
+        (6, 8, Some(Change::LogLoss), false),
+    ] {
+        let mut run = Run::with_scenario(10, &"p".repeat(50), "protocol.custody_retention_slots = 40", |_, _| {});
+        run.disks.final_holders.insert(Slot(3), Bitmap::default());
+        (run.disks.time, run.disks.unrepaired) = (Some(get_time(50, 0)), create_bitmap(0..=last_node));
+        (0..=last_node).for_each(|node| run.restart_node(node, 6, if node < 4 { 6 } else { restart_slot }, 0, true));
+        let (node, payload, time) = (NodeId(0), run.disks.blocks[2].get_payload_id(), get_time(7, 100));
+        match change {
+            Some(Change::Repair) => run.add_event(time, 0, Event::ShardRepaired(payload)),
+            Some(Change::Write) => run.add_measurement(time, 0, Measurement::ShardWritten { node, payload }),
+            Some(Change::LogLoss) => run.add_measurement(time, 0, Measurement::NodeUnobserved(node)),
+            None => {}
+        }
+        let availability = run.check().0.promises.availability;
+        let is_lost = availability.violations.iter().any(|finding| finding.slot == 3);
+        assert_eq!(is_lost, expected, "{last_node}, {restart_slot}, {change:?}: {availability:?}");
+    }
+}

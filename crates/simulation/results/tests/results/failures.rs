@@ -598,3 +598,97 @@ fn failure_of_a_paused_node_marks_the_slot_within_which_its_pause_began() {
         assert_eq!(list_marked_ranges(run), [(first_slot, 14)], "{times}");
     }
 }
+
+/// Removes the events of `node` from slot 5 on, as `resume` of an old copy finds them after the loss of its disk.
+fn remove_event_log(run: &mut Run, node: u32) {
+    run.alter_events(|slot, reporter, _| reporter != node || slot < 5);
+    run.add_measurement(get_time(5, 0), node, Measurement::NodeUnobserved(NodeId(node)));
+}
+
+#[test]
+fn missing_events_change_no_reason_of_an_unmarked_slot() {
+    // Exactly Q validators are timely for slot 10, and only validator 3 for slot 12, whose builder is node 10.
+    let create_split_run = || {
+        let mut run = Run::new("pppppppppppnpnpppppp");
+        run.alter_events(|slot, node, event| {
+            match event {
+                Event::ViewFrozen(view) if slot == 10 && node >= 7 => {
+                    (view.view, view.proof_received_at) = (View::Late, None)
+                }
+                Event::ViewFrozen(view) if slot == 12 && node == 3 => {
+                    (view.view, view.proof_received_at) = (View::Timely, Some(get_time(12, 210)))
+                }
+                _ => {}
+            }
+            true
+        });
+        let proof = create_proof(&*run.options.backend, &run.options.config, &run.disks.blocks[13], Digest::default());
+        run.add_event(get_time(14, 1100), 10, Event::ProofPublished(proof));
+        run
+    };
+    let expected_rows = create_split_run().check().1;
+    for (node, changed_slots) in [(3, &[10, 12][..]), (10, &[14])] {
+        let mut run = create_split_run();
+        remove_event_log(&mut run, node);
+        let rows = run.check().1;
+        let changed_rows = rows.iter().zip(&expected_rows).filter(|(row, expected)| row.reason != expected.reason);
+        let marks = Vec::from_iter(changed_rows.map(|(row, _)| (row.slot, row.is_marked())));
+        assert_eq!(marks, Vec::from_iter(changed_slots.iter().map(|&slot| (slot, true))));
+        assert!(rows.iter().all(|row| row.reason != Reason::Timely || !row.is_marked()));
+    }
+}
+
+#[test]
+fn missing_events_make_no_attack_miss() {
+    let mut run = create_run("{ kind = 'split-view', slots = '3-10', recipients = '0-9' }");
+    remove_event_log(&mut run, 3);
+    let attacks = run.check().0.attacks.into_values().next().unwrap();
+    assert_eq!((attacks.attack_count, attacks.first_miss), (2, None));
+}
+
+#[test]
+fn slots_that_are_marked_for_missing_events_belong_to_a_listed_failure() {
+    let mut run = Run::new("pppppppppeppeppppppp");
+    [3, 4].into_iter().for_each(|node| remove_event_log(&mut run, node));
+    let summary = run.check().0;
+    let marked_slots = SlotSet::from_iter([10, 13]);
+    assert_eq!(summary.slots.marked_slots, marked_slots);
+    let expected =
+        UnplannedFailure { kind: Resume, slot: 5, nodes: vec![3, 4], host: None, marked_slots, wall_seconds_lost: 0.0 };
+    assert_eq!(summary.unplanned_failures, [expected]);
+}
+
+#[test]
+fn events_of_a_node_whose_log_is_lost_during_its_crash_are_missing_once_that_ends() {
+    let faults = "faults = [{ kind = 'crash', validators = '3-3', slots = '4-11' }]";
+    let mut run = Run::with_scenario(10, "pppppppppeppeppppppp", faults, |_, _| {});
+    run.add_measurement(get_time(4, 0), 3, Measurement::NodeDown(NodeId(3)));
+    remove_event_log(&mut run, 3);
+    assert_eq!(list_marked_ranges(run), [(13, 13)]);
+}
+
+#[test]
+fn validator_is_not_down_in_the_slot_in_which_its_event_log_ends_before_a_pause() {
+    for times in ["slots = '10-20'", "slots = '9-20', offset = '1000ms'", "slots = '10-20', offset = '10ms'"] {
+        let mut run = create_run(&format!("{{ kind = 'pause', validators = '3-3', {times} }}"));
+        run.alter_events(|slot, node, _| node != 3 || slot < 10);
+        run.add_measurement(get_time(9, 907), 3, Measurement::NodeUnobserved(NodeId(3)));
+        assert!(run.check().1.iter().all(|row| row.down_validator_count == 0), "{times}");
+    }
+    let mut run = create_run("");
+    run.add_measurement(get_time(5, 0), 3, Measurement::NodeUnobserved(NodeId(3)));
+    add_exit(&mut run, 3);
+    assert_eq!(run.check().1[4].down_validator_count, 1);
+}
+
+#[test]
+fn failure_of_a_validator_marks_the_slot_whose_proposer_its_last_missing_prevote_selects() {
+    for (kind, node, expected) in [(NodeExit, 3, (5, 9)), (NodeStopped, 3, (5, 8)), (NodeStopped, 11, (5, 7))] {
+        let mut run = Run::with_scenario(10, &"p".repeat(20), "protocol.proposer_selection = 'skip-absent'", |_, _| {});
+        match kind {
+            NodeExit => add_restart(&mut run, 6, kind, node, None),
+            _ => add_failure(&mut run, get_time(6, 0), kind, node, None),
+        }
+        assert_eq!(list_marked_ranges(run), [expected], "{kind}, {node}");
+    }
+}
