@@ -9,7 +9,7 @@
 **Fix.** `is_rating_column` exempts a column that has only these three words, unless an `average` row is laid out like an aggregate. A filled first cell alone is
 not enough, because `10,3000,Total` has one too.
 
-**Where else.** In the first column, `average` still labels a skipped aggregate, as in 0.4.0 and as the manual says. A scale with further words is still refused.
+**Where else.** The first column [has a fix of its own](bug-results-first-column-average-dropped.md). A scale with further words is still refused.
 
 **Test.** `average_in_a_rating_column_is_data` fails without the fix. It also has three aggregates that stay refused.
 

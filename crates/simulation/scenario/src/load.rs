@@ -107,6 +107,8 @@ impl Scenario {
         })?;
         let mut settings: Settings = deserialize_value(table.into()).map_err(|error| sources.locate_error(error))?;
         let file_slot_count = settings.slots;
+        // The first option that sets a key which the rows of a workload file replace.
+        let mut replaced_option = None;
 
         let options =
             (overrides.assignments.iter().map(|assignment| (assignment.clone(), format!("--set {assignment}"))))
@@ -118,6 +120,12 @@ impl Scenario {
                 Value::try_from(&settings).map_err(|error| sources.locate_error(SettingError::new("", error)))?;
             for (assignment, option) in options {
                 let key = apply_assignment(&mut tree, &assignment).map_err(|error| error.locate_at(&option, None))?;
+                let sets_key = |&(table, name): &(&str, &str)| {
+                    key.starts_with(&format!("{table}.{name}")) || (key == table && tree[table].get(name).is_some())
+                };
+                if let Some((table, name)) = [("payload", "size"), ("prover", "cost")].into_iter().find(sets_key) {
+                    replaced_option.get_or_insert((format!("{table}.{name}"), option.clone()));
+                }
                 sources.options.push((key, option));
             }
             settings = deserialize_value(tree).map_err(|error| sources.locate_error(error))?;
@@ -125,9 +133,8 @@ impl Scenario {
 
         let directory = Path::new(file_name).parent().unwrap_or(Path::new(""));
         embed_data_files(&mut settings, directory, files).map_err(|error| sources.locate_error(error))?;
-        let is_replaced = |key: &str| key.starts_with("payload.size") || key.starts_with("prover.cost");
         if let Some(table) = &settings.workload.table
-            && let Some((key, option)) = sources.options.iter().find(|(key, _)| is_replaced(key))
+            && let Some((key, option)) = &replaced_option
         {
             let message = format!("it has no effect, because the rows of {} replace it", table.source);
             return Err(SettingError::new(key, message).locate_at(option, None));

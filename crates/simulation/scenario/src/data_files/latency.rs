@@ -1,7 +1,7 @@
 //! `network.latency_file`: round-trip times in milliseconds, as a matrix or as a list of pairs.
 
 use super::numbers::NumberFormat;
-use super::table::{Row, Table, refuse_ambiguous_labels};
+use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels};
 use super::{DataError, DataResult};
 use crate::error::describe_unknown_name;
 use crate::latency_matrix::resolve_matrix;
@@ -119,12 +119,26 @@ fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measuremen
     // A lower triangle without its diagonal has no row for its first column.
     let column_ids =
         columns.iter().map(|&column| measurements.add_region(header, column)).collect::<DataResult<HashSet<_>>>()?;
-    for &column in columns.iter().skip(usize::from(!row_ids.is_subset(&column_ids))) {
+    let first_name = columns.first().map(|&column| normalize_name(header.get_cell(column)));
+    let is_triangle = !row_ids.is_subset(&column_ids)
+        && !measurements.has_both_directions()
+        && rows.iter().all(|row| Some(normalize_name(row.get_cell(0))) != first_name);
+    for &column in columns.iter().skip(usize::from(is_triangle)) {
         if !are_regions_listed && !row_ids.contains(&measurements.add_region(header, column)?) {
             let remedy = "remove it, add a row for it, or list the regions to use in `network.regions`";
             let message = format!("no row has the name of the column `{}`; {remedy}", header.get_cell(column));
             return Err(DataError::new(header.line, message));
         }
+    }
+    // Such a triangle may also have no column for one row.
+    let column_names: HashSet<_> = (1..column_count).map(|column| fold_name(&read_name(header, column))).collect();
+    let (matched_rows, unmatched_rows): (Vec<&Row>, Vec<&Row>) =
+        rows.iter().partition(|row| column_names.contains(&fold_name(&read_name(row, 0))));
+    let omitted_column_count = usize::from(is_triangle && matched_rows.len() < columns.len());
+    if !are_regions_listed && let Some(row) = unmatched_rows.get(omitted_column_count) {
+        let remedy = "remove it, add a column for it, or list the regions to use in `network.regions`";
+        let message = format!("no column has the name of the row `{}`; {remedy}", row.get_cell(0));
+        return Err(DataError::new(row.line, message));
     }
     Ok(measurements)
 }
@@ -139,6 +153,10 @@ fn read_time(table: &Table, format: NumberFormat, row: &Row, column: usize) -> D
     Ok(Some((milliseconds * MILLISECOND as f64).round() as Nanos))
 }
 
+fn read_name(row: &Row, column: usize) -> String {
+    row.get_cell(column).split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
 /// Returns one spelling for all that differ only in case or in how their accents are encoded.
 fn fold_name(name: &str) -> String {
     name.nfkc().flat_map(char::to_lowercase).collect()
@@ -147,7 +165,7 @@ fn fold_name(name: &str) -> String {
 impl Measurements {
     /// Returns the id of the region that `column` of `row` names.
     fn add_region(&mut self, row: &Row, column: usize) -> DataResult<usize> {
-        let name = row.get_cell(column).split_whitespace().collect::<Vec<_>>().join(" ");
+        let name = read_name(row, column);
         if name.is_empty() {
             return Err(DataError::new(row.line, format!("column {} has no region name", column + 1)));
         }
@@ -165,6 +183,12 @@ impl Measurements {
         if let Some(time) = time {
             self.times.entry(pair).or_default().push(time);
         }
+    }
+
+    /// Returns whether two regions have a time above zero in each direction, which none have in a triangle.
+    fn has_both_directions(&self) -> bool {
+        let is_measured = |pair| self.times.get(&pair).is_some_and(|times| times.iter().any(|&time| time > 0));
+        self.times.keys().any(|&(from, to)| from != to && is_measured((from, to)) && is_measured((to, from)))
     }
 
     fn find_region(&self, name: &str) -> DataResult<usize> {

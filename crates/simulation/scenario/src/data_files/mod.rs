@@ -3,6 +3,7 @@
 
 mod latency;
 mod numbers;
+mod statistics;
 mod table;
 mod workload;
 

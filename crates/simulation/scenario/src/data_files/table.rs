@@ -9,7 +9,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_HEADER_ROW_COUNT: usize = 50;
 
 /// The labels of the rows and columns that a spreadsheet computes from the data, after [`normalize_name`].
-const AGGREGATE_LABELS: [&str; 12] = [
+const AGGREGATE_LABELS: [&str; 15] = [
     "total",
     "totals",
     "subtotal",
@@ -17,12 +17,18 @@ const AGGREGATE_LABELS: [&str; 12] = [
     "grandaverage",
     "grandmax",
     "grandmin",
+    "grandsum",
+    "grandcount",
+    "totalresult",
     "sum",
     "average",
     "avg",
     "mean",
     "median",
 ];
+
+/// The aggregate labels that may also name a typical block.
+const CENTRAL_LABELS: [&str; 4] = ["average", "avg", "mean", "median"];
 
 const QUOTED_ROWS_MESSAGE: &str = "a quoted cell contains the following rows; close its quote on this line";
 
@@ -55,6 +61,24 @@ impl Row {
         find_aggregate_label(self.get_cell(column)).is_some()
     }
 
+    pub fn has_central_label(&self) -> bool {
+        find_aggregate_label(self.get_cell(0)).is_some_and(|label| CENTRAL_LABELS.contains(&label))
+    }
+
+    /// Returns whether the reader split a quoted cell at a delimiter, which it does if a space precedes the quote.
+    fn has_split_cell(&self) -> bool {
+        let mut cells = self.cells.iter();
+        cells.any(|cell| cell.starts_with('"') && cell.matches('"').count() == 1 && cell.len() > 1)
+            && cells.any(|cell| cell.ends_with('"'))
+    }
+
+    /// Returns whether the row has a number, and its first cell is like `#ab12` or `# 3fa9`, not `# text` or `##7`.
+    fn has_prefixed_label(&self) -> bool {
+        let text = self.get_cell(0).strip_prefix('#').unwrap_or_default();
+        (text.starts_with(|character| !" #".contains(character)) || starts_with_digit(text.trim_start()))
+            && self.iter_cells().any(starts_with_digit)
+    }
+
     fn has_comment_prefix(&self) -> bool {
         self.get_cell(0).starts_with('#')
     }
@@ -78,10 +102,12 @@ impl Row {
         word.filter(|_| self.iter_cells().any(starts_with_digit))
     }
 
-    /// Returns whether the first cell is like `#7` or `#1,000`.
+    /// Returns whether the first cell is like `#7` or `#1,000` or, if another cell starts with a digit, like `#7 (reorg)`.
     fn has_row_number(&self) -> bool {
         let text = self.get_cell(0).strip_prefix('#').unwrap_or_default().trim();
-        starts_with_digit(text) && !text.contains(char::is_alphabetic)
+        let has_numbers = self.iter_cells().any(starts_with_digit);
+        let number = text.split_once(' ').filter(|_| has_numbers).map_or(text, |(first_word, _)| first_word);
+        starts_with_digit(number) && !number.contains(char::is_alphabetic)
     }
 
     /// Iterates over the indices of the cells that spell `name`.
@@ -131,9 +157,21 @@ impl Table {
 
     /// Returns the rows after the header, without comments, repeated headers and aggregates. There is at least one.
     pub fn read_data_rows(&self, max_row_count: usize) -> DataResult<Vec<Row>> {
+        self.read_rows_except(max_row_count, |row| row.is_aggregate_label(0))
+    }
+
+    /// Returns the rows that [`Table::read_data_rows`] skips for a label such as `Average`.
+    pub fn read_central_rows(&self) -> Vec<Row> {
+        let is_central =
+            |row: &Row| row.line > self.header.line && !row.has_comment_prefix() && row.has_central_label();
+        read_rows(&self.text, self.delimiter).filter(is_central).collect()
+    }
+
+    /// Like [`Table::read_data_rows`], but `is_aggregate` selects the aggregates.
+    pub fn read_rows_except(&self, max_row_count: usize, is_aggregate: impl Fn(&Row) -> bool) -> DataResult<Vec<Row>> {
         self.refuse_quoted_rows()?;
         let is_data = |row: &Row| {
-            let is_skipped = row.iter_cells().eq(self.header.iter_cells()) || row.is_aggregate_label(0);
+            let is_skipped = row.iter_cells().eq(self.header.iter_cells()) || is_aggregate(row);
             row.line > self.header.line && (row.has_unclosed_quote || !is_skipped)
         };
         let iter_rows = || read_rows(&self.text, self.delimiter).filter(is_data);
@@ -150,14 +188,16 @@ impl Table {
                     None => !row.has_row_number() && !row.has_formula_error(false),
                     Some(plain_row) => !row.has_formula_error(starts_with_digit(plain_row.get_cell(0))),
                 };
-            if is_comment
-                && first_plain_row.is_none()
-                && row.find_prefixed_word().is_some_and(|word| !word.starts_with('#'))
-            {
-                let message = "every row starts with `#`, and this one has no row number; write `# ` before a comment";
+            if is_comment && first_plain_row.is_none() && row.has_prefixed_label() {
+                let message = "every row starts with `#`, and this one has no plain row number; write only the number \
+                               after `#`, or `##` before a comment";
                 return Err(DataError::new(row.line, message));
             }
             numbered_comment_count += usize::from(is_comment && starts_with_digit(&row.get_cell(0)[1..]));
+            if !is_comment && row.has_split_cell() {
+                let message = "a space precedes the quote of a cell that contains the delimiter; remove the space";
+                return Err(DataError::new(row.line, message));
+            }
             if !is_comment && row.iter_cells().skip(column_count).any(|cell| !cell.is_empty()) {
                 let message = format!(
                     "the row has {} cells, and the header {column_count}; quote a cell that contains `{}`",
@@ -190,7 +230,7 @@ impl Table {
         }
     }
 
-    /// Returns an error if a later line of any cell resembles a data row or, above the header, repeats the header.
+    /// Returns an error if a line of a quoted cell resembles a data row or, above the header, repeats the header.
     fn refuse_quoted_rows(&self) -> DataResult<()> {
         let header_name = normalize_name(self.header.cells.as_slice());
         // A row may omit its last cells, but a block has two numbers, and a pair of regions has three cells.
@@ -200,11 +240,20 @@ impl Table {
             let number_count = cells.clone().filter(is_number).count();
             number_count >= 2 || (number_count == 1 && cells.count() >= self.header.cells.len().min(3))
         };
+        // Stray quotes in adjacent rows leave the numbers of the first in the cell, and those of the second after it.
+        let merges_rows = |row: &Row| {
+            row.iter_cells().enumerate().any(|(column, cell)| {
+                cell.split_once('\n').is_some_and(|(first_line, _)| {
+                    let hidden_count = count_numbers(first_line.split(char::from(self.delimiter)).skip(1));
+                    (1..=hidden_count).contains(&count_numbers(row.iter_cells().skip(column + 1)).min(2))
+                })
+            })
+        };
         let contains_rows = |row: &Row| {
             let mut lines = row.iter_cells().flat_map(|cell| cell.lines().skip(1));
             match row.line < self.header.line {
                 true => lines.any(|line| normalize_name(line) == header_name),
-                false => lines.any(is_data_row),
+                false => lines.any(is_data_row) || merges_rows(row),
             }
         };
         match read_all_rows(&self.text, self.delimiter, Trim::None).find(contains_rows) {
@@ -227,14 +276,30 @@ pub(super) fn refuse_ambiguous_labels(rows: &[Row], columns: impl IntoIterator<I
         if let Some((row, label)) = rows.iter().rev().find_map(|row| Some((row, find_label(row)?)))
             && rows.iter().any(|other| find_label(other) != Some(label))
         {
-            let message = format!(
-                "`{}` may label an aggregate of other rows; delete such rows, or change that text if they are data",
-                row.get_cell(column)
-            );
-            return Err(DataError::new(row.line, message));
+            return Err(create_aggregate_error(row, column));
         }
     }
     Ok(())
+}
+
+/// Returns the error for a `row` whose label in `column` may denote an aggregate.
+pub(super) fn create_aggregate_error(row: &Row, column: usize) -> DataError {
+    let message = match row.get_cell(column) {
+        "" => "a row without a label may be an aggregate of other rows; delete it, or label it like them".into(),
+        label => {
+            format!(
+                "`{label}` may label an aggregate of other rows; delete such rows, or change that text if they are data"
+            )
+        }
+    };
+    DataError::new(row.line, message)
+}
+
+/// Counts the `cells` that hold only a number and its unit.
+fn count_numbers<'a>(cells: impl Iterator<Item = &'a str>) -> usize {
+    let is_letter = |character: char| character.is_alphabetic() && !"eE".contains(character);
+    let numbers = cells.map(|cell| cell.trim().trim_end_matches("ms").trim_end_matches('B'));
+    numbers.filter(|number| starts_with_digit(number) && !number.contains(is_letter)).count()
 }
 
 fn find_aggregate_label(cell: &str) -> Option<&'static str> {
@@ -282,11 +347,11 @@ fn has_closing_quote(source: &str, cell: &str) -> bool {
     source.split(&cell.replace('"', "\"\"")).skip(1).any(|rest| rest.trim_start().starts_with('"'))
 }
 
-fn starts_with_digit(text: &str) -> bool {
+pub(super) fn starts_with_digit(text: &str) -> bool {
     text.starts_with(|character: char| character.is_ascii_digit())
 }
 
 /// Keeps only the letters and digits, in lowercase, so that `Proving (ms)` equals `proving_ms`.
-fn normalize_name(name: &str) -> String {
+pub(super) fn normalize_name(name: &str) -> String {
     name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }

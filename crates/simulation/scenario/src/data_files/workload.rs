@@ -1,10 +1,12 @@
 //! `workload.file`: a row for each block.
 
 use super::numbers::NumberFormat;
-use super::table::{Row, Table, refuse_ambiguous_labels};
+use super::statistics::refuse_statistic_rows;
+use super::table::{Row, Table, refuse_ambiguous_labels, starts_with_digit};
 use super::{DataError, DataResult};
 use crate::economics::MAX_BLOCK_VALUE;
 use crate::units::Size;
+use std::collections::HashMap;
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 const MAX_PROVING_MS: f64 = 3_600_000.0;
@@ -14,6 +16,9 @@ const MIN_PLAUSIBLE_GWEI: f64 = 1000.0;
 const PROVING_COLUMN: &str = "proving_ms";
 const PAYLOAD_COLUMN: &str = "payload_bytes";
 const VALUE_COLUMN: &str = "block_value";
+
+const RATING_SPELLINGS: [[&str; 3]; 3] =
+    [["low", "average", "high"], ["Low", "Average", "High"], ["LOW", "AVERAGE", "HIGH"]];
 
 /// One measured block, in real-world units.
 #[derive(Clone, Copy, Debug)]
@@ -32,10 +37,11 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
     let (proving_column, payload_column) =
         (table.require_column(PROVING_COLUMN)?, table.require_column(PAYLOAD_COLUMN)?);
     let value_column = table.find_column(VALUE_COLUMN)?.or(table.find_column("block_value_gwei")?);
-    let rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    let rows = read_block_rows(&table)?;
     let columns: Vec<usize> = [proving_column, payload_column].into_iter().chain(value_column).collect();
     let may_label_aggregates = |&column: &usize| !is_rating_column(&rows, column, columns.contains(&0));
-    refuse_ambiguous_labels(&rows, (0..table.header.iter_cells().count()).filter(may_label_aggregates))?;
+    let label_columns: Vec<usize> = (0..table.header.iter_cells().count()).filter(may_label_aggregates).collect();
+    refuse_ambiguous_labels(&rows, label_columns.iter().copied())?;
     let format = NumberFormat::detect(&table, &rows, &columns)?;
     let parse_row = |row: &Row| {
         let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, "B", u32::MAX.into())?;
@@ -50,13 +56,36 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
             block_value: value_column.map(read_value).transpose()?,
         })
     };
-    let rows = rows.iter().map(parse_row).collect::<DataResult<Vec<_>>>()?;
-    let iter_values = || rows.iter().filter_map(|row| row.block_value);
+    let blocks = rows.iter().map(parse_row).collect::<DataResult<Vec<_>>>()?;
+    for &column in label_columns.iter().filter(|column| !columns.contains(column)) {
+        refuse_statistic_rows(&rows, &blocks, column)?;
+    }
+    let iter_values = || blocks.iter().filter_map(|row| row.block_value);
     if iter_values().any(|value| value.fract() != 0.0) && iter_values().all(|value| value < MIN_PLAUSIBLE_GWEI) {
         let message = format!("{VALUE_COLUMN} appears to be in ETH; expected gwei, of which 1 ETH has 1000000000");
         return Err(DataError::new(None, message));
     }
-    Ok(rows)
+    Ok(blocks)
+}
+
+/// Returns the data rows. They include those with a label such as `average` if it may name a kind of block: if the
+/// rows have text labels and no such row follows the last of them, or if the other labels are `low` and `high`.
+fn read_block_rows(table: &Table) -> DataResult<Vec<Row>> {
+    let rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    let last_row = &rows[rows.len() - 1];
+    let has_text_label = |row: &Row| row.get_cell(0).starts_with(char::is_alphabetic);
+    if !has_text_label(last_row) || rows.iter().any(|row| starts_with_digit(row.get_cell(0))) {
+        return Ok(rows);
+    }
+    let central_rows = table.read_central_rows();
+    let last_lines: HashMap<&str, usize> = central_rows.iter().map(|row| (row.get_cell(0), row.line)).collect();
+    let has_ratings = |ratings: &[&str; 3]| {
+        last_lines.contains_key(ratings[1]) && rows.iter().all(|row| ratings.contains(&row.get_cell(0)))
+    };
+    match last_lines.values().any(|&line| line < last_row.line) || RATING_SPELLINGS.iter().any(has_ratings) {
+        true => table.read_rows_except(MAX_ROW_COUNT, |row| row.is_aggregate_label(0) && !row.has_central_label()),
+        false => Ok(rows),
+    }
 }
 
 /// Returns the shortest CSV text from which [`parse_workload_rows`] restores `rows`.
@@ -71,12 +100,12 @@ pub(super) fn format_rows(rows: &[WorkloadRow]) -> String {
 }
 
 /// Returns whether `column` has only `low`, `average` and `high`, and no `average` row is laid out like an aggregate.
-/// An aggregate has an empty first cell or, if `is_first_column_measured`, ends the table.
+/// An aggregate has an empty first cell or, if `is_first_column_measured` or `column` is 0, ends the table.
 fn is_rating_column(rows: &[Row], column: usize, is_first_column_measured: bool) -> bool {
-    let spellings = [["low", "average", "high"], ["Low", "Average", "High"], ["LOW", "AVERAGE", "HIGH"]];
-    spellings.into_iter().any(|[low, average, high]| {
+    RATING_SPELLINGS.into_iter().any(|[low, average, high]| {
         rows.iter().enumerate().all(|(index, row)| {
-            let may_be_aggregate = row.get_cell(0).is_empty() || (is_first_column_measured && index + 1 == rows.len());
+            let may_be_aggregate =
+                row.get_cell(0).is_empty() || ((is_first_column_measured || column == 0) && index + 1 == rows.len());
             let cell = row.get_cell(column);
             cell == low || cell == high || (cell == average && !may_be_aggregate)
         })

@@ -364,3 +364,130 @@ fn row_and_column_named_avg_are_no_region() {
     let scenario = load_with_file(LATENCY, ",a,b,Avg\na,2,20,11\nb,20,2,11\nAvg,11,11,11", &[]).unwrap();
     assert_eq!(scenario.get_settings().network.regions.as_ref().unwrap().len(), 2);
 }
+
+/// Asserts that the blocks of the workload file `contents` have `expected` sizes.
+#[track_caller]
+fn assert_sizes(contents: &str, expected: &[u32]) {
+    let blocks = list_blocks(&load_with_file(WORKLOAD, contents, &[]).unwrap(), 2 * expected.len() as u64);
+    assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.1)), expected.repeat(2), "{contents}");
+}
+
+#[test]
+fn matrix_row_without_a_column_is_refused() {
+    for (contents, expected) in [
+        (",a,b\na,4,90\nb,90,5\nAverage,47,47\nMax,90,90", "line 5: no column has the name of the row `Max`"),
+        (",a,b\na,4,\nb,90,5\nValidators,300,500", "line 4: no column"),
+        (",a,b\nb,20,\nc,30,40\np95,30,40", "line 4: no column"),
+        (",us-east,b\nus east,4,90\nb,90,5", "line 1: no row has the name of the column `us-east`"),
+        (",us-east,b\nus east,4,\nb,90,5", "line 1: no row"),
+        (",nodes,a,b\na,300,4,90\nb,500,90,5\nMax,500,90,90", "line 1: no row"),
+    ] {
+        assert_refused(LATENCY, contents, expected);
+    }
+}
+
+#[test]
+fn every_layout_of_a_triangle_is_read() {
+    let load_network = |contents| describe_network(&load_with_file(LATENCY, contents, &[]).unwrap());
+    for contents in [
+        ",a,b,c\nb,20,,\nc,30,40,\nd,50,60,70",
+        ",a,b,c\nb,20,0,0\nc,30,40,0\nd,50,60,70",
+        ",a,b,c,d\nb,20\nc,30,40\nd,50,60,70",
+        ",a,b,c\nb,20\nd,50,60,70\nc,30,40",
+    ] {
+        assert_eq!(load_network(contents), load_network(",a,b,c,d\na,-\nb,20\nc,30,40\nd,50,60,70"), "{contents}");
+    }
+}
+
+#[test]
+fn row_with_a_statistic_of_other_rows_is_refused() {
+    for (rows, expected) in [
+        ("a,5,10\na,6,20\na Max,6,20\nb,7,10\nb Max,7,10\nGrand Max,7,20", "line 4: `a Max` may label an aggregate"),
+        ("a,9,90\nb,5,10\nb,6,20\nb Sum,11,30", "line 5: `b Sum`"),
+        ("a Min,5,10\na,5,20\na,6,10\nb,1,1", "line 2: `a Min`"),
+        ("a,5,10\na,6,21\na Result,5.5,16", "line 4: `a Result`"),
+        ("a,5,10\nb,6,20\nMax:,6,20\nc,7,10\nd,8,5\nMax:,8,10", "line 4: `Max:`"),
+        ("a,5,10\nb,6,20\nCount,2,2", "line 4: `Count`"),
+        ("1,5,10\n2,6,20\n,,\nAverage,5.5,15\nMin,5,10\nMax,6,20\nCount,2,2", "line 6: `Min`"),
+        ("1,5,10\n2,6,20\nSumme,11,30", "line 4: `Summe`"),
+        ("1,5,10\n2,6,20\np95,5.9,19", "line 4: `p95`"),
+        ("a,5,10\nb,6,20\n,11,30", "line 4: a row without a label"),
+    ] {
+        assert_refused(WORKLOAD, format!("block,proving_ms,payload_bytes\n{rows}"), expected);
+    }
+    assert_refused(WORKLOAD, "proving_ms,payload_bytes,note\n5,10\n6,20\n6,20,max", "line 4: `max`");
+}
+
+#[test]
+fn label_that_only_resembles_a_statistic_is_data() {
+    for rows in [
+        "min,1,10\ntypical,2,20\nmax,3,30",
+        "small,1,10\nmedium,2,20\nmax,3,30",
+        "M3,9,10\nM3,8,20\nM3 Max,5,30",
+        "p50,1,10\np90,2,20\np99,3,30",
+        "1,5,10\n2,6,20\nsynthetic,90,30",
+        "1,5,10\n2,6,20\n,7,30",
+        "1 Sum,5,10\n2 Sum,6,20\n3 Sum,7,30\nGrand Sum,18,60\nTotal Result,18,60",
+    ] {
+        assert_sizes(&format!("block,proving_ms,payload_bytes\n{rows}"), &[10, 20, 30]);
+    }
+    assert_sizes("cpu,proving_ms,payload_bytes\nM3,5,10\nM2 Max,5,10\nM3,6,20\nM2 Max,7,20", &[10, 10, 20, 20]);
+}
+
+#[test]
+fn average_among_text_labels_in_the_first_column_is_not_dropped() {
+    let header = "load,proving_ms,payload_bytes";
+    for rows in [
+        "low,5,10\naverage,6,20\nhigh,7,30\nTotal,18,60",
+        "low,5,10\nlow,6,20\nhigh,7,30\nAverage,6,20",
+        "a,5,10\na,6,20\nAverage,5.5,15\nb,7,30\nAverage,7,30",
+        "Mean,6,20\n1,5,10\n2,6,20\n3,7,30",
+    ] {
+        assert_sizes(&format!("{header}\n{rows}"), &[10, 20, 30]);
+    }
+    for (rows, expected) in [
+        ("low,5,10\nhigh,7,30\naverage,6,20", "line 4: `average` may label an aggregate"),
+        ("best,5,10\naverage,6,20\nworst,7,30", "line 3: `average`"),
+        ("best,5,10\naverage,6,20\nworst,7,30\nAverage,6,20", "line 5: `Average`"),
+        ("min,5,10\nmedian,6,20\nmax,7,30", "line 3: `median`"),
+    ] {
+        assert_refused(WORKLOAD, format!("{header}\n{rows}"), expected);
+    }
+}
+
+#[test]
+fn annotated_row_number_is_not_taken_for_a_comment() {
+    let create_file = |label| format!("block,proving_ms,payload_bytes\n#100,5,10\n{label},6,20\n#102,7,30");
+    for label in ["#101 (reorg)", "# 101 reorg"] {
+        assert_sizes(&create_file(label), &[10, 20, 30]);
+    }
+    for label in ["#101b (reorg)", "# 101b", "#block 101"] {
+        assert_refused(WORKLOAD, create_file(label), "line 3: every row starts with `#`");
+    }
+    assert_sizes(&create_file("# outlier 101"), &[10, 30]);
+}
+
+#[test]
+fn quotes_that_merge_rows_or_split_a_cell_are_refused() {
+    for (contents, expected) in [
+        ("block,prover,proving_ms,payload_bytes\n1,a,5,10\n2,\",6,20\n3,\",7,30", "line 3: a quoted cell contains"),
+        ("name,proving_ms,payload_bytes\n\"b,6 ms,20\nc\",7 ms,30", "line 2: a quoted cell contains"),
+        ("proving_ms,prover,payload_bytes\n6,\",20\n7,\",30", "line 2: a quoted cell contains"),
+        ("proving_ms, payload_bytes, note\n812.5, \"64,020\", ", "line 2: a space precedes the quote"),
+        ("name, proving_ms, payload_bytes, note\n \"a,7\", 5, 10", "line 2: a space precedes the quote"),
+    ] {
+        assert_refused(WORKLOAD, contents, expected);
+    }
+    assert_refused(LATENCY, "source,destination,round_trip_ms\na,b,9\n\",c,8\n\",d,7", "line 3: a quoted cell");
+    assert_sizes("note,proving_ms,payload_bytes\n\"gas 1,000\nagain\",5,10\n3.5\" disk,6,20", &[10, 20]);
+    assert_sizes("proving_ms,note,payload_bytes\n5,\"slow, 2 GPUs\nagain\",10\n6, \"a\", 20", &[10, 20]);
+}
+
+#[test]
+fn table_option_that_the_rows_replace_is_refused() {
+    for assignment in ["prover={cost='1ms'}", "payload={size='5B'}"] {
+        let error = load_with_file(WORKLOAD, BLOCKS, &[assignment]).map(|_| ()).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("--set {assignment}: ")) && error.contains("has no effect"), "{error}");
+    }
+    load_with_file(WORKLOAD, BLOCKS, &["payload={max_size='3MB'}"]).unwrap();
+}
