@@ -17,5 +17,8 @@ missing. It now does from the end of that fault, for which the evidence lists th
 **Tests.** `missing_events_change_no_reason_of_an_unmarked_slot`, `missing_events_make_no_attack_miss` and
 `events_of_a_node_whose_log_is_lost_during_its_crash_are_missing_once_that_ends` fail without the fix.
 
+**A mistake.** The first version also marked a no-op just before a pause, because the intact log of the paused validator ends there. A log that has the view of that slot now counts as complete, which
+`event_log_that_ends_between_a_view_and_a_pause_lacks_no_event` shows.
+
 **Cost.** After such a `resume`, every no-op, empty or attacked slot since the copy is marked, even if its reason is right. The counts in the other rows still omit the lost nodes, and the cause of a stall
 counts them as down.

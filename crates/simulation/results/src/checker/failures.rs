@@ -270,7 +270,12 @@ impl Checker {
     ) -> Vec<NodeId> {
         let nodes =
             self.config.iter_validators().chain(builder).filter(|&node| !activity.fully_paused_nodes.contains(node));
-        let nodes = nodes.filter(|node| {
+        // The intact log of a validator ends before its pause, and has its view of the slot before.
+        let is_log_complete = |node| {
+            self.activities.get(&(slot + 1)).is_some_and(|next| next.fully_paused_nodes.contains(node))
+                && activity.blocks.iter().any(|block| block.viewers.contains(node))
+        };
+        let nodes = nodes.filter(|&node| !is_log_complete(node)).filter(|node| {
             let Some(state) = self.nodes.get(node.as_usize()) else { return false };
             let is_unreported = |loss_slot| state.cut_off_slot.is_none_or(|it| it + 1 < loss_slot || it > slot);
             state.was_unobserved_since(slot)

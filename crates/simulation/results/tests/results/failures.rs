@@ -692,3 +692,14 @@ fn failure_of_a_validator_marks_the_slot_whose_proposer_its_last_missing_prevote
         assert_eq!(list_marked_ranges(run), [expected], "{kind}, {node}");
     }
 }
+
+#[test]
+fn event_log_that_ends_between_a_view_and_a_pause_lacks_no_event() {
+    for (log_end_ms, expected) in [(907, vec![]), (100, vec![(9, 9)])] {
+        let faults = "faults = [{ kind = 'pause', validators = '3-3', slots = '10-20' }]";
+        let mut run = Run::with_scenario(10, "ppppppppnppppppppppp", faults, |_, _| {});
+        run.inputs.retain(|&(time, node, _)| node.0 != 3 || time <= get_time(9, log_end_ms));
+        run.add_measurement(get_time(9, log_end_ms), 3, Measurement::NodeUnobserved(NodeId(3)));
+        assert_eq!(list_marked_ranges(run), expected, "{log_end_ms}");
+    }
+}
