@@ -24,7 +24,7 @@ differed in 81 virtual pairs of runs, and at 11% to 40% one did in 31 of 79, but
 **Where else.** A `delay` of 20 to 150 ms changed no later slot in 96 pairs. [Stalls of the votes](bug-restart-shifts-vote-stall.md) have their own rule.
 `network.packet_loss` is no fault, marks nothing, and was not tested.
 
-**Tests.** `restart_marks_the_slots_of_a_later_message_loss` shows the marks. `restart_changes_later_outcomes_only_under_message_loss` replaces the test that
-expected independence and failed. It has the same seeds and faults, and requires equal outcomes outside those marks.
+**Tests.** `restart_marks_the_slots_of_a_later_message_loss` shows the marks. `restart_changes_later_outcomes_only_under_message_loss` requires equal outcomes outside them.
+The marks exceed the six slots that a restart should cost, so `outcomes_under_message_loss_do_not_depend_on_an_earlier_restart` stays as a test that is expected to fail.
 
 **Cost.** One `resume` of a live run with continuous `loss` marks the rest of that run, which then exits with 3 and leaves those slots out of its rates.

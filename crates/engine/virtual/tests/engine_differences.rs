@@ -87,6 +87,23 @@ fn restart_changes_later_outcomes_only_under_message_loss() {
     assert!(differing_slots.iter().all(|slot| (19..=101).contains(slot)), "slots {differing_slots:?} differ");
 }
 
+/// Open: journal/bug-restart-changes-slots-under-loss.md
+#[test]
+#[should_panic(expected = "the outcomes depend on an earlier restart")]
+fn outcomes_under_message_loss_do_not_depend_on_an_earlier_restart() {
+    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0', slots = '2' }"].map(|crash| {
+        let format_scenario = |seed| {
+            format!(
+                "seed = {seed}\nslots = 100\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
+             faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
+            )
+        };
+        Vec::from_iter((1..=20).flat_map(|seed| list_outcomes(&format_scenario(seed)).split_off(10)))
+    });
+    assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven));
+    assert!(undisturbed == restarted, "the outcomes depend on an earlier restart");
+}
+
 /// A proposer whose clock is this far ahead receives every bid after its last timeout.
 #[test]
 fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {

@@ -35,6 +35,14 @@ fn restart_marks_the_slots_of_a_later_message_loss() {
     assert_eq!(list_marked_ranges(create_run(), FailureKind::NodeExit, 6), [(5, 8), (19, 31)]);
     assert_eq!(list_marked_ranges(create_run(), FailureKind::NodeExit, 40), [(39, 42)]);
     assert_eq!(list_marked_ranges(create_run(), FailureKind::Stall, 6), []);
+    // `restart_changes_later_outcomes_only_under_message_loss` exempts these slots.
+    let run = Run::with_scenario(
+        10,
+        &"p".repeat(120),
+        "faults = [{ kind = 'loss', amount = '25%', slots = '20-100' }]",
+        |_, _| {},
+    );
+    assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 3), [(2, 5), (19, 101)]);
 }
 
 #[test]
