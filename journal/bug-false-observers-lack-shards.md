@@ -1,16 +1,21 @@
-# A withheld payload costs a slot beside false observers and a slow validator (open)
+# A withheld payload cost a slot beside false observers and a slow validator
 
-**Found by.** Fuzz seed 80129809. Two of 400 other seeds of that scenario fail in the same slot.
+**Found by.** Fuzz seeds 80129809 and 100018136.
 
-**Symptom.** Under `sampling`, slot 23 is empty with `shard-missing`. Three of ten validators sign false observations, and a fourth is outside the delay bound, so only six are honest and connected, against a quorum of seven.
+**Symptom.** Under `sampling`, a slot was empty with `shard-missing`. W - 1 validators signed false observations, and one more was outside the delay bound, so the quorum needed a false observer.
 
-**Cause.** The proposer proved a parent whose builder had withheld shards, and A5 supplies only the validators that reported `late`. The quorum also needed a false observer, and those had reported `timely` without a shard.
-Under V3 they first ask the block's builder, which was the withholder again.
+**Cause.** The traces of both seeds show the same steps. No builder but the withholder had the payload, so the proposer sent the shards itself, and A5 named only the validators that had reported `late`.
+The false observers had reported `timely` without a shard. They requested it when the block arrived (V3), and the answer missed the prevote deadline.
 
-**What we tried.** Validators asked the proposer first if the block and its parent had the same builder. All three seeds then passed.
-In 297 random runs with a withholder and false observers, empty slots fell from 99 to 86, but one run that had lost no slot lost two, and no validator was slow in it.
-In 303 runs with loss, crashes or partitions they rose from 1,707 to 1,711. We reverted the change, because it adds lost slots where a quorum is honest.
+**Fix.** Such a proposer also sends the other validators their shards, if its uplink can deliver all N by the prevote deadline. It sends them after the block, so that the block does not wait behind them under `whole` gossip.
 
-We also tried a request to both at once. It passed the three seeds and lowered the empty slots of 601 such attacks from 178 to 165, but the same run lost two slots, so we reverted it too.
+**Earlier attempts.** Validators asked the proposer before the builder, and then both at once. Each lost two slots in a run without a slow validator, so we reverted them.
+Neither could have fixed the second seed, in which the validators already asked the proposer first.
 
-**Test.** `withheld_payload_costs_no_slot_beside_false_observers_and_a_slow_validator` is expected to fail.
+**Where else.** Under `full`, gossip brings a false observer the payload, and none of 962 random runs with withheld payloads had a slot with `shard-missing`.
+By reasoning, the slot can still be lost if the proposer's uplink is too slow for N shards, or if it leaves the shards to builders and a false observer asks only withholders. We have no seed of either kind.
+
+**Test.** The regression cases `false-observers-lack-shards`, which was expected to fail, and `false-observers-request-shards-late`. Both fail without the fix, which is the mutant `a5-remaining-shards`.
+
+**Cost.** Up to three times the payload on that proposer's uplink, instead of two. In 2,884 random runs with withheld payloads under `sampling`, beside false observers, crashes or loss, the traffic of 561 changed.
+No run gained or lost an empty slot. Two runs had one more no-op, each of a withheld payload, and one run had one fewer.

@@ -186,9 +186,9 @@ impl Duty {
         takeover::send_block(context, &block, &parent.block);
         let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
         let assessment = BidAssessment::new(inputs, &self.auction, parent, &bid.header, has_valid_evidence);
-        let mut needed_proof = None;
+        let (mut needed_proof, mut remaining_shards) = (None, Vec::new());
         if block.parent_proof.is_some() {
-            supply::supply_shards(context, &assessment);
+            remaining_shards = supply::supply_shards(context, &assessment);
             needed_proof = supply::find_needed_proof(context, &assessment, self.slot);
             if assessment.is_presumed_timely(context.config)
                 && !has_valid_evidence
@@ -208,6 +208,8 @@ impl Duty {
         if let Some((proof, holders)) = needed_proof {
             self.start_broadcast(context, follower, proof, context.config.relay_count as usize, Some(&holders));
         }
+        // These come last, because under `whole` gossip the block would wait behind them.
+        remaining_shards.into_iter().for_each(|shard| context.send(NodeId(shard.index), Message::Shard(shard)));
     }
 
     pub fn set_collection_timer(&self, context: &mut Context, follower: &Follower) {

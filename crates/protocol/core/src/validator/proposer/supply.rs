@@ -3,12 +3,14 @@
 
 use super::support::BidAssessment;
 use crate::chain::Entry;
-use slotsim_types::{Announcement, Availability, Bitmap, Config, Context, Message, Nanos, Slot, View};
+use slotsim_types::{
+    Announcement, Availability, Bitmap, Config, Context, Fragment, Message, Nanos, NodeId, Slot, View,
+};
 use std::sync::Arc;
 
 /// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
-/// all but one may withhold, and that one may still be rebuilding the payload.
-pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
+/// all but one may withhold, and that one may still be rebuilding the payload. Returns the shards that follow the block.
+pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) -> Vec<Fragment> {
     let validators = Arc::new(assessment.get_viewers(View::Late));
     let is_conclusive = assessment.is_conclusive(context.config);
     // False observations can make evidence conclusive. Under `sampling`, the `late` validators' own requests then
@@ -16,7 +18,7 @@ pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
     let has_other_source = context.config.availability == Availability::Full
         || (!assessment.get_other_bidders(View::Timely).is_empty() && assessment.has_every_bidder_payload());
     if validators.is_empty() || (has_other_source && is_conclusive) || assessment.has_payload_spread(context.config) {
-        return;
+        return Vec::new();
     }
     let payload = assessment.parent.block.get_payload_id();
     for builder in context.config.iter_builders() {
@@ -29,7 +31,24 @@ pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) {
         && let Some(encoded) = context.encode_payload(&payload)
     {
         validators.iter().for_each(|validator| context.send(validator, Message::Shard(encoded.get_shard(validator))));
+        let recipients = list_remaining_recipients(context, assessment.parent, &validators);
+        return recipients.into_iter().map(|validator| encoded.get_shard(validator)).collect();
     }
+    Vec::new()
+}
+
+/// Returns the other validators outside `late_validators`, if the uplink can deliver every shard of `parent` in time. A
+/// false observer reports `timely` without its shard, and the quorum needs it if a further validator is slow. Under
+/// `full`, gossip brings it the payload.
+fn list_remaining_recipients(context: &Context, parent: &Entry, late_validators: &Bitmap) -> Vec<NodeId> {
+    let config = context.config;
+    let send_offset = context.now - config.get_slot_start(context.get_slot());
+    if config.availability == Availability::Full
+        || !can_send_shards(context, parent, config.validator_count as usize, send_offset)
+    {
+        return Vec::new();
+    }
+    config.iter_validators().filter(|&node| node != context.node && !late_validators.contains(node)).collect()
 }
 
 /// Returns the time one delay bound before the observation deadline of `entry`.
