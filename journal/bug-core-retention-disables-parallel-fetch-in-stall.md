@@ -14,4 +14,9 @@
 
 **Cost.** In 127 random stalls with a retention of 8 to 16 slots, empty slots fell from 934 to 876, and no run proved fewer blocks. Of 113 runs with long outages of builders and no stall, one lost a further slot.
 
-**Not traced.** The finder also saw 9 and 11 empty slots with 2 MB payloads and no retention. This fix does not affect those runs.
+**Large payloads.** The finder also saw 9 and 11 empty slots with 2 MB payloads and no retention. This fix does not affect those runs, and they break no promise.
+In the trace of the second, the builders restart in slot 30 without a snapshot, and need 30 payloads while the `loss` still drops every message for two thirds of each slot.
+Most retrievals time out, and several payloads that arrived early are fetched again. Progress is promised only once the fault has ended.
+
+We ended the `loss` 0, 2 or 20 slots after the restart in 192 runs, with 7 or 40 validators, 1 to 6 builders and restarts in slots 10 to 70. Up to 21 slots were empty, and
+a block was always saved within 3 slots of the end, against the limit of 5. `block_is_saved_within_five_slots_after_a_stall_in_which_builders_restarted` checks that limit.

@@ -9,7 +9,7 @@
 **Fix.** A validator repeats its late vote when the proposer solicits it again. From 32 unsaved blocks its prevote travels only in the same message (V8).
 No loss can then deliver the prevote without the vote. If that message is lost, the block stays uncertified, which A8 and A9 bound. Proposals continue, so the chain resumes as soon as messages arrive.
 
-**Where else.** The finder's case with 13 validators has 33 unsaved blocks instead of 406. By reasoning, two adversaries can still make the chain grow, and we know no built-in fault that acts like either.
+**Where else.** The finder's case with 13 validators has 33 unsaved blocks instead of 406. Two adversaries can still make the chain grow, and [built-in faults can act like the second](bug-hidden-certificates-grow-memory.md).
 One drops exactly the vote certificates. The other hides each prevote certificate until a sibling is prevoted. Proposers cannot wait for it longer without breaking the recovery within 5 slots, because its holder may be down.
 
 **Test.** `lost_late_votes_are_repeated` and `memory_stays_bounded_while_all_votes_and_late_votes_are_lost`, whose mutants are `v8-repetition` and `v8-attached-prevote`.

@@ -48,3 +48,56 @@ fn builders_that_restart_during_a_stall_bid_again_within_six_slots() {
         assert!(empty_count <= 6, "{empty_count} slots are empty after slot {restart_slot}");
     }
 }
+
+/// A10. See journal/bug-hidden-certificates-grow-memory.md.
+#[test]
+#[should_panic(expected = "blocks were saved together")]
+fn unsaved_blocks_stay_bounded_while_every_prevote_certificate_is_delayed() {
+    let rows = run_with_delayed_certificates();
+    let save_slots: Vec<_> =
+        rows.iter().filter(|row| row.outcome != RowOutcome::Empty).map(|row| row.saved_in_slot).collect();
+    let block_count = save_slots.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap();
+    assert!(block_count <= MAX_UNSAVED_BLOCK_COUNT, "{block_count} blocks were saved together");
+}
+
+/// Up to slot 400, each proposer's messages take four slots longer, from just before it forms its prevote certificate.
+fn run_with_delayed_certificates() -> Vec<SlotRow> {
+    let format_scenario = |faults: &str| {
+        format!(
+            "slots = 420\nvalidators.count = 40\nbuilders.count = 2\npayload.size = '20kB'\nprover.cost = '2%'
+             network.profile = 'lan'\nfaults = [{faults} {{ kind = 'delay', amount = '50ms' }}]"
+        )
+    };
+    let format_delay = |SlotRow { slot, proposer, .. }: &SlotRow| {
+        let (groups, slots) = (format!("[{{ validators = '{proposer}' }}]"), format!("'{slot}-{}'", slot + 4));
+        format!(
+            "{{ kind = 'delay', amount = '4700ms', groups = {groups}, one_way = true, slots = {slots}, \
+             offset = '150ms', duration = '4700ms' }},"
+        )
+    };
+    let delays: String = run_scenario(&format_scenario(""))[2..400].iter().map(format_delay).collect();
+    run_scenario(&format_scenario(&delays))
+}
+
+/// Both builders must execute 30 payloads of 2 MB again, which takes 11 slots if the loss continues.
+#[test]
+fn block_is_saved_within_five_slots_after_a_stall_in_which_builders_restarted() {
+    for last_fault_slot in [30, 32, 34, 36, 38] {
+        let text = format!(
+            "slots = 45\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '2MB'\nprover.cost = '2%'
+             faults = [
+                 {{ kind = 'loss', amount = '100%', slots = 3, every = 1, until = {last_fault_slot}, \
+                    offset = '19%', duration = '66%' }},
+                 {{ kind = 'delay', amount = '4.5%', slots = '1-{last_fault_slot}' }},
+                 {{ kind = 'crash', builders = 'all', slots = 30, offset = '50%', duration = '5%' }},
+             ]"
+        );
+        let rows = run_scenario(&text);
+        let first_block = rows[last_fault_slot..].iter().find(|row| row.outcome == RowOutcome::Proven);
+        let saved_in_slot = first_block.and_then(|row| row.saved_in_slot);
+        assert!(
+            saved_in_slot.is_some_and(|slot| slot <= last_fault_slot as u64 + 5),
+            "the first block after slot {last_fault_slot} was saved in slot {saved_in_slot:?}"
+        );
+    }
+}
