@@ -5,12 +5,11 @@
 **Symptom.** Under `sampling`, a slot was empty with `shard-missing`. W - 1 validators signed false observations, and one more was outside the delay bound, so the quorum needed a false observer.
 
 **Cause.** The traces of both seeds show the same steps. No builder but the withholder had the payload, so the proposer sent the shards itself, and A5 named only the validators that had reported `late`.
-The false observers had reported `timely` without a shard. They requested it when the block arrived (V3), and the answer missed the prevote deadline.
+The false observers had reported `timely` without a shard. They requested it themselves, and no answer arrived by the prevote deadline.
 
 **Fix.** Such a proposer also sends the other validators their shards, if its uplink can deliver all N by the prevote deadline. It sends them after the block, so that the block does not wait behind them under `whole` gossip.
 
 **Earlier attempts.** Validators asked the proposer before the builder, and then both at once. Each lost two slots in a run without a slow validator, so we reverted them.
-Neither could have fixed the second seed, in which the validators already asked the proposer first.
 
 **Where else.** Under `full`, gossip brings a false observer the payload, and none of 962 random runs with withheld payloads had a slot with `shard-missing`.
 By reasoning, the slot can still be lost if the proposer's uplink is too slow for N shards, or if it leaves the shards to builders and a false observer asks only withholders. We have no seed of either kind.
