@@ -3,13 +3,15 @@
 use crate::Variable;
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_core::voting::list_rule_names;
-use slotsim_scenario::{FileCache, Overrides, Scenario, Settings, settings::RowOrder};
+use slotsim_scenario::{FaultSettings, FileCache, Overrides, Scenario, Settings, settings::RowOrder, units::Share};
 use slotsim_sweep::Dimension;
 use slotsim_types::MILLISECOND;
 use std::collections::BTreeSet;
 
 /// By default, a longer scenario is cut to the first whole period of its faults from this length on.
 const MIN_CUT_SLOT_COUNT: u64 = 1000;
+/// With this many periods in a scenario, an incomplete last one changes the share of a fault by at most 1%.
+const MIN_PERIOD_COUNT: u64 = 100;
 
 pub struct Space {
     /// A TOML file or a built-in name.
@@ -113,7 +115,15 @@ fn get_cut_inputs(settings: &Settings) -> impl PartialEq {
     let scheduled_faults = settings.faults.iter().filter(|fault| fault.slots.is_some());
     let schedules: Vec<_> = scheduled_faults.map(|fault| (&fault.slots, fault.every, fault.until)).collect();
     let override_counts = (settings.payload.overrides.len(), settings.prover.overrides.len());
-    (schedules, override_counts, settings.workload.table.is_some(), settings.workload.order)
+    let timed_faults = settings.faults.iter().filter(|fault| fault.slots.is_none() && fault.duration.is_some());
+    let initial_occurrences: Vec<_> = timed_faults.map(has_initial_occurrence).collect();
+    (schedules, initial_occurrences, override_counts, settings.workload.table.is_some(), settings.workload.order)
+}
+
+/// Returns whether `fault` has a `duration` and no `slots`, and is drawn in most slots. Consecutive slots are one
+/// occurrence, so it recurs rarely or never, and the occurrence at the start has a higher share of a shorter run.
+fn has_initial_occurrence(fault: &FaultSettings) -> bool {
+    fault.slots.is_none() && fault.duration.is_some() && fault.probability.unwrap_or(Share::ONE).0 > Share::ONE.0 / 2
 }
 
 /// Returns a run length in which every fault and every workload row has the same share of the slots as in the whole scenario.
@@ -124,8 +134,12 @@ fn choose_slot_count(settings: &Settings) -> u64 {
     }
     let is_representative = |slot_count: &u64| {
         settings.faults.iter().all(|fault| match (&fault.slots, fault.every, fault.until) {
-            (None, ..) => true,
-            (Some(slots), Some(period), None) => slot_count.is_multiple_of(period) && slots.get_last() <= period,
+            (None, ..) => !has_initial_occurrence(fault),
+            (Some(slots), Some(period), None) => {
+                slot_count.is_multiple_of(period)
+                    && slots.get_last() <= period
+                    && (settings.slots.is_multiple_of(period) || settings.slots / period >= MIN_PERIOD_COUNT)
+            }
             _ => false,
         })
     };
@@ -169,6 +183,30 @@ mod tests {
         ] {
             let space = create_space("standard", &["faults=[{kind='vanish',slots='3',every=500}]"], None, &[variable]);
             assert_eq!(space.unwrap().slot_count, expected, "{variable}");
+        }
+    }
+
+    #[test]
+    fn fault_with_a_duration_is_cut_only_if_it_recurs() {
+        for (keys, variable, expected) in [
+            ("", "builders.count=2,3", 1000),
+            (",duration='240s'", "builders.count=2,3", 50_000),
+            (",duration='240s',probability='99.9%'", "builders.count=2,3", 50_000),
+            (",duration='1s',probability='10%'", "faults.0.duration=1s,2s", 1000),
+            (",duration='1s',probability='10%'", "faults.0.probability=10%..100%", 50_000),
+            ("", "faults.0.duration=1s..240s", 50_000),
+        ] {
+            let faults = format!("faults=[{{kind='crash',validators='0-1'{keys}}}]");
+            let space = create_space("standard", &[&faults], None, &[variable]);
+            assert_eq!(space.unwrap().slot_count, expected, "{keys} {variable}");
+        }
+    }
+
+    #[test]
+    fn incomplete_last_period_prevents_the_cut_unless_it_is_negligible() {
+        for (slot_count, expected) in [(1400, 1400), (2000, 1000), (99_400, 99_400), (100_400, 1000)] {
+            let assignments = [&format!("slots={slot_count}"), "faults=[{kind='vanish',slots='1-400',every=1000}]"];
+            assert_eq!(create_space("standard", &assignments, None, &[]).unwrap().slot_count, expected);
         }
     }
 
