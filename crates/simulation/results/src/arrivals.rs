@@ -74,7 +74,8 @@ pub(crate) struct OffsetArrival {
 /// The number of validators for each such arrival of a payload or a proof during one frame.
 pub(crate) type OffsetArrivals = BTreeMap<ArrivalKey, BTreeMap<OffsetArrival, u32>>;
 
-/// How often a running, honest validator reported no arrival of a published item. These rank last in every percentile.
+/// How often a running, honest validator reported no arrival of a published item or an overdue proof.
+/// These rank last in every percentile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct MissingArrivals {
     pub block_count: u64,

@@ -3,6 +3,7 @@
 
 use super::Checker;
 use super::activity::{BlockActivity, SlotActivity};
+use super::reasons::list_deciders;
 use crate::SlotRow;
 use crate::arrivals::MissingArrivals;
 use crate::histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds};
@@ -31,6 +32,8 @@ impl Checker {
         let has_view = |node| activity.blocks.iter().any(|block| block.viewers.contains(node));
         let is_proposer_absent = self.find_proposer_absence(slot, activity).is_some();
         let needs_view = kind != SampleKind::PayloadArrival || self.config.availability != Availability::Full;
+        let mut deciders = Bitmap::default();
+        activity.blocks.iter().for_each(|block| deciders.union_with(&list_deciders(block)));
         self.count_validators(|node, state| {
             !receivers.contains(node)
 && !excluded.contains(node)
@@ -40,7 +43,8 @@ impl Checker {
                 // A validator reports nothing if its clock is in another slot, or the proposer stopped before sending the block.
                 && (has_view(node) || !(self.clock_offset.contains(node) || is_proposer_absent))
                 // With a clock that is behind, it can commit the next block before its deadline, and then freezes no view.
-                && (has_view(node) || !(needs_view && activity.slow_clocks.contains(node)))
+                // `clock_skew` alone can cause that, which shows in a validator that had a block by the prevote deadline.
+                && (has_view(node) || !(needs_view && (activity.slow_clocks.contains(node) || deciders.contains(node))))
         }) as u64
     }
 
@@ -76,14 +80,18 @@ impl Checker {
         } else {
             get_offset(ProofPublished)
         };
-        let count_missing = |kind, start: Option<Nanos>, unsent_faults: &[&str]| {
-            let is_sent = start.is_some() && (get_samples(kind).get_count() > 0 || !activity.has_fault(unsent_faults));
+        let is_payload_due = payload_start.or(get_offset(PayloadPublished)).is_some();
+        // The next block cancels an overdue proof (A7). That of an uncertified block may wait for a certificate (A8).
+        let is_proof_due = proof_start.or(get_offset(ProofPublished)).is_some()
+            || (get_offset(ProofOverdue).is_some() && block.is_certified());
+        let count_missing = |kind, is_due: bool, unsent_faults: &[&str]| {
+            let is_sent = is_due && (get_samples(kind).get_count() > 0 || !activity.has_fault(unsent_faults));
             if is_sent { self.count_missing_arrivals(slot, activity, kind, &Bitmap::default()) } else { 0 }
         };
         let missing = MissingArrivals {
-            block_count: count_missing(BlockArrival, block.proposal.map(|(_, time)| time), &[]),
-            payload_count: count_missing(PayloadArrival, payload_start, &UNSENT_PAYLOAD_FAULTS),
-            proof_count: count_missing(ProofArrival, proof_start, &UNSENT_PROOF_FAULTS),
+            block_count: count_missing(BlockArrival, block.proposal.is_some(), &[]),
+            payload_count: count_missing(PayloadArrival, is_payload_due, &UNSENT_PAYLOAD_FAULTS),
+            proof_count: count_missing(ProofArrival, is_proof_due, &UNSENT_PROOF_FAULTS),
         };
         let get_arrival = |kind, missing_count, percent| {
             get_samples(kind).get_censored_percentile(missing_count, percent).map(|bin| scale.get_time(bin))

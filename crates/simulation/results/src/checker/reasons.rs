@@ -64,7 +64,7 @@ fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockA
 }
 
 /// Returns the validators that were able to sign, and applied the voting rules to `block` by the prevote deadline.
-fn list_deciders(block: &BlockActivity) -> Bitmap {
+pub(super) fn list_deciders(block: &BlockActivity) -> Bitmap {
     let mut deciders =
         block.list_refusers(|refusal| !matches!(refusal, PrevoteRefusal::DeadlinePassed | PrevoteRefusal::Recovering));
     deciders.union_with(&block.prevoters);

@@ -160,3 +160,64 @@ fn running_validator_without_an_arrival_ranks_last() {
     let percentiles = [98, 99].map(|percent| slotsim_results::Histograms::find_percentile(bins, 1, percent));
     assert_eq!(percentiles, [Some(109.0), None]);
 }
+
+/// Returns the missing arrivals of blocks, payloads and proofs.
+fn count_missing_arrivals(run: Run) -> [u64; 3] {
+    let missing = run.check().0.histograms.missing_arrivals;
+    [missing.block_count, missing.payload_count, missing.proof_count]
+}
+
+#[test]
+fn overdue_proof_that_is_never_published_ranks_last() {
+    let count_missing = |is_overdue| {
+        let mut run = Run::new("pnpp");
+        let block = run.disks.blocks[1].clone();
+        if is_overdue {
+            run.add_event(get_time(2, 900), block.builder.0, Event::ProofOverdue(block.get_ref()));
+        }
+        count_missing_arrivals(run)
+    };
+    assert_eq!([false, true].map(count_missing), [[0, 0, 0], [0, 0, 10]]);
+}
+
+#[test]
+fn withheld_item_ranks_last_if_it_is_released() {
+    for (availability, kind, expected) in [
+        ("sampling", "withhold-payload", [0, 10, 0]),
+        ("full", "withhold-payload", [0, 10, 0]),
+        ("full", "withhold-proof", [0, 0, 10]),
+    ] {
+        let count_missing = |is_released: bool| {
+            let text = format!("protocol.availability = '{availability}'\n[[faults]]\nkind = '{kind}'\nslots = '2'");
+            let mut run = Run::with_scenario(10, "pnpp", &text, |_, _| {});
+            let block = run.disks.blocks[1].clone();
+            if kind == "withhold-payload" {
+                run.alter_events(|slot, _, event| match (slot, event) {
+                    (2, Event::ViewFrozen(view)) => view.payload_received_at.take().is_some(),
+                    (2, Event::PayloadReceived { .. }) => false,
+                    (2, Event::PayloadPublished(_)) => is_released,
+                    _ => true,
+                });
+            } else if is_released {
+                let proof = create_proof(&*run.options.backend, &run.options.config, &block, Digest::default());
+                run.add_event(get_time(3, 500), block.builder.0, Event::ProofPublished(proof));
+            }
+            count_missing_arrivals(run)
+        };
+        assert_eq!([false, true].map(count_missing), [[0; 3], expected], "{kind} under {availability}");
+    }
+}
+
+#[test]
+fn validator_without_a_view_misses_no_arrival_if_it_prevoted() {
+    let count_missing = |has_prevoted: bool| {
+        let mut run = Run::new("pppp");
+        run.alter_events(|slot, node, event| match (slot, node, event) {
+            (2, 0, Event::ViewFrozen(_)) => false,
+            (2, 0, Event::Attested(statement)) if statement.kind == StatementKind::Prevote => has_prevoted,
+            _ => true,
+        });
+        count_missing_arrivals(run)
+    };
+    assert_eq!([false, true].map(count_missing), [[1, 0, 1], [0, 0, 0]]);
+}
