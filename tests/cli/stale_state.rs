@@ -46,6 +46,32 @@ fn store_that_is_restored_from_an_old_copy_counts_as_a_lost_disk() {
 }
 
 #[test]
+fn store_of_an_abandoned_continuation_is_refused() {
+    const STORE: &str = "out/nodes/validator-1/data";
+    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
+    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
+    copy_directory(&workspace, "out", "backup");
+    let rows = workspace.open_run().read_rows().unwrap();
+    let run = workspace.spawn("resume out");
+    workspace.wait_for_saved_slot(0, rows.len() as u64 + 8);
+    assert_output(&workspace.execute("fault out crash --builders 0-1 --duration 500ms"), 0, "accepted");
+    let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    interrupt_run(&workspace, run, slot + 15);
+    let abandoned_slot_count = workspace.open_run().read_rows().unwrap().len() as u64;
+    copy_directory(&workspace, STORE, "abandoned");
+
+    copy_directory(&workspace, "backup", "out");
+    interrupt_run(&workspace, workspace.spawn("resume out"), abandoned_slot_count + 10);
+    copy_directory(&workspace, "abandoned", STORE);
+    let output = workspace.execute("resume out");
+    assert_output(&output, 2, "the store of validator 1 is from another continuation");
+    assert_output(&output, 2, "delete nodes/validator-1/data");
+    fs::remove_dir_all(workspace.get_path(STORE)).unwrap();
+    let _run = workspace.spawn("resume out");
+    workspace.wait_for_saved_slot(1, abandoned_slot_count + 20);
+}
+
+#[test]
 fn power_loss_that_erases_the_events_of_several_slots_leaves_only_their_timeliness_unchecked() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
     let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));

@@ -14,6 +14,7 @@ const LIMIT_TOLERANCE_DIVISOR: Nanos = 10;
 pub struct EvidenceEnd {
     pub watermark: Nanos,
     pub saved_slot: Slot,
+    pub has_violation: bool,
 }
 
 pub struct StoppedHost<'a> {
@@ -196,7 +197,7 @@ mod tests {
         let create_stopped_host = |(index, data)| StoppedHost { index, data, reported_time: 0, is_lost: false };
         let hosts: Vec<_> = data.iter().enumerate().map(create_stopped_host).collect();
         let watermark = config.get_slot_start(Slot(checked_slot + 1));
-        let evidence = EvidenceEnd { watermark, saved_slot: Slot(checked_slot - 1) };
+        let evidence = EvidenceEnd { watermark, saved_slot: Slot(checked_slot - 1), has_violation: false };
         find_old_copy(&config, evidence, &hosts).map(|copy| copy.host_index)
     }
 

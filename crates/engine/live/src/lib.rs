@@ -21,6 +21,7 @@ mod coordinator;
 mod duration;
 mod fault_socket;
 mod figures;
+mod foreign_stores;
 mod host;
 mod hosts;
 mod injection;

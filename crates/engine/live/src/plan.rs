@@ -91,6 +91,9 @@ pub struct Restart {
     /// The highest saved slot in those events.
     #[serde(default)]
     pub saved_slot: Slot,
+    /// Whether those events violate a promise.
+    #[serde(default)]
+    pub has_violation: bool,
     /// The indices of the hosts that may start without their data.
     pub lost_hosts: Vec<usize>,
     /// Until every host has reported its last time, `interrupted_at` is not set for this attempt and no node starts.

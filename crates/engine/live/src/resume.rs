@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation, Secrets};
-use slotsim_results::{FailureKind, Measurement, Recorder, RunDirectory, Summary};
+use slotsim_results::{FailureKind, Measurement, Progress, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::NodeId;
 
 use crate::checking::{StreamingCheck, create_recorder_options};
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use crate::coordinator::{Coordinator, start_disk_probe};
+use crate::foreign_stores::check_stored_blocks;
 use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes};
 use crate::migration::{is_evidence_unwritten, restore_builder_states};
@@ -165,7 +166,8 @@ fn prepare_unstarted_run(directory: &RunDirectory, plan: &Plan) -> Result<Prepar
 }
 
 fn get_evidence_end(recorder: &Recorder) -> EvidenceEnd {
-    EvidenceEnd { watermark: recorder.get_watermark().max(0), saved_slot: recorder.get_progress().saved_slot }
+    let Progress { saved_slot, has_violation, .. } = recorder.get_progress();
+    EvidenceEnd { watermark: recorder.get_watermark().max(0), saved_slot, has_violation }
 }
 
 struct InterruptedRun<'a, 'b> {
@@ -194,10 +196,11 @@ impl InterruptedRun<'_, '_> {
             iter_nodes(config).map(|node| Secrets::read_file(&get_path(node))).collect::<Result<_>>()?;
         check_secrets(&self.genesis, plan.clock, &secrets, get_path)?;
         let data = HostData::read(layout, config, &self.scenario, plan, 0)?;
-        let host = StoppedHost { index: 0, data: &data, reported_time: 0, is_lost: false };
-        if let Some(OldCopy { cause, .. }) = find_old_copy(config, evidence, &[host]) {
+        let hosts = [StoppedHost { index: 0, data: &data, reported_time: 0, is_lost: false }];
+        if let Some(OldCopy { cause, .. }) = find_old_copy(config, evidence, &hosts) {
             bail!("a part of {} is absent or an old copy: {cause}; {remedy}", root.display());
         }
+        check_stored_blocks(layout, config, evidence, &hosts)?;
         let start_slot = plan.get_start_slot(config).max(config.get_slot_at(data.end_time) + 1);
         check_local_host(&self.scenario, plan.clock, start_slot, root, plan.is_overload_allowed)?;
         Ok(data)
@@ -303,12 +306,13 @@ impl InterruptedRun<'_, '_> {
             self.options.interrupt.clone(),
         )?;
         let (faults, recorder) = self.read_evidence()?;
-        let EvidenceEnd { watermark, saved_slot } = get_evidence_end(&recorder);
+        let EvidenceEnd { watermark, saved_slot, has_violation } = get_evidence_end(&recorder);
         let check = StreamingCheck::open(self.directory, recorder, Some(&cluster_client))?;
         // The evidence shows a start even if the clock file is lost.
         self.plan.restart = (has_started || watermark > 0).then(|| Restart {
             watermark,
             saved_slot,
+            has_violation,
             lost_hosts: changes.lost_hosts.clone(),
             is_interruption_time_pending: true,
             latest_proofs: Vec::new(),

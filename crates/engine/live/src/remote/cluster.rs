@@ -259,7 +259,13 @@ impl Hosts for ClusterHosts {
         if let Some(restart) =
             shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending && are_disks_checked)
         {
-            let time = find_interruption_time(&self.cluster_client, &self.genesis.config, &restart, &self.stored_times);
+            let time = find_interruption_time(
+                &self.cluster_client,
+                &self.layout,
+                &self.genesis.config,
+                &restart,
+                &self.stored_times,
+            );
             if let Some(time) = time.map_err(StartError::from)? {
                 let reports = (0..self.hosts.len())
                     .filter_map(|index| self.cluster_client.get_contact(index).report.stored_data.clone());

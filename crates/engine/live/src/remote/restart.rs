@@ -18,6 +18,8 @@ use super::cluster_client::ClusterClient;
 use super::messages::{PlanResponse, Request};
 use super::plan_delivery::call_hosts;
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
+use crate::foreign_stores::check_stored_blocks;
+use crate::layout::Layout;
 use crate::plan::{Plan, Restart, get_unix_nanos};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -103,6 +105,7 @@ pub fn check_lost_hosts(plan: &Plan, config: &Config, lost_hosts: &[usize]) -> R
 /// in its last report before the interruption.
 pub fn find_interruption_time(
     cluster_client: &ClusterClient,
+    layout: &Layout,
     config: &Config,
     restart: &Restart,
     known_times: &[Nanos],
@@ -119,13 +122,18 @@ pub fn find_interruption_time(
         let is_lost = restart.lost_hosts.contains(&index);
         hosts.push(StoppedHost { index, data, reported_time: known_times[index], is_lost });
     }
-    let evidence = EvidenceEnd { watermark: restart.watermark, saved_slot: restart.saved_slot };
+    let evidence = EvidenceEnd {
+        watermark: restart.watermark,
+        saved_slot: restart.saved_slot,
+        has_violation: restart.has_violation,
+    };
     if let Some(OldCopy { host_index: index, cause }) = find_old_copy(config, evidence, &hosts) {
         bail!(
             "host {index}: {} is an old copy: {cause}; restore the latest data, or pass --lost-hosts {index}",
             cluster_client.get_contact(index).report.layout.get_root().display()
         );
     }
+    check_stored_blocks(layout, config, evidence, &hosts)?;
     Ok(Some(hosts.iter().map(|host| host.data.end_time.max(host.reported_time)).fold(restart.watermark, Nanos::max)))
 }
 
