@@ -9,7 +9,7 @@ The reason then came from `explain_split`, which assumes a reported `timely` vie
 
 **Fix.** A proven slot that passes the validity check without a reported `timely` view has the reason `views-missing`.
 
-**Where else.** For a no-op, `explain_missing_data` already handles a block without `timely` views. The fuzzer's check is unchanged. It would still report such a row if Q validators had reported `late` views, which we have not seen.
+**Where else.** For a no-op, `explain_missing_data` already handles a block without `timely` views. The fuzzer's check is unchanged. A row with [Q `late` views](bug-views-missing-beside-late-quorum.md) needed a second fix.
 
 **Test.** The fuzz regression `split-view-without-timely-view`. Its seed fails without the fix.
 

@@ -56,14 +56,19 @@ impl Checker {
         activity.include_reported_payloads(&self.config, block_id);
         let (activity, inactive_block) = (&activity, BlockActivity::default());
         let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
+        let mut timely_count = block.timely.len();
         let (outcome, reason) = match record.as_ref().map(|record| (record.outcome, record)) {
             Some((Outcome::Proven, record)) => {
                 self.check_payload_audit(slot, activity.audit.as_ref());
+                // If a quorum reported `late` views, only the views that a crash left unreported can explain the outcome.
+                if timely_count == 0 && block.receivers.len() >= self.quorum {
+                    timely_count = self.count_restored_views(slot, block);
+                }
                 let reason = match self.check_proven_slot(record, activity, block) {
                     false => Reason::LateProofAccepted,
-                    true if block.timely.len() >= self.quorum => Reason::Timely,
+                    true if timely_count >= self.quorum => Reason::Timely,
                     // A crash preceded the report of every `timely` view.
-                    true if block.timely.is_empty() => Reason::ViewsMissing,
+                    true if timely_count == 0 => Reason::ViewsMissing,
                     true => explain_split(&self.config, block),
                 };
                 (RowOutcome::Proven, reason)
@@ -88,6 +93,7 @@ impl Checker {
             builder: record.as_ref().and_then(|record| record.builder),
             outcome,
             reason,
+            timely_count: timely_count as u32,
             pre_state: record.as_ref().map(|record| record.pre_state),
             post_state: record.as_ref().map(|record| record.post_state),
             payload_bytes: terms.map(|terms| terms.payload_length),
@@ -112,7 +118,7 @@ impl Checker {
         activity.economics.iter().for_each(|economics| economics.complete_row(&mut row));
         let missing_arrivals = self.measure_delays(&mut row, activity, block);
         let attack_outcome = AttackOutcome {
-            timely_count: block.timely.len(),
+            timely_count,
             proof_on_time_count: block.proof_on_time_count,
             payload_on_time_count: block.payload_on_time_count,
             proposer: NodeId(row.proposer),
@@ -141,7 +147,6 @@ impl Checker {
         SlotRow {
             slot: slot.0,
             proposer: self.get_proposer(slot, activity).0,
-            timely_count: block.timely.len() as u32,
             prevote_count: block.prevoters.len() as u32,
             vote_count: block.voters.len() as u32,
             fault: block.fault_label.as_ref().unwrap_or(&activity.fault_label).clone(),

@@ -71,8 +71,8 @@ impl Checker {
         block: &BlockActivity,
     ) -> bool {
         let reference = BlockRef { slot: record.slot, id: block.id };
-        let is_on_time =
-            !self.list_timely_validators(reference, block).is_empty() || self.has_restored_view(record.slot, block);
+        let is_on_time = !self.list_timely_validators(reference, block).is_empty()
+            || self.count_restored_views(record.slot, block) > 0;
         let is_undecided = !is_on_time && self.has_lost_view(record.slot, block);
         if is_undecided {
             let message = "the events that could show a timely view of the proof were lost";
@@ -154,12 +154,12 @@ impl Checker {
 
     /// A crash can fall between a view's write and its report. The view then shows only in later observations, without
     /// arrival times, so that of a slow clock counts only if the proof was released by the deadline.
-    fn has_restored_view(&self, slot: Slot, block: &BlockActivity) -> bool {
+    pub(super) fn count_restored_views(&self, slot: Slot, block: &BlockActivity) -> usize {
         let is_released_late = self.is_released_late(slot, block);
-        block.timely_observers.iter().any(|node| {
-            let state = &self.nodes[node.as_usize()];
+        self.count_validators(|node, state| {
             let is_trusted = !(is_released_late && state.slow_clock_slot >= Some(slot));
-            is_trusted && state.restart_slot >= Some(slot) && !block.viewers.contains(node)
+            let is_restored = state.restart_slot >= Some(slot) && !block.viewers.contains(node);
+            block.timely_observers.contains(node) && is_trusted && is_restored
         })
     }
 }
