@@ -14,7 +14,7 @@ The proposer then needs the payload itself, which it requests from each `proven`
 **What we tried first.** Without the condition on the slot, no-ops rose from 4,508 to 4,549 in 600 runs of 40 slots under the three weaker rules, with attacks, pauses, loss and partitions. With it they rise to 4,510.
 Empty slots (4,298), dropped timely proofs (517) and exit statuses are unchanged.
 
-**Where else.** `view-merge-unsigned` and `committee` share the fallback and the fix. `view-merge` does not use this code, and passed the seed.
+**Where else.** `view-merge-unsigned` and `committee` share the fallback and the fix. `view-merge` passed the seed, but [had the same halt](bug-view-merge-evicted-payload-halt.md).
 
 **Test.** The fuzz regression `proven-bids-for-evicted-payload`, which fails without the fix. Of 165 variants with other seeds, fault lengths and rules, 37 failed before the fix and none after it.
 

@@ -67,7 +67,9 @@ impl<'a> BidAssessment<'a> {
         };
         let has_data = || {
             (self.is_conclusive(config) && !status.has_late_evidence)
-                || (self.can_quorum_have_shards(context) && self.can_quorum_have_proof(config))
+                || (self.can_quorum_have_shards(context)
+                    && self.can_quorum_have_proof(config)
+                    && (self.is_payload_held() || !self.has_shard_supply_failed(config)))
         };
         auction::get_support(config, self.follower.protocol.voting_rule, status, has_data, || {
             self.has_data_source(context)
@@ -86,13 +88,17 @@ impl<'a> BidAssessment<'a> {
     /// because all of its signers may lie. Q `timely` observers include W honest ones. The proposer's own view
     /// counts only until a `proven` block has failed, because samples can pass without enough shards.
     fn has_data_source(&self, context: &Context) -> bool {
-        let (config, payload) = (context.config, self.parent.block.get_payload_id());
+        let config = context.config;
         self.has_timely_quorum(config)
             || (self.parent.view == View::Timely
                 && !self.follower.chain.tree.has_proving_child(self.parent.reference, self.slot))
             || ((config.has_small_proofs() || self.parent.proof.is_some())
-                && (self.follower.payloads.get_payload(&payload).is_some()
+                && (self.is_payload_held()
                     || (self.can_quorum_have_shards(context) && !self.has_shard_supply_failed(config))))
+    }
+
+    fn is_payload_held(&self) -> bool {
+        self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
     }
 
     /// Returns whether a `proven` block has failed, and a quorum needs `late` validators. Bids and arrival times then show
@@ -186,7 +192,7 @@ impl<'a> BidAssessment<'a> {
 
     /// Returns whether this proposer holds the payload and can send the `late` validators their shards.
     fn can_send_shards(&self, context: &Context, send_offset: Nanos) -> bool {
-        self.follower.payloads.get_payload(&self.parent.block.get_payload_id()).is_some()
+        self.is_payload_held()
             && supply::can_send_shards(context, self.parent, self.get_viewers(View::Late).len(), send_offset)
     }
 
