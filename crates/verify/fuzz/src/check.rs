@@ -64,7 +64,7 @@ pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<
     // Validity alone needs clocks that are not behind, so only a late proof may follow from W such clocks.
     check_promises(summary, |finding| is_due_to_slow_clocks(summary, rows, finding))?;
     for requirement in &requirements {
-        check_progress(requirement, rows, summary.validator_count, false)?;
+        check_progress(requirement, rows, summary.validator_count)?;
         check_honest_blocks(text, requirement, rows)?;
     }
     find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)
@@ -104,14 +104,7 @@ fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding)
         && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }
 
-/// `may_lose_successors` is set for a weaker voting rule, under which a Byzantine builder can empty the slot after each
-/// block. A block of an excluded proposer then ends a stall too.
-pub fn check_progress(
-    requirement: &Requirement,
-    rows: &[SlotRow],
-    validator_count: u32,
-    may_lose_successors: bool,
-) -> Result<(), Failure> {
+pub fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: u32) -> Result<(), Failure> {
     let Requirement { first_slot, last_slot, excluded, grace_slots, has_faulty_builders, .. } = requirement;
     let last_row = rows.iter().find(|row| row.slot == *last_slot);
     let last_row = last_row.ok_or_else(|| reject_case(format!("last_slot {last_slot} is not a slot of the run")))?;
@@ -121,11 +114,7 @@ pub fn check_progress(
     if *has_faulty_builders {
         let has_block = |row: &&SlotRow| matches!(row.outcome, RowOutcome::Proven | RowOutcome::Noop);
         let mut windows = required_rows.windows(grace_slots + 1);
-        let spans_block = |window: &[&SlotRow]| {
-            rows.iter().filter(has_block).any(|row| (window[0].slot..window[*grace_slots].slot).contains(&row.slot))
-        };
-        let stall =
-            windows.find(|window| !(window.iter().any(has_block) || (may_lose_successors && spans_block(window))));
+        let stall = windows.find(|window| !window.iter().any(has_block));
         return stall.map_or(Ok(()), |window| Err(Failure::Stall { slot: window[0].slot, slot_count: window.len() }));
     }
     let lost_row = required_rows.iter().find(|row| row.outcome != RowOutcome::Proven);

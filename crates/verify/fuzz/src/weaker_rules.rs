@@ -41,7 +41,7 @@ fn check_second_run(scenario: &Scenario, outcome: &RunOutcome, requirements: Vec
                 row.outcome = RowOutcome::Proven;
             }
         }
-        check_progress(&requirement, &rows, outcome.summary.validator_count, true)?;
+        check_progress(&requirement, &rows, outcome.summary.validator_count)?;
     }
     if let Some(contradiction) = find_contradiction(&outcome.summary, &outcome.rows) {
         return Err(Failure::Contradiction(contradiction));
@@ -94,35 +94,6 @@ mod tests {
         assert!(matches!(check_outcome(&outcome), Err(Failure::UnansweredRetrieval(6))));
         outcome.summary.promises.validity.violation_count += 1;
         assert!(matches!(check_outcome(&outcome), Err(Failure::Violation { promise: "validity", slot: 5, .. })));
-    }
-
-    #[test]
-    fn block_of_an_excluded_proposer_ends_a_stall_only_in_the_second_run() {
-        let (_, outcome) = run_scenario("slots = 30\nvalidators.count = 7\nbuilders.count = 2").unwrap();
-        let requirement = Requirement {
-            first_slot: 1,
-            last_slot: 30,
-            excluded: vec![0],
-            grace_slots: 5,
-            has_faulty_builders: true,
-            ..Requirement::default()
-        };
-        // Validator 0 proposes the odd slots. Of the slots 11 to 23, only `block_slots` have a block.
-        let check_rows = |block_slots: &[u64], may_lose_successors| {
-            let mut rows = outcome.rows.clone();
-            for row in &mut rows {
-                row.proposer = u32::from(row.slot % 2 == 0);
-                if (11..=23).contains(&row.slot) && !block_slots.contains(&row.slot) {
-                    row.outcome = RowOutcome::Empty;
-                }
-            }
-            check_progress(&requirement, &rows, 7, may_lose_successors)
-        };
-        check_rows(&[13], true).unwrap();
-        check_rows(&[21], true).unwrap();
-        for result in [check_rows(&[11, 23], true), check_rows(&[13, 21], false)] {
-            assert!(matches!(result, Err(Failure::Stall { slot: 12, slot_count: 6 })), "{result:?}");
-        }
     }
 
     /// Returns whether block 5 may be a no-op. `empty_slot` has no block, and the interval ends with `last_slot`.

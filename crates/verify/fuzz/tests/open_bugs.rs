@@ -6,3 +6,10 @@
 fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("slow-root-delays-stripe.toml")).unwrap();
 }
+
+/// See journal/bug-omit-proof-empties-every-second-slot.md.
+#[test]
+#[should_panic(expected = "Stall { slot: 128")]
+fn omitted_proofs_empty_no_six_slots_of_honest_proposers_under_a_weaker_rule() {
+    slotsim_fuzz::check_case(include_str!("omit-proof-empties-every-second-slot.toml")).unwrap();
+}
