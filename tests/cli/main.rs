@@ -17,6 +17,7 @@ mod host_clock;
 mod host_failures;
 mod host_interruption;
 mod host_network;
+mod host_rejoin;
 mod hosts;
 mod input;
 mod inspect;

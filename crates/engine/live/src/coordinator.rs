@@ -1,5 +1,6 @@
 //! The coordinator: starts the hosts, chooses the start time, checks the run as it goes and ends it.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -26,7 +27,7 @@ use crate::process::lower_thread_priority;
 use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
 use crate::stopwatch::Stopwatch;
 use crate::supervision::{
-    DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, Supervisor, WallSupervisor, run_with_timeout,
+    DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, RejoinCheck, Supervisor, WallSupervisor, run_with_timeout,
 };
 use crate::{DEFAULT_HOST_TIMEOUT, Notification, RunOptions, StartError};
 
@@ -295,6 +296,7 @@ impl Coordinator<'_> {
                 self.scenario.clone(),
                 plan.get_host_count(),
                 step_count.clone(),
+                RejoinCheck::new(self.cluster_client.clone(), config.get_slot_start(self.check.get_open_slot())),
             )),
         };
         if plan.get_time() < Some(plan.get_end_time(config, &self.scenario)) {
@@ -336,12 +338,17 @@ impl Coordinator<'_> {
                 check_loop.check_slots()
             });
             let mut supervise_hosts = || -> Result<()> {
+                let mut shown_failures = HashSet::new();
                 while !thread.is_finished() && hosts.stop_cause.is_none() {
                     let have_stopped = hosts.hosts.have_stopped()?;
                     if !have_stopped || has_checker_advanced() {
                         exit_timer.reset_timeout(exit_timeout);
                     }
                     hosts.read_states(notify)?;
+                    let failures = self.cluster_client.iter().flat_map(|client| client.take_host_failures());
+                    failures
+                        .filter(|failure| shown_failures.insert(failure.clone()))
+                        .for_each(|failure| notify(Notification::Warning(failure)));
                     if have_stopped {
                         stop_time
                             .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);

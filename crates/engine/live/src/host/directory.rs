@@ -9,6 +9,7 @@ use slotsim_node::{Genesis, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::{Nanos, NodeId};
 
+use super::jobs::is_store_missing;
 use crate::layout::{Layout, get_host_root, iter_nodes, read_json, sync_path};
 use crate::plan::{HostState, Plan};
 use crate::remote::Bundle;
@@ -67,7 +68,7 @@ impl<'a> HostDirectory<'a> {
                 path.display()
             );
         }
-        // Once the clock runs, a host may rejoin with an empty disk.
+        // Once the clock runs, a host may rejoin with an empty disk, which `check_rejoin` decides.
         if plan.get_pending_restart().is_none_or(|restart| restart.lost_hosts.contains(&index)) {
             return Ok(());
         }
@@ -84,6 +85,16 @@ impl<'a> HostDirectory<'a> {
             ensure!(path.exists(), "{} is absent; {remedy}", path.display());
         }
         Ok(())
+    }
+
+    /// Returns whether `plan` gives the host validators, and the directory holds the store of none of them in this run.
+    pub fn is_data_absent(&self, plan: &Plan) -> bool {
+        let config = &self.bundle.genesis.config;
+        let mut validators = plan.list_host_nodes(config, self.host_index);
+        validators.retain(|&node| config.is_validator(node));
+        let layout = Layout::new(&self.root).ok().filter(|_| matches!(self.read_stored_plan(), Ok(Some(_))));
+        !validators.is_empty()
+            && layout.is_none_or(|layout| validators.iter().all(|&node| is_store_missing(&layout, config, node)))
     }
 
     /// Returns the clock file of a later attempt than that of `stored_plan`, or the directory of a node that moved here later.

@@ -176,10 +176,7 @@ impl JobContext {
 
     /// Returns true if the data directory of `node` is absent or empty.
     pub fn is_store_missing(&self, node: NodeId) -> bool {
-        match fs::read_dir(self.layout.get_node_arguments(&self.config, node).data_directory) {
-            Ok(mut entries) => entries.next().is_none(),
-            Err(error) => error.kind() == ErrorKind::NotFound,
-        }
+        is_store_missing(&self.layout, &self.config, node)
     }
 
     /// Returns the end of what `node` wrote to its standard error after `stderr_offset`.
@@ -187,6 +184,13 @@ impl JobContext {
         let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
         let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
         String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim().to_owned()
+    }
+}
+
+pub fn is_store_missing(layout: &Layout, config: &Config, node: NodeId) -> bool {
+    match fs::read_dir(layout.get_node_arguments(config, node).data_directory) {
+        Ok(mut entries) => entries.next().is_none(),
+        Err(error) => error.kind() == ErrorKind::NotFound,
     }
 }
 

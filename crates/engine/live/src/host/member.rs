@@ -16,6 +16,7 @@ use super::Host;
 use super::agent::AgentEvent;
 use super::directory::HostDirectory;
 use super::interruption::{record_log_ends, record_outages};
+use super::rejoin::check_rejoin;
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
 use crate::preflight::{self, DiskRequirement, Preflight};
@@ -29,6 +30,7 @@ use crate::stored_data::HostData;
 use crate::volatile_views::restore_views;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const REJOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs host `host_index` of the run that `bundle_path` describes, in a directory of its own below `parent_directory`.
 ///
@@ -106,24 +108,53 @@ fn list_host_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<Socke
     addresses
 }
 
+/// The client of the plan, the copy that it updates, and the plan for which the directory was checked.
+type Admission = (PlanClient, Arc<Mutex<Plan>>, Plan);
+
+/// Waits until the host may run the plan from `directory`, and returns `None` if the run does not need it.
+/// Each try reads the directory again, because its file system may be mounted meanwhile.
+fn wait_for_admission(
+    bundle: &Bundle,
+    host_index: usize,
+    directory: &HostDirectory,
+    linger_time: Duration,
+) -> Result<Option<Admission>> {
+    let (cluster, slot_duration) = (&bundle.cluster, bundle.genesis.config.timing.slot_duration);
+    let (mut stopwatch, mut was_refused) = (Stopwatch::start(), false);
+    loop {
+        let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
+        let plan_client = PlanClient::connect(cluster, host_index, slot_duration, shared_plan.clone(), linger_time)?;
+        let plan = shared_plan.lock().clone();
+        if plan.is_released {
+            eprintln!("host {host_index}: the coordinator has already ended the run");
+            return Ok(None);
+        }
+        if report_exclusion(&plan, host_index) {
+            return Ok(None);
+        }
+        ensure!(
+            plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses,
+            "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
+        );
+        directory.check_data(&plan)?;
+        let Err(refusal) = check_rejoin(bundle, directory, &plan, host_index, was_refused) else {
+            return Ok(Some((plan_client, shared_plan, plan)));
+        };
+        ensure!(stopwatch.read_time() < linger_time, "{refusal:#}; the host has waited for --linger ({linger_time:?})");
+        if !std::mem::replace(&mut was_refused, true) {
+            eprintln!("host {host_index}: waiting, because {refusal:#}");
+        }
+        report_failure(cluster, host_index, &refusal);
+        sleep(REJOIN_RETRY_INTERVAL);
+    }
+}
+
 fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
     let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
-    let shared_plan = Arc::new(Mutex::new(directory.read_stored_plan()?.unwrap_or_else(|| bundle.plan.clone())));
-    let plan_client =
-        PlanClient::connect(cluster, host_index, config.timing.slot_duration, shared_plan.clone(), linger_time)?;
-    let mut plan = shared_plan.lock().clone();
-    if plan.is_released {
-        eprintln!("host {host_index}: the coordinator has already ended the run");
+    let Some((plan_client, shared_plan, mut plan)) = wait_for_admission(bundle, host_index, directory, linger_time)?
+    else {
         return Ok(());
-    }
-    if report_exclusion(&plan, host_index) {
-        return Ok(());
-    }
-    ensure!(
-        plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses,
-        "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
-    );
-    directory.check_data(&plan)?;
+    };
 
     let (scenario, nodes) =
         (parse_scenario(&bundle.genesis.get_effective_scenario())?, plan.list_host_nodes(config, host_index));

@@ -9,6 +9,7 @@ mod interruption;
 mod jobs;
 mod member;
 mod node;
+mod rejoin;
 mod reporter;
 mod time_bound;
 mod timeline;

@@ -35,7 +35,7 @@ pub struct HostContact {
     pub plan_version: PlanVersion,
     /// When the latest request failed, and why.
     pub failure: Option<(Duration, String)>,
-    /// The error with which the host said that it exits.
+    /// The error with which the host said that it exits, or waits.
     pub exit_cause: Option<String>,
     /// Whether the host was lost when its events were last passed to the checker.
     was_lost_at_check: bool,
@@ -187,6 +187,16 @@ impl ClusterClient {
         let index =
             plan.iter_remaining_hosts().find(|&index| self.has_timed_out(index)).filter(|_| self.is_unreachable())?;
         Some(format!("{} has not answered within --host-timeout ({:?})", plan.get_host_name(index), plan.host_timeout))
+    }
+
+    /// Returns a message for each host that has reported a failure since the previous call. A host that waits repeats its report.
+    pub fn take_host_failures(&self) -> Vec<String> {
+        let plan = self.get_plan();
+        let take_failure = |index| {
+            let cause = self.get_contact(index).exit_cause.take()?;
+            Some(format!("{} runs no nodes: {cause}", plan.get_host_name(index)))
+        };
+        plan.iter_remaining_hosts().filter_map(take_failure).collect()
     }
 
     /// Ends the waits for hosts that do not answer, as an interruption does.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use slotsim_channel::{Client, generate_random_bytes};
 
 use super::bundle::ClusterSettings;
-use super::messages::{Json, Request};
+use super::messages::{Json, PlanResponse, Request};
 use super::restart::find_running_plan;
 use crate::plan::Plan;
 
@@ -30,6 +30,12 @@ pub fn check_ownership(cluster: &ClusterSettings, plan: &Plan) -> Result<()> {
     let epoch = find_running_plan(cluster).map(|plan| plan.membership.epoch);
     ensure!(epoch <= Some(plan.membership.epoch), "another coordinator has taken over the run");
     Ok(())
+}
+
+/// Returns the indices of the hosts whose service answers, with a plan of `attempt`.
+pub fn list_answering_hosts(cluster: &ClusterSettings, attempt: u32) -> Vec<usize> {
+    let results = call_hosts(cluster, |mut client| client.send_request::<PlanResponse>(&Request::Plan));
+    (0..results.len()).filter(|&index| results[index].as_ref().is_ok_and(|it| it.plan.0.attempt == attempt)).collect()
 }
 
 /// Runs `call` with a client of each host, all at once, and returns the results in the order of the hosts.

@@ -7,6 +7,7 @@ mod failover_check;
 mod failure_log;
 mod health;
 mod protocol_clock;
+mod rejoin_check;
 mod shard_audit;
 mod wall_clock;
 
@@ -20,6 +21,7 @@ pub use self::failover::{
     check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts_with_tie_break,
 };
 pub use self::protocol_clock::ProtocolSupervisor;
+pub use self::rejoin_check::{RejoinCheck, check_missing_data};
 pub use self::shard_audit::AuditedStores;
 pub use self::wall_clock::WallSupervisor;
 use crate::Notification;

@@ -15,7 +15,7 @@ use slotsim_types::{Config, Nanos};
 use super::failover::{list_moves, select_cut_hosts};
 use super::failover_check::{FailoverCase, FailoverCheck};
 use super::health::{HostHealth, REPORT_TIMEOUT};
-use super::{Reaction, Supervisor};
+use super::{Reaction, RejoinCheck, Supervisor};
 use crate::Notification;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
@@ -57,6 +57,9 @@ pub struct ProtocolSupervisor {
     /// A coordinator starts with an epoch of its own, whatever its predecessor left unfinished.
     has_proposed: bool,
     failover_check: FailoverCheck,
+    rejoin_check: RejoinCheck,
+    /// The cause for which no epoch is proposed, while every member answers.
+    rejoin_refusal: Option<String>,
     timed_out_hosts: Vec<usize>,
     /// The hosts that have timed out and have not returned, also while another broken link defers their failover.
     absent_hosts: BTreeSet<usize>,
@@ -99,12 +102,15 @@ impl Supervisor for ProtocolSupervisor {
                 && matches!(states[index].get_phase(&plan), HostPhase::Listening | HostPhase::Running)
         };
         let are_members_available = members.iter().all(is_available);
+        let refusal = are_members_available.then(|| self.rejoin_check.find_refusal(&self.config, &plan, states));
+        self.rejoin_refusal = refusal.flatten();
         let case = (are_members_available && !lost_hosts.is_empty())
             .then(|| FailoverCase::new(&self.config, &plan, states, &members));
         let is_failover_safe = self.failover_check.poll_approval(case.zip(hosts.get_cluster()), &plan, now);
         if self.has_proposed && lost_hosts.is_empty() && members.iter().all(is_current) {
             self.start_epoch(states, &plan, shared_plan, self.moved_at.elapsed(), now)?;
         } else if are_members_available
+            && self.rejoin_refusal.is_none()
             && (lost_hosts.is_empty() || is_failover_safe)
             && self.propose_epoch(states, shared_plan, plan.revision, &members, &lost_hosts)?
         {
@@ -122,9 +128,12 @@ impl ProtocolSupervisor {
         scenario: Scenario,
         host_count: usize,
         checker_step_count: Arc<AtomicU64>,
+        rejoin_check: RejoinCheck,
     ) -> ProtocolSupervisor {
         ProtocolSupervisor {
             failover_check: FailoverCheck::new(config.clone(), scenario),
+            rejoin_check,
+            rejoin_refusal: None,
             config,
             stopwatch: Stopwatch::start(),
             healths: vec![HostHealth::default(); host_count],
@@ -300,7 +309,9 @@ impl ProtocolSupervisor {
             Some((index, self.healths[index].describe_wait(&plan.get_host_name(index), &states[index])?))
         };
         let (hosts, causes): (Vec<_>, Vec<_>) = plan.iter_remaining_hosts().filter_map(describe_wait).unzip();
-        if let Some((named, others @ [_, ..])) = causes.split_at_checked(MAX_NAMED_CAUSE_COUNT) {
+        if self.rejoin_refusal.is_some() {
+            (hosts.first().copied(), self.rejoin_refusal.clone())
+        } else if let Some((named, others @ [_, ..])) = causes.split_at_checked(MAX_NAMED_CAUSE_COUNT) {
             (Some(hosts[0]), Some(format!("{}, and for {} more hosts", named.join(", for "), others.len())))
         } else if let Some(&host) = hosts.first() {
             (Some(host), Some(causes.join(", and for ")))
@@ -332,7 +343,13 @@ mod tests {
             ..Plan::default()
         };
         (
-            ProtocolSupervisor::new(Arc::new(create_unkeyed_config(&scenario)), scenario, HOST_COUNT, Arc::default()),
+            ProtocolSupervisor::new(
+                Arc::new(create_unkeyed_config(&scenario)),
+                scenario,
+                HOST_COUNT,
+                Arc::default(),
+                RejoinCheck::default(),
+            ),
             plan,
         )
     }

@@ -1,0 +1,115 @@
+//! Keeps hosts that have restarted from old copies of their directories out of an epoch in which they could save another chain.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use slotsim_types::{Bitmap, Config, Nanos};
+
+use crate::host::is_time_bound_outdated;
+use crate::plan::{HostState, Plan};
+use crate::remote::ClusterClient;
+
+/// Fails unless a run may continue although `host_count` hosts have started without their latest data, so that
+/// `validator_count` validators lack theirs.
+///
+/// If it `was_refused`, the operator is restarting those hosts one by one. The rest of them must not join meanwhile, unless
+/// they are one host or the fault model tolerates them.
+pub fn check_missing_data(config: &Config, validator_count: usize, host_count: usize, was_refused: bool) -> Result<()> {
+    let remedy = "start each host where its latest data is";
+    ensure!(
+        validator_count < config.get_quorum(),
+        "a quorum of the validators could lack data and save another chain; {remedy}"
+    );
+    ensure!(
+        !was_refused || host_count == 1 || validator_count < config.get_witness_threshold(),
+        "a third of the validators could still lack data; {remedy}, or stop the run and resume it with --lost-hosts"
+    );
+    Ok(())
+}
+
+#[derive(Default)]
+pub struct RejoinCheck {
+    /// `None` on one machine, which has no other directory to start from.
+    cluster_client: Option<Arc<ClusterClient>>,
+    /// A time that the evidence had reached when this coordinator started. No host may have a clock that shows it.
+    checked_time: Nanos,
+    was_refused: bool,
+}
+
+impl RejoinCheck {
+    pub fn new(cluster_client: Option<Arc<ClusterClient>>, checked_time: Nanos) -> RejoinCheck {
+        RejoinCheck { cluster_client, checked_time, was_refused: false }
+    }
+
+    /// Returns for what the next epoch must wait, as the object of "the clock waits for".
+    pub fn find_refusal(&mut self, config: &Config, plan: &Plan, states: &[HostState]) -> Option<String> {
+        let cluster_client = self.cluster_client.as_ref()?;
+        let (hosts, count) = find_outdated_hosts(config, plan, states, self.checked_time);
+        let error =
+            check_missing_data(config, count, hosts.len(), self.was_refused).err().filter(|_| !hosts.is_empty());
+        self.was_refused = error.is_some();
+        let describe_host = |index| {
+            let root = cluster_client.get_contact(index).report.layout.get_root().to_owned();
+            format!("{} in {}", plan.get_host_name(index), root.display())
+        };
+        let hosts = Vec::from_iter(hosts.into_iter().map(describe_host)).join(", ");
+        error.map(|error| format!("the hosts whose data is absent or an old copy ({hosts}): {error}"))
+    }
+}
+
+/// Returns the hosts that have started from old copies, and the number of validators of all hosts that lack data.
+fn find_outdated_hosts(config: &Config, plan: &Plan, states: &[HostState], checked_time: Nanos) -> (Vec<usize>, usize) {
+    let reported_times = plan.iter_remaining_hosts().map(|index| states[index].time);
+    let time = reported_times.chain(plan.get_time()).fold(checked_time, Nanos::max);
+    let is_outdated = |&index: &usize| {
+        states[index].inherited_time_bound.is_some_and(|bound| is_time_bound_outdated(config, bound, time))
+    };
+    let hosts = Vec::from_iter(plan.iter_remaining_hosts().filter(is_outdated));
+    let outdated_nodes = hosts.iter().flat_map(|&index| plan.list_host_nodes(config, index));
+    let unrepaired_nodes = plan.iter_remaining_hosts().flat_map(|index| states[index].unrepaired_nodes.iter().copied());
+    let validators: Bitmap = outdated_nodes.chain(unrepaired_nodes).filter(|&node| config.is_validator(node)).collect();
+    (hosts, validators.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_types::{NodeId, Slot};
+
+    use super::*;
+
+    #[test]
+    fn quorum_is_always_refused_and_a_third_on_several_hosts_after_a_refusal() {
+        let config = Config::new_uniform(7, 1);
+        for (validator_count, host_count, expected) in
+            [(5, 1, [false, false]), (4, 1, [true, true]), (3, 2, [true, false]), (2, 2, [true, true])]
+        {
+            let is_allowed =
+                |was_refused| check_missing_data(&config, validator_count, host_count, was_refused).is_ok();
+            assert_eq!([false, true].map(is_allowed), expected, "{validator_count} validators on {host_count} hosts");
+        }
+    }
+
+    /// Each of four hosts has one validator, and has restarted with a bound in its slot of `bound_slots`, or runs in slot 20.
+    #[test]
+    fn old_copy_is_recognized_by_any_host_or_the_evidence_and_counts_with_unrepaired_validators() {
+        let (config, plan) = (Config::new_uniform(4, 1), Plan { hosts: vec![String::new(); 4], ..Plan::default() });
+        for (bound_slots, unrepaired_count, checked_slot, expected) in [
+            ([None, Some(5), Some(5), Some(5)], 0, 0, (vec![1, 2, 3], 3)),
+            ([Some(20), Some(5), Some(5), Some(5)], 0, 0, (vec![1, 2, 3], 3)),
+            ([Some(5); 4], 0, 20, (vec![0, 1, 2, 3], 4)),
+            ([None, None, None, Some(5)], 2, 0, (vec![3], 3)),
+            ([Some(20); 4], 4, 20, (vec![], 4)),
+        ] {
+            let mut states = bound_slots.map(|slot| HostState {
+                time: config.get_slot_start(Slot(slot.unwrap_or(20))),
+                inherited_time_bound: slot.map(|slot| config.get_slot_start(Slot(slot + 1)) - 1),
+                ..HostState::default()
+            });
+            for (state, node) in states[..unrepaired_count].iter_mut().zip(0..) {
+                state.unrepaired_nodes.insert(NodeId(node));
+            }
+            let checked_time = config.get_slot_start(Slot(checked_slot));
+            assert_eq!(find_outdated_hosts(&config, &plan, &states, checked_time), expected, "{bound_slots:?}");
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Hosts that start again without their data, or with an old copy of it, while the rest of the run continues.
+
+use std::fs::{self, File};
+use std::process::{Command, Output, Stdio};
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Process, Workspace, reserve_cores, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+
+/// Starts `slotsim` with `arguments`, and with its standard error in the file `name`.
+fn spawn_logged(workspace: &Workspace, arguments: &str, name: &str) -> Process {
+    let file = File::create(workspace.get_path(name)).unwrap();
+    workspace.create_command(arguments).stdout(Stdio::piped()).stderr(file).spawn().unwrap().into()
+}
+
+/// Waits until the file `name` contains `text`, and fails if one of validators 1 to 4 starts first.
+fn wait_for_refusal(workspace: &Workspace, name: &str, text: &str) {
+    wait_until(&format!("{name} contains `{text}`"), || {
+        assert!((1..5).all(|index| workspace.fetch_json(index, "/v1/status").is_none()), "a node has started");
+        fs::read_to_string(workspace.get_path(name)).unwrap().contains(text)
+    });
+}
+
+fn read_records(workspace: &Workspace) -> Vec<Value> {
+    serde_json::from_value(workspace.fetch_json(0, "/v1/slots").unwrap()).unwrap()
+}
+
+/// Kills `hosts`, and waits for the end of validators 1 to 4.
+fn kill_hosts(workspace: &Workspace, hosts: impl IntoIterator<Item = Process>) {
+    hosts.into_iter().for_each(kill_process);
+    wait_until("the nodes have ended", || (1..5).all(|index| workspace.fetch_json(index, "/v1/status").is_none()));
+}
+
+fn spawn_host_in(workspace: &Workspace, index: usize, directory: &str) -> Process {
+    let arguments = format!("host out/bundle.json --index {index} --directory {directory}");
+    spawn_logged(workspace, &arguments, &format!("host-{index}.txt"))
+}
+
+fn assert_records_are_kept(workspace: &Workspace, output: &Output, records: &[Value]) {
+    let rows = workspace.assert_promises_hold_after_outage(output);
+    for (record, row) in records.iter().zip(&rows) {
+        assert_eq!(record["block_id"], serde_json::to_value(row.block_id).unwrap());
+    }
+}
+
+/// Restarts hosts 1 to 4, which have five of the seven validators, without their directories and then with them.
+fn assert_hosts_wait_for_their_data(clock: &str) {
+    let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
+    let (run, [_first_host, hosts @ ..]) = spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
+    workspace.wait_for_saved_slot(0, 4);
+    let records = read_records(&workspace);
+    kill_hosts(&workspace, [run].into_iter().chain(hosts));
+
+    let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "unmounted"));
+    let run = spawn_logged(&workspace, "resume out", "run.txt");
+    for index in 1..5 {
+        wait_for_refusal(&workspace, "run.txt", &format!("unmounted/host-{index}, and too few hosts"));
+    }
+    assert!(!workspace.get_path("unmounted").exists());
+
+    // Hosts 2 to 4 still have a third of the validators. Host 4 has lost its disk for good, and joins after the others.
+    let [restored_host, hosts @ .., _empty_host] = hosts;
+    kill_process(restored_host);
+    let _restored_host = spawn_host(&workspace, 1);
+    wait_until("hosts 2 to 4 are refused again", || {
+        fs::read_to_string(workspace.get_path("run.txt")).unwrap().matches("could still lack data").count() >= 3
+    });
+    hosts.into_iter().for_each(kill_process);
+    let _hosts = [2, 3].map(|index| spawn_host(&workspace, index));
+    assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
+}
+
+#[test]
+fn quorum_of_hosts_without_data_waits_on_the_protocol_clock() {
+    assert_hosts_wait_for_their_data("paced");
+}
+
+#[test]
+fn quorum_of_hosts_without_data_waits_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    assert_hosts_wait_for_their_data("wall");
+}
+
+#[test]
+fn all_hosts_without_data_or_from_old_copies_wait_beside_a_running_coordinator() {
+    let (workspace, (options, _ports)) = (Workspace::new(24, ""), create_host_options());
+    let run = spawn_logged(&workspace, &format!("run small.toml --output out {options}"), "run.txt");
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    workspace.wait_for_saved_slot(0, 1);
+    hosts.iter().for_each(|host| host.send_signal(Signal::SIGSTOP));
+    // A node may still remove a temporary file meanwhile.
+    wait_until("the directories are copied", || {
+        Command::new("cp").args(["-aT", "disks", "old"]).current_dir(workspace.get_path("")).status().unwrap().success()
+    });
+    let copied_slot_count = read_records(&workspace).len() as u64;
+    hosts.iter().for_each(|host| host.send_signal(Signal::SIGCONT));
+    workspace.wait_for_saved_slot(0, copied_slot_count + 9);
+    let records = read_records(&workspace);
+    kill_hosts(&workspace, hosts);
+
+    for (directory, text) in [("unmounted", "unmounted/host-4, and too few hosts"), ("old", "old/host-4): a quorum")] {
+        let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, directory));
+        wait_for_refusal(&workspace, "run.txt", text);
+        kill_hosts(&workspace, hosts);
+    }
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
+}
