@@ -12,11 +12,12 @@ clock was accepted with any directory, however many others had done the same.
 quorum. That needs no coordinator, so it also holds on the wall clock, and the audit never reads the empty directory. On the protocol clock the
 coordinator also proposes no epoch while a host has an outdated time bound and a quorum lacks data. That covers old copies, and hosts that join empty
 one after another. After a refusal both limits drop to a third, or one host. Otherwise the first host that the operator corrects would admit the others.
+A host answers the checker's reads only from its first epoch on. Without that, the audit read the refused copies in 1 of 20 runs, and availability stayed incomplete.
 
 **Test.** The three tests of `tests/cli/host_rejoin.rs`, which fail without the fix, and those of `rejoin_check.rs`. Both variants of the script pass.
 
 **Cost.** A host without data waits for one request to each other host. If one host has a quorum of the validators, it cannot rejoin empty.
 
-**Limits.** Old copies are not refused on the wall clock, where a host may be down for any time, or if they lack at most three slots. On the wall clock
+**Limits.** Old copies are not refused on the wall clock, where a host may be down for any time, or if they lack at most about three slots. On the wall clock
 a host that has joined empty counts for the next one before its nodes are repaired. The coordinator records the stores of a refused old copy as lost, so
 the summary says that the fault model was exceeded although the hosts returned with their latest data.

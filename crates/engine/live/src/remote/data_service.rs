@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
@@ -122,7 +122,25 @@ impl DataService {
         *self.events_requested_at.lock()
     }
 
+    /// Returns whether this process has joined a running protocol clock, and no epoch has admitted its data yet.
+    fn is_admission_pending(&self) -> bool {
+        let is_clock_running = {
+            let plan = self.plan.lock();
+            plan.clock_table.is_some() && plan.genesis_unix_nanos.is_some() && !plan.is_stop_requested
+        };
+        let state = &self.report.lock().state;
+        is_clock_running
+            && (state.phase == HostPhase::Starting
+                || (state.phase < HostPhase::Stopping && state.inherited_time_bound.is_some()))
+    }
+
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
+        // The checker would keep the shards as lost that an old copy lacks, although the host may return with its latest data.
+        let is_audit = matches!(
+            request,
+            Request::Chain { .. } | Request::Holders { .. } | Request::Shards { .. } | Request::Snapshots { .. }
+        );
+        ensure!(!(is_audit && self.is_admission_pending()), "the host's first epoch has not started");
         let stores = self.stores.create_handle();
         let reads_stores =
             !matches!(request, Request::Plan | Request::AdoptPlan(_) | Request::Events { .. } | Request::Release);
@@ -136,6 +154,9 @@ impl DataService {
             }
             Request::Chain { node, after_slot, limit } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
+            }
+            Request::FailoverChain { node, after_slot } => {
+                borsh::to_vec(&stores.read_chain(node, after_slot, MAX_CHAIN_LIMIT))?
             }
             Request::Holders { validators, payload, search } => {
                 borsh::to_vec(&stores.filter_holders(&validators, payload, search))?

@@ -44,6 +44,8 @@ pub enum Request {
     HolderCounts { validators: Bitmap, payloads: Vec<PayloadId>, search: ShardSearch },
     /// Gives the plan to a host whose nodes have moved. Returns `()`.
     AdoptPlan(Box<Json<Plan>>),
+    /// Like `Chain` without a limit, for the check of a failover. A host answers it also before its first epoch.
+    FailoverChain { node: NodeId, after_slot: Slot },
 }
 
 /// How far the protocol clock may run before it waits for the checker.

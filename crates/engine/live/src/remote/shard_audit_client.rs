@@ -30,8 +30,7 @@ fn describe_failure(host_index: usize) -> String {
 
 impl AuditedStores for ShardAuditClient {
     fn read_chain(&mut self, node: NodeId, after_slot: Slot) -> Result<Option<ChainSegment>> {
-        let (host_index, request) =
-            (self.node_hosts[node.as_usize()], Request::Chain { node, after_slot, limit: u32::MAX });
+        let (host_index, request) = (self.node_hosts[node.as_usize()], Request::FailoverChain { node, after_slot });
         self.clients[host_index].send_request(&request).with_context(|| describe_failure(host_index))
     }
 
