@@ -11,6 +11,9 @@
 
 **Where else.** Conclusive evidence without `late` evidence skips the condition, but it shows W honest holders of shards. The finder's variants with 5 builders, `sampling`, `skip-absent`, 100 B payloads and a holder that is down all resume.
 
+**With ordinary payloads.** A builder whose clock steps back by several slots evicts a payload that it has executed, and bids `proven` too. If the parent's builder has restarted, the chain stalled for longer than C8 allows, but resumed by itself.
+Of 3,000 such variants on the virtual engine, 252 failed before the fix and none after it. None of 1,000 without the step failed. The case `view-merge-evicted-payload-clock-step` is one of the 252.
+
 **Test.** The regression cases `view-merge-evicted-payload` and `view-merge-evicted-payload-lost-disk`. Both fail without the fix, which is the mutant `a2-failed-supply`.
 
 **Cost.** A block with `late` evidence can become a no-op if its successor fails that late for another reason. C4 allows either outcome then.
