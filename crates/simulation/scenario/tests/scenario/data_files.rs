@@ -491,3 +491,13 @@ fn table_option_that_the_rows_replace_is_refused() {
     }
     load_with_file(WORKLOAD, BLOCKS, &["payload={max_size='3MB'}"]).unwrap();
 }
+
+/// Open: journal/bug-results-subtotal-rows-simulated.md
+#[test]
+#[should_panic(expected = "the footer is a block")]
+fn footer_with_outdated_numbers_is_no_block() {
+    let contents = "name,proving_ms,payload_bytes\na,5,10\nb,6,20\nc,7,30\nMax,9,40";
+    if let Ok(scenario) = load_with_file(WORKLOAD, contents, &[]) {
+        assert!(list_blocks(&scenario, 4).iter().all(|block| block.1 != 40), "the footer is a block");
+    }
+}
