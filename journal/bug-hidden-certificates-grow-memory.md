@@ -22,4 +22,6 @@ Its certificate then appears, and the chain is one block longer.
 The second wait also applies to a block that never gets a certificate. At 45 blocks it lasts seven slots, which would break the recovery within 5 slots of a fault's end.
 An adversary that lengthens its delay would still make memory grow. A full fix needs a further round of prevotes for an existing block, which changes the safety rules.
 
+**Lost vote certificates.** An adversary that drops exactly the vote certificates has the same effect, by reasoning. It must tell messages apart by kind, which no built-in fault does, so no test shows it.
+
 **Test.** `unsaved_blocks_stay_bounded_while_every_prevote_certificate_is_delayed` is expected to fail.

@@ -13,3 +13,10 @@ fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
 fn omitted_proofs_empty_no_six_slots_of_honest_proposers_under_a_weaker_rule() {
     slotsim_fuzz::check_case(include_str!("omit-proof-empties-every-second-slot.toml")).unwrap();
 }
+
+/// See journal/bug-evidence-follows-proposal.md.
+#[test]
+#[should_panic(expected = "Stall { slot: 16")]
+fn withheld_proof_costs_no_slot_beside_false_observers_and_a_slow_validator() {
+    slotsim_fuzz::check_case(include_str!("evidence-follows-proposal.toml")).unwrap();
+}

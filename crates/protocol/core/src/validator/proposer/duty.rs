@@ -222,6 +222,21 @@ impl Duty {
         );
     }
 
+    /// A4: if outstanding observations can overrule `late` evidence, requests them after one `relay_timeout` instead of
+    /// two. Otherwise the answers could miss the end of the proposer's wait.
+    fn set_early_collection_timer(&self, context: &mut Context, follower: &Follower) {
+        let (config, head) = (context.config, follower.chain.tree.get_head());
+        let timeout = config.timing.relay_timeout + config.timing.aggregator_timeout;
+        if !self.observations.is_overdue
+            && follower.chain.get_tip_slot() + 1 >= self.slot
+            && self.observations.find_evidence(head.reference, View::Timely).is_none()
+            && self.observations.expects_timely_observations(config, follower, head)
+        {
+            let time = (config.get_observation_deadline(self.slot - 1) + timeout).max(context.now);
+            context.set_timer(time, Timer::ObservationCollection(self.slot - 1));
+        }
+    }
+
     /// O5: requests the observations after the first demand.
     pub fn answer_demands(&mut self, context: &mut Context, follower: &Follower) {
         let (config, rule, observed_slot) = (context.config, follower.protocol.voting_rule, self.slot - 1);
@@ -295,6 +310,7 @@ impl Duty {
                     self.auction.trust_evidence(&evidence);
                     send_to_builders(context, &Announcement::Observations(evidence));
                     self.attach_evidence(context, follower);
+                    self.set_early_collection_timer(context, follower);
                 }
                 Publication::Quorum(aggregates) => {
                     self.announce(context, follower, Announcement::Observations(Arc::new(aggregates)))

@@ -1,6 +1,5 @@
 //! A proposer's collection of the previous slot's observations into evidence (O3, O4) and into a quorum (R2).
 
-use super::supply;
 use crate::aggregation::Collector;
 use crate::chain::Entry;
 use crate::follower::Follower;
@@ -110,7 +109,9 @@ impl ObservationCollection {
         let (rule, block) = (follower.protocol.voting_rule, entry.reference);
         let possibly_timely =
             config.iter_validators().collect::<Bitmap>().subtract(&self.get_viewers(block, View::Late));
-        entry.get_arrivals().is_complete_at(supply::get_early_arrival_deadline(config, entry))
+        // An honest block is early if it is complete one prevote round before the deadline.
+        let lead_time = config.get_delay_bound().min(config.timing.prevote_deadline);
+        entry.get_arrivals().is_complete_at(config.get_observation_deadline(block.slot) - lead_time)
             && !possibly_timely.subtract(&self.get_viewers(block, View::Timely)).is_empty()
             && rule.meets_threshold(config, &create_timely_claim(block, possibly_timely), View::Timely)
     }

@@ -156,11 +156,12 @@ impl<'a> BidAssessment<'a> {
     }
 
     /// Returns whether gossip has had a delay bound before the deadline to bring every validator the payload, from which
-    /// each derives its shard, and has brought it to every bidder.
+    /// each derives its shard, and has brought it to every bidder. The bid of the parent's builder alone does not show that.
     pub fn has_payload_spread(&self, config: &Config) -> bool {
         config.availability == Availability::Full
             && is_payload_early(config, self.parent)
             && self.has_every_bidder_payload()
+            && (config.builder_count == 1 || !self.get_other_bidders(View::Timely).is_empty())
     }
 
     pub fn has_every_bidder_payload(&self) -> bool {
