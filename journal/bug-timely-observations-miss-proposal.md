@@ -14,3 +14,6 @@
 **Test.** The regression cases `early-data-short-prevote-round` and `timely-observations-requested-late`, which fail without the fixes.
 
 **Cost.** One more request for observations in such a slot. If the prevote round is shorter than the delay bound, more proposers wait for a quarter of it.
+
+**Still open.** Seed 320000624 fails with and without these fixes. Its proposer requests the observations as soon as `late` evidence forms, and `timely` evidence follows 0.3 ms after the wait has ended.
+We did not try a longer wait, which would take time from the prevote round. `timely_evidence_after_the_wait_makes_no_honest_block_a_noop` is expected to fail.

@@ -20,3 +20,10 @@ fn omitted_proofs_empty_no_six_slots_of_honest_proposers_under_a_weaker_rule() {
 fn withheld_proof_costs_no_slot_beside_false_observers_and_a_slow_validator() {
     slotsim_fuzz::check_case(include_str!("evidence-follows-proposal.toml")).unwrap();
 }
+
+/// See journal/bug-timely-observations-miss-proposal.md.
+#[test]
+#[should_panic(expected = "LostSlot { slot: 18")]
+fn timely_evidence_after_the_wait_makes_no_honest_block_a_noop() {
+    slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait.toml")).unwrap();
+}
