@@ -43,6 +43,8 @@ pub(crate) struct Segmented {
 pub(crate) struct State {
     /// The stripes of which the static parent sent a chunk.
     parent_stripes: StripeMask,
+    /// The stripes of which a builder sent a chunk.
+    publisher_stripes: StripeMask,
     expected_at: Nanos,
     /// Present from the first repair round.
     repair: Option<Box<Repair>>,
@@ -131,8 +133,12 @@ impl Strategy for Segmented {
     ) {
         let stripe = self.stripes.get_stripe(index);
         let parent = self.parents[stripe as usize];
-        if from == parent || (parent == PUBLISHER && context.config.is_builder(from)) {
+        let is_from_builder = context.config.is_builder(from);
+        if from == parent || (parent == PUBLISHER && is_from_builder) {
             entry.state.parent_stripes |= 1 << stripe;
+        }
+        if is_from_builder {
+            entry.state.publisher_stripes |= 1 << stripe;
         }
         if !is_new || entry.builder.is_none() {
             return;
@@ -218,11 +224,17 @@ impl Strategy for Segmented {
                 continue;
             }
             for stripe in 0..self.stripes.count {
+                let has_publisher_chunk = state.publisher_stripes >> stripe & 1 == 1;
                 if state.parent_stripes >> stripe & 1 == 1 {
                     self.subscriptions.cancel(context, stripe);
                 } else if let Some(server) = state.repair.as_ref().and_then(|repair| repair.get_server(stripe)) {
                     let source = if Some(server) == *builder { PUBLISHER } else { server };
-                    self.subscriptions.replace(context, stripe, source);
+                    // One builder that withholds its payload must not end a subscription that serves every builder's.
+                    if has_publisher_chunk || !self.subscriptions.has_confirmed_publisher(stripe) {
+                        self.subscriptions.replace(context, stripe, source);
+                    }
+                } else if has_publisher_chunk {
+                    self.subscriptions.confirm_publisher(stripe);
                 }
             }
         }

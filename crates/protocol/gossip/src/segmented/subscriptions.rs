@@ -5,7 +5,7 @@
 
 use super::{forest::PUBLISHER, stripes::Stripes};
 use crate::members::{get_transmission_time, get_uplink};
-use slotsim_types::{Context, GossipMessage, Message, NodeId, Slot};
+use slotsim_types::{Context, GossipMessage, Message, NodeId, Slot, StripeMask};
 
 const RENEWAL_SLOT_COUNT: u64 = 8;
 
@@ -62,29 +62,45 @@ impl Subscribers {
 
 /// The peers that push to this node in place of its parents. A peer may be [`PUBLISHER`].
 #[derive(Default)]
-pub(super) struct Subscriptions(Vec<Lease>);
+pub(super) struct Subscriptions {
+    leases: Vec<Lease>,
+    /// The stripes that a builder has pushed under the current subscription to [`PUBLISHER`].
+    confirmed_stripes: StripeMask,
+}
 
 impl Subscriptions {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.leases.is_empty()
+    }
+
+    /// Records that the subscription of `stripe` to [`PUBLISHER`], if there is one, has delivered.
+    pub fn confirm_publisher(&mut self, stripe: u32) {
+        if self.leases.iter().any(|lease| (lease.peer, lease.stripe) == (PUBLISHER, stripe)) {
+            self.confirmed_stripes |= 1 << stripe;
+        }
+    }
+
+    pub fn has_confirmed_publisher(&self, stripe: u32) -> bool {
+        self.confirmed_stripes >> stripe & 1 == 1
     }
 
     pub fn replace(&mut self, context: &mut Context, stripe: u32, source: NodeId) {
         // Messages are unordered, so an `Unsubscribe` to the same source could undo the new subscription.
-        self.0.retain(|lease| (lease.peer, lease.stripe) != (source, stripe));
+        self.leases.retain(|lease| (lease.peer, lease.stripe) != (source, stripe));
         self.cancel(context, stripe);
         send_to_source(context, source, GossipMessage::Subscribe(stripe as u8));
-        self.0.push(Lease { peer: source, stripe, renewed_in: context.get_slot() });
+        self.leases.push(Lease { peer: source, stripe, renewed_in: context.get_slot() });
     }
 
     pub fn cancel(&mut self, context: &mut Context, stripe: u32) {
-        for lease in self.0.extract_if(.., |lease| lease.stripe == stripe) {
+        self.confirmed_stripes &= !(1 << stripe);
+        for lease in self.leases.extract_if(.., |lease| lease.stripe == stripe) {
             send_to_source(context, lease.peer, GossipMessage::Unsubscribe(stripe as u8));
         }
     }
 
     pub fn renew(&mut self, context: &mut Context) {
-        for lease in &mut self.0 {
+        for lease in &mut self.leases {
             if context.get_slot().0.abs_diff(lease.renewed_in.0) >= RENEWAL_SLOT_COUNT {
                 lease.renewed_in = context.get_slot();
                 send_to_source(context, lease.peer, GossipMessage::Subscribe(lease.stripe as u8));
