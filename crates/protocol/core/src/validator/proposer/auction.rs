@@ -28,12 +28,28 @@ struct Offer {
 pub struct Auction {
     offers: Vec<Offer>,
     valid_evidence: Vec<Arc<Aggregate>>,
+    invalid_evidence: Vec<Arc<Aggregate>>,
 }
 
 impl Auction {
     /// Spares the verification of evidence that this proposer has built.
     pub fn trust_evidence(&mut self, evidence: &[Arc<Aggregate>]) {
         self.valid_evidence.extend_from_slice(evidence);
+    }
+
+    /// Verifies each `evidence` once. Many builders can bid with the same one, and repeating the work for each would
+    /// delay the later bids beyond the proposer's wait (A4).
+    fn verify_evidence(&mut self, context: &mut Context, evidence: &Arc<Aggregate>) -> bool {
+        if self.valid_evidence.contains(evidence) {
+            return true;
+        }
+        if self.invalid_evidence.contains(evidence) {
+            return false;
+        }
+        let is_valid = context.verify_aggregate(evidence);
+        let verified_evidence = if is_valid { &mut self.valid_evidence } else { &mut self.invalid_evidence };
+        verified_evidence.push(evidence.clone());
+        is_valid
     }
 
     pub fn add_bid(&mut self, context: &mut Context, follower: &mut Follower, bid: Arc<Bid>) {
@@ -61,7 +77,7 @@ impl Auction {
         }
         let has_valid_evidence = header.evidence.as_ref().is_some_and(|evidence| {
             follower.protocol.voting_rule.is_evidence(context.config, header.evidence.as_slice(), parent, view)
-                && (self.valid_evidence.contains(evidence) || context.verify_aggregate(evidence))
+                && self.verify_evidence(context, evidence)
         });
         if view == View::Timely {
             fetch_head_payload(context, follower, header.slot, &[header.builder]);
