@@ -33,7 +33,8 @@ pub enum Event {
     CertificateFormed(Arc<Aggregate>),
     /// A validator froze its view of a block that it knew at the deadline. The view is durable.
     ViewFrozen(FrozenView),
-    /// A validator obtained a valid proof after the observation deadline, at `received_at` on its clock.
+    /// A validator obtained a valid proof at `received_at` on its clock, and it or its block missed the observation
+    /// deadline.
     LateProofReceived {
         block: BlockRef,
         received_at: Nanos,

@@ -196,7 +196,7 @@ impl Chain {
             Some(entry) if blocks::validate_proof(context, &proof, &entry.block).is_ok() => {
                 entry.proof = Some((proof, received_at));
                 if context.config.is_validator(context.node)
-                    && received_at > context.config.get_observation_deadline(block.slot)
+                    && received_at.max(entry.received_at) > context.config.get_observation_deadline(block.slot)
                 {
                     context.report(Event::LateProofReceived { block, received_at });
                 }

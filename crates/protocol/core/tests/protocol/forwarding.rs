@@ -196,3 +196,20 @@ fn proposer_without_the_data_relies_on_half_of_the_validators_and_every_bidder()
     assert_eq!(run_with_slow_proposer(5, |builder, _| builder == 14), "PPPPP");
     assert_eq!(run_with_slow_proposer(6, |builder, _| builder == 14), "PPNPP");
 }
+
+#[test]
+fn proof_that_precedes_a_late_block_is_reported() {
+    let mut cluster = create_cluster(7, 3);
+    let receiver = list_non_proposers(&cluster, 3..=4)[0];
+    let config = &cluster.protocol.config;
+    let deadline = config.get_observation_deadline(Slot(3));
+    drop_messages(&mut cluster, move |slot, _, to, message| slot == 3 && to == receiver && !is_proof_of(message, 3));
+    cluster.run_until_slot(5);
+    let arrival_times: Vec<_> = (cluster.hosts[receiver.as_usize()].events.iter())
+        .filter_map(|event| match event {
+            Event::LateProofReceived { block, received_at } if block.slot == Slot(3) => Some(*received_at),
+            _ => None,
+        })
+        .collect();
+    assert!(matches!(arrival_times[..], [received_at] if received_at < deadline), "{arrival_times:?}");
+}
