@@ -3,47 +3,62 @@
 use crate::{
     HistoryWriter, Request, Response, Transfer,
     certificate::Verifier,
+    clients::Client,
     payload::hash_values,
     session::{Session, Transport},
 };
 use serde_json::{Value, json};
-use std::cell::RefCell;
+use std::{cell::RefCell, rc::Rc};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     net::TcpListener,
+    sync::Notify,
 };
 
 /// Sends `requests` to a server that gives `responses` in order: each a chain id, a status and a body. Returns what the
 /// session recorded, and the request lines that the server received.
 async fn run_exchange(requests: &[Request], responses: Vec<(&str, u16, Value)>) -> (Vec<Response>, Vec<String>) {
+    let mut recorded = Vec::new();
+    let request_lines = serve_responses(responses, async |session, _| {
+        for request in requests {
+            recorded.push(session.send_request(0, 0, request.clone()).await.0);
+        }
+    })
+    .await;
+    (recorded, request_lines)
+}
+
+/// Serves every node until `run_client` returns, and notifies it of a request after the last of `responses`. Returns the request lines.
+async fn serve_responses(
+    responses: Vec<(&str, u16, Value)>,
+    run_client: impl AsyncFnOnce(Rc<Session>, &Notify),
+) -> Vec<String> {
     let (listener, directory) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
     let verifier = Verifier::new(&serde_json::to_vec(&create_genesis()).unwrap()).unwrap();
     let writer = HistoryWriter::open(&directory.path().join("history.jsonl"), verifier.genesis.clone()).unwrap();
-    let session = Session::new(Transport::new(vec![listener.local_addr().unwrap().into()]), verifier, writer);
+    let session = Session::new(Transport::new(vec![listener.local_addr().unwrap().into(); 3]), verifier, writer);
     let (mut responses, request_lines) = (responses.into_iter(), RefCell::new(Vec::new()));
+    let exhausted = Notify::new();
     let server = async {
         loop {
             let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
             let request_line = lines.next_line().await.unwrap().unwrap();
             request_lines.borrow_mut().push(request_line);
             while !lines.next_line().await.unwrap().unwrap().is_empty() {}
-            let Some((chain_id, status, body)) = responses.next() else { continue };
+            let Some((chain_id, status, body)) = responses.next() else {
+                exhausted.notify_one();
+                continue;
+            };
             let text =
                 format!("HTTP/1.1 {status} -\r\nConnection: close\r\nSlotsim-Chain-Id: {chain_id}\r\n\r\n{body}");
             lines.get_mut().write_all(text.as_bytes()).await.unwrap();
         }
     };
-    let mut recorded = Vec::new();
-    let client = async {
-        for request in requests {
-            recorded.push(session.send_request(0, 0, request.clone()).await.0);
-        }
-    };
     tokio::select! {
         () = server => {}
-        () = client => {}
+        () = run_client(Rc::new(session), &exhausted) => {}
     }
-    (recorded, request_lines.take())
+    request_lines.take()
 }
 
 fn create_secret_key() -> blst::min_sig::SecretKey {
@@ -131,4 +146,23 @@ async fn header_with_the_chain_id_of_the_genesis_is_always_accepted() {
     let responses = ["", &chain_id].map(|chain_id| (chain_id, 200, status.clone()));
     let (recorded, _) = run_exchange(&[Request::Status, Request::Status], responses.into()).await;
     assert!(matches!(recorded[..], [Response::Status { .. }, Response::Status { .. }]), "{recorded:?}");
+}
+
+#[tokio::test]
+async fn sender_reads_its_nonce_again_after_a_submission_with_a_used_nonce() {
+    const SENDER_ID: u32 = 4;
+    let responses = vec![
+        ("a", 200, json!({"balance": 1000, "nonce": 0, "slot": 1})),
+        ("a", 200, json!({"ready": true, "slot": 3, "saved_slot": 2})),
+        ("a", 409, json!({"error": "nonce_used", "message": ""})),
+    ];
+    let request_lines = serve_responses(responses, async |session, exhausted| {
+        tokio::select! {
+            biased;
+            () = exhausted.notified() => {}
+            () = Client::new(SENDER_ID, session, 1).run() => {}
+        }
+    })
+    .await;
+    assert_eq!(request_lines[2..], ["POST /v1/transactions HTTP/1.1", "GET /v1/accounts/4 HTTP/1.1"]);
 }

@@ -8,7 +8,7 @@ impl Client {
     /// has executed, so that a second execution would show.
     pub(super) async fn send_transfers(mut self) {
         let from = self.id % CLIENT_ACCOUNT_COUNT;
-        loop {
+        'transfers: loop {
             self.sleep_slots(0.5).await;
             let builder = self.draw_builder();
             let Response::Account { nonce, .. } = self.send_request(builder, Request::Account { id: from }).await
@@ -19,7 +19,11 @@ impl Client {
             let transfer = Transfer { from, to, amount: self.random.u64(1..1000), nonce };
             loop {
                 let builder = self.draw_builder();
-                self.send_request(builder, Request::Submit(transfer)).await;
+                // The nonce may come from a builder that is behind. No builder then holds the transfer, so its receipt is a 404.
+                if let Response::Error { status: 409, .. } = self.send_request(builder, Request::Submit(transfer)).await
+                {
+                    continue 'transfers;
+                }
                 self.sleep_slots(1.0).await;
                 match self.send_request(builder, Request::Receipt(transfer)).await {
                     Response::Receipt { slot: Some(_) } | Response::Error { status: 409, .. } => break,
