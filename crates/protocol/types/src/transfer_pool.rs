@@ -2,11 +2,12 @@
 //!
 //! A transfer is *executable* if the sender's saved balance covers it and the pool has an executable transfer for every
 //! unused nonce below it. All others are *blocked*. A full pool refuses transfers instead of evicting accepted ones, and
-//! blocked transfers do not count against executable ones.
+//! blocked transfers do not count against executable ones. Several transfers with one nonce can all be executable.
 
 use crate::{Account, Digest, Slot, Snapshot, Transfer};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
     sync::{Arc, Mutex, MutexGuard},
 };
 
@@ -63,10 +64,14 @@ pub struct TransferPool {
 /// The nonce, the recipient and the amount.
 type TransferKey = (u64, u32, u64);
 
+fn get_nonce_range(nonce: u64) -> RangeInclusive<TransferKey> {
+    (nonce, 0, 0)..=(nonce, u32::MAX, u64::MAX)
+}
+
 struct SenderQueue {
     transfers: BTreeMap<TransferKey, PendingTransfer>,
     executable_count: usize,
-    /// The sender's account after its executable transfers.
+    /// The sender's account after the first executable transfer of each nonce.
     next_account: Account,
 }
 
@@ -76,6 +81,8 @@ struct PendingTransfer {
     /// Whether a client submitted it to this builder, which then forwards it.
     is_local: bool,
     is_executable: bool,
+    /// If `is_executable`, the sender's balance after the transfers of the lower nonces.
+    available_balance: u64,
     /// The slot of the latest state in which its nonce was unused.
     state_slot: Slot,
 }
@@ -100,16 +107,28 @@ impl SenderQueue {
         let previous_count = self.executable_count;
         loop {
             let Account { balance, nonce } = self.next_account;
-            let mut candidates = self.transfers.range_mut((nonce, 0, 0)..=(nonce, u32::MAX, u64::MAX));
-            let Some((_, pending)) = candidates.find(|(_, pending)| pending.transfer.amount <= balance) else {
+            let mut first_transfer = None;
+            let candidates = self.transfers.range_mut(get_nonce_range(nonce)).map(|(_, pending)| pending);
+            for pending in candidates.filter(|pending| pending.transfer.amount <= balance) {
+                (pending.is_executable, pending.available_balance) = (true, balance);
+                first_transfer.get_or_insert(pending.transfer);
+                self.executable_count += 1;
+            }
+            let Some(Transfer { from, to, amount, .. }) = first_transfer else {
                 return self.executable_count - previous_count;
             };
-            pending.is_executable = true;
-            let Transfer { from, to, amount, .. } = pending.transfer;
             self.next_account =
                 Account { balance: if from == to { balance } else { balance - amount }, nonce: nonce + 1 };
-            self.executable_count += 1;
         }
+    }
+
+    /// Returns the balance that a transfer with `nonce` can spend, or `None` if a lower nonce has no executable transfer.
+    fn find_available_balance(&self, nonce: u64) -> Option<u64> {
+        if nonce >= self.next_account.nonce {
+            return (nonce == self.next_account.nonce).then_some(self.next_account.balance);
+        }
+        let mut transfers = self.transfers.range(get_nonce_range(nonce));
+        transfers.find_map(|(_, pending)| pending.is_executable.then_some(pending.available_balance))
     }
 }
 
@@ -144,17 +163,22 @@ impl TransferPool {
             return true;
         }
         let limit = if is_local { MAX_PENDING_TRANSFERS } else { MAX_FORWARDED_TRANSFERS };
-        let has_capacity = if nonce == sender.next_account.nonce && amount <= sender.next_account.balance {
+        let available_balance = sender.find_available_balance(nonce).filter(|&balance| amount <= balance);
+        let has_capacity = if available_balance.is_some() {
             self.executable_count < limit || sender.executable_count < RESERVED_TRANSFERS_PER_SENDER
         } else {
             self.pending_ids.len() < limit
         };
         if has_capacity {
+            // `mark_executable_transfers` visits only the nonces from `next_account` on.
+            let is_executable = available_balance.is_some() && nonce < sender.next_account.nonce;
+            let (available_balance, state_slot) = (available_balance.unwrap_or_default(), saved.slot);
             let pending =
-                PendingTransfer { transfer, age_slots, is_local, is_executable: false, state_slot: saved.slot };
+                PendingTransfer { transfer, age_slots, is_local, is_executable, available_balance, state_slot };
+            sender.executable_count += usize::from(is_executable);
             sender.transfers.insert((nonce, to, amount), pending);
             self.pending_ids.insert(transfer.get_id());
-            self.executable_count += sender.mark_executable_transfers();
+            self.executable_count += usize::from(is_executable) + sender.mark_executable_transfers();
         }
         has_capacity
     }

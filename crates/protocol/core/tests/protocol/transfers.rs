@@ -164,3 +164,32 @@ fn pool_stays_bounded_if_replacements_spend_the_balances_of_accepted_transfers()
     }
     assert_eq!([test.get_status(0, 1), test.get_status(4, 1)], [Some(PoolStatus::Pending), None]);
 }
+
+#[test]
+fn every_affordable_transfer_of_one_nonce_is_executable() {
+    for has_state_update in [false, true] {
+        let mut test = TestPool::new();
+        assert_eq!(test.submit_transfers(1, 0..2) + test.submit_transfers(0, 1..POOL_LIMIT), POOL_LIMIT);
+        let amounts = [(0, GENESIS_BALANCE), (1, GENESIS_BALANCE - 1), (1, GENESIS_BALANCE)];
+        let conflicting = amounts.map(|(nonce, amount)| Transfer { amount, ..create_transfer(1, nonce) });
+        let results =
+            conflicting.map(|transfer| test.pool.insert_transfer(transfer, TransferOrigin::Client, &test.saved));
+        assert_eq!(results, [true, true, false]);
+        if has_state_update {
+            test.pool.update_state(&test.saved);
+        }
+        (0..2000).for_each(|_| drop(test.pool.advance_slot()));
+        let expected = [create_transfer(1, 0), conflicting[0], create_transfer(1, 1), conflicting[1]];
+        assert_eq!(test.pool.list_transfers(), expected);
+    }
+}
+
+#[test]
+fn transfers_of_one_nonce_count_against_the_limit_of_executable_transfers() {
+    let TestPool { mut pool, saved, .. } = TestPool::new();
+    for (from, expected_count) in [(0, MAX_PENDING_TRANSFERS), (1, 16)] {
+        let transfers = (1..POOL_LIMIT + 50).map(|amount| Transfer { amount, ..create_transfer(from, 0) });
+        let accepted = transfers.filter(|&transfer| pool.insert_transfer(transfer, TransferOrigin::Client, &saved));
+        assert_eq!(accepted.count(), expected_count);
+    }
+}
