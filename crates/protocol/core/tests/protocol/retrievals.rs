@@ -86,3 +86,44 @@ fn late_acknowledgement_stops_the_requests_to_further_rebuilders() {
     cluster.run_until_slot(REQUEST_SLOT + 2);
     assert_eq!((request_count.get(), list_successes(&cluster)), (2, vec![true]));
 }
+
+/// Runs 4 retrievals at a time, like the API's default window, and returns the number of failures in 60. Each connection to
+/// [`CLIENT_NODE`] carries a payload in `transfer_slots`, and drops a message that would wait for more than a slot.
+fn count_failures_on_slow_connections(transfer_slots: Nanos) -> usize {
+    let mut cluster = create_cluster(10, 1);
+    let config = cluster.protocol.config.clone();
+    cluster.run_until_slot(70);
+    let ids: Vec<PayloadId> = cluster.hosts[0].disk.shards.keys().copied().filter(|id| id.slot.0 <= 60).collect();
+    let mut finish_times = [0; 11];
+    cluster.filter = Box::new(move |now, from, to, message| match message {
+        Message::Shard(fragment) | Message::PayloadChunk(fragment)
+            if to == CLIENT_NODE && fragment.payload.slot.0 <= 60 =>
+        {
+            let (finish_time, slot_duration) = (&mut finish_times[from.as_usize()], config.timing.slot_duration);
+            let start = Some(now.max(*finish_time)).filter(|start| start - now <= slot_duration)?;
+            let byte_count = message.get_wire_size(&config) as Nanos;
+            *finish_time = start + transfer_slots * slot_duration * byte_count / Nanos::from(fragment.payload.length);
+            Some(*finish_time - now)
+        }
+        _ => Some(0),
+    });
+    let (mut request_count, mut slot) = (0, 70);
+    while list_successes(&cluster).len() < ids.len() {
+        while request_count < ids.len().min(list_successes(&cluster).len() + 4) {
+            cluster.deliver_input(CLIENT_NODE, Input::PayloadRequested(ids[request_count]));
+            request_count += 1;
+        }
+        slot += 1;
+        assert!(slot < 1000, "a retrieval has no result");
+        cluster.run_until_slot(slot);
+    }
+    list_successes(&cluster).into_iter().filter(|is_success| !is_success).count()
+}
+
+/// The 10 connections together carry the 4 payloads in 2 slots.
+#[test]
+#[should_panic(expected = "retrievals fail although every shard is reachable")]
+fn concurrent_retrievals_succeed_on_slow_connections() {
+    assert_eq!(count_failures_on_slow_connections(1), 0);
+    assert_eq!(count_failures_on_slow_connections(5), 0, "retrievals fail although every shard is reachable");
+}
