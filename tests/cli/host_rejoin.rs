@@ -109,3 +109,19 @@ fn all_hosts_without_data_or_from_old_copies_wait_beside_a_running_coordinator()
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
 }
+
+#[test]
+fn host_that_returns_to_its_original_directory_has_lost_the_other_one() {
+    let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(40, ""), create_host_options());
+    let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} --clock wall"));
+    // Host 4 has validator 4 alone. Its first store gets the longer log, and its second store the later slots.
+    workspace.wait_for_saved_slot(4, 16);
+    kill_process(host);
+    wait_until("validator 4 has ended", || workspace.fetch_json(4, "/v1/status").is_none());
+    let slot_count = read_records(&workspace).len() as u64;
+    let host = spawn_host_in(&workspace, 4, "unmounted");
+    workspace.wait_for_saved_slot(4, slot_count + 5);
+    kill_process(host);
+    let _host = spawn_host(&workspace, 4);
+    workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+}

@@ -110,6 +110,10 @@ impl Layout {
         self.get_host_directory(host_index).join("state.json")
     }
 
+    pub fn get_process_ids_path(&self, host_index: usize) -> PathBuf {
+        self.get_host_directory(host_index).join("process-ids.json")
+    }
+
     pub fn get_nodes_directory(&self) -> PathBuf {
         self.root.join("nodes")
     }

@@ -4,17 +4,24 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use slotsim_node::{Genesis, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::{Nanos, NodeId};
 
 use super::jobs::is_store_missing;
-use crate::layout::{Layout, get_host_root, iter_nodes, read_json, sync_path};
+use crate::layout::{Durability, Layout, get_host_root, iter_nodes, read_json, sync_path, write_checked_json};
 use crate::plan::{HostState, Plan};
 use crate::remote::Bundle;
 use crate::setup::write_node_files;
 use crate::stored_data::iter_log_entries;
+
+/// `hosts/<index>/process-ids.json`.
+#[derive(Default, Serialize, Deserialize)]
+struct ProcessList {
+    process_ids: Vec<u64>,
+}
 
 pub struct HostDirectory<'a> {
     bundle: &'a Bundle,
@@ -127,6 +134,19 @@ impl<'a> HostDirectory<'a> {
         let restart_count = layout.list_later_clock_paths(0)?.len();
         Ok(read_json::<Value>(&layout.get_plan_path())?.is_some_and(|plan| plan["checksum"].is_null())
             && nodes.into_iter().any(|node| count_restarts(node) >= restart_count))
+    }
+
+    /// Returns the [`HostState::process_id`] of each earlier start in the directory. An unreadable file explains no
+    /// missing record.
+    pub fn read_process_ids(&self, layout: &Layout) -> Vec<u64> {
+        let list: Option<ProcessList> = read_json(&layout.get_process_ids_path(self.host_index)).ok().flatten();
+        list.unwrap_or_default().process_ids
+    }
+
+    /// Records `process_id` durably, which must precede the start of a node. The caller holds the host's lock.
+    pub fn add_process_id(&self, layout: &Layout, process_id: u64) -> Result<()> {
+        let list = ProcessList { process_ids: [self.read_process_ids(layout), vec![process_id]].concat() };
+        write_checked_json(&layout.get_process_ids_path(self.host_index), &list, Durability::Synced)
     }
 
     pub fn create_layout(&self) -> Result<Layout> {

@@ -175,8 +175,10 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     directory.remove_other_run(&layout)?;
     let stored_data =
         plan.has_started().then(|| HostData::read(&layout, config, &scenario, &plan, host_index)).transpose()?;
+    let (earlier_process_ids, process_id) = (directory.read_process_ids(&layout), host.state.process_id);
     let write_start_files = |plan: &Plan| {
         directory.unpack_bundle(&layout, plan)?;
+        directory.add_process_id(&layout, process_id)?;
         write_json(&layout.get_root().join(preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
         if plan.clock_table.is_none() {
             truncate_stored_cuts(&layout)?;
@@ -194,6 +196,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         state: host.state.clone(),
         stored_data: restart_data.cloned(),
         initial_log_ends: nodes.filter_map(|data| Some((data.node.0, data.store_log_end?))).collect(),
+        earlier_process_ids,
         disk_requirement: DiskRequirement::new(&preflight.requirements, layout.get_root()),
         ..HostReport::default()
     }));

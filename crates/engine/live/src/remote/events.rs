@@ -90,6 +90,21 @@ impl HostBuffer {
         nodes.flat_map(|&node| [Measurement::DiskLost(node), Measurement::DiskUnreadable(node)]).collect()
     }
 
+    /// Records the stores that were found lost before `watermark`, each after the entries of the host's previous process.
+    /// One of those could be a start, which the checker would take for the start without the data.
+    fn record_lost_stores(&mut self, watermark: Nanos, collector: &mut EventCollector) {
+        let checked_time = self.flush_history.get_watermark();
+        for (time, node) in self.flush_history.take_losses(watermark) {
+            // A loss that the check had passed has `checked_time`, which the entries of the new process may precede.
+            if let Some(queue) = self.queues.get_mut(&node).filter(|_| time > checked_time) {
+                while let Some(entry) = queue.pop_front_if(|entry| entry.time < time) {
+                    record_entry(collector, node, entry);
+                }
+            }
+            collector.record_measurement(time, Measurement::DiskLost(node));
+        }
+    }
+
     /// Queues a measurement for every node, after all that was gathered.
     fn add_measurement(&mut self, create_measurement: fn(NodeId) -> Measurement) {
         for (&node, queue) in &mut self.queues {
@@ -157,15 +172,6 @@ impl RemoteEvents {
             slot_duration: config.timing.slot_duration,
             link_cuts: LinkCuts::default(),
         })
-    }
-
-    /// Records the stores that were found lost before `watermark`.
-    fn record_lost_stores(&self, watermark: Nanos, collector: &mut EventCollector) {
-        for buffer in &self.buffers {
-            for (time, node) in buffer.lock().flush_history.take_losses(watermark) {
-                collector.record_measurement(time, Measurement::DiskLost(node));
-            }
-        }
     }
 
     /// Records the nodes that were stopped in the slot that ends at `slot_end`.
@@ -236,6 +242,8 @@ fn gather_events(
                     buffer.flush_history.clear_positions();
                 }
                 let log_ends = &batch.report.0.initial_log_ends;
+                let process_ids = (batch_process_id, &batch.report.0.earlier_process_ids[..]);
+                buffer.flush_history.record_writers(cursor.time, process_ids, log_ends, &batch.flush_positions);
                 buffer.flush_history.record_report(cursor.time, batch_process_id, log_ends, batch.flush_positions);
                 for (node, entry) in batch.entries {
                     buffer.queues.entry(node).or_default().push_back(entry);
@@ -290,13 +298,13 @@ impl EventSource for RemoteEvents {
         );
         self.record_link_cuts(watermark, collector);
         self.record_stops(watermark, collector);
-        self.record_lost_stores(watermark, collector);
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
         let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
         buffers.sort_by_cached_key(|&(index, _)| !self.cluster_client.is_lost(index));
         for (index, buffer) in buffers {
             let (is_lost, mut buffer) = (self.cluster_client.sample_loss(index), buffer.lock());
+            buffer.record_lost_stores(watermark, collector);
             for (&node, queue) in &mut buffer.queues {
                 while let Some(entry) = queue.pop_front_if(|entry| entry.time < watermark) {
                     self.latest_time = self.latest_time.max(entry.time);
@@ -336,8 +344,13 @@ impl EventSource for RemoteEvents {
 #[cfg(test)]
 mod tests {
     use slotsim_clock::ClockTable;
+    use slotsim_results::Recorder;
+    use slotsim_types::{Event, Slot};
 
     use super::*;
+    use crate::audit::{LocalStores, StoreAudit};
+    use crate::checking::create_recorder_options;
+    use crate::setup::{create_genesis, parse_scenario};
 
     fn create_buffer() -> HostBuffer {
         HostBuffer {
@@ -395,5 +408,46 @@ mod tests {
     #[test]
     fn host_that_is_lost_while_the_check_catches_up_is_not_backdated() {
         assert_eq!(select_measurement(100, true), Measurement::DiskUnreadable(NodeId(0)), "the loss is backdated");
+    }
+
+    /// Returns the violations of order if process 2 of a host reaches slot 9 in an empty directory, and process 3 starts at
+    /// slot 8 in the directory of `earlier_process_id`. Both start within one slot, and no log ends before a reported flush.
+    fn list_order_violations(earlier_process_id: u64) -> Vec<String> {
+        let (root, node) = (tempfile::tempdir().unwrap(), NodeId(0));
+        let scenario = parse_scenario("slots = 20\nvalidators.count = 4\nbuilders.count = 1").unwrap();
+        let ((genesis, _), layout) =
+            (create_genesis(&scenario, Vec::new()).unwrap(), Layout::new(root.path()).unwrap());
+        let (config, mut buffer) = (&genesis.config, create_buffer());
+        let (slot_start, slot_end) = (config.get_slot_start(Slot(10)), config.get_slot_start(Slot(11)));
+        let create_start = |slot| LogItem::Event(Event::Started { saved_slot: Slot(slot), is_restart: true });
+        let items =
+            [(1, LogItem::Measurement(Measurement::DiskLost(node))), (1, create_start(9)), (3, create_start(8))];
+        buffer.queues.insert(node, items.map(|(offset, item)| LogEntry { time: slot_start + offset, item }).into());
+        for (id, earlier_ids, log_end, position) in
+            [(1, &[][..], None, (2, 100)), (2, &[], None, (1, 50)), (3, &[earlier_process_id], Some((2, 100)), (3, 0))]
+        {
+            let (time, log_ends) = (slot_start + id as Nanos - 1, log_end.map(|end| (0, end)).into_iter().collect());
+            buffer.flush_history.record_writers(time, (id, earlier_ids), &log_ends, &[(0, position)].into());
+            buffer.flush_history.record_report(time, id, &log_ends, [(0, position)].into());
+        }
+        let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
+        let mut recorder = Recorder::new_in_memory(options);
+        let mut collector = recorder.create_collector();
+        buffer.record_lost_stores(slot_end, &mut collector);
+        buffer.queues.into_values().flatten().for_each(|entry| record_entry(&mut collector, node, entry));
+        let mut audit = StoreAudit::new(config, Arc::new(LocalStores::open(config, |_| &layout)));
+        recorder.advance([&mut collector], slot_end, &mut audit).unwrap();
+        recorder.get_findings().promises.order.violations.into_iter().map(|finding| finding.message).collect()
+    }
+
+    #[test]
+    fn return_to_the_original_directory_is_no_rollback() {
+        assert_eq!(list_order_violations(1), [""; 0]);
+    }
+
+    #[test]
+    fn same_start_in_the_latest_directory_is_a_rollback() {
+        let expected = "rollback: validator 0 had reported slot 9 and restarted at slot 8 with an intact disk";
+        assert_eq!(list_order_violations(2), [expected]);
     }
 }

@@ -1,7 +1,7 @@
 //! The coordinator's copy of the nodes' flush positions. A restored snapshot of a host's file system takes the host's own
 //! copy back with the stores, and leaves no other sign.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -20,7 +20,13 @@ pub struct FlushHistory {
     /// The host's process that reported `positions`.
     process_id: u64,
     positions: StorePositions,
-    /// The stores that ended before those positions, each with the time at which the check records that.
+    /// Every process of the host that has reported.
+    #[serde(default)]
+    known_process_ids: BTreeSet<u64>,
+    /// By node: the process under which its store made the latest reported flush.
+    #[serde(default)]
+    writer_ids: BTreeMap<u32, u64>,
+    /// The stores that lacked a reported flush, each with the time at which the check records that.
     losses: Vec<(Nanos, NodeId)>,
     /// While its watermark was above the start of one of these and at most the end, the check lacked the host's entries from that
     /// start on. On the wall clock it passes a host that does not answer.
@@ -68,15 +74,48 @@ impl FlushHistory {
         initial_log_ends: &StorePositions,
         positions: StorePositions,
     ) {
-        // On the wall clock the check passes a host that does not answer.
-        let time = time.max(self.watermark);
         if std::mem::replace(&mut self.process_id, process_id) != process_id {
-            for (node, position) in std::mem::take(&mut self.positions) {
-                self.losses
-                    .extend(initial_log_ends.get(&node).filter(|&&end| end < position).map(|_| (time, NodeId(node))));
+            // An absent store keeps its position, because the next process may have an old copy of it.
+            for (&node, &end) in initial_log_ends {
+                if self.positions.remove(&node).is_some_and(|position| end < position) {
+                    self.add_loss(time, NodeId(node));
+                }
             }
         }
         self.positions.extend(positions);
+    }
+
+    /// Takes the same report as [`FlushHistory::record_report`]. The positions of two directories cannot be compared, so a
+    /// store also lacks a flush if the process that reported it is none of the directory's `earlier_process_ids`.
+    pub fn record_writers(
+        &mut self,
+        time: Nanos,
+        (process_id, earlier_process_ids): (u64, &[u64]),
+        initial_log_ends: &StorePositions,
+        positions: &StorePositions,
+    ) {
+        if self.known_process_ids.insert(process_id) {
+            // Any other directory was empty at some time since, and its event logs have that loss.
+            let is_directory_known = earlier_process_ids.iter().any(|id| self.known_process_ids.contains(id));
+            for &node in initial_log_ends.keys() {
+                if self.writer_ids.get(&node).is_some_and(|id| !earlier_process_ids.contains(id)) {
+                    self.writer_ids.remove(&node);
+                    if is_directory_known {
+                        self.add_loss(time, NodeId(node));
+                    }
+                }
+            }
+        }
+        let flushes = positions.iter().filter(|&(node, position)| Some(position) > initial_log_ends.get(node));
+        self.writer_ids.extend(flushes.map(|(&node, _)| (node, process_id)));
+    }
+
+    fn add_loss(&mut self, time: Nanos, node: NodeId) {
+        // On the wall clock the check passes a host that does not answer.
+        let loss = (time.max(self.watermark), node);
+        if !self.losses.contains(&loss) {
+            self.losses.push(loss);
+        }
     }
 
     /// Notes that the check has reached `watermark` with the host's entries before `end_time`.
@@ -94,6 +133,11 @@ impl FlushHistory {
 
     pub fn clear_positions(&mut self) {
         self.positions.clear();
+        self.writer_ids.clear();
+    }
+
+    pub fn get_watermark(&self) -> Nanos {
+        self.watermark
     }
 
     /// Returns the losses before `watermark` that the check lacks.
@@ -152,6 +196,44 @@ mod tests {
         FlushHistories::read_file(&layout, 20).write_file(&layout).unwrap();
         for watermark in [30, 40, 60] {
             assert_eq!(FlushHistories::read_file(&layout, watermark).hosts[0].get_event_end(), watermark);
+        }
+    }
+
+    /// The earlier processes of a directory, the log end of its store of node 0, and the position that the process reports.
+    type Start = (&'static [u64], Option<StorePosition>, Option<StorePosition>);
+
+    /// Returns the ids of the processes that find the store lost. The first one has id 1, and flushes up to (2, 100).
+    fn list_loss_processes(later_starts: &[Start]) -> Vec<Nanos> {
+        let (mut history, first_start) = (FlushHistory::default(), (&[][..], None, Some((2, 100))));
+        for (&(earlier_ids, log_end, position), id) in [first_start].iter().chain(later_starts).zip(1..) {
+            let [log_ends, positions] = [log_end, position].map(|it| StorePositions::from_iter(it.map(|it| (0, it))));
+            history.record_writers(id as Nanos, (id, earlier_ids), &log_ends, &positions);
+            history.record_report(id as Nanos, id, &log_ends, positions);
+            history = store_and_read(history);
+        }
+        history.take_losses(Nanos::MAX).into_iter().map(|(time, _)| time).collect()
+    }
+
+    #[test]
+    fn store_is_lost_if_its_directory_has_missed_a_process_that_flushed() {
+        let original = (&[1][..], Some((2, 100)), Some((3, 0)));
+        let (empty, unused) = ((&[][..], None, Some((1, 50))), (&[][..], None, None));
+        assert_eq!(list_loss_processes(&[empty, original, (&[1, 3], Some((3, 0)), None)]), [3]);
+        assert_eq!(list_loss_processes(&[empty, unused, original]), [4]);
+        let old_copy = (&[1][..], Some((1, 10)), Some((2, 0)));
+        assert_eq!(list_loss_processes(&[old_copy, original]), [2, 3]);
+        assert_eq!(list_loss_processes(&[unused, old_copy]), [3]);
+    }
+
+    #[test]
+    fn store_is_intact_if_its_directory_has_every_process_that_flushed() {
+        let (original, empty) = ((&[1][..], Some((2, 100)), Some((2, 100))), (&[][..], None, Some((1, 50))));
+        assert_eq!(list_loss_processes(&[(&[], None, None), original]), [0; 0]);
+        assert_eq!(list_loss_processes(&[original, original]), [0; 0]);
+        assert_eq!(list_loss_processes(&[empty, (&[2], Some((1, 50)), None)]), [0; 0]);
+        // The directory has no list of processes, or was created while no coordinator ran.
+        for earlier_ids in [&[][..], &[9]] {
+            assert_eq!(list_loss_processes(&[(earlier_ids, Some((3, 0)), None)]), [0; 0]);
         }
     }
 }

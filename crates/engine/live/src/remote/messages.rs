@@ -102,6 +102,9 @@ pub struct HostReport {
     pub stored_data: Option<HostData>,
     /// Where the stores ended when this process started.
     pub initial_log_ends: StorePositions,
+    /// The processes that have run in this directory before this one.
+    #[serde(default)]
+    pub earlier_process_ids: Vec<u64>,
     pub disk_requirement: Option<DiskRequirement>,
 }
 
