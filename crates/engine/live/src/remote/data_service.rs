@@ -265,3 +265,50 @@ impl DataService {
         Ok(batch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use slotsim_clock::ClockTable;
+    use slotsim_types::{Bitmap, NodeId, Slot};
+
+    use super::*;
+    use crate::plan::HostState;
+    use crate::setup::{create_unkeyed_config, parse_scenario};
+
+    #[test]
+    fn rejoining_host_answers_the_audit_only_from_its_first_epoch_or_its_stop_on() {
+        let (root, scenario) = (tempfile::tempdir().unwrap(), parse_scenario("slots = 1").unwrap());
+        let (layout, config) = (Layout::new(root.path()).unwrap(), Arc::new(create_unkeyed_config(&scenario)));
+        let service = DataService {
+            stores: LocalStores::open(&config, |_| &layout),
+            layout,
+            config,
+            scenario,
+            host_index: 0,
+            plan: Arc::default(),
+            report: Arc::default(),
+            reader: Mutex::new(None),
+            events_requested_at: Mutex::new(Instant::now()),
+            link_monitor: None,
+        };
+        let (node, after_slot, table) = (NodeId(0), Slot::GENESIS, Arc::new(ClockTable::create().unwrap()));
+        for (is_wall_clock, phase, inherited_time_bound, expected) in [
+            (false, HostPhase::Starting, None, false),
+            (false, HostPhase::Running, Some(5), false),
+            (false, HostPhase::Running, None, true),
+            (false, HostPhase::Stopped, Some(5), true),
+            (true, HostPhase::Starting, None, true),
+        ] {
+            let clock_table = (!is_wall_clock).then(|| table.clone());
+            *service.plan.lock() = Plan { genesis_unix_nanos: Some(0), clock_table, ..Plan::default() };
+            service.report.lock().state = HostState { phase, inherited_time_bound, ..HostState::default() };
+            let requests = [
+                Request::Chain { node, after_slot, limit: 1 },
+                Request::Snapshots { validators: Bitmap::default() },
+                Request::FailoverChain { node, after_slot },
+            ];
+            let is_answered = requests.map(|request| service.handle_request(request).is_ok());
+            assert_eq!(is_answered, [expected, expected, true], "{phase:?}, bound {inherited_time_bound:?}");
+        }
+    }
+}
