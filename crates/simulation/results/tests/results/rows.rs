@@ -209,6 +209,23 @@ fn withheld_item_ranks_last_if_it_is_released() {
 }
 
 #[test]
+#[should_panic(expected = "a proof of slot 2 that is released in slot 9 adds no missing arrivals")]
+fn withheld_item_ranks_last_if_it_is_released_after_its_row_is_final() {
+    for release_slot in [5, 9] {
+        let mut run =
+            Run::with_scenario(10, "pnpppppppp", "[[faults]]\nkind = 'withhold-proof'\nslots = '2'", |_, _| {});
+        let block = run.disks.blocks[1].clone();
+        let proof = create_proof(&*run.options.backend, &run.options.config, &block, Digest::default());
+        run.add_event(get_time(release_slot, 500), block.builder.0, Event::ProofPublished(proof));
+        assert_eq!(
+            count_missing_arrivals(run),
+            [0, 0, 10],
+            "a proof of slot 2 that is released in slot {release_slot} adds no missing arrivals"
+        );
+    }
+}
+
+#[test]
 fn validator_without_a_view_misses_no_arrival_if_it_prevoted() {
     let count_missing = |has_prevoted: bool| {
         let mut run = Run::new("pppp");
