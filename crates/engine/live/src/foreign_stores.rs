@@ -90,4 +90,19 @@ mod tests {
             assert_eq!(find_foreign_block(&rows, evidence, &[block]).is_some(), expected, "slot {slot}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "two stores with different blocks of slot 2 are accepted")]
+    fn store_that_differs_only_after_the_last_saved_row_is_foreign() {
+        let [own_id, other_id] = [Digest([1; 32]), Digest([2; 32])];
+        let rows = [SlotRow { outcome: RowOutcome::Proven, block_id: Some(own_id), ..SlotRow::default() }];
+        let evidence = EvidenceEnd { watermark: 0, saved_slot: Slot(1), has_violation: false };
+        let is_refused = |slot| {
+            let create_block = |(node, id)| StoredBlock { slot: Slot(slot), id, node: NodeId(node) };
+            find_foreign_block(&rows, evidence, &[(0, own_id), (1, other_id)].map(create_block)).is_some()
+        };
+        for slot in [1, 2] {
+            assert!(is_refused(slot), "two stores with different blocks of slot {slot} are accepted");
+        }
+    }
 }
