@@ -15,9 +15,10 @@ one after another. After a refusal both limits drop to a third, or one host. Oth
 A host answers the checker's reads only from its first epoch on. Without that, the audit read the refused copies in 1 of 20 runs, and availability stayed incomplete.
 
 **Test.** The three tests of `tests/cli/host_rejoin.rs`, which fail without the fix, and those of `rejoin_check.rs`. Both variants of the script pass.
+`rejoining_host_answers_the_audit_only_from_its_first_epoch_or_its_stop_on` covers the checker's reads, and fails without that part of the fix.
 
 **Cost.** A host without data waits for one request to each other host. If one host has a quorum of the validators, it cannot rejoin empty.
 
-**Limits.** Old copies are not refused on the wall clock, where a host may be down for any time, or if they lack at most about three slots. On the wall clock
+**Limits.** [Recent copies, and copies on the wall clock](bug-operator-hosts-rejoin-from-recent-copies.md) have their own entry. On the wall clock
 a host that has joined empty counts for the next one before its nodes are repaired. The coordinator records the stores of a refused old copy as lost, so
 the summary says that the fault model was exceeded although the hosts returned with their latest data.

@@ -38,6 +38,18 @@ fn spawn_host_in(workspace: &Workspace, index: usize, directory: &str) -> Proces
     spawn_logged(workspace, &arguments, &format!("host-{index}.txt"))
 }
 
+/// Copies `disks` to `old` while `hosts` are stopped, and returns the number of saved slots.
+fn copy_host_directories(workspace: &Workspace, hosts: &[Process]) -> u64 {
+    hosts.iter().for_each(|host| host.send_signal(Signal::SIGSTOP));
+    // A node may still remove a temporary file meanwhile.
+    wait_until("the directories are copied", || {
+        Command::new("cp").args(["-aT", "disks", "old"]).current_dir(workspace.get_path("")).status().unwrap().success()
+    });
+    let copied_slot_count = read_records(workspace).len() as u64;
+    hosts.iter().for_each(|host| host.send_signal(Signal::SIGCONT));
+    copied_slot_count
+}
+
 fn assert_records_are_kept(workspace: &Workspace, output: &Output, records: &[Value]) {
     let rows = workspace.assert_promises_hold_after_outage(output);
     for (record, row) in records.iter().zip(&rows) {
@@ -90,13 +102,7 @@ fn all_hosts_without_data_or_from_old_copies_wait_beside_a_running_coordinator()
     wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
     let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     workspace.wait_for_saved_slot(0, 1);
-    hosts.iter().for_each(|host| host.send_signal(Signal::SIGSTOP));
-    // A node may still remove a temporary file meanwhile.
-    wait_until("the directories are copied", || {
-        Command::new("cp").args(["-aT", "disks", "old"]).current_dir(workspace.get_path("")).status().unwrap().success()
-    });
-    let copied_slot_count = read_records(&workspace).len() as u64;
-    hosts.iter().for_each(|host| host.send_signal(Signal::SIGCONT));
+    let copied_slot_count = copy_host_directories(&workspace, &hosts);
     workspace.wait_for_saved_slot(0, copied_slot_count + 9);
     let records = read_records(&workspace);
     kill_hosts(&workspace, hosts);
@@ -124,4 +130,24 @@ fn host_that_returns_to_its_original_directory_has_lost_the_other_one() {
     kill_process(host);
     let _host = spawn_host(&workspace, 4);
     workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+}
+
+#[test]
+#[should_panic(expected = "a node has started")]
+fn quorum_of_old_copies_waits_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
+    let run = spawn_logged(&workspace, &format!("run small.toml --output out {options} --clock wall"), "run.txt");
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    workspace.wait_for_saved_slot(0, 1);
+    workspace.wait_for_saved_slot(0, copy_host_directories(&workspace, &hosts) + 5);
+    let (records, [_first_host, hosts @ ..]) = (read_records(&workspace), hosts);
+    kill_hosts(&workspace, hosts);
+
+    let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "old"));
+    wait_for_refusal(&workspace, "run.txt", "a quorum of the validators could lack data");
+    kill_hosts(&workspace, hosts);
+    let _hosts = [1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
 }

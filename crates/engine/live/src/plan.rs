@@ -328,6 +328,9 @@ pub struct HostState {
     pub unrepaired_nodes: BTreeSet<NodeId>,
     /// The bound in the directory of a process that joins a running protocol clock, until its first epoch starts.
     pub inherited_time_bound: Option<Nanos>,
+    /// Until then: the nodes whose stores in that directory lack a flush that the coordinator has seen. The coordinator sets it.
+    #[serde(skip)]
+    pub outdated_nodes: Vec<NodeId>,
     /// On the wall clock: the nodes that are stopped without a `pause` fault.
     pub stopped_nodes: Vec<NodeId>,
     /// On the wall clock: the start and the end of the latest stop of the agent itself, as by Ctrl-Z.
@@ -369,6 +372,7 @@ impl HostState {
             stopped_nodes,
             suspension,
             inherited_time_bound: None,
+            outdated_nodes: Vec::new(),
             ..self
         }
     }

@@ -13,6 +13,7 @@ use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
+use super::admitted_flushes::AdmittedFlushes;
 use super::cluster_client::ClusterClient;
 use super::exclusion::announce_exclusion;
 use super::flush_history::{FlushHistories, FlushHistory};
@@ -208,6 +209,7 @@ fn gather_events(
 ) {
     let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
     let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count());
+    let mut admitted_flushes = AdmittedFlushes::default();
     while !cluster_client.is_closed() && !cluster_client.is_excluded(host_index) {
         let is_full = |buffer: &HostBuffer| {
             buffer.queues.values().map(VecDeque::len).sum::<usize>() > max_entry_count
@@ -230,7 +232,8 @@ fn gather_events(
             Err(error) => cluster_client.get_contact(host_index).failure = Some((now, format!("{error:#}"))),
             Ok(None) => cluster_client.get_contact(host_index).record_answer(now),
             Ok(Some(_)) if cluster_client.is_excluded(host_index) => {}
-            Ok(Some(batch)) => {
+            Ok(Some(mut batch)) => {
+                admitted_flushes.mark_outdated_nodes(&mut batch.report.0, &batch.flush_positions);
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();

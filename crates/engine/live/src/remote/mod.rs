@@ -9,6 +9,7 @@
 //! Both services refuse a peer without the run's service key. Every host also serves the plan and the time,
 //! so a host can rejoin without the coordinator.
 
+mod admitted_flushes;
 mod bundle;
 mod cluster;
 mod cluster_client;

@@ -61,11 +61,12 @@ impl RejoinCheck {
 fn find_outdated_hosts(config: &Config, plan: &Plan, states: &[HostState], checked_time: Nanos) -> (Vec<usize>, usize) {
     let reported_times = plan.iter_remaining_hosts().map(|index| states[index].time);
     let time = reported_times.chain(plan.get_time()).fold(checked_time, Nanos::max);
-    let is_outdated = |&index: &usize| {
-        states[index].inherited_time_bound.is_some_and(|bound| is_time_bound_outdated(config, bound, time))
+    let list_outdated_nodes = |index: usize| match states[index].inherited_time_bound {
+        Some(bound) if is_time_bound_outdated(config, bound, time) => plan.list_host_nodes(config, index),
+        _ => states[index].outdated_nodes.clone(),
     };
-    let hosts = Vec::from_iter(plan.iter_remaining_hosts().filter(is_outdated));
-    let outdated_nodes = hosts.iter().flat_map(|&index| plan.list_host_nodes(config, index));
+    let hosts = Vec::from_iter(plan.iter_remaining_hosts().filter(|&index| !list_outdated_nodes(index).is_empty()));
+    let outdated_nodes = hosts.iter().copied().flat_map(list_outdated_nodes);
     let unrepaired_nodes = plan.iter_remaining_hosts().flat_map(|index| states[index].unrepaired_nodes.iter().copied());
     let validators: Bitmap = outdated_nodes.chain(unrepaired_nodes).filter(|&node| config.is_validator(node)).collect();
     (hosts, validators.len())
@@ -110,6 +111,22 @@ mod tests {
             }
             let checked_time = config.get_slot_start(Slot(checked_slot));
             assert_eq!(find_outdated_hosts(&config, &plan, &states, checked_time), expected, "{bound_slots:?}");
+        }
+    }
+
+    #[test]
+    fn recent_copies_are_refused_only_if_a_quorum_lacks_reported_flushes() {
+        let (config, plan) = (Config::new_uniform(4, 1), Plan { hosts: vec![String::new(); 4], ..Plan::default() });
+        let bound = config.get_slot_start(Slot(18)) - 1;
+        for (outdated_count, expected) in [(0, false), (2, false), (3, true)] {
+            let mut states =
+                vec![HostState { time: bound, inherited_time_bound: Some(bound), ..HostState::default() }; 4];
+            for (state, node) in states[..outdated_count].iter_mut().zip(0..) {
+                state.outdated_nodes.push(NodeId(node));
+            }
+            let (hosts, count) = find_outdated_hosts(&config, &plan, &states, config.get_slot_start(Slot(20)));
+            let is_refused = check_missing_data(&config, count, hosts.len(), false).is_err();
+            assert_eq!(is_refused, expected, "{outdated_count} outdated stores");
         }
     }
 }
