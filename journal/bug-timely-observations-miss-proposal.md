@@ -16,4 +16,8 @@
 **Cost.** One more request for observations in such a slot. If the prevote round is shorter than the delay bound, more proposers wait for a quarter of it.
 
 **Still open.** Seed 320000624 fails with and without these fixes. Its proposer requests the observations as soon as `late` evidence forms, and `timely` evidence follows 0.3 ms after the wait has ended.
-We did not try a longer wait, which would take time from the prevote round. `timely_evidence_after_the_wait_makes_no_honest_block_a_noop` is expected to fail.
+`timely_evidence_after_the_wait_makes_no_honest_block_a_noop` is expected to fail.
+Seed 110164455 is the same kind under `committee`: in its shrunk case, `timely` evidence forms 4.1 ms after the proposal. `committee_evidence_after_the_wait_makes_no_honest_block_a_noop` is expected to fail.
+
+**Attempt.** We set the first A4 timeout to a third of the prevote deadline instead of a quarter. Seeds 320000624 and 110164455 passed, as did 6,000 seeds and the tests of fuzz, gossip, faults and virtual.
+We did not keep it, because two hops of a third each would leave no time for processing. Rule A4 and the manual's figures also depend on the quarter.

@@ -27,3 +27,24 @@ fn withheld_proof_costs_no_slot_beside_false_observers_and_a_slow_validator() {
 fn timely_evidence_after_the_wait_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait.toml")).unwrap();
 }
+
+/// See journal/bug-timely-observations-miss-proposal.md.
+#[test]
+#[should_panic(expected = "LostSlot { slot: 13")]
+fn committee_evidence_after_the_wait_makes_no_honest_block_a_noop() {
+    slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait-committee.toml")).unwrap();
+}
+
+/// See journal/bug-late-proposer-lacks-shard.md.
+#[test]
+#[should_panic(expected = "Stall { slot: 18")]
+fn withheld_payload_empties_no_slot_of_a_late_proposer() {
+    slotsim_fuzz::check_case(include_str!("late-proposer-lacks-shard.toml")).unwrap();
+}
+
+/// See journal/bug-slow-candidate-blocks-takeover.md.
+#[test]
+#[should_panic(expected = "Stall { slot: 25")]
+fn heartbeat_of_a_slow_candidate_empties_no_slot_of_another_proposer() {
+    slotsim_fuzz::check_case(include_str!("slow-candidate-blocks-takeover.toml")).unwrap();
+}
