@@ -322,3 +322,18 @@ fn pause_of_all_validators_costs_no_further_slot_and_proves_no_late_proof_under_
         }
     }
 }
+
+/// The roots of the stripes are down, and builder 0 loses its subscribers. Only its next payload needs a repair.
+#[test]
+fn subscriptions_return_to_a_restarted_builder_after_one_payload() {
+    let rows = run_scenario(
+        "seed = 70\nslots = 32\nvalidators.count = 40\nbuilders.count = 4\npayload.size = '2MB'
+         faults = [
+             { kind = 'delay', amount = '100ms' },
+             { kind = 'crash', slots = '1-32', validators = 'fastest:12' },
+             { kind = 'crash', slots = '17', builders = '0-0', offset = '80%' },
+         ]",
+    );
+    let outcomes: Vec<_> = rows[17..].iter().filter(|row| row.builder == Some(0)).map(|row| row.outcome).collect();
+    assert_eq!(outcomes[1..], [RowOutcome::Proven; 3]);
+}

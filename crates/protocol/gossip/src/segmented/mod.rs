@@ -232,6 +232,9 @@ impl Strategy for Segmented {
                     // One builder that withholds its payload must not end a subscription that serves every builder's.
                     if has_publisher_chunk || !self.subscriptions.has_confirmed_publisher(stripe) {
                         self.subscriptions.replace(context, stripe, source);
+                    } else if let Some(builder) = *builder {
+                        // A restart may have erased the subscription at this builder.
+                        subscriptions::send_to_source(context, builder, GossipMessage::Subscribe(stripe as u8));
                     }
                 } else if has_publisher_chunk {
                     self.subscriptions.confirm_publisher(stripe);

@@ -110,7 +110,7 @@ impl Subscriptions {
 }
 
 /// Sends `message` to `source`, or to every other builder if `source` is [`PUBLISHER`].
-fn send_to_source(context: &mut Context, source: NodeId, message: GossipMessage) {
+pub(super) fn send_to_source(context: &mut Context, source: NodeId, message: GossipMessage) {
     if source != PUBLISHER {
         return context.send(source, Message::Gossip(message));
     }
