@@ -207,14 +207,15 @@ impl SnapshotCustodian {
         self.held_shards.iter().map(|held| held.snapshot).find(|snapshot| snapshot.slot == slot)
     }
 
-    /// C2: starts the download of the latest snapshot in the validator's slot of the window, or continues a download.
+    /// C2: starts the download of the latest snapshot whose window has reached the validator's slot, or continues a
+    /// download. After a stall, two windows can overlap.
     fn advance_download(&mut self, context: &mut Context) {
         let (config, node) = (context.config, context.node);
+        let window_offset = u64::from(node.0 / config.builder_count) % config.get_snapshot_window();
         if self.download.is_none()
-            && let Some(Certification { block, .. }) = self.certifications.last()
+            && let Some(Certification { block, .. }) =
+                self.certifications.iter().rfind(|open| context.get_slot() >= open.block.slot + window_offset)
             && self.find_held_snapshot(block.slot).is_none()
-            && context.get_slot()
-                >= block.slot + u64::from(node.0 / config.builder_count) % config.get_snapshot_window()
         {
             self.download = Some((block.slot, Box::new(StateDownload::new(block.pre_state))));
         }
