@@ -110,8 +110,10 @@ impl Checker {
     /// Returns `cause`, unless the proposer of `slot` was absent or has refuted it; `None` if the row is final.
     fn include_proposer(&self, slot: Slot, cause: StallCause) -> Option<StallCause> {
         let activity = self.activities.get(&slot)?;
-        // A late proposer's block can follow the end of its slot.
-        let has_late_block = cause == StallCause::NoBlock && activity.find_main_block(None).is_some();
+        // A block can follow the end of its slot, if its proposer is late or the clocks step back.
+        let has_late_block =
+            matches!(cause, StallCause::NoBlock | StallCause::BuildersDown | StallCause::BuildersWithoutState)
+                && activity.find_main_block(None).is_some();
         let cause = if has_late_block { StallCause::NoQuorum } else { cause };
         let absence = self.find_proposer_absence(slot, activity);
         Some(if absence.is_some() { cause.min(StallCause::ProposersDown) } else { cause })
