@@ -11,5 +11,4 @@ it never removes a row. Final rows that lack the number or label of the others a
 
 **Test.** `row_with_a_statistic_of_other_rows_is_refused` and `label_that_only_resembles_a_statistic_is_data` fail without the fix.
 
-**Cost.** A real block `max` that repeats the largest time and size of the others is refused. A footer that is out of date, or is labelled in another language below text labels, is still a block.
-It cannot be told from a block with that name, such as one for a processor `M3 Max`. `footer_with_outdated_numbers_is_no_block` is expected to fail.
+**Cost.** A real block `max` that repeats the largest time and size of the others is refused. [A later fix](bug-results-footers-read-as-data.md) covers outdated numbers and other languages.

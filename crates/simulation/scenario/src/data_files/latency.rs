@@ -1,5 +1,6 @@
 //! `network.latency_file`: round-trip times in milliseconds, as a matrix or as a list of pairs.
 
+use super::labels::{is_statistic_name, strip_numbers};
 use super::numbers::NumberFormat;
 use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels};
 use super::{DataError, DataResult};
@@ -18,6 +19,9 @@ const PAIR_COLUMNS: [&str; 3] = ["source", "destination", "round_trip_ms"];
 
 /// The spellings of a missing measurement, in lowercase.
 const MISSING_VALUES: [&str; 9] = ["", "-", "\u{2013}", "\u{2014}", "na", "n/a", "#n/a", "nan", "null"];
+
+/// These name kinds of blocks in a workload, but no region.
+const EXTREME_LABELS: [&str; 6] = ["best", "worst", "fastest", "slowest", "lowest", "highest"];
 
 /// The measurements of a file. Region names ignore case.
 #[derive(Default)]
@@ -94,6 +98,9 @@ fn read_pairs(table: &Table, are_regions_listed: bool) -> DataResult<Measurement
         let pair = (measurements.add_region(row, source_column)?, measurements.add_region(row, destination_column)?);
         measurements.add_time(pair, row.line, read_time(table, format, row, time_column)?);
     }
+    if !are_regions_listed {
+        measurements.refuse_statistic_regions(&rows, &[source_column, destination_column])?;
+    }
     Ok(measurements)
 }
 
@@ -139,6 +146,9 @@ fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measuremen
         let remedy = "remove it, add a column for it, or list the regions to use in `network.regions`";
         let message = format!("no column has the name of the row `{}`; {remedy}", row.get_cell(0));
         return Err(DataError::new(row.line, message));
+    }
+    if !are_regions_listed {
+        measurements.refuse_statistic_regions(&rows, &[0])?;
     }
     Ok(measurements)
 }
@@ -189,6 +199,35 @@ impl Measurements {
     fn has_both_directions(&self) -> bool {
         let is_measured = |pair| self.times.get(&pair).is_some_and(|times| times.iter().any(|&time| time > 0));
         self.times.keys().any(|&(from, to)| from != to && is_measured((from, to)) && is_measured((to, from)))
+    }
+
+    /// Returns an error if a region in `columns` has a statistic's name, and is not one of a series such as `P4`, `P5`.
+    fn refuse_statistic_regions(&self, rows: &[Row], columns: &[usize]) -> DataResult<()> {
+        let is_statistic = |name: &&String| is_statistic_name(name) || EXTREME_LABELS.contains(&name.as_str());
+        let (mut names, other_names): (HashSet<_>, HashSet<_>) = self.regions.keys().partition(is_statistic);
+        let series: HashSet<String> = other_names.iter().map(|name| strip_numbers(name)).collect();
+        names.retain(|name| !series.is_empty() && !series.contains(&strip_numbers(name)));
+        // `min` also abbreviates cities. A row of minima has the shortest time between any two regions.
+        names.retain(|name| *name != "min" || self.has_shortest_time(self.regions[*name].0));
+        if names.is_empty() {
+            return Ok(());
+        }
+        let mut cells = rows.iter().flat_map(|row| columns.iter().map(move |&column| (row, read_name(row, column))));
+        cells.find(|(_, name)| names.contains(&fold_name(name))).map_or(Ok(()), |(row, name)| {
+            let remedy = "delete its times, or list the regions to use in `network.regions`";
+            Err(DataError::new(row.line, format!("`{name}` may label an aggregate of other regions; {remedy}")))
+        })
+    }
+
+    /// Returns whether no two other regions have a shorter time above zero than `region` has to one of them.
+    fn has_shortest_time(&self, region: usize) -> bool {
+        let pairs = self.times.iter().filter(|((from, to), _)| from != to);
+        let times = pairs
+            .flat_map(|(&(from, to), times)| times.iter().map(move |&time| (time, from != region && to != region)));
+        times
+            .filter(|&(time, is_other_pair)| time > 0 || !is_other_pair)
+            .min()
+            .is_some_and(|(_, is_other_pair)| !is_other_pair)
     }
 
     fn find_region(&self, name: &str) -> DataResult<usize> {

@@ -1,6 +1,7 @@
 //! Reads the CSV files that a scenario names, and replaces each name by the file's data. A resolved scenario therefore
 //! needs no other file, on any host (journal/data-files.md).
 
+mod labels;
 mod latency;
 mod numbers;
 mod statistics;

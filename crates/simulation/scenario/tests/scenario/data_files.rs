@@ -422,7 +422,7 @@ fn row_with_a_statistic_of_other_rows_is_refused() {
 fn label_that_only_resembles_a_statistic_is_data() {
     for rows in [
         "min,1,10\ntypical,2,20\nmax,3,30",
-        "small,1,10\nmedium,2,20\nmax,3,30",
+        "small,1,10\nmedium,2,20\nmax gas,3,30",
         "M3,9,10\nM3,8,20\nM3 Max,5,30",
         "p50,1,10\np90,2,20\np99,3,30",
         "1,5,10\n2,6,20\nsynthetic,90,30",
@@ -492,12 +492,110 @@ fn table_option_that_the_rows_replace_is_refused() {
     load_with_file(WORKLOAD, BLOCKS, &["payload={max_size='3MB'}"]).unwrap();
 }
 
-/// Open: journal/bug-results-subtotal-rows-simulated.md
 #[test]
-#[should_panic(expected = "the footer is a block")]
 fn footer_with_outdated_numbers_is_no_block() {
     let contents = "name,proving_ms,payload_bytes\na,5,10\nb,6,20\nc,7,30\nMax,9,40";
     if let Ok(scenario) = load_with_file(WORKLOAD, contents, &[]) {
         assert!(list_blocks(&scenario, 4).iter().all(|block| block.1 != 40), "the footer is a block");
+    }
+}
+
+/// Returns a workload file with a block for each of `labels`, followed by `footer`. Its sizes are 10, 70, 20 and 50.
+fn create_labelled_file(labels: [&str; 4], footer: &str) -> String {
+    let rows =
+        labels.iter().zip(["500,10", "900,70", "600,20", "700,50"]).map(|(label, row)| format!("{label},{row}\n"));
+    format!("name,proving_ms,payload_bytes\n{}{footer}", String::from_iter(rows))
+}
+
+#[test]
+fn footer_with_the_name_of_a_statistic_is_refused_whatever_its_numbers() {
+    let names = "95th percentile|95%|99.9 %|p95|P99.9|SD|Std. Dev.|STDEV.S|Variance|Q1|1st Qu.|Upper quartile|IQR|\
+                 Max|max|Max (ms)|Overall max|Count|Summe|Écart type|Итого|平均";
+    for labels in
+        [["1", "2", "3", "4"], ["a", "b", "c", "d"], ["M3", "M3 Max", "M3", "M3 Max"], ["0x1f", "ab", "3c", "d"]]
+    {
+        for name in names.split('|') {
+            for next_row in ["", "Target,1,1", "5,1,1"] {
+                let contents = create_labelled_file(labels, &format!("{name},333,33\n{next_row}"));
+                assert_refused(WORKLOAD, contents, &format!("line 6: `{name}` may label an aggregate"));
+            }
+        }
+    }
+    for (contents, expected) in [
+        ("proving_ms,payload_bytes,note\n5,10\n6,20,slow\n1,7,SD\n5,12,Q1", "line 4: `SD`"),
+        ("block,proving_ms,payload_bytes\nSD,1,7\n1,5,10\n2,6,20", "line 2: `SD`"),
+        ("block,proving_ms,payload_bytes\n1,5,10\n2,6,20\n0.95,6,19", "line 4: `0.95`"),
+        ("block,proving_ms,payload_bytes\n1,5,10\n2,6,20\n60%,6,16", "line 4: `60%`"),
+        ("name,proving_ms,payload_bytes\na,5,10\na,6,20\np95,6,19\nb,7,10\nb,9,20\np95,9,19", "line 4: `p95`"),
+        ("name,proving_ms,payload_bytes\na,5,10\na,6,20\na StdDev,1,7\nb,7,10", "line 4: `a StdDev`"),
+        ("name,proving_ms,payload_bytes\nsmall,1,10\nmedium,2,20\nmax,3,30", "line 4: `max`"),
+    ] {
+        assert_refused(WORKLOAD, contents, expected);
+    }
+}
+
+#[test]
+fn footer_with_a_statistic_of_all_rows_is_refused_below_any_labels() {
+    for labels in [["a", "b", "c", "d"], ["M3", "M3 Max", "M3", "M3 Max"], ["M1 Max", "M2 Max", "M3 Max", "M4 Max"]] {
+        for (footer, expected) in [
+            ("Max of both runs,900,70", "line 6: `Max of both runs`"),
+            ("Yhteensä,2700,150", "line 6: `Yhteensä`"),
+            ("Suurin,900,70\nKeskiarvo,675,38", "line 7: `Keskiarvo`"),
+        ] {
+            assert_refused(WORKLOAD, create_labelled_file(labels, footer), expected);
+        }
+    }
+    let contents = create_labelled_file(["M3", "M3", "M3 Max", "M3 Max"], "M3 Max Sum,1300,70\nM4,1,1\nM4,2,2");
+    assert_refused(WORKLOAD, contents, "line 6: `M3 Max Sum`");
+}
+
+#[test]
+fn series_and_categories_with_the_name_of_a_statistic_are_data() {
+    for labels in [
+        ["P3", "P4", "P5", "P6"],
+        ["T4", "P40", "P100", "M3 Max"],
+        ["Q1", "Q2", "Q3", "Q4"],
+        ["Q4", "Q1", "Q2", "Q3"],
+        ["0%", "25%", "50%", "95%"],
+        ["25%", "50%", "75%", "100%"],
+        ["0", "0.25", "0.5", "0.95"],
+        ["2", "1", "0.9", "0.5"],
+        ["default", "max", "default", "max"],
+        ["default", "default", "max", "max"],
+        ["M1 Max", "M2 Max", "M3 Max", "M4 Max"],
+        ["1", "2", "3 (reorg)", "4b"],
+        ["transfers", "swaps", "social media", "high variance"],
+    ] {
+        let contents = create_labelled_file(labels, "");
+        assert_sizes(&contents, &[10, 70, 20, 50]);
+        assert_sizes(&String::from_iter(contents.lines().map(|line| format!("7,{line}\n"))), &[10, 70, 20, 50]);
+    }
+    assert_sizes("name,proving_ms,payload_bytes\na,5,10\nb,5,10\nc,5,10\nd,5,10", &[10; 4]);
+}
+
+#[test]
+fn region_with_the_name_of_a_statistic_is_refused_unless_regions_are_listed() {
+    let text = format!("{LATENCY}network.regions = [{{ name = 'a', share = 1 }}, {{ name = 'b', share = 1 }}]");
+    let load_network = |text, contents: &str| describe_network(&load_with_file(text, contents, &[]).unwrap());
+    for (name, time) in [("Max", 90), ("Max", 70), ("Min", 4), ("Max RTT", 90), ("SD", 61), ("p95", 86), ("Worst", 90)]
+    {
+        for contents in [
+            format!(",a,b,{name}\na,4,90,{time}\nb,90,4,{time}\n{name},{time},{time},"),
+            format!("source,destination,round_trip_ms\na,a,4\na,b,90\na,{name},{time}\nb,a,90\nb,b,4\nb,{name},{time}"),
+        ] {
+            assert_refused(LATENCY, &contents, &format!("line 4: `{name}` may label an aggregate"));
+            assert_eq!(load_network(&text, &contents), load_network(LATENCY, ",a,b\na,4,90\nb,90,4"));
+        }
+    }
+    assert_eq!(load_network(LATENCY, ",P4,P5\nP4,4,90\nP5,90,4")[..2], ["P4=1", "P5=1"]);
+}
+
+/// Open: journal/bug-results-footers-read-as-data.md
+#[test]
+#[should_panic(expected = "the footer is a block")]
+fn footer_with_an_unknown_label_and_outdated_numbers_is_no_block() {
+    if let Ok(scenario) = load_with_file(WORKLOAD, create_labelled_file(["a", "b", "c", "d"], "Keskiarvo,650,33"), &[])
+    {
+        assert!(list_blocks(&scenario, 5).iter().all(|block| block.1 != 33), "the footer is a block");
     }
 }
