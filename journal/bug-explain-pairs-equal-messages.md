@@ -16,5 +16,4 @@ retries that began before the selected slots alternate with their receipts, so e
 
 **Cost.** Messages that repeat, such as relay acknowledgements, are listed with one time instead of two.
 
-**Limit.** If the only copy in the selected slots never arrives in them, and one from before them does, the two are still paired. The selection starts
-one slot before the explained one, so this cannot affect that slot's bids, block, payload or proof.
+[A later fix](bug-explain-pairs-untraced-send.md) covers copies from outside the selected slots.

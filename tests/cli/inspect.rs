@@ -143,6 +143,15 @@ fn diff_and_explain_use_the_data_file_that_each_run_had() {
     assert_texts(&workspace, "explain b --slot 2", &["2 proof overdue builder"]);
 }
 
+/// Returns the transit time in a line of the listing of validator 0, if it has a message between two nodes.
+fn parse_transit_time(line: &str) -> Option<f64> {
+    let cells: Vec<&str> = line.split_whitespace().collect();
+    let is_loopback = cells.ends_with(&["validator", "0", "validator", "0"]);
+    let [sent_ms, received_ms] = [0, 1].map(|index| cells.get(index)?.parse::<f64>().ok());
+    let is_message = cells.iter().filter(|cell| ["validator", "builder"].contains(cell)).count() == 2;
+    (is_message && !is_loopback).then_some(received_ms? - sent_ms?)
+}
+
 #[test]
 fn explain_shows_no_transit_time_below_the_delay_of_repeated_messages() {
     let workspace = Workspace::new(30, "faults = [{ kind = 'delay', amount = '1200ms', slots = '1-20' }]");
@@ -150,14 +159,25 @@ fn explain_shows_no_transit_time_below_the_delay_of_repeated_messages() {
     let output = workspace.execute("explain out --slot 10 --node 0");
     assert_output(&output, 0, "");
     let text = get_text(&output);
-    let parse_transit_time = |line: &str| {
-        let cells: Vec<&str> = line.split_whitespace().collect();
-        let is_loopback = cells.ends_with(&["validator", "0", "validator", "0"]);
-        let [sent_ms, received_ms] = [0, 1].map(|index| cells.get(index)?.parse::<f64>().ok());
-        let is_message = cells.iter().filter(|cell| ["validator", "builder"].contains(cell)).count() == 2;
-        (is_message && !is_loopback).then_some(received_ms? - sent_ms?)
-    };
     let listing = text.split_once("Messages and events of").unwrap().1;
     let transit_times: Vec<f64> = listing.lines().filter_map(parse_transit_time).collect();
     assert!(!transit_times.is_empty() && transit_times.iter().all(|&time_ms| time_ms >= 1200.0), "{listing}");
+}
+
+#[test]
+fn explain_pairs_no_receipt_of_a_message_from_before_its_slots() {
+    let workspace = Workspace::new(24, "");
+    let scenario = "slots = 24\nvalidators.count = 10\nbuilders.count = 2\n\
+                    faults = [{ kind = 'delay', amount = '3700ms', slots = '1-20' }]";
+    fs::write(workspace.get_path("delay.toml"), scenario).unwrap();
+    assert_output(&workspace.execute("run delay.toml --output out --engine virtual"), 0, "");
+    for slot in 5..=8 {
+        let output = workspace.execute(&format!("explain out --slot {slot} --node 0"));
+        assert_output(&output, 0, "");
+        let text = get_text(&output);
+        let listing = text.split_once("Messages and events of").unwrap().1;
+        assert!(listing.contains("observation (late)"), "{listing}");
+        // The delay exceeds the three listed slots, so no message has both of its ends in them.
+        assert_eq!(listing.lines().find_map(parse_transit_time), None, "{listing}");
+    }
 }

@@ -86,7 +86,7 @@ impl Run {
 }
 
 /// Returns what `slotsim fault` changed in the run in `directory`. It needs no live engine in the build.
-fn read_fault_commands(directory: &Path) -> Result<Value> {
+pub(crate) fn read_fault_commands(directory: &Path) -> Result<Value> {
     let path = directory.join("plan.json");
     let read_plan = || -> Result<Value> { Ok(serde_json::from_slice(&std::fs::read(&path)?)?) };
     let plan = path.exists().then(read_plan).transpose().with_context(|| path.display().to_string())?;

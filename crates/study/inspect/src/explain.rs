@@ -1,10 +1,10 @@
 //! `explain`: finds the row and the trace of one slot.
 
-use crate::{replay::replay_until, text, timeline::TimelineBuilder, trace::Trace};
+use crate::{diff::read_fault_commands, replay::replay_until, text, timeline::TimelineBuilder, trace::Trace};
 use anyhow::{Context, Result, ensure};
 use slotsim_results::{RunDirectory, SlotRow, TRACE_FILE};
-use slotsim_scenario::{Scenario, TraceFilter};
-use slotsim_types::{Config, MILLISECOND, NodeId};
+use slotsim_scenario::{FaultCommand, FaultKind, Scenario, TraceFilter};
+use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, Slot};
 use slotsim_virtual::RunOptions;
 
 /// A row counts arrivals for this many slots after its slot is saved.
@@ -78,21 +78,44 @@ impl SlotQuery {
         [self.row.slot - 1, self.row.slot, next_slot - 1, next_slot]
     }
 
-    fn read_trace(&self, directory: &std::path::Path) -> Result<Trace> {
+    /// Returns the most by which `clock-offset` faults put a clock ahead until the last listed slot has ended.
+    fn find_max_clock_offset(&self) -> Result<Nanos> {
+        let commands: Option<Vec<FaultCommand>> =
+            serde_json::from_value(read_fault_commands(self.directory.get_path())?)?;
+        let mut schedule = self.scenario.get_fault_schedule().clone();
+        for command in commands.iter().flatten() {
+            schedule = schedule.apply_command(command)?.into();
+        }
+        if !schedule.has_fault(FaultKind::ClockOffset) {
+            return Ok(0);
+        }
+        let [.., last_slot] = self.list_slots();
+        let times = schedule.iter_change_times(0..self.config.get_slot_start(Slot(last_slot + 1)));
+        let iter_nodes = || self.config.iter_validators().chain(self.config.iter_builders());
+        let samples = times.flat_map(|time| iter_nodes().map(move |node| (node, time)));
+        Ok(samples.map(|(node, time)| schedule.get_local_faults(node, time).clock_offset).fold(0, Nanos::max))
+    }
+
+    /// Reads the listed slots of the trace in `directory`, which was written with `filter`.
+    fn read_trace(&self, directory: &std::path::Path, filter: &TraceFilter) -> Result<Trace> {
         let (slot_ms, slots) = (self.config.timing.slot_duration as f64 / MILLISECOND as f64, self.list_slots());
         let is_selected = |time_ms: f64| slots.contains(&((time_ms / slot_ms) as u64));
-        Trace::read(&directory.join(TRACE_FILE), self.row.slot as f64 * slot_ms, is_selected)
+        let mut trace = Trace::read(&directory.join(TRACE_FILE), self.row.slot as f64 * slot_ms, is_selected)?;
+        let is_traced = |slot| slots.contains(&slot) && filter.slots.contains(slot);
+        trace.mark_untraced_sends(&self.config, Slot(self.row.slot), self.find_max_clock_offset()?, is_traced);
+        Ok(trace)
     }
 
     fn read_recorded_trace(&self) -> Result<Trace> {
-        let is_traced = self.scenario.get_trace_filter().is_some_and(|filter| filter.slots.contains(self.row.slot));
+        let filter = self.scenario.get_trace_filter().filter(|filter| filter.slots.contains(self.row.slot));
         let [first_slot, .., last_slot] = self.list_slots().map(|slot| slot.clamp(1, self.scenario.get_slot_count()));
-        ensure!(
-            is_traced,
-            "a live run cannot be replayed, and this one did not trace the slot; run its scenario with \
-             --set trace.slots={first_slot}-{last_slot}, or with --engine virtual"
-        );
-        self.read_trace(self.directory.get_path())
+        let filter = filter.with_context(|| {
+            format!(
+                "a live run cannot be replayed, and this one did not trace the slot; run its scenario with \
+                 --set trace.slots={first_slot}-{last_slot}, or with --engine virtual"
+            )
+        })?;
+        self.read_trace(self.directory.get_path(), filter)
     }
 
     fn replay_slots(&self, options: RunOptions) -> Result<Trace> {
@@ -102,7 +125,12 @@ impl SlotQuery {
         };
         let last_slot = self.row.saved_in_slot.map_or(u64::MAX, |slot| slot + ROW_DELAY_SLOTS);
         let replay_directory = tempfile::tempdir().context("cannot create a temporary directory for the replay")?;
-        let rows = replay_until(&self.scenario.with_trace_filter(filter), last_slot, replay_directory.path(), options)?;
+        let rows = replay_until(
+            &self.scenario.with_trace_filter(filter.clone()),
+            last_slot,
+            replay_directory.path(),
+            options,
+        )?;
         // Later versions derive other columns differently, and some depend on saves after `last_slot`.
         let get_history = |row: &SlotRow| {
             let counts = [row.timely_count, row.prevote_count, row.vote_count];
@@ -115,7 +143,7 @@ impl SlotQuery {
              made the run, or run its scenario again",
             self.row.slot
         );
-        self.read_trace(replay_directory.path())
+        self.read_trace(replay_directory.path(), &filter)
     }
 }
 

@@ -53,6 +53,8 @@ struct Item {
     end_ms: Option<f64>,
     /// See `Transmission::is_ambiguous`.
     is_ambiguous: bool,
+    /// See `Transmission::may_have_untraced_send`.
+    may_have_untraced_send: bool,
 }
 
 pub struct TimelineBuilder<'a> {
@@ -87,7 +89,7 @@ impl TimelineBuilder<'_> {
             });
         }
         listings.retain(|listing| !listing.steps.is_empty());
-        let mut steps: Vec<Step> = groups.values().map(|items| self.create_step(items)).collect();
+        let mut steps: Vec<Step> = groups.values().map(|items| self.create_group_step(items)).collect();
         let get_time = |step: &Step| step.start_ms.or(step.median_ms).unwrap_or(0.0);
         steps.sort_by(|left, right| get_time(left).total_cmp(&get_time(right)));
         Timeline { steps, listings }
@@ -155,11 +157,19 @@ impl TimelineBuilder<'_> {
     /// Of an ambiguous pair of times, keeps the send time if `is_sender_listed`, and otherwise the receipt time.
     fn create_listed_step(&self, item: &Item, is_sender_listed: bool) -> Step {
         let step = self.create_step(&[item]);
-        match item.start_ms.and(item.end_ms).filter(|_| item.is_ambiguous) {
+        match item.start_ms.and(item.end_ms).filter(|_| item.is_ambiguous || item.may_have_untraced_send) {
             None => step,
             Some(_) if is_sender_listed => Step { median_ms: None, end_ms: None, ..step },
             Some(_) => Step { start_ms: None, ..step },
         }
+    }
+
+    /// Omits the first send if every receipt may be of an earlier one.
+    fn create_group_step(&self, items: &[&Item]) -> Step {
+        let step = self.create_step(items);
+        let mut receipts = items.iter().filter(|item| item.end_ms.is_some());
+        let is_start_unknown = step.end_ms.is_some() && receipts.all(|item| item.may_have_untraced_send);
+        Step { start_ms: step.start_ms.filter(|_| !is_start_unknown), ..step }
     }
 
     fn create_step(&self, items: &[&Item]) -> Step {
@@ -201,7 +211,7 @@ fn describe_node(config: &Config, node: NodeId) -> String {
 
 impl Item {
     fn from_transmission(
-        Transmission { from, to, message, sent_ms, received_ms, is_ambiguous }: &Transmission,
+        Transmission { from, to, message, sent_ms, received_ms, is_ambiguous, may_have_untraced_send }: &Transmission,
     ) -> Item {
         let detail = match (message.view, message.bid_value) {
             (None, _) => "",
@@ -219,6 +229,7 @@ impl Item {
             start_ms: *sent_ms,
             end_ms: *received_ms,
             is_ambiguous: *is_ambiguous,
+            may_have_untraced_send: *may_have_untraced_send,
         }
     }
 
@@ -245,6 +256,101 @@ impl Item {
             start_ms: Some(*time_ms),
             end_ms: Some(*time_ms),
             is_ambiguous: false,
+            may_have_untraced_send: false,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::{MILLISECOND, Nanos};
+
+    const SLOT_MS: i64 = 1200;
+    /// Slot 6 is explained, and slot 10 has its successor.
+    const TRACED_SLOTS: [u64; 4] = [5, 6, 9, 10];
+    const PROOF: &str = r#""kind":"proof","slot":6"#;
+
+    /// Builds the timeline of `copies` of `message` from node 0 to node 1. Each has its send time and its receipt time.
+    fn build_timeline(message: &str, copies: &[(i64, Option<i64>)], node: u32, max_clock_offset: Nanos) -> Timeline {
+        let sends = copies.iter().map(|copy| (copy.0, r#""node":0,"event":"message_sent","to":1"#));
+        let receipts =
+            copies.iter().filter_map(|copy| Some((copy.1?, r#""node":1,"event":"message_received","from":0"#)));
+        let mut events = Vec::from_iter(sends.chain(receipts));
+        events.sort();
+        let format_line = |(time_ms, fields): (i64, &str)| {
+            format!(r#"{{"time_ms":{},{fields},{message},"byte_count":9}}"#, time_ms + 6 * SLOT_MS) + "\n"
+        };
+        let text: String = events.into_iter().map(format_line).collect();
+        let is_selected = |time_ms: f64| TRACED_SLOTS.contains(&(time_ms as u64 / SLOT_MS as u64));
+        let mut trace = Trace::parse(text.as_bytes(), (6 * SLOT_MS) as f64, is_selected).unwrap();
+        let (config, row) = (Config::new_uniform(4, 1), SlotRow { slot: 6, ..SlotRow::default() });
+        trace.mark_untraced_sends(&config, Slot(6), max_clock_offset, |slot| TRACED_SLOTS.contains(&slot));
+        TimelineBuilder { config: &config, trace: &trace, row: &row, successor_slot: None }
+            .build_timeline(Some(NodeId(node)))
+    }
+
+    /// Returns the two times of each listed message that has both.
+    fn list_pairs(timeline: &Timeline) -> Vec<(i64, Option<i64>)> {
+        let steps = timeline.listings.iter().flat_map(|listing| &listing.steps);
+        steps.filter_map(|step| Some((step.start_ms? as i64, Some(step.end_ms? as i64)))).collect()
+    }
+
+    #[test]
+    fn equal_messages_in_flight_keep_their_transit_times() {
+        for node in [0, 1] {
+            let timeline = build_timeline(PROOF, &[(0, Some(100)), (99, Some(199))], node, 0);
+            let is_exact = |&(sent_ms, received_ms): &(i64, Option<i64>)| received_ms == Some(sent_ms + 100);
+            assert!(list_pairs(&timeline).iter().all(is_exact), "a receipt has the send time of another copy");
+            let steps = &timeline.listings.last().unwrap().steps;
+            let times = Vec::from_iter(steps.iter().map(|step| if node == 0 { step.start_ms } else { step.end_ms }));
+            assert_eq!(times, [[0.0, 99.0], [100.0, 199.0]][node as usize].map(Some));
+        }
+    }
+
+    #[test]
+    fn every_listed_pair_of_times_belongs_to_one_copy() {
+        let transit_times = [None, Some(7), Some(130), Some(1300), Some(3700)];
+        for (message, first_send_ms, max_clock_offset) in [
+            (PROOF, 0, 0),
+            (PROOF, -2400, 2400 * MILLISECOND),
+            (r#""kind":"proof","slot":5"#, -1200, 0),
+            (r#""kind":"observation","slot":0"#, -6000, 0),
+            (r#""kind":"relay_acknowledgement""#, -6000, 0),
+        ] {
+            let send_times = (first_send_ms..6000).step_by(600);
+            let copies =
+                send_times.flat_map(|sent_ms| transit_times.map(|time| (sent_ms, time.map(|time| sent_ms + time))));
+            let copies = Vec::from_iter(copies);
+            for (index, &first) in copies.iter().enumerate() {
+                for (&second, node) in copies[index..].iter().flat_map(|second| [(second, 0), (second, 1)]) {
+                    let pairs = list_pairs(&build_timeline(message, &[first, second], node, max_clock_offset));
+                    let is_exact = pairs.iter().all(|pair| [first, second].contains(pair));
+                    assert!(is_exact, "{message}: {first:?} and {second:?} are listed as {pairs:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn single_message_keeps_both_times_if_its_whole_lifetime_is_traced() {
+        for (message, sent_ms) in
+            [(PROOF, 10), (r#""kind":"bid","slot":6"#, -120), (r#""kind":"proof","slot":5"#, -300)]
+        {
+            let copy = (sent_ms, Some(sent_ms + 500));
+            for node in [0, 1] {
+                let timeline = build_timeline(message, &[copy], node, 0);
+                assert_eq!(list_pairs(&timeline).last(), Some(&copy), "{message}");
+                assert_eq!(timeline.steps[0].start_ms, Some(sent_ms as f64), "{message}");
+            }
+        }
+    }
+
+    #[test]
+    fn timeline_omits_a_first_send_that_may_precede_the_trace() {
+        let message = r#""kind":"observation","slot":0"#;
+        let step = &build_timeline(message, &[(-3600, Some(100)), (0, Some(3700))], 0, 0).steps[0];
+        assert_eq!((step.start_ms, step.median_ms), (None, Some(100.0)));
+        assert_eq!(build_timeline(message, &[(0, None)], 0, 0).steps[0].start_ms, Some(0.0));
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::Value;
-use slotsim_types::{MessageSummary, NodeId};
+use slotsim_types::{Config, MILLISECOND, MessageSummary, Nanos, NodeId, Slot};
 use std::{
     collections::HashMap,
     fs::File,
@@ -21,6 +21,8 @@ pub struct Transmission {
     pub received_ms: Option<f64>,
     /// An equal message has another or an unknown `sent_ms`, so the two times may belong to different copies.
     pub is_ambiguous: bool,
+    /// The receipt may be of an equal message that was sent in a slot outside the trace.
+    pub may_have_untraced_send: bool,
 }
 
 /// A line that is not about a message.
@@ -45,7 +47,7 @@ impl Trace {
         parse_file().with_context(|| path.display().to_string())
     }
 
-    fn parse(reader: impl BufRead, origin_ms: f64, is_selected: impl Fn(f64) -> bool) -> Result<Trace> {
+    pub fn parse(reader: impl BufRead, origin_ms: f64, is_selected: impl Fn(f64) -> bool) -> Result<Trace> {
         let mut trace = Trace::default();
         let mut pending_indices: HashMap<(NodeId, NodeId, MessageSummary), Vec<usize>> = HashMap::new();
         for line in reader.lines() {
@@ -67,6 +69,7 @@ impl Trace {
                     sent_ms: Some(time_ms),
                     received_ms: None,
                     is_ambiguous: false,
+                    may_have_untraced_send: false,
                 });
             } else if fields["event"] == "message_received" {
                 let (from, message) = (NodeId::deserialize(&fields["from"])?, MessageSummary::deserialize(&fields)?);
@@ -81,6 +84,7 @@ impl Trace {
                         sent_ms: None,
                         received_ms,
                         is_ambiguous: false,
+                        may_have_untraced_send: false,
                     }),
                 }
             } else {
@@ -103,6 +107,26 @@ impl Trace {
             for index in indices {
                 self.transmissions[index].is_ambiguous = is_ambiguous;
             }
+        }
+    }
+
+    /// Sets `may_have_untraced_send` unless `is_traced` holds for every slot in which a received message can have been
+    /// sent. Times count from the start of `origin_slot`, and no clock was ahead by more than `max_clock_offset`.
+    pub fn mark_untraced_sends(
+        &mut self,
+        config: &Config,
+        origin_slot: Slot,
+        max_clock_offset: Nanos,
+        is_traced: impl Fn(u64) -> bool,
+    ) {
+        for hop in &mut self.transmissions {
+            let Some(received_ms) = hop.received_ms else { continue };
+            // Only a bid precedes the slot that it concerns. A message without a slot can be of any age.
+            let lead_time = max_clock_offset + if hop.message.kind == "bid" { config.timing.bid_cutoff } else { 0 };
+            let first_time = hop.message.slot.map_or(0, |slot| config.get_slot_start(slot) - lead_time);
+            let last_time = config.get_slot_start(origin_slot) + (received_ms * MILLISECOND as f64) as Nanos;
+            let [first_slot, last_slot] = [first_time, last_time].map(|time| config.get_slot_at(time).0);
+            hop.may_have_untraced_send = !(first_slot..=last_slot).all(&is_traced);
         }
     }
 
