@@ -137,7 +137,7 @@ impl Drop for Process {
 }
 
 /// A working directory with `small.toml`, whose run goes to `out`.
-pub struct Workspace(TempDir, #[expect(dead_code, reason = "holds a shared lock")] Option<File>);
+pub struct Workspace(TempDir, #[expect(dead_code, reason = "holds a lock")] Option<File>);
 
 impl Drop for Workspace {
     fn drop(&mut self) {
@@ -151,6 +151,15 @@ impl Drop for Workspace {
 impl Workspace {
     pub fn new(slot_count: u64, additional_settings: &str) -> Workspace {
         let lock = (!HAS_RESERVED_CORES.get()).then(|| lock_file("cores.lock", File::lock_shared));
+        Workspace::with_lock(slot_count, additional_settings, lock)
+    }
+
+    /// Like `new`, but no other test has a workspace until this one is dropped, so no other run takes a freed port.
+    pub fn new_exclusive(slot_count: u64, additional_settings: &str) -> Workspace {
+        Workspace::with_lock(slot_count, additional_settings, Some(lock_file("cores.lock", File::lock)))
+    }
+
+    fn with_lock(slot_count: u64, additional_settings: &str, lock: Option<File>) -> Workspace {
         let workspace = Workspace(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), lock);
         let scenario = format!("slots = {slot_count}{SMALL_SCENARIO}{additional_settings}");
         fs::write(workspace.get_path("small.toml"), scenario).unwrap();

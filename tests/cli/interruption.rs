@@ -5,7 +5,6 @@ use std::fs;
 use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
-use slotsim_node::{Genesis, PortReservation};
 use slotsim_results::{RowOutcome, RunState};
 
 use crate::cluster::{Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
@@ -14,7 +13,7 @@ use crate::resume::read_files;
 
 #[test]
 fn resumes_after_sigkill_and_after_ctrl_c() {
-    let workspace = Workspace::new(30, "");
+    let workspace = Workspace::new_exclusive(30, "");
     let run = workspace.spawn_run();
     workspace.wait_for_saved_slot(0, 3);
     assert_output(&workspace.execute("resume out"), 2, "in use by another slotsim process");
@@ -23,17 +22,13 @@ fn resumes_after_sigkill_and_after_ctrl_c() {
     wait_until("validator 6 is stopped", || get_process_state(pids[6]) == Some('T'));
     let served_records = workspace.fetch_json(0, "/v1/slots?from=1&limit=100").unwrap();
 
-    let addresses = Genesis::read_file(&workspace.get_path("out/genesis.json")).unwrap().addresses;
     run.send_signal(Signal::SIGKILL);
     run.wait_for_output();
-    // Keeps the runs of other tests off the ports until the `resume`.
-    let ports = PortReservation::reclaim(&addresses);
     wait_until("every node has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
     assert_eq!(workspace.open_run().read_manifest().unwrap().state, RunState::Incomplete);
     assert_output(&workspace.execute("check out"), 3, "slotsim resume out");
 
     let list_urls = || workspace.read_endpoints().into_iter().map(|endpoint| endpoint.url).collect::<Vec<_>>();
-    drop(ports);
     let (expected_urls, resumed_run) = (list_urls(), workspace.spawn("resume out"));
     wait_until("validator 0 has restarted", || {
         assert_eq!(list_urls(), expected_urls);

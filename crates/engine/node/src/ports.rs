@@ -127,10 +127,5 @@ mod tests {
         let ports: HashSet<u16> = addresses.flat_map(|address| [address.peer.port(), address.api.port()]).collect();
         assert_eq!(ports.len(), 2 * 203);
         assert!(!ports.iter().any(|port| read_ephemeral_ports().unwrap().contains(port)));
-
-        let addresses = reservations[0].get_addresses().to_vec();
-        assert!(PortReservation::reclaim(&addresses).is_none());
-        drop(reservations);
-        assert_eq!(PortReservation::reclaim(&addresses).unwrap().get_addresses(), addresses);
     }
 }
