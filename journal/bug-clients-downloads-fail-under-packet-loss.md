@@ -17,6 +17,9 @@ A retrieval asks again for data that is still queued. The copies fill the connec
 | The same, held for the estimated transfer time | 1,324 | 0 | 67 | 43 |
 
 Both variants halve the throughput and fail more requests, so we kept neither. With 10 validators, 2 builders and up to 32 clients, none of 3,388 downloads failed on the unchanged code.
-Longer timeouts between a retrieval's requests on slow connections remain to be tried.
+
+**Second attempt.** We gave a client's rebuild a minimum of 0.5, 1, 1.5 or 2 slots between its requests, each with and without skipping the further rebuilders once an
+acknowledged one timed out. In the test's model, none of these variants, nor the skipping alone, removed the failures at 5 slots for each payload (1 to 5 of 60, against 3).
+Every minimum of a slot or more raised them at 6 and 7 slots, from 4 and 9 to at least 9 and 19, because a dropped answer is then requested too late. We kept none.
 
 **Test.** `concurrent_retrievals_succeed_on_slow_connections` is expected to fail. It models the slow connections, and 3 of its 60 retrievals fail.
