@@ -45,23 +45,49 @@ fn store_that_is_restored_from_an_old_copy_counts_as_a_lost_disk() {
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
 }
 
-#[test]
-fn store_of_an_abandoned_continuation_is_refused() {
-    const STORE: &str = "out/nodes/validator-1/data";
-    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
-    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
-    copy_directory(&workspace, "out", "backup");
+/// Crashes both builders for four slots, and returns a slot that is empty for that reason once every validator has saved it.
+fn inject_empty_slot(workspace: &Workspace) -> u64 {
+    let output = workspace.execute("fault out crash --builders 0-1 --duration 500ms");
+    assert_output(&output, 0, "accepted");
+    // The fault can begin many slots after the slot that the nodes report.
+    let fault_slot: u64 = get_text(&output).split_whitespace().last().unwrap().parse().unwrap();
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, fault_slot + 15));
+    assert_outcome(workspace, fault_slot + 2, "empty");
+    fault_slot + 2
+}
+
+#[track_caller]
+fn assert_outcome(workspace: &Workspace, slot: u64, expected: &str) {
+    workspace.wait_for_saved_slot(0, slot);
+    assert_eq!(workspace.fetch_json(0, &format!("/v1/slots/{slot}")).unwrap()["outcome"], expected, "slot {slot}");
+}
+
+const STORE: &str = "out/nodes/validator-1/data";
+
+/// Resumes one backup twice, and copies `STORE` of the first continuation to `abandoned`. Returns the second one, which
+/// has saved another chain and is running, and the number of slots of the first.
+fn spawn_second_continuation(workspace: &Workspace) -> (Process, u64) {
+    interrupt_run(workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
+    copy_directory(workspace, "out", "backup");
     let rows = workspace.open_run().read_rows().unwrap();
     let run = workspace.spawn("resume out");
     workspace.wait_for_saved_slot(0, rows.len() as u64 + 8);
-    assert_output(&workspace.execute("fault out crash --builders 0-1 --duration 500ms"), 0, "accepted");
-    let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
-    interrupt_run(&workspace, run, slot + 15);
+    let empty_slot = inject_empty_slot(workspace);
+    interrupt_run(workspace, run, empty_slot);
     let abandoned_slot_count = workspace.open_run().read_rows().unwrap().len() as u64;
-    copy_directory(&workspace, STORE, "abandoned");
+    copy_directory(workspace, STORE, "abandoned");
 
-    copy_directory(&workspace, "backup", "out");
-    interrupt_run(&workspace, workspace.spawn("resume out"), abandoned_slot_count + 10);
+    copy_directory(workspace, "backup", "out");
+    let run = workspace.spawn("resume out");
+    assert_outcome(workspace, empty_slot, "proven");
+    (run, abandoned_slot_count)
+}
+
+#[test]
+fn store_of_an_abandoned_continuation_is_refused() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
+    let (run, abandoned_slot_count) = spawn_second_continuation(&workspace);
+    interrupt_run(&workspace, run, abandoned_slot_count + 10);
     copy_directory(&workspace, "abandoned", STORE);
     let output = workspace.execute("resume out");
     assert_output(&output, 2, "the store of validator 1 is from another continuation");
