@@ -19,6 +19,6 @@ A host answers the checker's reads only from its first epoch on. Without that, t
 
 **Cost.** A host without data waits for one request to each other host. If one host has a quorum of the validators, it cannot rejoin empty.
 
-**Limits.** [Recent copies, and copies on the wall clock](bug-operator-hosts-rejoin-from-recent-copies.md) have their own entry. On the wall clock
-a host that has joined empty counts for the next one before its nodes are repaired. The coordinator records the stores of a refused old copy as lost, so
+**Limits.** [Recent copies, and copies on the wall clock](bug-operator-hosts-rejoin-from-recent-copies.md) have their own entry. So do
+[hosts that lose their stores in turn](bug-hosts-rejoin-in-turn-without-stores.md). The coordinator records the stores of a refused old copy as lost, so
 the summary says that the fault model was exceeded although the hosts returned with their latest data.

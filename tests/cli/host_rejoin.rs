@@ -1,12 +1,13 @@
 //! Hosts that start again without their data, or with an old copy of it, while the rest of the run continues.
 
 use std::fs::{self, File};
+use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::cluster::{Process, Workspace, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 
 /// Starts `slotsim` with `arguments`, and with its standard error in the file `name`.
@@ -114,6 +115,97 @@ fn all_hosts_without_data_or_from_old_copies_wait_beside_a_running_coordinator()
     }
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
+}
+
+fn get_store_path(workspace: &Workspace, validator: usize) -> PathBuf {
+    workspace.get_path(&format!("disks/host-{}/nodes/validator-{validator}/data", validator % 5))
+}
+
+/// Restarts host `index` of five, and moves the stores of its validators to `store-<validator>` meanwhile.
+fn restart_host_without_stores(workspace: &Workspace, index: usize, host: Process) -> Process {
+    kill_process(host);
+    for validator in (index..7).step_by(5) {
+        wait_until("the validator has ended", || workspace.fetch_json(validator, "/v1/status").is_none());
+        fs::rename(get_store_path(workspace, validator), workspace.get_path(&format!("store-{validator}"))).unwrap();
+    }
+    spawn_host_in(workspace, index, "disks")
+}
+
+fn wait_for_ready_validators(workspace: &Workspace) {
+    let is_ready = |index| workspace.fetch_json(index, "/v1/status").is_some_and(|status| status["ready"] == true);
+    wait_until("every validator is ready", || (0..7).all(is_ready));
+}
+
+fn assert_records_are_served(workspace: &Workspace, records: &[Value]) {
+    for index in 0..7 {
+        workspace.wait_for_saved_slot(index, records.len() as u64);
+        assert_eq!(workspace.fetch_json(index, "/v1/slots").unwrap().as_array().unwrap()[..records.len()], *records);
+    }
+}
+
+/// Hosts 1 to 4 have five of the seven validators. Validators 0 and 5 are down, and those of hosts 1 to 3 are too few to
+/// repair their stores before host 4 restarts.
+fn assert_last_host_of_a_quorum_waits_for_its_stores(clock: &str) {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (_run, [_first_host, hosts @ .., last_host]) = spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
+    let records = read_records(&workspace);
+    assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
+    wait_until("the fault has begun", || {
+        [0, 4, 5].iter().all(|&index| workspace.fetch_json(index, "/v1/status").is_none())
+    });
+    let _hosts = Vec::from_iter(hosts.into_iter().zip(1..).map(|(host, index)| {
+        let host = restart_host_without_stores(&workspace, index, host);
+        wait_until("the host has joined", || workspace.fetch_json(index, "/v1/status").is_some());
+        host
+    }));
+
+    let process_ids_path = workspace.get_path("disks/host-4/hosts/4/process-ids.json");
+    let process_ids = fs::read(&process_ids_path).unwrap();
+    let _last_host = restart_host_without_stores(&workspace, 4, last_host);
+    wait_until("host 4 is refused", || {
+        assert_eq!(fs::read(&process_ids_path).unwrap(), process_ids, "host 4 has joined");
+        fs::read_to_string(workspace.get_path("host-4.txt")).unwrap().contains("a quorum of the validators could lack")
+    });
+    fs::rename(workspace.get_path("store-4"), get_store_path(&workspace, 4)).unwrap();
+    wait_until("host 4 has joined", || fs::read(&process_ids_path).unwrap() != process_ids);
+    assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
+    assert_records_are_served(&workspace, &records);
+}
+
+#[test]
+fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_protocol_clock() {
+    assert_last_host_of_a_quorum_waits_for_its_stores("paced");
+}
+
+#[test]
+fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    assert_last_host_of_a_quorum_waits_for_its_stores("wall");
+}
+
+fn assert_every_host_rejoins_after_the_previous_repair(clock: &str) {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
+    let records = read_records(&workspace);
+    let _hosts = Vec::from_iter(hosts.into_iter().enumerate().map(|(index, host)| {
+        let host = restart_host_without_stores(&workspace, index, host);
+        wait_for_ready_validators(&workspace);
+        host
+    }));
+    assert_records_are_served(&workspace, &records);
+}
+
+#[test]
+fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_protocol_clock() {
+    assert_every_host_rejoins_after_the_previous_repair("paced");
+}
+
+#[test]
+fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    assert_every_host_rejoins_after_the_previous_repair("wall");
 }
 
 #[test]

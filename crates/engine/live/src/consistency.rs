@@ -72,8 +72,7 @@ fn compare_locks(config: &Config, saved_slot: Slot, hosts: &[StoppedHost]) -> Op
         validators.partition(|(_, node)| node.lock_slot > saved_slot);
     let lost_store_count = (stale_validators.iter())
         .filter(|(host, node)| {
-            let is_old = node.lock_slot < node.voted_slot || node.store_log_end < node.flush_position;
-            host.is_lost || ((!node.is_store_intact || is_old) && node.disk_loss_slot.is_none())
+            host.is_lost || ((!node.is_store_intact || node.is_store_outdated()) && node.disk_loss_slot.is_none())
         })
         .count();
     stale_validators.retain(|(host, node)| !host.is_lost && node.disk_loss_slot < Some(saved_slot));

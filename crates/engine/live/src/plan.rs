@@ -328,7 +328,7 @@ pub struct HostState {
     pub unrepaired_nodes: BTreeSet<NodeId>,
     /// The bound in the directory of a process that joins a running protocol clock, until its first epoch starts.
     pub inherited_time_bound: Option<Nanos>,
-    /// Until then: the nodes whose stores in that directory lack a flush that the coordinator has seen. The coordinator sets it.
+    /// Until then: the nodes whose stores in that directory lack a flush that the host or the coordinator has seen. The coordinator sets it.
     #[serde(skip)]
     pub outdated_nodes: Vec<NodeId>,
     /// On the wall clock: the nodes that are stopped without a `pause` fault.

@@ -275,10 +275,18 @@ fn repeat_request<T>(
 
 /// Returns the `run_time_ms` of the node with the API at `address`, as the last nanosecond of that millisecond.
 fn fetch_run_time(agent: &ureq::Agent, address: SocketAddr) -> Option<Nanos> {
+    Some((fetch_status(agent, address)?["run_time_ms"].as_i64()? + 1) * MILLISECOND - 1)
+}
+
+/// Returns whether the node with the API at `address` answers that it is ready.
+pub fn is_node_ready(address: SocketAddr) -> bool {
+    fetch_status(&create_agent(), address).is_some_and(|status| status["ready"] == true)
+}
+
+fn fetch_status(agent: &ureq::Agent, address: SocketAddr) -> Option<serde_json::Value> {
     let url = format!("http://{address}/v1/status");
     let (_, body) = fetch_url(agent, &url, MAX_ERROR_BYTES, STATUS_TIMEOUT, || None).ok()?;
-    let status: serde_json::Value = serde_json::from_slice(&body).ok()?;
-    Some((status["run_time_ms"].as_i64()? + 1) * MILLISECOND - 1)
+    serde_json::from_slice(&body).ok()
 }
 
 /// Reads `reader` to its end. Sets `progress_time` whenever further bytes follow the first ones.

@@ -52,7 +52,17 @@ pub struct NodeData {
 }
 
 impl NodeData {
-    fn read(layout: &Layout, config: &Arc<Config>, node: NodeId) -> Result<NodeData> {
+    /// Returns whether its store lacks a logged vote or its latest flush.
+    pub fn is_store_outdated(&self) -> bool {
+        self.lock_slot < self.voted_slot || self.store_log_end < self.flush_position
+    }
+
+    /// Returns whether its store is outdated, and the log has no loss of its disk, such as that of a fault, to explain it.
+    pub fn has_unrecorded_loss(&self) -> bool {
+        self.is_store_outdated() && self.disk_loss_slot.is_none()
+    }
+
+    pub fn read(layout: &Layout, config: &Arc<Config>, node: NodeId) -> Result<NodeData> {
         let arguments = layout.get_node_arguments(config, node);
         let store = read_store_progress(&arguments.data_directory, config, node)?;
         let paths = arguments.get_external_store_paths();

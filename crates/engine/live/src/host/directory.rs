@@ -4,18 +4,19 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use slotsim_node::{Genesis, LogEntry, LogItem};
+use slotsim_node::{Genesis, LogEntry, LogItem, may_store_lack_data};
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Bitmap, Nanos, NodeId};
 
 use super::jobs::is_store_missing;
 use crate::layout::{Durability, Layout, get_host_root, iter_nodes, read_json, sync_path, write_checked_json};
 use crate::plan::{HostState, Plan};
 use crate::remote::Bundle;
 use crate::setup::write_node_files;
-use crate::stored_data::iter_log_entries;
+use crate::stored_data::{NodeData, iter_log_entries};
 
 /// `hosts/<index>/process-ids.json`.
 #[derive(Default, Serialize, Deserialize)]
@@ -102,6 +103,24 @@ impl<'a> HostDirectory<'a> {
         let layout = Layout::new(&self.root).ok().filter(|_| matches!(self.read_stored_plan(), Ok(Some(_))));
         !validators.is_empty()
             && layout.is_none_or(|layout| validators.iter().all(|&node| is_store_missing(&layout, config, node)))
+    }
+
+    /// Returns the host's validators whose stores are absent or old copies, unless the run has recorded that loss.
+    pub fn list_outdated_validators(&self, plan: &Plan) -> Result<Bitmap> {
+        let config = &self.bundle.genesis.config;
+        let mut validators = plan.list_host_nodes(config, self.host_index);
+        validators.retain(|&node| config.is_validator(node));
+        if self.read_stored_plan()?.is_none() {
+            return Ok(validators.into_iter().collect());
+        }
+        let layout = Layout::new(&self.root)?;
+        // Reading a node's data takes its whole event log.
+        let is_outdated = |&node: &NodeId| {
+            let arguments = layout.get_node_arguments(config, node);
+            (is_store_missing(&layout, config, node) || may_store_lack_data(&arguments, config).unwrap_or(true))
+                && NodeData::read(&layout, config, node).is_ok_and(|data| data.has_unrecorded_loss())
+        };
+        Ok(Bitmap::from_iter(validators.into_par_iter().filter(is_outdated).collect::<Vec<_>>()))
     }
 
     /// Returns the clock file of a later attempt than that of `stored_plan`, or the directory of a node that moved here later.

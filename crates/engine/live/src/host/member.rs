@@ -195,6 +195,11 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         layout: layout.clone(),
         state: host.state.clone(),
         stored_data: restart_data.cloned(),
+        initially_outdated_nodes: nodes
+            .clone()
+            .filter(|data| data.has_unrecorded_loss())
+            .map(|data| data.node)
+            .collect(),
         initial_log_ends: nodes.filter_map(|data| Some((data.node.0, data.store_log_end?))).collect(),
         earlier_process_ids,
         disk_requirement: DiskRequirement::new(&preflight.requirements, layout.get_root()),

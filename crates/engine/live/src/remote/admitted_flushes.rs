@@ -19,7 +19,8 @@ impl AdmittedFlushes {
             let is_outdated = |&(node, flush): &(&u32, &_)| {
                 report.initial_log_ends.get(node).is_some_and(|end| end < flush) && positions.get(node) < Some(flush)
             };
-            report.state.outdated_nodes = self.0.iter().filter(is_outdated).map(|(&node, _)| NodeId(node)).collect();
+            let nodes = self.0.iter().filter(is_outdated).map(|(&node, _)| NodeId(node));
+            report.state.outdated_nodes = nodes.chain(report.initially_outdated_nodes.iter().copied()).collect();
         } else if report.state.phase == HostPhase::Running {
             self.0.clone_from(positions);
         }
@@ -30,6 +31,19 @@ impl AdmittedFlushes {
 mod tests {
     use super::*;
     use crate::plan::HostState;
+
+    #[test]
+    fn store_that_the_host_finds_outdated_counts_until_its_first_epoch() {
+        for (inherited_time_bound, expected) in [(Some(5), vec![NodeId(3)]), (None, vec![])] {
+            let mut report = HostReport {
+                state: HostState { phase: HostPhase::Running, inherited_time_bound, ..HostState::default() },
+                initially_outdated_nodes: vec![NodeId(3)],
+                ..HostReport::default()
+            };
+            AdmittedFlushes::default().mark_outdated_nodes(&mut report, &StorePositions::new());
+            assert_eq!(report.state.outdated_nodes, expected);
+        }
+    }
 
     #[test]
     fn store_is_outdated_if_its_log_and_its_position_precede_an_admitted_flush() {

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
 use slotsim_scenario::Scenario;
 use slotsim_store::read_latest_flush;
-use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
+use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos, NodeId, SECOND};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
@@ -24,6 +24,7 @@ use crate::audit::{LocalStores, Stores};
 use crate::injection::SharedPlan;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, Plan, get_unix_nanos};
+use crate::supervision::list_unrepaired_nodes;
 use crate::tail::LogTail;
 
 /// The longest time span of one batch of events.
@@ -134,6 +135,23 @@ impl DataService {
                 || (state.phase < HostPhase::Stopping && state.inherited_time_bound.is_some()))
     }
 
+    fn list_unrepaired_nodes(&self, attempt: u32) -> Result<Bitmap> {
+        let plan = self.plan.lock().clone();
+        ensure!(plan.attempt == attempt, "the host has attempt {} instead of {attempt}", plan.attempt);
+        let report = self.report.lock();
+        let mut nodes = list_unrepaired_nodes(&self.config, &plan, self.host_index, &report.state);
+        // The agent has not reported on its stores yet.
+        if report.state.phase == HostPhase::Starting {
+            let is_outdated = |node: &NodeId| {
+                !report.initial_log_ends.contains_key(&node.0) || report.initially_outdated_nodes.contains(node)
+            };
+            nodes.union_with(
+                &plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(is_outdated).collect(),
+            );
+        }
+        Ok(nodes)
+    }
+
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
         // The checker would keep the shards as lost that an old copy lacks, although the host may return with its latest data.
         let is_audit = matches!(
@@ -142,8 +160,14 @@ impl DataService {
         );
         ensure!(!(is_audit && self.is_admission_pending()), "the host's first epoch has not started");
         let stores = self.stores.create_handle();
-        let reads_stores =
-            !matches!(request, Request::Plan | Request::AdoptPlan(_) | Request::Events { .. } | Request::Release);
+        let reads_stores = !matches!(
+            request,
+            Request::Plan
+                | Request::AdoptPlan(_)
+                | Request::Events { .. }
+                | Request::Release
+                | Request::UnrepairedNodes { .. }
+        );
         let response = match request {
             Request::Plan => encode_plan(self.plan.lock().clone())?,
             Request::Events { from, checker_limit, plan } => {
@@ -170,6 +194,7 @@ impl DataService {
                 self.plan.lock().adopt_plan(plan.0);
                 Vec::new()
             }
+            Request::UnrepairedNodes { attempt } => borsh::to_vec(&self.list_unrepaired_nodes(attempt)?)?,
             Request::Snapshots { validators } => borsh::to_vec(&stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&stores.read_shards(&validators, payload))?,
             Request::ReleaseShards { audited_slot } => borsh::to_vec(&stores.release_shards(audited_slot)?)?,
@@ -269,7 +294,7 @@ impl DataService {
 #[cfg(test)]
 mod tests {
     use slotsim_clock::ClockTable;
-    use slotsim_types::{Bitmap, NodeId, Slot};
+    use slotsim_types::Slot;
 
     use super::*;
     use crate::plan::HostState;

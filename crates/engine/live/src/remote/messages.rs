@@ -46,6 +46,8 @@ pub enum Request {
     AdoptPlan(Box<Json<Plan>>),
     /// Like `Chain` without a limit, for the check of a failover. A host answers it also before its first epoch.
     FailoverChain { node: NodeId, after_slot: Slot },
+    /// Returns a `Bitmap` of the host's nodes that lack data. It fails unless the host has a plan of `attempt`.
+    UnrepairedNodes { attempt: u32 },
 }
 
 /// How far the protocol clock may run before it waits for the checker.
@@ -102,6 +104,9 @@ pub struct HostReport {
     pub stored_data: Option<HostData>,
     /// Where the stores ended when this process started.
     pub initial_log_ends: StorePositions,
+    /// The nodes whose stores then lacked data without a recorded loss.
+    #[serde(default)]
+    pub initially_outdated_nodes: Vec<NodeId>,
     /// The processes that have run in this directory before this one.
     #[serde(default)]
     pub earlier_process_ids: Vec<u64>,

@@ -4,9 +4,10 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use slotsim_channel::{Client, generate_random_bytes};
+use slotsim_types::Bitmap;
 
 use super::bundle::ClusterSettings;
-use super::messages::{Json, PlanResponse, Request};
+use super::messages::{Json, Request};
 use super::restart::find_running_plan;
 use crate::plan::Plan;
 
@@ -32,10 +33,9 @@ pub fn check_ownership(cluster: &ClusterSettings, plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-/// Returns the indices of the hosts whose service answers, with a plan of `attempt`.
-pub fn list_answering_hosts(cluster: &ClusterSettings, attempt: u32) -> Vec<usize> {
-    let results = call_hosts(cluster, |mut client| client.send_request::<PlanResponse>(&Request::Plan));
-    (0..results.len()).filter(|&index| results[index].as_ref().is_ok_and(|it| it.plan.0.attempt == attempt)).collect()
+/// Returns for each host its nodes that lack data; `None` unless its service answers, with a plan of `attempt`.
+pub fn request_unrepaired_nodes(cluster: &ClusterSettings, attempt: u32) -> Vec<Option<Bitmap>> {
+    call_hosts(cluster, |mut client| client.send_request(&Request::UnrepairedNodes { attempt }).ok())
 }
 
 /// Runs `call` with a client of each host, all at once, and returns the results in the order of the hosts.

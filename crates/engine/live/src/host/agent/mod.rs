@@ -4,6 +4,7 @@ mod clock_steps;
 mod disk_faults;
 mod epochs;
 mod exits;
+mod readiness;
 mod reports;
 mod suspensions;
 
@@ -50,6 +51,8 @@ pub enum AgentEvent {
     Listening(NodeId),
     OutageRecorded(NodeId, Result<()>),
     ClockMeasured(Result<ClockFigures>),
+    /// These nodes were ready, each in the start with this `start_count`.
+    ReadinessPolled(Vec<(NodeId, u64)>),
     ChildChanged,
     /// This process has received SIGCONT.
     Continued,
@@ -99,6 +102,7 @@ pub struct Agent {
     step_detector: ClockStepDetector,
     stops_updated_at: Option<Nanos>,
     is_report_due: bool,
+    is_polling_readiness: bool,
     stop_requested_at: Option<Instant>,
 }
 
@@ -148,6 +152,7 @@ impl Agent {
             step_detector: ClockStepDetector::default(),
             stops_updated_at: None,
             is_report_due: true,
+            is_polling_readiness: false,
             stop_requested_at: None,
         };
         // On the protocol clock a late host learns the time with its first epoch, and adds its nodes then.
@@ -373,6 +378,7 @@ impl Agent {
                 self.nodes.entry(id).and_modify(|node| node.state = NodeState::Down);
             }
             AgentEvent::ClockMeasured(figures) => self.state.clock = Some(figures?),
+            AgentEvent::ReadinessPolled(starts) => self.record_ready_nodes(&starts),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
             AgentEvent::Continued => self.suspension_detector.has_continued = true,
             AgentEvent::StopRequested => self.begin_stop()?,

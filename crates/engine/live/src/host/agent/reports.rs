@@ -90,6 +90,7 @@ impl Agent {
             self.reported_at = Instant::now();
             self.measure_cpu_time()?;
             self.find_lost_stores();
+            self.poll_readiness();
         } else if !self.is_report_due {
             return Ok(());
         }
