@@ -60,6 +60,15 @@ impl Failures {
         Some(index)
     }
 
+    /// Copies the nodes and the lost wall time of `failure` to its entry in `listed`.
+    fn update_entry(&mut self, failure: &OpenFailure) {
+        if let Some(entry) = failure.index.map(|index| &mut self.listed[index]) {
+            let (earlier_time, latest_time) = failure.wall_times_lost;
+            entry.wall_seconds_lost = earlier_time.saturating_add(latest_time) as f64 / SECOND as f64;
+            entry.nodes = failure.nodes.iter().map(|node| node.0).collect();
+        }
+    }
+
     /// Returns whether `node` has yet to recover from an unplanned failure.
     pub fn is_node_pending(&self, node: NodeId) -> bool {
         self.open.iter().any(|failure| failure.pending_nodes.contains(node))
@@ -90,6 +99,8 @@ struct OpenFailure {
     /// Those of `nodes` that have not recovered.
     pending_nodes: Bitmap,
     first_unmarked_slot: Slot,
+    /// The slot after the latest interruption of the marks. An earlier slot gains a mark only if it has an undecided block.
+    interruption_end_slot: Slot,
     /// Faults hindered all of `pending_nodes` in the previous frame.
     is_suspended: bool,
 }
@@ -167,9 +178,14 @@ impl Checker {
             // An undisturbed node runs during the rest of a slot in which its pause begins or ends.
             let is_partly_paused = failure.pending_nodes.iter().any(|node| self.is_partly_paused(node));
             if is_interrupted && !may_diverge && !is_partly_paused {
-                failure.first_unmarked_slot = self.get_chain_slot() + 1;
+                // The next marked slot can decide the outcome of the blocks that are still unsaved.
+                let first_unsaved_slot = self.saved_slot.min(self.get_chain_slot()) + 1;
+                failure.first_unmarked_slot = failure.first_unmarked_slot.max(first_unsaved_slot);
+                failure.interruption_end_slot = self.get_chain_slot() + 1;
+                self.failures.update_entry(failure);
+            } else {
+                self.extend_marks(failure);
             }
-            self.extend_marks(failure);
             // What a node fails to send in one slot can still decide the next one.
             if frame.slot == failure.report_slot {
                 return false;
@@ -221,6 +237,7 @@ impl Checker {
                 nodes: Bitmap::default(),
                 pending_nodes: Bitmap::default(),
                 first_unmarked_slot: first_slot,
+                interruption_end_slot: first_slot,
                 is_suspended: false,
             });
             self.failures.open.len() - 1
@@ -232,6 +249,7 @@ impl Checker {
         }
         *latest_time = report.wall_time_lost.max(*latest_time);
         failure.first_unmarked_slot = failure.first_unmarked_slot.min(first_slot);
+        failure.interruption_end_slot = failure.interruption_end_slot.min(first_slot);
         if let Some(node) = report.node {
             // The node is not running or cannot be reached, so a request to it may get no answer.
             if !matches!(report.kind, FailureKind::Stall | FailureKind::MessageLoss) {
@@ -320,18 +338,24 @@ impl Checker {
         let first_slot = std::mem::replace(&mut failure.first_unmarked_slot, self.get_chain_slot() + 1);
         let slots = first_slot.max(self.final_slot + 1).0..=self.get_chain_slot().0.min(self.slot_count);
         let kind = failure.first_report.kind;
+        let end_slot = failure.interruption_end_slot;
+        let is_affected = |&slot: &u64| slot >= end_slot.0 || self.has_undecided_block(Slot(slot), end_slot);
+        let slots = Vec::from_iter(slots.filter(|_| kind != FailureKind::Stall).filter(is_affected));
         let mut entry = failure.index.map(|index| &mut self.failures.listed[index]);
-        for slot in slots.filter(|_| kind != FailureKind::Stall) {
+        for slot in slots {
             let activity = self.activities.entry(Slot(slot)).or_default();
             activity.failure_kinds.insert(kind);
             self.statistics.mark_slot(slot, iter_histograms(activity));
             entry.iter_mut().for_each(|entry| entry.marked_slots.push(slot));
         }
-        if let Some(entry) = entry {
-            let (earlier_time, latest_time) = failure.wall_times_lost;
-            entry.wall_seconds_lost = earlier_time.saturating_add(latest_time) as f64 / SECOND as f64;
-            entry.nodes = failure.nodes.iter().map(|node| node.0).collect();
-        }
+        self.failures.update_entry(failure);
+    }
+
+    /// Returns whether the unsaved `slot` has a block that is certified, or can be from `current_slot` on. Otherwise it stays empty.
+    fn has_undecided_block(&self, slot: Slot, current_slot: Slot) -> bool {
+        let is_collecting_prevotes = slot + divergence::CERTIFICATION_SLOTS > current_slot;
+        let mut blocks = self.activities.get(&slot).into_iter().flat_map(|activity| &activity.blocks);
+        blocks.any(|block| is_collecting_prevotes || block.is_certified())
     }
 
     /// Returns how many slots after its first signature still depend on the absence of `node`. Under `skip-absent` the prevotes

@@ -188,7 +188,7 @@ fn node_that_stays_down_marks_slots_until_a_fault_holds_it_down() {
 #[test]
 fn slow_recovery_marks_slots_unless_a_fault_explains_it() {
     let pause = "{ kind = 'pause', validators = '3', slots = '7-13' }";
-    for (fault, expected) in [("", &[(5, 15)][..]), (pause, &[(5, 9), (14, 15)])] {
+    for (fault, expected) in [("", &[(5, 15)][..]), (pause, &[(5, 9), (13, 15)])] {
         let mut run = create_run(fault);
         add_restart(&mut run, 6, NodeExit, 3, None);
         run.alter_events(|_, _, event| !matches!(event, Event::Recovered { .. }));
@@ -237,7 +237,7 @@ fn recovery_that_a_fault_delays_marks_the_slots_of_its_proposer_and_those_after_
     run.alter_events(|_, _, event| !matches!(event, Event::Recovered { .. }));
     run.add_event(get_time(16, 0), node.0, Event::Recovered { first_slot: Slot(18) });
     let proposed_slots = (8..16).filter(|&slot| config.get_scheduled_proposer(Slot(slot)) == node);
-    let expected: SlotSet = (3..=7).chain(proposed_slots).chain(16..=18).collect();
+    let expected: SlotSet = (3..=7).chain(proposed_slots.flat_map(|slot| [slot - 1, slot])).chain(15..=18).collect();
     assert_eq!(list_marked_ranges(run), expected.ranges);
 }
 
@@ -320,7 +320,7 @@ fn recovering_validator_that_would_complete_the_quorum_of_its_side_of_a_partitio
 fn recovering_validator_that_decides_no_quorum_of_a_partition_marks_only_its_proposals() {
     for validators in ["3-5", "8-9", "6-9"] {
         let fault = format!("kind = 'partition', groups = [{{ validators = '{validators}' }}]");
-        assert_eq!(list_marked_ranges_of_long_recovery(&fault), [(3, 7), (10, 10), (13, 13), (16, 18)], "{validators}");
+        assert_eq!(list_marked_ranges_of_long_recovery(&fault), [(3, 7), (9, 10), (12, 13), (15, 18)], "{validators}");
     }
 }
 
@@ -556,7 +556,7 @@ fn failure_during_a_pause_keeps_the_state_that_an_undisturbed_run_shows() {
     let crash_and_pause = format!("{{ kind = 'crash', NODE, slots = '3-4' }}, {pause}");
     // A node whose `crash` ends during a pause is down in an undisturbed run too.
     for (faults, is_down) in [(pause, false), (&crash_and_pause, true)] {
-        let [expected_rows, rows, rows_after_two_failures] = [&[][..], &[6], &[6, 8]].map(|failure_slots| {
+        let [mut expected_rows, rows, rows_after_two_failures] = [&[][..], &[6], &[6, 8]].map(|failure_slots| {
             let (mut run, node) = create_run_with_paused_proposer(faults);
             run.alter_events(|slot, reporter, _| reporter != node || slot < 3);
             for &slot in failure_slots.iter().chain(is_down.then_some(&3)) {
@@ -569,6 +569,8 @@ fn failure_during_a_pause_keeps_the_state_that_an_undisturbed_run_shows() {
             }))
         });
         assert_eq!(expected_rows[2].2, is_down);
+        // Slot 20 is unsaved when the pause ends.
+        expected_rows[10].4 = Resume.to_string();
         assert_eq!(rows, expected_rows, "{faults}");
         assert_eq!(rows_after_two_failures, expected_rows, "{faults}");
     }
@@ -702,4 +704,25 @@ fn event_log_that_ends_between_a_view_and_a_pause_lacks_no_event() {
         run.add_measurement(get_time(9, log_end_ms), 3, Measurement::NodeUnobserved(NodeId(3)));
         assert_eq!(list_marked_ranges(run), expected, "{log_end_ms}");
     }
+}
+
+#[test]
+fn marks_continue_after_a_pause_with_the_first_unsaved_slot() {
+    for (node, target) in [(3, "validators = '3-3'"), (11, "builders = '1-1'")] {
+        let mut run = create_run(&format!("{{ kind = 'pause', {target}, slots = '4-13' }}"));
+        run.restart_node(node, 5, 14, 2, false);
+        add_failure(&mut run, get_time(5, 0), NodeExit, node, None);
+        let first_slots = Vec::from_iter(list_marked_ranges(run).into_iter().map(|range| range.0));
+        assert_eq!(first_slots, [4, 13], "{target}");
+    }
+}
+
+#[test]
+fn marks_after_a_pause_cover_the_unsaved_block_and_omit_the_empty_slots_after_it() {
+    let faults = "faults = [{ kind = 'pause', validators = '3-3', slots = '4-19' }, \
+                  { kind = 'crash', builders = 'all', slots = '11-19' }]";
+    let mut run = Run::with_scenario(10, "ppppppppppeeeeeeeeeppppp", faults, |_, _| {});
+    run.restart_node(3, 5, 20, 2, false);
+    add_failure(&mut run, get_time(5, 0), NodeExit, 3, None);
+    assert_eq!(list_marked_ranges(run), [(4, 6), (10, 10), (20, 22)]);
 }

@@ -9,7 +9,7 @@ use slotsim_spec::stalls::is_long_stall;
 use slotsim_types::{Bitmap, Slot};
 
 /// A proposer collects prevotes for two slots after its own, and the votes follow.
-const CERTIFICATION_SLOTS: u64 = 3;
+pub(super) const CERTIFICATION_SLOTS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Divergence {
