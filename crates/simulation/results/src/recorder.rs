@@ -317,6 +317,10 @@ impl Recorder {
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }
+        let fsync_end_slots = self.schedule.list_fsync_end_slots(frame.slot);
+        if !fsync_end_slots.is_empty() {
+            self.add_entry(Entry::FsyncEndSlots(fsync_end_slots))?;
+        }
         let paused_nodes = self.schedule.list_fully_paused_nodes(frame.slot);
         if !paused_nodes.is_empty() {
             self.add_entry(Entry::FullyPausedNodes(paused_nodes))?;

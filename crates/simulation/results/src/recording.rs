@@ -66,6 +66,8 @@ pub(crate) enum Entry {
     FullyPausedNodes(Bitmap),
     /// It replaces `MaxClockOffsets` if it is shorter.
     SparseMaxClockOffsets(Vec<(NodeId, Nanos)>),
+    /// The nodes by the last slot in which an fsync of the next frame can end under `slow-disk`, if that slot follows the frame.
+    FsyncEndSlots(BTreeMap<Slot, Bitmap>),
 }
 
 /// For each slot after that of a frame, the validators whose clocks an injected offset made show it during that frame.

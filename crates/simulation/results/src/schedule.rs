@@ -159,6 +159,23 @@ impl ScheduleReader {
         pauses.map(|(&node, _)| node).collect()
     }
 
+    /// Returns the nodes by the last slot in which an fsync that starts during `slot` can end, if `slow-disk` makes that a later slot.
+    pub fn list_fsync_end_slots(&self, slot: Slot) -> BTreeMap<Slot, Bitmap> {
+        let (schedule, config, mut end_slots) = (self.faults.load(), &self.config, BTreeMap::<Slot, Bitmap>::new());
+        if !schedule.list_slot_faults(slot, None).contains(&FaultKind::SlowDisk) {
+            return end_slots;
+        }
+        let [start, end] = [slot, slot + 1].map(|slot| config.get_slot_start(slot));
+        let times = Vec::from_iter(schedule.iter_change_times(start..end).chain([end]));
+        for node in (0..config.get_node_count() as u32).map(NodeId) {
+            let get_end_time = |range: &[Nanos]| range[1] - 1 + schedule.get_local_faults(node, range[0]).disk_delay;
+            if let Some(end_time) = times.windows(2).map(get_end_time).max().filter(|&time| time >= end) {
+                end_slots.entry(config.get_slot_at(end_time)).or_default().insert(node);
+            }
+        }
+        end_slots
+    }
+
     /// Returns each set of at least Q validators that no partition separates at some time of `slot`; `None` if the slot has no
     /// partition. Votes can cross a one-way partition, so the sets are listed both with and without those.
     pub fn list_quorum_sides(&self, slot: Slot) -> Option<Vec<Bitmap>> {

@@ -102,6 +102,10 @@ pub(crate) struct Checker {
     clock_offset: Bitmap,
     /// The last slot in which a fault could keep running nodes from responding to each other in time.
     impaired_slot: Option<Slot>,
+    /// For each node, the last slot in which `slow-disk` can keep an fsync of its current process pending.
+    fsync_end_slots: BTreeMap<NodeId, Slot>,
+    /// The [`Entry::FsyncEndSlots`] of the next frame.
+    next_fsync_end_slots: BTreeMap<Slot, Bitmap>,
     /// The last slot in which the full queue of a modelled link dropped any message.
     queue_drop_slot: Option<Slot>,
     retrievals: Retrievals,
@@ -162,6 +166,8 @@ impl Checker {
             unread_disks: BTreeMap::new(),
             clock_offset: Bitmap::default(),
             impaired_slot: None,
+            fsync_end_slots: BTreeMap::new(),
+            next_fsync_end_slots: BTreeMap::new(),
             queue_drop_slot: None,
             retrievals: Retrievals::default(),
             late_views: BTreeMap::new(),
@@ -198,6 +204,7 @@ impl Checker {
             Entry::Frame(frame) => self.apply_frame(frame),
             Entry::Chain { node, blocks, certificate } => self.extend_chain(*node, blocks, certificate),
             Entry::Failures(failures) => self.failures.prepare_frame(failures),
+            Entry::FsyncEndSlots(end_slots) => self.next_fsync_end_slots.clone_from(end_slots),
             Entry::QuorumSides(sides) => self.failures.next_quorum_sides = Some(sides.clone()),
             Entry::ShardWrites(writes) => {
                 self.apply_shard_writes(writes);

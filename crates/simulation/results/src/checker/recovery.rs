@@ -1,6 +1,6 @@
 //! Promise 5: every restarted honest node catches up to the same records.
 
-use super::{Checker, describe_node};
+use super::{Checker, NodeState, describe_node};
 use crate::{RecoveryTimes, recording::Frame, statistics::compute_percentiles};
 use slotsim_types::Slot;
 use std::collections::BTreeMap;
@@ -47,6 +47,16 @@ impl Checker {
         }
         if frame.get_queue_drop_count() > Some(0) {
             self.queue_drop_slot = Some(frame.slot);
+        }
+        // A restart discards the fsyncs of earlier frames.
+        let has_restarted =
+            |index| self.nodes.get(index).is_some_and(|it: &NodeState| it.restart_slot == Some(frame.slot));
+        self.fsync_end_slots.retain(|node, _| !has_restarted(node.as_usize()));
+        for (end_slot, nodes) in std::mem::take(&mut self.next_fsync_end_slots) {
+            for node in nodes.iter() {
+                let slot = self.fsync_end_slots.entry(node).or_default();
+                *slot = end_slot.max(*slot);
+            }
         }
     }
 
@@ -111,7 +121,8 @@ impl Checker {
             };
             let message =
                 format!("{message} after its restart in slot {restart_slot}{}", self.describe_overload(restart_slot));
-            let unimpaired_slot = restart_slot.max(self.impaired_slot.max(self.queue_drop_slot).unwrap_or_default());
+            let impaired_slots = [self.impaired_slot, self.queue_drop_slot, self.fsync_end_slots.get(&node).copied()];
+            let unimpaired_slot = impaired_slots.into_iter().flatten().fold(restart_slot, Slot::max);
             if self.saved_slot >= unimpaired_slot + RECOVERY_LIMIT_SLOTS {
                 promises.recovery.add_violation(restart_slot, message);
             } else {

@@ -645,6 +645,43 @@ fn queue_drop_leaves_a_lagging_node_undecided_for_five_saved_slots() {
     }
 }
 
+/// Returns the status of recovery if validator 2 restarts in slot 9, and reports nothing from slot 12 on.
+fn check_lagging_validator(fault: &str) -> PromiseStatus {
+    let mut run = create_run_with_settings(&format!("faults = [{{ {fault} }}]"));
+    run.restart_node(2, 4, 9, 2, false);
+    run.alter_events(|slot, node, _| node != 2 || slot < 12);
+    run.check().0.promises.recovery.status
+}
+
+#[test]
+fn recovery_limit_starts_when_a_slow_fsync_of_the_node_ends() {
+    for (times, expected) in [
+        ("slots = '12', amount = '2400ms'", PromiseStatus::Violated),
+        ("slots = '12', amount = '2401ms'", PromiseStatus::Incomplete),
+        ("slots = '12', duration = '100ms', amount = '3500ms'", PromiseStatus::Violated),
+        ("slots = '9', amount = '60s'", PromiseStatus::Incomplete),
+    ] {
+        assert_eq!(
+            check_lagging_validator(&format!("kind = 'slow-disk', validators = '2', {times}")),
+            expected,
+            "{times}"
+        );
+    }
+}
+
+#[test]
+fn pending_delay_that_cannot_block_the_node_excuses_no_recovery() {
+    for fault in [
+        // The restart discards the fsync.
+        "kind = 'slow-disk', validators = '2', slots = '3-8'",
+        "kind = 'slow-disk', validators = '3', slots = '12'",
+        // Later messages overtake the delayed ones.
+        "kind = 'delay', slots = '12'",
+    ] {
+        assert_eq!(check_lagging_validator(&format!("{fault}, amount = '60s'")), PromiseStatus::Violated, "{fault}");
+    }
+}
+
 #[test]
 fn missing_data_never_passes() {
     let mut run = Run::new(OUTCOMES);
