@@ -130,3 +130,35 @@ fn outcomes_under_packet_loss_do_not_depend_on_earlier_messages() {
     });
     assert!(undisturbed[12..] == restarted[12..], "a restart changes much later outcomes");
 }
+
+/// Returns the slots whose outcome changes under `skip-absent` if two validators crash in slot 11, without the slots up to 16.
+/// The checker marks those after any such restart.
+fn list_late_differences_under_skip_absent(settings: &str, fault: &str) -> Vec<usize> {
+    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0-1', slots = '11' }"].map(|crash| {
+        list_outcomes(&format!(
+            "slots = 30\nvalidators.count = 20\nbuilders.count = 2\npayload.size = '5kB'\nprover.cost = '2ms'\n\
+             protocol.proposer_selection = 'skip-absent'\n{settings}\nfaults = [{fault}{crash}]"
+        ))
+    });
+    (17..=30).filter(|slot| undisturbed[slot - 1] != restarted[slot - 1]).collect()
+}
+
+/// After an unplanned restart, the checker marks the slots of a later fault and one on each side. No other may differ.
+#[test]
+fn restart_under_skip_absent_changes_later_outcomes_only_during_a_fault() {
+    let fault = "{ kind = 'pause', validators = '2-6', slots = '17-19' }, ";
+    let slots = Vec::from_iter(
+        (1..=40).flat_map(|seed| list_late_differences_under_skip_absent(&format!("seed = {seed}"), fault)),
+    );
+    assert!(!slots.is_empty() && slots.iter().all(|&slot| slot <= 20), "slots {slots:?} differ");
+}
+
+/// Open: journal/bug-skip-absent-unmarked-proposer.md
+#[test]
+#[should_panic(expected = "a restart changes the outcome of a fault-free slot")]
+fn outcomes_on_slow_links_under_skip_absent_do_not_depend_on_an_earlier_restart() {
+    let list_differences =
+        |seed| list_late_differences_under_skip_absent(&format!("seed = {seed}\nnetwork.time_scale = 0.4"), "");
+    let slot = (1..=400).flat_map(list_differences).next();
+    assert!(slot.is_none(), "a restart changes the outcome of a fault-free slot: {slot:?}");
+}

@@ -82,3 +82,21 @@ fn votes_that_a_restart_interrupts_are_a_stall_only_if_later_ones_are_late_too()
 fn loss_of_no_messages_extends_no_marks() {
     assert_eq!(list_marked_ranges(create_run("kind = 'loss', amount = '0%'"), FailureKind::NodeExit, 7), [(6, 9)]);
 }
+
+#[test]
+fn restart_under_skip_absent_marks_the_faults_that_another_proposer_can_meet() {
+    for (selection, kind, fault_slots, expected) in [
+        ("skip-absent", FailureKind::NodeExit, "14-15", &[(5, 9), (13, 16)][..]),
+        ("skip-absent", FailureKind::NodeExit, "78-90", &[(5, 9), (77, 82)]),
+        ("skip-absent", FailureKind::NodeExit, "82-90", &[(5, 9)]),
+        ("skip-absent", FailureKind::Stall, "14-15", &[]),
+        ("scheduled", FailureKind::NodeExit, "14-15", &[(5, 8)]),
+    ] {
+        let text = format!(
+            "protocol.proposer_selection = '{selection}'\n\
+             faults = [{{ kind = 'crash', validators = '5', slots = '{fault_slots}' }}]"
+        );
+        let run = Run::with_scenario(10, &"p".repeat(100), &text, |_, _| {});
+        assert_eq!(list_marked_ranges(run, kind, 6), expected, "{kind}: {text}");
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! In a stall of the votes, the number of unsaved blocks decides when V8 and A10 apply, so one changed slot shifts all
 //! later ones. Under `loss`, any message can decide a slot, and a failure changes for good which messages are sent.
+//! Under `skip-absent`, another proposer collects other signers, which select another proposer two slots later (S2).
 
 use super::{Checker, OpenFailure};
 use crate::{FailureKind, recording::Frame};
@@ -10,6 +11,9 @@ use slotsim_types::{Bitmap, Slot};
 
 /// A proposer collects prevotes for two slots after its own, and the votes follow.
 pub(super) const CERTIFICATION_SLOTS: u64 = 3;
+/// Under `skip-absent`, proposers can differ for this long after a failure. Any two quorums share a third of the validators,
+/// so a difference survives each step of two slots with a probability of at most 2/3, and this many slots with about 10^-6.
+const PROPOSER_DIVERGENCE_SLOTS: u64 = 72;
 
 #[derive(Default)]
 pub(super) struct Divergence {
@@ -21,6 +25,10 @@ pub(super) struct Divergence {
     has_failed_in_stall: bool,
     /// Whether a `loss` is in force, or no slot was saved on time since it was.
     has_loss: bool,
+    /// The last slot in which a failure can have changed the proposer under `skip-absent`.
+    last_proposer_divergence_slot: Option<Slot>,
+    /// Whether a fault can affect such a proposer, or no slot was saved on time since it could.
+    has_proposer_fault: bool,
     /// The failure that has ended last, to which the marks are attributed.
     failure: Option<OpenFailure>,
 }
@@ -48,17 +56,27 @@ impl Checker {
             .filter(|(block_slot, _)| !self.failures.divergence.interrupted_slots.contains(block_slot))
             .any(|(_, activity)| activity.find_main_block(None).is_some_and(|block| block.is_certified()));
         let has_failure = self.failures.open.iter().any(|failure| failure.first_report.kind != FailureKind::Stall);
+        // A candidate is still absent while it recovers from a fault that has ended.
+        let has_fault = !frame.faults.label.is_empty()
+            || self.activities.get(&frame.slot).is_some_and(|activity| {
+                activity.absent_candidates.iter().any(|&node| !self.failures.is_node_pending(node))
+            });
 
         let divergence = &mut self.failures.divergence;
+        if has_failure && !self.config.proposer_selection.is_scheduled() {
+            divergence.last_proposer_divergence_slot = Some(slot + PROPOSER_DIVERGENCE_SLOTS);
+        }
+        let has_proposer_fault = has_fault && Some(slot) <= divergence.last_proposer_divergence_slot;
+        divergence.has_proposer_fault |= has_proposer_fault;
         if are_votes_late {
             divergence.vote_stall_slot = Some(frame.slot);
         }
         divergence.has_failed_in_stall |= has_failure && divergence.vote_stall_slot.is_some();
         let has_loss = frame.faults.iter_kinds().any(|kind| kind == "loss");
         divergence.has_loss |= has_loss;
-        let may_diverge = divergence.has_failed_in_stall || divergence.has_loss;
+        let may_diverge = divergence.has_failed_in_stall || divergence.has_loss || divergence.has_proposer_fault;
         if self.saved_slot + 1 >= slot {
-            divergence.has_loss = has_loss;
+            (divergence.has_loss, divergence.has_proposer_fault) = (has_loss, has_proposer_fault);
             // While the fault lasts, the undisturbed run may still be stalled, until V8 applies.
             if divergence
                 .vote_stall_slot
