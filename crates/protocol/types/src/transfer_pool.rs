@@ -71,7 +71,7 @@ fn get_nonce_range(nonce: u64) -> RangeInclusive<TransferKey> {
 struct SenderQueue {
     transfers: BTreeMap<TransferKey, PendingTransfer>,
     executable_count: usize,
-    /// The sender's account after the first executable transfer of each nonce.
+    /// The sender's account after the cheapest executable transfer of each nonce.
     next_account: Account,
 }
 
@@ -107,18 +107,19 @@ impl SenderQueue {
         let previous_count = self.executable_count;
         loop {
             let Account { balance, nonce } = self.next_account;
-            let mut first_transfer = None;
+            let mut max_remaining_balance = None;
             let candidates = self.transfers.range_mut(get_nonce_range(nonce)).map(|(_, pending)| pending);
             for pending in candidates.filter(|pending| pending.transfer.amount <= balance) {
                 (pending.is_executable, pending.available_balance) = (true, balance);
-                first_transfer.get_or_insert(pending.transfer);
+                let Transfer { from, to, amount, .. } = pending.transfer;
+                let remaining_balance = if from == to { balance } else { balance - amount };
+                max_remaining_balance = max_remaining_balance.max(Some(remaining_balance));
                 self.executable_count += 1;
             }
-            let Some(Transfer { from, to, amount, .. }) = first_transfer else {
+            let Some(balance) = max_remaining_balance else {
                 return self.executable_count - previous_count;
             };
-            self.next_account =
-                Account { balance: if from == to { balance } else { balance - amount }, nonce: nonce + 1 };
+            self.next_account = Account { balance, nonce: nonce + 1 };
         }
     }
 
@@ -214,10 +215,13 @@ impl TransferPool {
             sender.next_account = account;
             self.executable_count += sender.mark_executable_transfers();
             // This occurs only if a replacement has spent the balance that this sender's executable transfers needed.
-            while self.pending_ids.len() - self.executable_count > MAX_FORWARDED_TRANSFERS
-                && let Some(entry) = sender.transfers.last_entry().filter(|entry| !entry.get().is_executable)
-            {
-                self.pending_ids.remove(&entry.remove().transfer.get_id());
+            let excess_count = (self.pending_ids.len() - self.executable_count).saturating_sub(MAX_FORWARDED_TRANSFERS);
+            let blocked_entries = sender.transfers.iter().rev().filter(|(_, pending)| !pending.is_executable);
+            let evicted: Vec<_> =
+                blocked_entries.take(excess_count).map(|(&key, pending)| (key, pending.transfer)).collect();
+            for (key, transfer) in evicted {
+                sender.transfers.remove(&key);
+                self.pending_ids.remove(&transfer.get_id());
             }
         }
     }

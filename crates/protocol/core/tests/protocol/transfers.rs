@@ -193,3 +193,41 @@ fn transfers_of_one_nonce_count_against_the_limit_of_executable_transfers() {
         assert_eq!(accepted.count(), expected_count);
     }
 }
+
+/// Submits for `from` a transfer of nonce 0, many of nonce 1 that need its remaining balance, and a last one that does
+/// not. Returns an alternative for nonce 0 that is first in the pool's order and leaves a balance of 1.
+fn submit_alternatives(test: &mut TestPool, from: u32) -> Transfer {
+    let costly_transfers =
+        (0..POOL_LIMIT - 20).map(|to| Transfer { from, to: 5000 + to as u32, amount: 1000, nonce: 1 });
+    let last_transfer = Transfer { to: 99_999, ..create_transfer(from, 1) };
+    let replacement = Transfer { to: 4000, amount: GENESIS_BALANCE - 1, ..create_transfer(from, 0) };
+    for transfer in [create_transfer(from, 0), replacement, last_transfer].into_iter().chain(costly_transfers) {
+        assert!(test.pool.insert_transfer(transfer, TransferOrigin::Client, &test.saved));
+    }
+    replacement
+}
+
+#[test]
+fn pending_replacement_blocks_no_transfer() {
+    let mut test = TestPool::new();
+    submit_alternatives(&mut test, 1);
+    let expected = test.pool.list_transfers();
+    test.pool.update_state(&test.saved);
+    (0..2000).for_each(|_| drop(test.pool.advance_slot()));
+    assert!(test.pool.list_transfers() == expected, "the pool dropped an affordable transfer");
+}
+
+#[test]
+fn executed_replacement_evicts_only_the_blocked_transfers_of_its_sender() {
+    let mut test = TestPool::new();
+    assert_eq!(test.submit_transfers(900, 1..2), 1);
+    for from in 1..=4 {
+        let replacement = submit_alternatives(&mut test, from);
+        test.execute_transfers(&[replacement]);
+        test.pool.update_state(&test.saved);
+        assert_eq!(test.get_status(900, 1), Some(PoolStatus::Pending));
+        let transfers = test.pool.list_transfers();
+        assert_eq!(transfers.iter().filter(|transfer| transfer.to == 99_999).count(), from as usize);
+        assert!(transfers.len() <= 2 * MAX_PENDING_TRANSFERS + from as usize);
+    }
+}
