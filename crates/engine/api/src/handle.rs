@@ -25,6 +25,8 @@ use tokio::sync::{oneshot, watch};
 pub struct ApiOptions {
     pub config: Arc<Config>,
     pub node: NodeId,
+    /// The rate of this node's modelled downlink.
+    pub downlink_bits_per_second: u64,
     pub backend: Arc<dyn Backend>,
     pub reader: Reader,
     /// Called when `reader` fails, before the request is answered with `disk_error`.
@@ -79,7 +81,11 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(options: ApiOptions) -> Shared {
         Shared {
-            payloads: PayloadCache::new(options.spill_directory.clone(), &options.config),
+            payloads: PayloadCache::new(
+                options.spill_directory.clone(),
+                &options.config,
+                options.downlink_bits_per_second,
+            ),
             options,
             progress: watch::Sender::default(),
             ledger: Mutex::default(),

@@ -58,9 +58,9 @@ pub(crate) struct PayloadCache {
 }
 
 impl PayloadCache {
-    pub fn new(spill_directory: PathBuf, config: &Config) -> PayloadCache {
+    pub fn new(spill_directory: PathBuf, config: &Config, downlink_bits_per_second: u64) -> PayloadCache {
         let max_file_count = spill::get_max_file_count(config);
-        let window_bytes = compute_window_bytes(config);
+        let window_bytes = compute_window_bytes(config, downlink_bits_per_second);
         PayloadCache {
             retrievals: Mutex::default(),
             cached: Mutex::default(),
@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn task_learns_of_a_request_after_its_start_and_of_the_last_disconnect() {
-        let cache = PayloadCache::new(PathBuf::new(), &Config::new_uniform(4, 1));
+        let cache = PayloadCache::new(PathBuf::new(), &Config::new_uniform(4, 1), u64::MAX);
         let id = PayloadId { slot: Slot(1), length: 1, commitment: Digest::default() };
         let mut task = None;
         let mut requests = vec![cache.join_retrieval(id, |new_task| task = Some(new_task))];

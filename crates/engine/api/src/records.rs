@@ -242,6 +242,7 @@ mod tests {
             backend: Arc::new(slotsim_backend::ModelledBackend::new(config.clone())),
             config,
             node: NodeId(4),
+            downlink_bits_per_second: u64::MAX,
             reader: store.get_reader(),
             on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),

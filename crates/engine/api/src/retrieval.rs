@@ -16,17 +16,18 @@ use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 
 /// A retrieval makes validators send this multiple of its payload: every shard, and a copy from the rebuilder.
 const TRAFFIC_FACTOR: f64 = 4.0;
-/// If every node uses its whole window, the traffic occupies the validators' uplinks for this share of a slot.
+/// If every node uses its whole window, the traffic occupies the validators' uplinks or its downlink for this share of a slot.
 const QUEUE_SLOTS: f64 = 0.5;
 /// A retrieval counts against the window for at most this long. The traffic of its first requests has then left the links.
 const WINDOW_TIMEOUT_SLOTS: u32 = 2;
 
 /// Returns the total length of the payloads that one node may retrieve for clients at a time.
-pub(crate) fn compute_window_bytes(config: &Config) -> u32 {
+pub(crate) fn compute_window_bytes(config: &Config, downlink_bits_per_second: u64) -> u32 {
     let median_bytes_per_second = config.get_median_uplink() as f64 / 8.0;
     let queue_seconds = QUEUE_SLOTS * config.timing.slot_duration as f64 / SECOND as f64;
     let uplinks_per_node = f64::from(config.validator_count) / config.get_node_count() as f64;
-    ((median_bytes_per_second * queue_seconds * uplinks_per_node / TRAFFIC_FACTOR) as u32).max(1)
+    let bytes_per_second = (median_bytes_per_second * uplinks_per_node).min(downlink_bits_per_second as f64 / 8.0);
+    ((bytes_per_second * queue_seconds / TRAFFIC_FACTOR) as u32).max(1)
 }
 
 pub(crate) async fn run_retrieval(shared: Arc<Shared>, id: PayloadId, task: RetrievalTask) {

@@ -68,6 +68,7 @@ impl TestNode {
         let mut options = ApiOptions {
             config,
             node,
+            downlink_bits_per_second: u64::MAX,
             backend: backend.clone(),
             reader: store.get_reader(),
             on_read_failure: |error| panic!("{error}"),
@@ -462,10 +463,15 @@ fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
 
 /// Returns a node, and a receiver that gets a message whenever a retrieval is queued.
 fn start_node_with_uplinks(bits_per_second: u64) -> (TestNode, mpsc::Receiver<()>) {
+    start_node_with_links(bits_per_second, u64::MAX)
+}
+
+fn start_node_with_links(bits_per_second: u64, downlink_bits_per_second: u64) -> (TestNode, mpsc::Receiver<()>) {
     let (sender, queued_retrievals) = mpsc::channel();
     let node = TestNode::start_with(NodeId(0), |options| {
         let placements = &mut Arc::make_mut(&mut options.config).placements;
         placements.iter_mut().for_each(|placement| placement.uplink_bits_per_second = bits_per_second);
+        options.downlink_bits_per_second = downlink_bits_per_second;
         options.wake_node = Box::new(move || _ = sender.send(()));
     });
     node.publish_status(true, 100);
@@ -490,7 +496,16 @@ fn abandoned_retrieval_is_cancelled_and_keeps_its_permit_until_the_node_answers(
 #[test]
 fn retrievals_wait_for_the_window_of_the_uplinks_unless_the_node_holds_the_payload() {
     // The window is 4.5 MB.
-    let (node, queued_retrievals) = start_node_with_uplinks(300_000_000);
+    assert_window_holds_two_payloads(start_node_with_uplinks(300_000_000));
+}
+
+#[test]
+fn retrievals_wait_for_the_window_of_a_slow_downlink() {
+    // The window is 4.5 MB.
+    assert_window_holds_two_payloads(start_node_with_links(10_000_000_000, 240_000_000));
+}
+
+fn assert_window_holds_two_payloads((node, queued_retrievals): (TestNode, mpsc::Receiver<()>)) {
     let [first, second, queued, held] = node.large_payloads.first_chunk().unwrap();
     let _clients =
         [first, second].map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()));

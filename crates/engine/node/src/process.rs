@@ -60,6 +60,7 @@ impl Process {
         let options = ApiOptions {
             config: config.clone(),
             node: id,
+            downlink_bits_per_second: environment.get_topology().get_downlink_bits_per_second(id),
             backend: backend.clone(),
             reader,
             on_read_failure: exit_after_read_failure,

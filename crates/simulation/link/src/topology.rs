@@ -280,6 +280,11 @@ impl Topology {
         get_transmission_time(self.get_link(node).downlink_time_per_byte, byte_count) * self.tick
     }
 
+    pub fn get_downlink_bits_per_second(&self, node: NodeId) -> u64 {
+        const SAMPLE_BYTE_COUNT: usize = 1 << 24;
+        8 * SAMPLE_BYTE_COUNT as u64 * SECOND as u64 / self.get_download_time(node, SAMPLE_BYTE_COUNT).max(1) as u64
+    }
+
     /// A segment between two nodes is lost if 64 random bits are below the result. The path and its two links lose
     /// segments independently.
     #[inline]
