@@ -9,12 +9,8 @@
 withheld payload under `sampling`, or any withheld item that reaches no validator.
 
 **Fix.** Arrivals are missing once the builder has reported the publication, or an overdue proof of a certified block. The delay columns are unchanged.
-An item that is never released stays out of the percentiles, because `standard` would otherwise have no p99. So does one that is released after its row is final.
+An item that is never released stays out of the percentiles, because `standard` would otherwise have no p99. [A later fix](bug-results-late-release-leaves-percentile.md) covers a release after the row is final.
 
 **Tests.** `overdue_proof_that_is_never_published_ranks_last` and `withheld_item_ranks_last_if_it_is_released`. Both fail without the fix.
-
-**Open.** `withheld_item_ranks_last_if_it_is_released_after_its_row_is_final` is expected to panic. With 20 validators under `sampling`, four withheld payloads
-add 80 missing arrivals at a `release_at` of 300%, 20 at 500% and none at 600%. Two fixes were considered, and neither was built. The checker drops a slot's activity
-three slots after the slot is saved, and `release_at` can be far later, so waiting for the release would hold back all later rows. Adding the arrivals only to the summary would make it contradict the row.
 
 **Cost.** More percentiles are empty. Under `sampling` that includes those of a payload that only some recipients get.

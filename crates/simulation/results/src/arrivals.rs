@@ -82,3 +82,21 @@ pub struct MissingArrivals {
     pub payload_count: u64,
     pub proof_count: u64,
 }
+
+impl MissingArrivals {
+    pub(crate) fn is_empty(&self) -> bool {
+        *self == MissingArrivals::default()
+    }
+
+    pub(crate) fn get_count_mut(&mut self, kind: SampleKind) -> &mut u64 {
+        match kind {
+            SampleKind::BlockArrival => &mut self.block_count,
+            SampleKind::PayloadArrival => &mut self.payload_count,
+            SampleKind::ProofArrival => &mut self.proof_count,
+            _ => unreachable!("{kind:?} is no arrival"),
+        }
+    }
+}
+
+/// The validators that rank last in a row, by its slot and the kind of arrival.
+pub(crate) type MissingReceivers = BTreeMap<(Slot, SampleKind), Bitmap>;

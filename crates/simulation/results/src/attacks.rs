@@ -3,7 +3,7 @@
 
 use crate::{
     SlotSet,
-    recording::{Frame, MilestoneKind},
+    recording::{Frame, MilestoneKind, SampleKind},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,9 @@ pub(crate) enum AttackTarget {
     Equivocate {
         candidate: NodeId,
     },
+    /// It accompanies the target of an item that the builder first sends at the deadline or later, and is not counted as an
+    /// attack. The release can follow the row or the end of the run, so no event shows that arrivals of this kind are due.
+    LateRelease(SampleKind),
 }
 
 /// What happened to the block that a row describes. The first three counts are of validators at the deadline.
@@ -55,7 +58,7 @@ pub(crate) struct AttackOutcome {
 
 impl AttackTarget {
     /// Returns the attack's kind, and what it reached instead of its target if it missed.
-    fn evaluate_outcome(&self, outcome: &AttackOutcome) -> (FaultKind, Option<String>) {
+    fn evaluate_outcome(&self, outcome: &AttackOutcome) -> Option<(FaultKind, Option<String>)> {
         let AttackOutcome { timely_count, proof_on_time_count, payload_on_time_count, .. } = *outcome;
         let describe_leak = |item: &str, count: usize, recipient_count: usize| {
             (count > recipient_count)
@@ -65,7 +68,7 @@ impl AttackTarget {
             (proof_on_time_count >= payload_on_time_count.max(1))
                 .then(|| "the proof was on time for every validator that had the payload".into())
         };
-        match *self {
+        Some(match *self {
             AttackTarget::SplitView { recipient_count } => (
                 FaultKind::SplitView,
                 (timely_count != recipient_count)
@@ -86,7 +89,8 @@ impl AttackTarget {
                 FaultKind::Equivocate,
                 (outcome.proposed_block_count < 2).then(|| "the proposer signed only one block".into()),
             ),
-        }
+            AttackTarget::LateRelease(_) => return None,
+        })
     }
 }
 
@@ -136,7 +140,18 @@ fn list_release_targets(config: &Config, faults: &BuilderFaults) -> Vec<AttackTa
         BuilderFaults { proving_cost: Some(_), .. } => Some(AttackTarget::ProverKiller),
         _ => faults.proving_time_factor.map(|_| AttackTarget::SlowBuilder),
     };
-    payload_target.into_iter().chain(proof_target).collect()
+    let is_first_sent_late = |withholding: &Option<Withholding>| {
+        withholding.as_ref().is_some_and(|it| it.release_at.is_some() && count_recipients(it) == Some(0))
+    };
+    let is_proof_late = match proof_target {
+        Some(AttackTarget::WithholdProof { .. }) => is_first_sent_late(&faults.withhold_proof),
+        _ => matches!(proof_target, Some(AttackTarget::SplitView { recipient_count: 0 })),
+    };
+    let late_releases = [
+        is_first_sent_late(&faults.withhold_payload).then_some(AttackTarget::LateRelease(SampleKind::PayloadArrival)),
+        is_proof_late.then_some(AttackTarget::LateRelease(SampleKind::ProofArrival)),
+    ];
+    payload_target.into_iter().chain(proof_target).chain(late_releases.into_iter().flatten()).collect()
 }
 
 #[derive(Default)]
@@ -157,6 +172,12 @@ impl AttackTally {
         self.pending_targets.contains_key(&slot)
     }
 
+    /// Returns whether a fault schedules a late release of the item of `block` whose arrivals are of `kind`.
+    pub fn has_late_release(&self, block: BlockRef, kind: SampleKind) -> bool {
+        let mut targets = self.pending_targets.get(&block.slot).into_iter().flatten();
+        targets.any(|(id, target)| *id == block.id && matches!(target, AttackTarget::LateRelease(it) if *it == kind))
+    }
+
     pub fn discard_targets(&mut self, slot: Slot) {
         self.pending_targets.remove(&slot);
     }
@@ -169,7 +190,7 @@ impl AttackTally {
                 && !matches!(target, AttackTarget::Equivocate { candidate } if *candidate != outcome.proposer)
         };
         let misses: BTreeMap<_, _> =
-            targets.iter().filter(is_applicable).map(|(_, target)| target.evaluate_outcome(outcome)).collect();
+            targets.iter().filter(is_applicable).filter_map(|(_, target)| target.evaluate_outcome(outcome)).collect();
         for (kind, miss) in misses {
             let result = self.results.entry(kind).or_default();
             result.attack_count += 1;

@@ -2,7 +2,7 @@
 
 use crate::{
     BuilderResult, Histograms, Percentiles, Reason, RowOutcome, RunLength, SlotRow, SlotStatistics,
-    arrivals::{Arrivals, MissingArrivals},
+    arrivals::{Arrivals, MissingArrivals, MissingReceivers},
     histogram::{BinScale, Histogram, find_rank, get_percentile_rank, to_milliseconds},
     recording::{CounterKind, Frame, SampleKind},
 };
@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_HOST_DELAY_PERCENT: Nanos = 2;
 /// Timing is invalid if more than this percentage of slots is overloaded or marked.
 const MAX_OVERLOADED_SLOT_PERCENT: u64 = 1;
+/// Bounds the memory of `missing_receivers`. An arrival of an older item remains in `missing_arrivals`.
+const MAX_MISSING_ITEM_COUNT: usize = 4096;
 
 pub(crate) struct Statistics {
     slot_count: u64,
@@ -23,6 +25,9 @@ pub(crate) struct Statistics {
     frame_count: u64,
     bin_counts: [Vec<u64>; SampleKind::COUNT],
     missing_arrivals: MissingArrivals,
+    late_arrivals: MissingArrivals,
+    /// The validators that `missing_arrivals` counts.
+    missing_receivers: MissingReceivers,
     noop_run_length: u64,
     noop_run_counts: BTreeMap<u64, u64>,
     pub slots: SlotStatistics,
@@ -46,6 +51,8 @@ impl Statistics {
             frame_count: 0,
             bin_counts: Default::default(),
             missing_arrivals: MissingArrivals::default(),
+            late_arrivals: MissingArrivals::default(),
+            missing_receivers: MissingReceivers::new(),
             noop_run_length: 0,
             noop_run_counts: BTreeMap::new(),
             slots,
@@ -57,6 +64,7 @@ impl Statistics {
     }
 
     pub fn add_frame(&mut self, frame: &Frame, arrivals: &Arrivals) {
+        self.count_late_arrivals(arrivals);
         let run_slots = 1..=self.slot_count;
         let samples = frame.samples.iter().map(|(&key, histogram)| (key, histogram));
         let arrivals = arrivals.groups.iter().map(|(key, group)| ((key.slot, key.kind), &group.times));
@@ -102,10 +110,26 @@ impl Statistics {
         bin.map(|bin| BinScale::new(self.slot_duration).get_time(bin)).max(frame.host_delay.map(|delay| delay.p99))
     }
 
-    pub fn add_missing_arrivals(&mut self, missing: MissingArrivals) {
-        self.missing_arrivals.block_count += missing.block_count;
-        self.missing_arrivals.payload_count += missing.payload_count;
-        self.missing_arrivals.proof_count += missing.proof_count;
+    pub fn add_missing_arrivals(&mut self, missing: MissingReceivers) {
+        for ((slot, kind), validators) in missing.into_iter().filter(|(_, validators)| !validators.is_empty()) {
+            *self.missing_arrivals.get_count_mut(kind) += validators.len() as u64;
+            self.missing_receivers.insert((slot, kind), validators);
+            if self.missing_receivers.len() > MAX_MISSING_ITEM_COUNT {
+                self.missing_receivers.pop_first();
+            }
+        }
+    }
+
+    /// Moves the `arrivals` that a final row lacked from `missing_arrivals` to `late_arrivals`, so that each counts once.
+    fn count_late_arrivals(&mut self, arrivals: &Arrivals) {
+        for (key, group) in arrivals.groups.iter().filter(|(key, _)| !self.marked_slots.contains(&key.slot.0)) {
+            if let Some(validators) = self.missing_receivers.get_mut(&(key.slot, key.kind)) {
+                let late_count = validators.count_common(&group.validators) as u64;
+                *validators = validators.subtract(&group.validators);
+                *self.missing_arrivals.get_count_mut(key.kind) -= late_count;
+                *self.late_arrivals.get_count_mut(key.kind) += late_count;
+            }
+        }
     }
 
     pub fn extend_digest(&mut self, row: &SlotRow) {
@@ -215,6 +239,7 @@ impl Statistics {
             proof_arrival_ms: list_bins(SampleKind::ProofArrival),
             time_to_save_ms: list_bins(SampleKind::Saved),
             missing_arrivals: self.missing_arrivals,
+            late_arrivals: self.late_arrivals,
         }
     }
 }

@@ -294,6 +294,9 @@ pub struct Histograms {
     pub time_to_save_ms: Vec<(f64, u64)>,
     #[serde(default)]
     pub missing_arrivals: crate::arrivals::MissingArrivals,
+    /// The arrivals that rank last in their row and followed it. They are in the bins, and not in `missing_arrivals`.
+    #[serde(default, skip_serializing_if = "crate::arrivals::MissingArrivals::is_empty")]
+    pub late_arrivals: crate::arrivals::MissingArrivals,
 }
 
 #[cfg(test)]

@@ -115,16 +115,21 @@ impl Results<'_> {
             && excluded_count + columns.compute_min_missing_count() <= self.validator_count
     }
 
-    /// Returns whether `missing_arrivals`, which counts only running, honest validators, explains the empty percentiles of
-    /// all unmarked rows.
+    /// Returns whether `missing_arrivals` and `late_arrivals`, which count only running, honest validators, explain the
+    /// empty percentiles of all unmarked rows.
     fn fits_missing_arrivals(&self) -> bool {
-        let missing = self.summary.histograms.missing_arrivals;
+        let (missing, late) = (self.summary.histograms.missing_arrivals, self.summary.histograms.late_arrivals);
         let rows: Vec<_> = self.rows.iter().filter(|row| !row.is_marked()).map(list_arrival_columns).collect();
-        [missing.block_count, missing.payload_count, missing.proof_count].into_iter().enumerate().all(
-            |(index, count)| {
-                rows.iter().map(|columns| columns[index].compute_min_missing_count()).sum::<u64>() <= count
-            },
-        )
+        [
+            missing.block_count + late.block_count,
+            missing.payload_count + late.payload_count,
+            missing.proof_count + late.proof_count,
+        ]
+        .into_iter()
+        .enumerate()
+        .all(|(index, count)| {
+            rows.iter().map(|columns| columns[index].compute_min_missing_count()).sum::<u64>() <= count
+        })
     }
 
     /// Returns whether a validator that froze a view can have lacked an item at the observation deadline.

@@ -5,10 +5,10 @@ use super::Checker;
 use super::activity::{BlockActivity, SlotActivity};
 use super::reasons::list_deciders;
 use crate::SlotRow;
-use crate::arrivals::MissingArrivals;
+use crate::arrivals::{MissingArrivals, MissingReceivers};
 use crate::histogram::{BinScale, find_rank, get_percentile_rank, to_milliseconds};
 use crate::recording::{MilestoneKind, SampleKind};
-use slotsim_types::{Availability, Bitmap, Nanos, NodeId, Slot};
+use slotsim_types::{Availability, Bitmap, BlockRef, Nanos, NodeId, Slot};
 use std::collections::BTreeSet;
 
 /// The faults under which a block's builder is not an honest holder of its payload, and of its proof.
@@ -19,24 +19,28 @@ const UNSENT_PAYLOAD_FAULTS: [&str; 1] = ["vanish"];
 const UNSENT_PROOF_FAULTS: [&str; 3] = ["vanish", "invalid-proof", "replay-proof"];
 
 impl Checker {
-    /// Counts the honest validators outside `excluded` that ran throughout `slot` and reported no arrival of `kind`.
+    /// Counts the validators of [`Self::list_missing_receivers`] outside `excluded`.
     fn count_missing_arrivals(&self, slot: Slot, activity: &SlotActivity, kind: SampleKind, excluded: &Bitmap) -> u64 {
+        self.list_missing_receivers(slot, activity, kind).subtract(excluded).len() as u64
+    }
+
+    /// Returns the honest validators that ran throughout `slot` and reported no arrival of `kind`.
+    fn list_missing_receivers(&self, slot: Slot, activity: &SlotActivity, kind: SampleKind) -> Bitmap {
         let mut receivers = Bitmap::default();
         let groups = activity.arrivals.iter().filter(|(key, _)| key.0 == kind);
         groups.for_each(|(_, group)| receivers.union_with(&group.validators));
         // A recording before version 4 does not name the receivers.
         let is_unnamed = activity.samples[kind as usize].get_count() > receivers.len() as u64;
         if is_unnamed || receivers.len() == self.config.validator_count as usize {
-            return 0;
+            return Bitmap::default();
         }
         let has_view = |node| activity.blocks.iter().any(|block| block.viewers.contains(node));
         let is_proposer_absent = self.find_proposer_absence(slot, activity).is_some();
         let needs_view = kind != SampleKind::PayloadArrival || self.config.availability != Availability::Full;
         let mut deciders = Bitmap::default();
         activity.blocks.iter().for_each(|block| deciders.union_with(&list_deciders(block)));
-        self.count_validators(|node, state| {
+        self.list_validators(|node, state| {
             !receivers.contains(node)
-&& !excluded.contains(node)
                 && !activity.absent_validators.contains(node)
                 && !state.was_byzantine_since(slot)
                 && !state.was_unobserved_since(slot)
@@ -45,7 +49,7 @@ impl Checker {
                 // With a clock that is behind, it can commit the next block before its deadline, and then freezes no view.
                 // `clock_skew` alone can cause that, which shows in a validator that had a block by the prevote deadline.
                 && (has_view(node) || !(needs_view && (activity.slow_clocks.contains(node) || deciders.contains(node))))
-        }) as u64
+        })
     }
 
     /// Fills in the arrival times and the delay columns of `row`.
@@ -54,7 +58,7 @@ impl Checker {
         row: &mut SlotRow,
         activity: &SlotActivity,
         block: &BlockActivity,
-    ) -> MissingArrivals {
+    ) -> MissingReceivers {
         use {MilestoneKind::*, SampleKind::*};
         let (slot, scale) = (Slot(row.slot), BinScale::new(self.config.timing.slot_duration));
         let slot_start = self.config.get_slot_start(slot);
@@ -80,13 +84,19 @@ impl Checker {
         } else {
             get_offset(ProofPublished)
         };
-        let is_payload_due = payload_start.or(get_offset(PayloadPublished)).is_some();
+        let has_late_release = |kind| self.attacks.has_late_release(BlockRef { slot, id: block.id }, kind);
+        let is_payload_due =
+            payload_start.or(get_offset(PayloadPublished)).is_some() || has_late_release(PayloadArrival);
         // The next block cancels an overdue proof (A7). That of an uncertified block may wait for a certificate (A8).
         let is_proof_due = proof_start.or(get_offset(ProofPublished)).is_some()
+            || has_late_release(ProofArrival)
             || (get_offset(ProofOverdue).is_some() && block.is_certified());
-        let count_missing = |kind, is_due: bool, unsent_faults: &[&str]| {
+        let mut missing_receivers = MissingReceivers::new();
+        let mut count_missing = |kind, is_due: bool, unsent_faults: &[&str]| {
             let is_sent = is_due && (get_samples(kind).get_count() > 0 || !activity.has_fault(unsent_faults));
-            if is_sent { self.count_missing_arrivals(slot, activity, kind, &Bitmap::default()) } else { 0 }
+            let validators =
+                if is_sent { self.list_missing_receivers(slot, activity, kind) } else { Bitmap::default() };
+            missing_receivers.entry((slot, kind)).or_insert(validators).len() as u64
         };
         let missing = MissingArrivals {
             block_count: count_missing(BlockArrival, block.proposal.is_some(), &[]),
@@ -150,6 +160,6 @@ impl Checker {
             activity.evidence_times.first().map(|&(_, time)| time),
             get_p99(VoteHostDelay),
         );
-        missing
+        missing_receivers
     }
 }

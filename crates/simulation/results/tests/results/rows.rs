@@ -209,20 +209,67 @@ fn withheld_item_ranks_last_if_it_is_released() {
 }
 
 #[test]
-#[should_panic(expected = "a proof of slot 2 that is released in slot 9 adds no missing arrivals")]
 fn withheld_item_ranks_last_if_it_is_released_after_its_row_is_final() {
     for release_slot in [5, 9] {
-        let mut run =
-            Run::with_scenario(10, "pnpppppppp", "[[faults]]\nkind = 'withhold-proof'\nslots = '2'", |_, _| {});
+        let text = format!("[[faults]]\nkind = 'withhold-proof'\nslots = '2'\nrelease_at = '{}40%'", release_slot - 2);
+        let mut run = Run::with_scenario(10, "pnpppppppp", &text, |_, _| {});
         let block = run.disks.blocks[1].clone();
         let proof = create_proof(&*run.options.backend, &run.options.config, &block, Digest::default());
-        run.add_event(get_time(release_slot, 500), block.builder.0, Event::ProofPublished(proof));
+        run.add_event(get_time(release_slot, 480), block.builder.0, Event::ProofPublished(proof));
         assert_eq!(
             count_missing_arrivals(run),
             [0, 0, 10],
             "a proof of slot 2 that is released in slot {release_slot} adds no missing arrivals"
         );
     }
+}
+
+#[test]
+fn withheld_item_ranks_last_if_its_release_follows_the_run() {
+    let (payload, proof) = ("kind = 'withhold-payload'", "kind = 'withhold-proof'");
+    for (fault, settings, expected) in [
+        (payload, "release_at = '2000%'", [0, 10, 0]),
+        (proof, "release_at = '2000%'", [0, 0, 10]),
+        ("kind = 'split-view'", "recipients = 0\nmargin = '2000%'", [0, 0, 10]),
+        (payload, "", [0; 3]),
+        (proof, "", [0; 3]),
+        // The builder reported no release that was due within the slot, so it sent nothing.
+        (proof, "release_at = '50%'", [0; 3]),
+        (proof, "release_at = '2000%'\n[[faults]]\nkind = 'invalid-proof'\nslots = '2'", [0; 3]),
+    ] {
+        for availability in ["full", "sampling"] {
+            let text =
+                format!("protocol.availability = '{availability}'\n[[faults]]\n{fault}\nslots = '2'\n{settings}");
+            let mut run = Run::with_scenario(10, "pnpp", &text, |_, _| {});
+            if fault == payload {
+                run.alter_events(|slot, _, event| match (slot, event) {
+                    (2, Event::ViewFrozen(view)) => view.payload_received_at.take().is_some(),
+                    (2, Event::PayloadReceived { .. } | Event::PayloadPublished(_)) => false,
+                    _ => true,
+                });
+            }
+            assert_eq!(count_missing_arrivals(run), expected, "{text}");
+        }
+    }
+}
+
+#[test]
+fn arrival_after_a_final_row_counts_once_in_the_summary() {
+    let text = "[[faults]]\nkind = 'withhold-proof'\nslots = '2'\nrelease_at = '600%'";
+    let mut run = Run::with_scenario(10, "pnpppppppp", text, |_, _| {});
+    let block = run.disks.blocks[1].get_ref();
+    for (node, slot) in (0..7).map(|node| (node, 8)).chain([(7, 9)]) {
+        let received_at = get_time(slot, 10);
+        run.add_event(received_at, node, Event::LateProofReceived { block, received_at });
+    }
+    let (summary, rows) = run.check();
+    assert_eq!((rows[1].proof_received_count, rows[1].proof_p50_ms), (0, None));
+    let histograms = summary.histograms;
+    let sample_count: u64 = histograms.proof_arrival_ms.iter().map(|&(_, count)| count).sum();
+    assert_eq!(
+        [sample_count, histograms.late_arrivals.proof_count, histograms.missing_arrivals.proof_count],
+        [98, 8, 2]
+    );
 }
 
 #[test]
