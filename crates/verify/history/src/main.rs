@@ -7,8 +7,9 @@ extern crate slotsim_console;
 
 use anyhow::Result;
 use clap::Parser;
+use signal_hook::consts::{SIGINT, SIGTERM};
 use slotsim_history::{CheckOptions, RecordOptions, check_history, read_history, record_history};
-use std::{path::PathBuf, process::ExitCode, sync::atomic::AtomicBool};
+use std::{path::PathBuf, process::ExitCode, sync::Arc};
 
 /// Records what clients of a live cluster send and receive, and checks that history against the promises.
 ///
@@ -34,7 +35,13 @@ enum Command {
 fn run_command(command: Command) -> Result<u8> {
     let (history_path, check_options) = match command {
         Command::Record { record_options, check_options } => {
-            record_history(&record_options, &AtomicBool::new(false))?;
+            let stop = Arc::default();
+            for signal in [SIGINT, SIGTERM] {
+                // The first signal ends the session with its checkpoint, and the second one ends the process.
+                signal_hook::flag::register_conditional_default(signal, Arc::clone(&stop))?;
+                signal_hook::flag::register(signal, Arc::clone(&stop))?;
+            }
+            record_history(&record_options, &stop)?;
             (record_options.history_path, check_options)
         }
         Command::Check { history_path, check_options } => (history_path, check_options),

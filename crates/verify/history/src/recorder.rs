@@ -113,8 +113,13 @@ async fn wait_until_idle(session: &Session, idle_timeout: Duration) -> Result<()
         true => idle_timeout,
         false => idle_timeout.min(FOREIGN_CHAIN_IDLE_TIMEOUT),
     };
-    while session.last_response_time.get().elapsed() < get_timeout() {
+    // It counts polls instead of elapsed time, because a suspended process asks no node.
+    let mut idle_time = Duration::ZERO;
+    while idle_time < get_timeout() {
+        let response_time = session.last_response_time.get();
         sleep(POLL_INTERVAL).await;
+        let has_response = session.last_response_time.get() != response_time;
+        idle_time = if has_response { Duration::ZERO } else { idle_time + POLL_INTERVAL };
         session.flush_history()?;
     }
     Ok(())
@@ -217,6 +222,21 @@ async fn open_session(options: &RecordOptions) -> Result<(Rc<Session>, Checkpoin
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures_util::FutureExt;
+
+    #[test]
+    fn idle_timeout_counts_only_the_time_in_which_the_recorder_runs() {
+        let directory = tempfile::tempdir().unwrap();
+        let verifier = Verifier::new(include_bytes!("../fixtures/genesis.json")).unwrap();
+        let writer = HistoryWriter::open(&directory.path().join("history"), verifier.genesis.clone()).unwrap();
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let session = Session::new(Transport::new(Vec::new()), verifier, writer);
+            session.last_response_time.set(session.last_response_time.get() - Duration::from_secs(17));
+            let mut wait = std::pin::pin!(wait_until_idle(&session, 2 * POLL_INTERVAL));
+            assert!(wait.as_mut().now_or_never().is_none(), "the recorder stopped without asking a node");
+            wait.await.unwrap();
+        });
+    }
 
     #[test]
     fn genesis_of_another_run_on_the_same_ports_is_not_accepted() {
