@@ -35,13 +35,6 @@ fn committee_evidence_after_the_wait_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait-committee.toml")).unwrap();
 }
 
-/// See journal/bug-late-proposer-lacks-shard.md.
-#[test]
-#[should_panic(expected = "Stall { slot: 18")]
-fn withheld_payload_empties_no_slot_of_a_late_proposer() {
-    slotsim_fuzz::check_case(include_str!("late-proposer-lacks-shard.toml")).unwrap();
-}
-
 /// See journal/bug-slow-candidate-blocks-takeover.md.
 #[test]
 #[should_panic(expected = "Stall { slot: 25")]

@@ -286,7 +286,10 @@ fn proposer_sends_the_shards_that_no_other_builder_has() {
     let outcomes = run_with_unserved_validators(Availability::Full, |unserved, _, to, message| {
         let is_cut_off = matches!(message, Message::Gossip(_)) && (to.0 >= VALIDATOR_COUNT || unserved.contains(&to));
         let delay = if matches!(message, Message::PayloadChunk(_)) { 300 * MILLISECOND } else { 0 };
-        (!is_cut_off || !is_payload_data_of(message, 3)).then_some(delay)
+        // With the evidence, these validators would request their shards from one of its signers.
+        let is_evidence =
+            matches!(message, Message::Announcement(Announcement::Observations(_))) && unserved.contains(&to);
+        (!is_evidence && (!is_cut_off || !is_payload_data_of(message, 3))).then_some(delay)
     });
     assert_eq!(outcomes, "PPPPP");
 }
@@ -353,4 +356,26 @@ fn builders_push_shards_despite_conclusive_evidence() {
         (!is_dropped).then_some(0)
     });
     assert_eq!(run_slots(cluster), "PPPPP");
+}
+
+/// A5: four validators are down, so the quorum needs every other one, and the four `late` ones are too few for
+/// evidence. Those and the builders receive nothing of the payload except as an answer to a request for a shard, and
+/// that answer takes longer than the prevote round.
+#[test]
+fn late_validators_request_their_shards_from_the_signers_of_timely_evidence() {
+    let config = Config::new_uniform(VALIDATOR_COUNT, 3);
+    let proposers: Vec<_> = (1..=8).map(|slot| config.get_scheduled_proposer(Slot(slot))).collect();
+    let down: Vec<_> = config.iter_validators().filter(|node| !proposers.contains(node)).take(4).collect();
+    let others = config.iter_validators().filter(|node| !down.contains(node) && *node != proposers[3]);
+    let timely: Vec<_> = others.take(4).collect();
+    let mut cluster = create_cluster(VALIDATOR_COUNT, 3);
+    cluster.filter = Box::new(move |now, from, to, message| {
+        let is_answer = matches!(message, Message::Shard(_)) && timely.contains(&from);
+        match is_payload_data_of(message, 3) && !timely.contains(&to) && now < SLOT_4_START + 600 * MILLISECOND {
+            true => is_answer.then_some(310 * MILLISECOND),
+            false => Some(0),
+        }
+    });
+    down.iter().for_each(|&node| cluster.crash_node(node));
+    assert_eq!((down.len(), run_slots(cluster).as_str()), (4, "PPPPP"));
 }

@@ -308,6 +308,7 @@ impl Duty {
             match publication {
                 Publication::Evidence(evidence) => {
                     self.auction.trust_evidence(&evidence);
+                    supply::send_shard_sources(context, follower, &self.observations, &evidence);
                     send_to_builders(context, &Announcement::Observations(evidence));
                     self.attach_evidence(context, follower);
                     self.set_early_collection_timer(context, follower);

@@ -1,12 +1,32 @@
 //! A5: what a proposer sends beside a `proven` block, so that `late` validators can prevote it without a request. A
 //! request and its response would add two hops to the block's two.
 
-use super::support::BidAssessment;
+use super::{observations::ObservationCollection, support::BidAssessment};
 use crate::chain::Entry;
+use crate::follower::Follower;
 use slotsim_types::{
-    Announcement, Availability, Bitmap, Config, Context, Fragment, Message, Nanos, NodeId, Slot, View,
+    Announcement, Availability, Bitmap, Config, Context, Evidence, Fragment, Message, Nanos, NodeId, Slot, View,
 };
 use std::sync::Arc;
+
+/// Sends the `late` validators the head's `evidence` if only `proven` has evidence and its quorum needs them. One that
+/// lacks its shard then requests it from a signer, which under `full` holds the payload even if no builder does.
+pub fn send_shard_sources(
+    context: &mut Context,
+    follower: &Follower,
+    observations: &ObservationCollection,
+    evidence: &Evidence,
+) {
+    let (config, head) = (context.config, follower.chain.tree.get_head().reference);
+    if config.availability == Availability::Full
+        && observations.find_evidence(head, View::Late).is_none()
+        && observations.get_viewers(head, View::Timely).len() < config.get_quorum()
+    {
+        for validator in observations.get_viewers(head, View::Late).iter() {
+            context.send(validator, Message::Announcement(Announcement::Observations(evidence.clone())));
+        }
+    }
+}
 
 /// Has the `late` validators sent their shards, if the quorum needs those validators. Every builder is asked, because
 /// all but one may withhold, and that one may still be rebuilding the payload. Returns the shards that follow the block.
