@@ -34,10 +34,3 @@ fn timely_evidence_after_the_wait_makes_no_honest_block_a_noop() {
 fn committee_evidence_after_the_wait_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait-committee.toml")).unwrap();
 }
-
-/// See journal/bug-slow-candidate-blocks-takeover.md.
-#[test]
-#[should_panic(expected = "Stall { slot: 25")]
-fn heartbeat_of_a_slow_candidate_empties_no_slot_of_another_proposer() {
-    slotsim_fuzz::check_case(include_str!("slow-candidate-blocks-takeover.toml")).unwrap();
-}

@@ -5,8 +5,8 @@ use slotsim_backend::ModelledBackend;
 use slotsim_core::testing::{Cluster, Disk};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Aggregate, Announcement, Backend, Bitmap, Block, BlockRef, Config, Digest, Event, Header, Input, Message, NodeId,
-    ProposerSelection, SigningDomain, Slot, Statement,
+    Aggregate, Announcement, Backend, Bitmap, Block, BlockRef, Config, Digest, Event, Header, Input, MILLISECOND,
+    Message, NodeId, ProposerSelection, SigningDomain, Slot, Statement, StatementKind,
 };
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
@@ -146,4 +146,78 @@ fn choice_of_signers_cannot_exclude_honest_proposers() {
     // (2/3)^4 of the slots have only honest candidates.
     let honest_count = (2..10_002).filter(|&slot| !is_captured(Slot(slot))).count();
     assert!((1800..2200).contains(&honest_count), "{honest_count} of 10,000 slots have an honest proposer");
+}
+
+/// Returns the seeds among the first 40 for which `accepts_candidates` holds for the candidates of slots 4 and 5.
+fn list_seeds(accepts_candidates: impl Fn(&[NodeId], &[NodeId]) -> bool) -> Vec<u64> {
+    let is_accepted = |&seed: &u64| {
+        let config = create_config(7, seed);
+        let [first, second] = [4, 5].map(|slot| config.iter_proposer_candidates(Slot(slot)).collect::<Vec<_>>());
+        accepts_candidates(&first, &second)
+    };
+    let seeds: Vec<_> = (0..40).filter(is_accepted).collect();
+    assert!(!seeds.is_empty(), "no seed below 40 draws such candidates");
+    seeds
+}
+
+/// Returns a cluster in which the first candidate of slot 4 receives no prevotes for its block.
+fn create_cluster_with_failed_proposer(seed: u64) -> Cluster {
+    let mut cluster = create_configured_cluster(create_config(7, seed));
+    let proposer = cluster.protocol.config.get_scheduled_proposer(Slot(4));
+    drop_messages(&mut cluster, move |slot, _, to, message| {
+        let is_prevote = matches!(message, Message::Aggregate(it) if it.statement.kind == StatementKind::Prevote);
+        slot == 4 && to == proposer && is_prevote
+    });
+    cluster
+}
+
+#[test]
+fn proposer_of_an_uncertified_block_yields_the_next_slot() {
+    for seed in list_seeds(|first, second| first[0] == second[0] && second[1] != second[0]) {
+        let mut cluster = create_cluster_with_failed_proposer(seed);
+        cluster.run_until_slot(9);
+        let config = &cluster.protocol.config;
+        assert_eq!(list_proposers(&cluster, 4), [config.get_scheduled_proposer(Slot(4))], "seed {seed}");
+        assert_eq!(list_proposers(&cluster, 5), [config.iter_proposer_candidates(Slot(5)).nth(1).unwrap()]);
+        assert_slots_proven(&cluster, 5..=6, &[]);
+    }
+}
+
+#[test]
+fn proposer_of_an_uncertified_block_takes_the_next_slot_if_no_other_candidate_is_up() {
+    let has_at_most_three_candidates = |second: &[NodeId]| second.iter().copied().collect::<Bitmap>().len() <= 3;
+    for seed in list_seeds(|first, second| first[0] == second[0] && has_at_most_three_candidates(second)) {
+        let mut cluster = create_cluster_with_failed_proposer(seed);
+        let config = cluster.protocol.config.clone();
+        cluster.run_until(config.get_prevote_deadline(Slot(4)));
+        let proposer = config.get_scheduled_proposer(Slot(5));
+        let down: Bitmap = config.iter_proposer_candidates(Slot(5)).filter(|&node| node != proposer).collect();
+        down.iter().for_each(|node| cluster.crash_node(node));
+        cluster.run_until_slot(12);
+        assert_slots_proven(&cluster, 5..=5, &down.iter().collect::<Vec<_>>());
+    }
+}
+
+/// Slot 3 is empty, so S3 applies to slot 5. Its second candidate receives the heartbeat 50 ms into that slot, and
+/// the certificate of slot 4 only with the bids.
+#[test]
+fn candidate_with_a_late_head_waits_for_a_late_heartbeat() {
+    for seed in list_seeds(|first, second| second[1] != second[0] && second[1] != first[0]) {
+        let mut cluster = create_configured_cluster(create_config(7, seed));
+        let config = cluster.protocol.config.clone();
+        let slow_candidate = config.iter_proposer_candidates(Slot(5)).nth(1).unwrap();
+        let heartbeat_time = config.get_slot_start(Slot(5)) + 50 * MILLISECOND;
+        let certificate_time = config.get_slot_start(Slot(5)) - config.timing.bid_cutoff;
+        cluster.filter = Box::new(move |now, _, to, message| match (message, message.get_announcement()) {
+            (Message::Bid(bid), _) if bid.header.slot == Slot(3) => None,
+            (Message::Heartbeat(Slot(5)), _) if to == slow_candidate => Some(heartbeat_time - now),
+            (
+                _,
+                Some(Announcement::PrevoteCertificate(certificate, _) | Announcement::VoteCertificate(certificate, _)),
+            ) if to == slow_candidate && certificate.statement.slot == Slot(4) => Some((certificate_time - now).max(0)),
+            _ => Some(0),
+        });
+        cluster.run_until_slot(9);
+        assert_slots_proven(&cluster, 5..=6, &[]);
+    }
 }

@@ -164,15 +164,18 @@ impl Duty {
     /// S3: returns whether to leave the slot, for now, to an earlier candidate that has sent a heartbeat because it lacked
     /// this proposer's head. If Q validators lacked that head too, they prevote whichever block reaches them first.
     pub fn defers_to_earlier_candidate(&mut self, context: &mut Context, follower: &Follower) -> bool {
-        let (config, tree) = (context.config, &follower.chain.tree);
-        if !self.observations.has_quorum(context, tree.get_head().reference.slot - 1) {
-            return false;
-        }
-        let end_time = config.get_slot_start(self.slot) + list_timeouts(config)[0];
+        let tree = &follower.chain.tree;
+        self.observations.has_quorum(context, tree.get_head().reference.slot - 1)
+            && (self.defer_proposal(context) || !tree.get_slot_entries(self.slot).is_empty())
+    }
+
+    /// S3: returns true until a quarter of the prevote deadline, and sets a timer for that time.
+    pub fn defer_proposal(&mut self, context: &mut Context) -> bool {
+        let end_time = context.config.get_slot_start(self.slot) + list_timeouts(context.config)[0];
         if context.now < end_time && !std::mem::replace(&mut self.is_deferral_timer_set, true) {
             context.set_timer(end_time, Timer::SlotStart(self.slot));
         }
-        context.now < end_time || !tree.get_slot_entries(self.slot).is_empty()
+        context.now < end_time
     }
 
     fn propose(&mut self, context: &mut Context, follower: &Follower, bid: &Bid, has_valid_evidence: bool) {

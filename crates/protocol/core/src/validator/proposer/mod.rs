@@ -57,7 +57,10 @@ impl Proposer {
             if !follower.can_omit_observations(context.config, slot - 1) {
                 duty.set_collection_timer(context, follower);
             }
-            takeover::send_heartbeats(context, follower, slot);
+            self.takeover.handle_deadline(follower, slot, self.proposed_slot);
+            if !self.takeover.is_demoted(slot) {
+                takeover::send_heartbeats(context, follower, slot);
+            }
             if self.takeover.is_proposer(context, follower, slot) {
                 auction::request_head_payload(context, follower, slot);
             }
@@ -164,6 +167,7 @@ impl Proposer {
                 && duty.slot > self.proposed_slot
                 && self.takeover.is_proposer(context, follower, duty.slot)
                 && !(self.takeover.has_heartbeat(duty.slot) && duty.defers_to_earlier_candidate(context, follower))
+                && !(self.takeover.may_lack_heartbeat(context, follower, duty.slot) && duty.defer_proposal(context))
                 && duty.try_propose(context, follower)
             {
                 self.proposed_slot = duty.slot;

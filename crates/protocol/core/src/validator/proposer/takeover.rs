@@ -9,6 +9,12 @@ use std::sync::Arc;
 pub struct Takeover {
     /// The current and the next slot, if an earlier candidate has sent a heartbeat for it.
     yielded_slots: Vec<Slot>,
+    /// The current and the next slot, if any other candidate has sent a heartbeat for it.
+    contested_slots: Vec<Slot>,
+    /// The latest slot in which this validator ranks below every other candidate.
+    demoted_slot: Option<Slot>,
+    /// The slot after the latest observation deadline, and the slot of the head at that deadline.
+    head_at_deadline: Option<(Slot, Slot)>,
 }
 
 impl Takeover {
@@ -18,13 +24,48 @@ impl Takeover {
             && !self.yielded_slots.contains(&slot)
         {
             self.yielded_slots.push(slot);
-            self.prune_heartbeats(context.get_slot());
         }
+        if context.config.is_proposer_candidate(slot, from) && !self.contested_slots.contains(&slot) {
+            self.contested_slots.push(slot);
+        }
+        self.prune_heartbeats(context.get_slot());
+    }
+
+    /// Called at the observation deadline before `slot`. Ranks this validator last in `slot` if its block of
+    /// `proposed_slot` is the only one of the previous slot and has no certificate. It may receive messages too late to
+    /// collect prevotes, which its heartbeat would not show.
+    pub fn handle_deadline(&mut self, follower: &Follower, slot: Slot, proposed_slot: Slot) {
+        let tree = &follower.chain.tree;
+        let head_slot = tree.get_head().reference.slot;
+        let has_failed =
+            proposed_slot + 1 == slot && head_slot < proposed_slot && tree.get_slot_entries(proposed_slot).len() == 1;
+        self.demoted_slot = has_failed.then_some(slot);
+        self.head_at_deadline = Some((slot, head_slot));
+    }
+
+    pub fn is_demoted(&self, slot: Slot) -> bool {
+        self.demoted_slot == Some(slot)
+    }
+
+    /// Returns whether S3 applies to `slot`, another candidate ranks above this one, and that one's heartbeat may be
+    /// delayed: this validator is demoted, or it received its head's certificate only after the deadline.
+    pub fn may_lack_heartbeat(&self, context: &Context, follower: &Follower, slot: Slot) -> bool {
+        let (config, tree) = (context.config, &follower.chain.tree);
+        let is_head_late =
+            self.head_at_deadline.is_some_and(|known| known.0 == slot && known.1 < tree.get_head().reference.slot);
+        config.allows_takeover(slot, tree.get_expected_parent(slot))
+            && if self.is_demoted(slot) {
+                config.iter_proposer_candidates(slot).any(|candidate| candidate != context.node)
+            } else {
+                is_head_late && config.get_scheduled_proposer(slot) != context.node
+            }
     }
 
     /// Also forgets the heartbeats that arrived while this clock was ahead. Their senders may be down when that slot comes.
     pub fn prune_heartbeats(&mut self, current_slot: Slot) {
-        self.yielded_slots.retain(|slot| (current_slot..=current_slot + 1).contains(slot));
+        for slots in [&mut self.yielded_slots, &mut self.contested_slots] {
+            slots.retain(|slot| (current_slot..=current_slot + 1).contains(slot));
+        }
     }
 
     /// Returns whether this validator should propose `slot`, given its head and the heartbeats so far.
@@ -33,37 +74,37 @@ impl Takeover {
         proposers.any(|proposer| proposer == context.node) && !self.has_yielded(context, follower, slot)
     }
 
+    /// Returns whether a candidate that ranks above this one has sent a heartbeat for `slot`.
     pub fn has_heartbeat(&self, slot: Slot) -> bool {
-        self.yielded_slots.contains(&slot)
+        self.yielded_slots.contains(&slot) || (self.is_demoted(slot) && self.contested_slots.contains(&slot))
     }
 
-    /// Returns whether S3 applies to `slot` and an earlier candidate is up.
+    /// Returns whether S3 applies to `slot` and a candidate that ranks above this one is up.
     pub fn has_yielded(&self, context: &Context, follower: &Follower, slot: Slot) -> bool {
         self.has_heartbeat(slot) && context.config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot))
     }
 }
 
-/// Tells the later candidates of `slot` that this one is up, unless it cannot propose.
+/// Tells the other candidates of `slot` that this one is up, unless it cannot propose.
 pub fn send_heartbeats(context: &mut Context, follower: &Follower, slot: Slot) {
     let config = context.config;
     // R2 and R3: observations of slot r + 1 are the first that can end a recovery.
     let can_sign = follower.get_restart_slot().is_none_or(|restart_slot| slot >= restart_slot + 2);
     if can_sign && config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot)) {
-        send_to_later_candidates(context, slot, Message::Heartbeat(slot));
+        send_to_other_candidates(context, slot, Message::Heartbeat(slot));
     }
 }
 
-/// Sends `block` to the later candidates in one hop if S3 applies, because one of them may have a higher head.
+/// Sends `block` to the other candidates in one hop if S3 applies, because one of them may have a higher head.
 pub fn send_block(context: &mut Context, block: &Arc<Block>, parent: &Block) {
     if context.config.allows_takeover(block.slot, parent) {
-        send_to_later_candidates(context, block.slot, Message::Announcement(Announcement::Block(block.clone())));
+        send_to_other_candidates(context, block.slot, Message::Announcement(Announcement::Block(block.clone())));
     }
 }
 
-fn send_to_later_candidates(context: &mut Context, slot: Slot, message: Message) {
+fn send_to_other_candidates(context: &mut Context, slot: Slot, message: Message) {
     let node = context.node;
-    let candidates = context.config.iter_proposer_candidates(slot).skip_while(|&candidate| candidate != node);
-    for candidate in candidates.filter(|&candidate| candidate != node) {
+    for candidate in context.config.iter_proposer_candidates(slot).filter(|&candidate| candidate != node) {
         context.send(candidate, message.clone());
     }
 }
