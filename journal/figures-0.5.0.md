@@ -1,7 +1,7 @@
 # The manual's figures for 0.5.0
 
-A model reran them with release builds, and the examples and tests with the dev profile. Study 2 and the overload experiment are from commit 11f6d58, and
-everything else is from 8c97284. Eight of the earlier runs, at least one from each other study, have the same digest on 11f6d58, and the comparisons with
+A model reran them with release builds, and the examples and tests with the dev profile. The manual's studies are from [a second rerun](#the-second-rerun-of-the-studies).
+In the first, study 2 and the overload experiment were from commit 11f6d58, and everything else from 8c97284. Eight of the earlier runs, at least one from each other study, have the same digest on 11f6d58, and the comparisons with
 real networks are equal. In study 2, only 12 runs of `frozen-only` differ between the two commits.
 
 ## What was rerun
@@ -28,6 +28,21 @@ the same shift, so the fix of BBR did not cause it. The recorded nodes did not p
 [A later fix of BBR](bug-link-bbr-zero-sample-stalls-connection.md) brought both within 20%, and the manual has its figures.
 
 The first run of study 2 found that [a lower bid could beat a held one](bug-rules-held-noop-bids-let-late-proof-win.md).
+
+## The second rerun of the studies
+
+The protocol and the percentiles were fixed after the first rerun, so a model ran every command of `docs/guides/studies.md` again on dccade8, with all
+points and seeds. The exception is the `ideal` column of study 1, which again ran only at 75% and 95%. No conclusion changed.
+
+| Figures | What moved since the manual last gave them |
+|---|---|
+| Study 1 | Nothing in its table or plots. Two cells of the sensitivity table moved by 0.1 points. |
+| Study 2 | Nothing in its table or text. One plotted point moved: the late proofs that `frozen-only` accepts in `split 0%` at 125 ms. |
+| Study 3 | Under `whole`, the p99 is 1,269 ms instead of 1,240 at 8 MB, and 2,621 instead of 2,655 at 16 MB. Its traffic moved by at most 0.4%, and its proven blocks by at most 2 points. Six points of `sampling` left the plot of the p99, which had covered only the validators with an arrival. |
+| Studies 4 and 5 | Nothing |
+| Overload at 2 and 6 MB, and seeds 104 to 110 | Nothing. The text now says that 23 of 30 attacks miss without the overload at 6 MB. |
+
+Both plots of study 3 and the plot of accepted late proofs were exported again. The new exports of the other six differ only in the build's id, so the files were kept.
 
 ## What was not rerun
 
