@@ -97,6 +97,88 @@ fn store_of_an_abandoned_continuation_is_refused() {
     workspace.wait_for_saved_slot(1, abandoned_slot_count + 20);
 }
 
+/// Replaces `store`, which is that of validator `index`, with `source` during a crash, and waits until it has the run's chain.
+fn replace_store_during_crash(workspace: &Workspace, index: usize, source: &str, store: &str) {
+    wait_until("endpoints.json has the validator's pid", || {
+        workspace.read_pid(index).and_then(get_process_state).is_some()
+    });
+    let pid = workspace.read_pid(index).unwrap();
+    assert_output(&workspace.execute(&format!("fault out crash --validators {index}")), 0, "accepted");
+    wait_until("the validator has ended", || get_process_state(pid).is_none());
+    // The clock continues once the host has recorded the crash. Until then it would erase a store that it finds absent.
+    let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    workspace.wait_for_saved_slot(0, slot + 1);
+    copy_directory(workspace, source, store);
+    assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
+    let fetch_records = |index| workspace.fetch_json(index, &format!("/v1/slots?limit={slot}"));
+    workspace.wait_for_saved_slot(0, slot);
+    let records = fetch_records(0).unwrap();
+    wait_until("the validator has caught up", || {
+        let Some(served_records) = fetch_records(index).filter(|it| it.is_array()) else { return false };
+        let is_prefix = records.as_array().unwrap().starts_with(served_records.as_array().unwrap());
+        assert!(is_prefix, "the validator serves another chain");
+        served_records == records
+    });
+}
+
+fn count_foreign_stores(workspace: &Workspace, store: &str) -> usize {
+    let entries = fs::read_dir(workspace.get_path(store).parent().unwrap()).unwrap().flatten();
+    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("data.foreign-")).count()
+}
+
+#[test]
+fn store_of_an_abandoned_continuation_is_renamed_during_a_run_and_an_older_copy_is_kept() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(2000, ""));
+    let (run, _) = spawn_second_continuation(&workspace);
+    for (source, expected_count) in [("backup/nodes/validator-1/data", 0), ("abandoned", 1)] {
+        replace_store_during_crash(&workspace, 1, source, STORE);
+        assert_eq!(count_foreign_stores(&workspace, STORE), expected_count, "{source}");
+    }
+    run.send_signal(Signal::SIGINT);
+    let output = run.wait_for_output();
+    assert_output(&output, 3, "the store of validator 1 is from another continuation");
+    assert_output(&output, 3, "no violation");
+}
+
+#[test]
+fn run_directory_and_store_of_another_continuation_are_not_accepted_by_hosts() {
+    const HOST_STORE: &str = "disks/host-4/nodes/validator-4/data";
+    let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());
+    let resume_cluster = || (workspace.spawn("resume out"), [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index)));
+    let stop_cluster = |(run, hosts): (Process, [Process; 5]), slot, name: &str| {
+        interrupt_run(&workspace, run, slot);
+        hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+        ["out", "disks"].iter().for_each(|source| copy_directory(&workspace, source, &format!("{name}-{source}")));
+        workspace.open_run().read_rows().unwrap().len() as u64
+    };
+    let slot_count = stop_cluster(spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}")), 3, "backup");
+    let cluster = resume_cluster();
+    workspace.wait_for_saved_slot(0, slot_count + 8);
+    let empty_slot = inject_empty_slot(&workspace);
+    let slot_count = stop_cluster(cluster, empty_slot, "abandoned");
+
+    ["out", "disks"].iter().for_each(|target| copy_directory(&workspace, &format!("backup-{target}"), target));
+    let (run, hosts) = resume_cluster();
+    assert_outcome(&workspace, empty_slot, "proven");
+    workspace.wait_for_saved_slot(0, slot_count + 20);
+    // Host 4 has no other store, so it must ask the other hosts.
+    replace_store_during_crash(&workspace, 4, "abandoned-disks/host-4/nodes/validator-4/data", HOST_STORE);
+    assert_eq!(count_foreign_stores(&workspace, HOST_STORE), 1);
+
+    kill_process(run);
+    let expected_text = "the run directory and the stores are from different continuations";
+    assert_output(&workspace.execute("resume abandoned-out"), 2, expected_text);
+    let run = workspace.spawn("resume out");
+    let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    stop_cluster((run, hosts), slot + 30, "latest");
+    assert!(workspace.open_run().read_summary().unwrap().promises.iter().all(|(_, it)| it.violation_count == 0));
+
+    copy_directory(&workspace, "abandoned-out", "out");
+    fs::copy(workspace.get_path("latest-out/plan.json"), workspace.get_path("out/plan.json")).unwrap();
+    let (run, _hosts) = resume_cluster();
+    assert_output(&run.wait_for_output(), 2, expected_text);
+}
+
 #[test]
 fn power_loss_that_erases_the_events_of_several_slots_leaves_only_their_timeliness_unchecked() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));

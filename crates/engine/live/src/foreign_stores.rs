@@ -1,69 +1,131 @@
 //! Finds a store from another continuation of the run, which exists once a backup of the run has been resumed.
 //!
 //! It has the run's chain id and looks like an older copy, but its node would serve other records and never catch up.
+//! A block's id covers its ancestors, so two chains are compared at the last slot that both reach.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use slotsim_node::is_store_replaced;
 use slotsim_results::{RowOutcome, RunDirectory, SlotRow};
-use slotsim_store::Reader;
-use slotsim_types::{Config, Digest, NodeId, Slot};
+use slotsim_store::{Reader, read_store_progress};
+use slotsim_types::{BlockRef, Config, Digest, NodeId, Slot};
 
-use crate::consistency::{EvidenceEnd, StoppedHost};
+use crate::consistency::EvidenceEnd;
 use crate::layout::{Layout, get_role_and_index};
-use crate::stored_data::NodeData;
 
-/// The rows trail the stores by a few slots, so the blocks of this many slots up to each tip are compared.
-const COMPARED_SLOT_COUNT: u32 = 8;
+/// The archive can trail the log, so its last block is searched in this many slots up to the tip.
+const SEARCHED_SLOT_COUNT: u32 = 8;
+/// The number of a host's stores with which a replaced store is compared.
+const REFERENCE_STORE_COUNT: usize = 8;
 
-/// A committed block, and one of the nodes whose stores have it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// A committed block in the store of `node`.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct StoredBlock {
-    slot: Slot,
+    pub slot: Slot,
     id: Digest,
+    /// The chain has no further block up to this slot.
+    pub end_slot: Slot,
     node: NodeId,
 }
 
-/// Returns the distinct blocks at the ends of the chains of `nodes`. An unreadable chain has none.
-pub fn read_latest_blocks(layout: &Layout, config: &Arc<Config>, nodes: &[NodeData]) -> Vec<StoredBlock> {
-    let read_blocks = |&NodeData { node, tip_slot, .. }: &NodeData| {
-        let reader = Reader::open(&layout.get_node_arguments(config, node).data_directory, config.clone(), node);
-        let segment = reader.read_chain(tip_slot - u64::from(COMPARED_SLOT_COUNT), COMPARED_SLOT_COUNT).ok().flatten();
-        Vec::from_iter(segment.iter().flat_map(|segment| &segment.blocks).map(|block| (block.get_ref(), node)))
-    };
-    let blocks: BTreeMap<_, _> = nodes.par_iter().flat_map_iter(read_blocks).collect();
-    blocks.into_iter().map(|(block, node)| StoredBlock { slot: block.slot, id: block.id, node }).collect()
+impl StoredBlock {
+    /// Returns the last block up to `slot` in the store of `node`; `None` if its chain is empty or unreadable.
+    pub fn read(layout: &Layout, config: &Arc<Config>, node: NodeId, slot: Slot) -> Option<StoredBlock> {
+        let directory = layout.get_node_arguments(config, node).data_directory;
+        let reader = Reader::open(&directory, config.clone(), node);
+        let read_last_block = |after_slot, limit| reader.read_chain(after_slot, limit).ok()??.blocks.pop();
+        let read_tip_slot = || Some(read_store_progress(&directory, config, node).ok()?.tip_slot);
+        let (BlockRef { slot, id }, end_slot) = match read_last_block(slot, 1) {
+            Some(child) => (child.get_parent(), child.slot - 1),
+            None => {
+                let block = read_last_block(read_tip_slot()? - u64::from(SEARCHED_SLOT_COUNT), SEARCHED_SLOT_COUNT)?;
+                (block.get_ref(), block.slot)
+            }
+        };
+        Some(StoredBlock { slot, id, end_slot, node })
+    }
+
+    pub fn conflicts_with(&self, other: &StoredBlock) -> bool {
+        self.slot <= other.end_slot && other.slot <= self.end_slot && self.id != other.id
+    }
 }
 
-/// Fails if a store of `hosts` has a block that the rows of the run in `layout` contradict.
-pub fn check_stored_blocks(
-    layout: &Layout,
-    config: &Config,
+/// Returns the last block up to `slot` of each of `nodes` that has one.
+pub fn read_stored_blocks(layout: &Layout, config: &Arc<Config>, nodes: &[NodeId], slot: Slot) -> Vec<StoredBlock> {
+    nodes.par_iter().filter_map(|&node| StoredBlock::read(layout, config, node, slot)).collect()
+}
+
+/// Like [`read_stored_blocks`], for a sample of those of `nodes` whose stores this run has opened since their last replacement.
+pub fn read_reference_blocks(layout: &Layout, config: &Arc<Config>, nodes: &[NodeId], slot: Slot) -> Vec<StoredBlock> {
+    let is_original = |&node: &NodeId| {
+        is_store_replaced(&layout.get_node_arguments(config, node)).is_ok_and(|is_replaced| !is_replaced)
+    };
+    let nodes = Vec::from_iter(nodes.iter().copied().filter(is_original));
+    let sample = nodes.iter().step_by(nodes.len().div_ceil(REFERENCE_STORE_COUNT).max(1));
+    sample.filter_map(|&node| StoredBlock::read(layout, config, node, slot)).collect()
+}
+
+/// The blocks that `slots.csv` shows as saved.
+pub struct SavedRows {
+    rows: Vec<SlotRow>,
     evidence: EvidenceEnd,
-    hosts: &[StoppedHost],
-) -> Result<()> {
-    // `resume` writes the rows again from the evidence, so it does not need them.
-    let rows = RunDirectory::open(layout.get_root()).and_then(|directory| directory.read_rows()).unwrap_or_default();
-    for host in hosts {
-        if let Some(StoredBlock { slot, node, .. }) = find_foreign_block(&rows, evidence, &host.data.latest_blocks) {
-            let ((role, index), host_index) = (get_role_and_index(config, node), host.index);
-            bail!(
-                "the store of {role} {index} is from another continuation of this run: its block of slot {slot} is not the \
-                 one in slots.csv; restore this run's store, or delete nodes/{role}-{index}/data on host {host_index}"
-            );
+    /// The slot at which stores must be read for a comparison.
+    pub last_slot: Slot,
+}
+
+impl SavedRows {
+    pub fn read(layout: &Layout, evidence: EvidenceEnd) -> SavedRows {
+        // `resume` writes the rows again from the evidence, so it does not need them.
+        let rows =
+            RunDirectory::open(layout.get_root()).and_then(|directory| directory.read_rows()).unwrap_or_default();
+        let last_row = rows.iter().rfind(|row| row.outcome != RowOutcome::Unsaved);
+        SavedRows { last_slot: Slot(last_row.map_or(0, |row| row.slot)).min(evidence.saved_slot), rows, evidence }
+    }
+
+    /// Fails if one of `blocks` contradicts the rows, and none confirms them.
+    pub fn check_run_directory(&self, blocks: &[StoredBlock]) -> Result<()> {
+        let is_confirmation = |block: &StoredBlock| {
+            (block.slot..=block.end_slot).contains(&self.last_slot)
+                && find_foreign_block(&self.rows, self.evidence, &[*block]).is_none()
+        };
+        match find_foreign_block(&self.rows, self.evidence, blocks) {
+            Some(block) if !blocks.iter().any(is_confirmation) => bail!(
+                "the run directory and the stores are from different continuations of this run: no store has the blocks of \
+                 slots.csv up to slot {}; use the run directory that belongs to these stores, or a backup from which they descend",
+                block.end_slot.min(self.last_slot)
+            ),
+            _ => Ok(()),
         }
     }
-    Ok(())
+
+    /// Fails if one of `blocks` contradicts the rows. `node_hosts` has the host index of each node.
+    pub fn check_stored_blocks(&self, config: &Config, blocks: &[StoredBlock], node_hosts: &[usize]) -> Result<()> {
+        self.check_run_directory(blocks)?;
+        if let Some(StoredBlock { end_slot, node, .. }) = find_foreign_block(&self.rows, self.evidence, blocks) {
+            let ((role, index), host_index) = (get_role_and_index(config, node), node_hosts[node.as_usize()]);
+            bail!(
+                "the store of {role} {index} is from another continuation of this run: its blocks up to slot {} are not those \
+                 in slots.csv; restore this run's store, or delete nodes/{role}-{index}/data on host {host_index}",
+                end_slot.min(self.last_slot)
+            );
+        }
+        Ok(())
+    }
 }
 
 /// After a violation the run itself may have forked, and must still be able to finish.
 fn find_foreign_block(rows: &[SlotRow], evidence: EvidenceEnd, blocks: &[StoredBlock]) -> Option<StoredBlock> {
-    blocks.iter().copied().filter(|block| !evidence.has_violation && block.slot <= evidence.saved_slot).find(|block| {
-        let row = block.slot.0.checked_sub(1).and_then(|index| rows.get(index as usize));
-        row.is_some_and(|row| row.outcome != RowOutcome::Unsaved && row.block_id != Some(block.id))
+    blocks.iter().copied().filter(|_| !evidence.has_violation).find(|block| {
+        (block.slot.0.max(1)..=block.end_slot.min(evidence.saved_slot).0).any(|slot| {
+            rows.get(slot as usize - 1).is_some_and(|row| match row.outcome {
+                RowOutcome::Unsaved => false,
+                _ if slot == block.slot.0 => row.block_id != Some(block.id),
+                outcome => outcome != RowOutcome::Empty,
+            })
+        })
     })
 }
 
@@ -86,8 +148,42 @@ mod tests {
             (4, other_id, 9, false, false),
         ] {
             let evidence = EvidenceEnd { watermark: 0, saved_slot: Slot(saved_slot), has_violation };
-            let block = StoredBlock { slot: Slot(slot), id, node: NodeId(0) };
+            let block = StoredBlock { slot: Slot(slot), id, end_slot: Slot(slot), node: NodeId(0) };
             assert_eq!(find_foreign_block(&rows, evidence, &[block]).is_some(), expected, "slot {slot}");
+        }
+    }
+
+    fn create_block(slot: u64, id: u8, end_slot: u64) -> StoredBlock {
+        StoredBlock { slot: Slot(slot), id: Digest([id; 32]), end_slot: Slot(end_slot), node: NodeId(0) }
+    }
+
+    #[test]
+    fn store_that_skips_the_block_of_a_row_is_foreign() {
+        let rows = [(RowOutcome::Proven, Some(1)), (RowOutcome::Empty, None), (RowOutcome::Proven, Some(3))]
+            .map(|(outcome, id)| SlotRow { outcome, block_id: id.map(|id| Digest([id; 32])), ..SlotRow::default() });
+        let evidence = EvidenceEnd { saved_slot: Slot(3), ..EvidenceEnd::default() };
+        for (block, expected) in [
+            (create_block(1, 1, 2), false),
+            (create_block(3, 3, 99), false),
+            (create_block(1, 1, 99), true),
+            (create_block(0, 0, 1), true),
+        ] {
+            assert_eq!(find_foreign_block(&rows, evidence, &[block]).is_some(), expected, "{block:?}");
+        }
+    }
+
+    #[test]
+    fn blocks_conflict_only_if_they_differ_and_share_a_slot() {
+        let block = create_block(5, 1, 7);
+        for (other, expected) in [
+            (create_block(5, 1, 5), false),
+            (create_block(3, 2, 4), false),
+            (create_block(8, 2, 8), false),
+            (create_block(5, 2, 5), true),
+            (create_block(7, 2, 7), true),
+            (create_block(3, 2, 5), true),
+        ] {
+            assert_eq!([block.conflicts_with(&other), other.conflicts_with(&block)], [expected; 2], "{other:?}");
         }
     }
 
@@ -98,7 +194,8 @@ mod tests {
         let rows = [SlotRow { outcome: RowOutcome::Proven, block_id: Some(own_id), ..SlotRow::default() }];
         let evidence = EvidenceEnd { watermark: 0, saved_slot: Slot(1), has_violation: false };
         let is_refused = |slot| {
-            let create_block = |(node, id)| StoredBlock { slot: Slot(slot), id, node: NodeId(node) };
+            let create_block =
+                |(node, id)| StoredBlock { slot: Slot(slot), id, end_slot: Slot(slot), node: NodeId(node) };
             find_foreign_block(&rows, evidence, &[(0, own_id), (1, other_id)].map(create_block)).is_some()
         };
         for slot in [1, 2] {

@@ -11,20 +11,20 @@ use slotsim_clock::ClockMode;
 use slotsim_node::{Genesis, PortReservation, Secrets};
 use slotsim_results::{FailureKind, Measurement, Progress, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, Slot};
 
 use crate::checking::{StreamingCheck, create_recorder_options};
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use crate::coordinator::{Coordinator, start_disk_probe};
-use crate::foreign_stores::check_stored_blocks;
+use crate::foreign_stores::{SavedRows, read_stored_blocks};
 use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
 use crate::layout::{Layout, iter_nodes};
 use crate::migration::{is_evidence_unwritten, restore_builder_states};
 use crate::plan::{HostState, Plan, Restart};
 use crate::preflight::check_coordinator_disk;
 use crate::remote::{
-    Bundle, ClusterClient, Launcher, StartFiles, are_hosts_silent, check_lost_hosts, find_resumable_plan,
-    find_running_plan, release_hosts, take_over_hosts,
+    Bundle, ClusterClient, Launcher, StartFiles, are_hosts_silent, check_lost_hosts, check_running_chain,
+    find_resumable_plan, find_running_plan, release_hosts, take_over_hosts,
 };
 use crate::setup::{parse_scenario, reserve_loopback_ports};
 use crate::stored_data::{HostData, iter_log_entries};
@@ -200,7 +200,9 @@ impl InterruptedRun<'_, '_> {
         if let Some(OldCopy { cause, .. }) = find_old_copy(config, evidence, &hosts) {
             bail!("a part of {} is absent or an old copy: {cause}; {remedy}", root.display());
         }
-        check_stored_blocks(layout, config, evidence, &hosts)?;
+        let rows = SavedRows::read(layout, evidence);
+        let blocks = read_stored_blocks(layout, config, &plan.list_host_nodes(config, 0), rows.last_slot);
+        rows.check_stored_blocks(config, &blocks, &plan.list_node_hosts(config))?;
         let start_slot = plan.get_start_slot(config).max(config.get_slot_at(data.end_time) + 1);
         check_local_host(&self.scenario, plan.clock, start_slot, root, plan.is_overload_allowed)?;
         Ok(data)
@@ -258,6 +260,7 @@ impl InterruptedRun<'_, '_> {
         self.follow_relocated_hosts(&mut bundle, changes)?;
         self.wait_for_silent_hosts(&bundle, changes);
         if let Some(running_plan) = find_resumable_plan(&bundle.cluster, &self.plan) {
+            self.check_continuation(&bundle, &running_plan)?;
             // The run directory may be a copy that is older than the hosts' plan.
             if running_plan.get_precedence() > self.plan.get_precedence() {
                 self.plan = running_plan;
@@ -327,6 +330,17 @@ impl InterruptedRun<'_, '_> {
             launcher: launcher.as_ref().map(|launcher| launcher.command.clone()),
         });
         self.run_plan(faults, check, Some(cluster_client), launcher.as_ref())
+    }
+
+    /// Fails if the hosts that run `running_plan` belong to another continuation. It must precede the adoption of their
+    /// faults, and their release.
+    fn check_continuation(&self, bundle: &Bundle, running_plan: &Plan) -> Result<(), StartError> {
+        let check_chain = |evidence| check_running_chain(&bundle.cluster, running_plan, &self.layout, evidence);
+        // The evidence can only exempt rows, and reading it takes long.
+        if check_chain(EvidenceEnd { saved_slot: Slot(u64::MAX), ..EvidenceEnd::default() }).is_err() {
+            check_chain(get_evidence_end(&self.read_evidence()?.1))?;
+        }
+        Ok(())
     }
 
     /// Takes the addresses of `changes` if the hosts already run there, after a `resume` that this run directory predates.

@@ -15,7 +15,6 @@ use slotsim_store::{Reader, StorePosition, read_latest_flush, read_store_progres
 use slotsim_types::{Config, Event, Nanos, NodeId, Slot, StatementKind};
 
 use crate::clock_history::ClockHistory;
-use crate::foreign_stores::{StoredBlock, read_latest_blocks};
 use crate::host::read_time_bound;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
@@ -33,9 +32,6 @@ pub struct NodeData {
     pub signed_at: Nanos,
     /// The highest slot that it has stored or reported as saved.
     pub saved_slot: Slot,
-    /// The slot of the last committed block in its store.
-    #[serde(default)]
-    pub tip_slot: Slot,
     /// The slot of the lock or of the tip in its store, whichever is higher.
     pub lock_slot: Slot,
     /// The slot of the block of its last vote. It flushed a lock on that block first.
@@ -69,7 +65,6 @@ impl NodeData {
         let mut data = NodeData {
             node,
             saved_slot: store.tip_slot - 1,
-            tip_slot: store.tip_slot,
             lock_slot: store.lock_slot.max(store.tip_slot),
             file_slot: store.file_slot,
             is_store_intact: store.is_intact,
@@ -133,8 +128,6 @@ pub struct HostData {
     /// hosts without a `clock_limit`.
     pub certified_slots: BTreeMap<u32, Slot>,
     pub latest_proofs: Vec<EncodedProof>,
-    #[serde(default)]
-    pub latest_blocks: Vec<StoredBlock>,
 }
 
 impl HostData {
@@ -162,7 +155,6 @@ impl HostData {
         for slot in data.nodes.iter_mut().filter_map(|node| node.disk_loss_slot.as_mut()) {
             *slot = config.get_slot_at(history.find_quorum_time(config.get_slot_start(*slot + 1) - 1));
         }
-        data.latest_blocks = read_latest_blocks(layout, config, &data.nodes);
         data.latest_proofs = read_latest_proofs(layout, config, &data.nodes);
         Ok(data)
     }

@@ -35,4 +35,4 @@ pub use launch::{
 };
 pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
-pub use store_fingerprint::{mark_store_replaced, may_store_lack_data};
+pub use store_fingerprint::{is_store_replaced, mark_store_replaced, may_store_lack_data};

@@ -76,8 +76,9 @@ fn compute_fingerprint(arguments: &NodeArguments) -> io::Result<String> {
     Ok(metadata.map(|file| format!("{} {}.{:09}", file.ino(), file.ctime(), file.ctime_nsec())).unwrap_or_default())
 }
 
-/// An incremental restore skips `identity`, which never changes, but not the flush position.
-fn is_store_replaced(arguments: &NodeArguments) -> io::Result<bool> {
+/// Returns whether the store is a copy that the node has not started from yet. An incremental restore skips `identity`,
+/// which never changes, but not the flush position.
+pub fn is_store_replaced(arguments: &NodeArguments) -> io::Result<bool> {
     let position_metadata = arguments.flush_position_file.as_deref().map(read_metadata).transpose()?.flatten();
     let is_position_restored = position_metadata.is_some_and(|file| {
         (file.ctime() - file.mtime()).saturating_mul(SECOND)

@@ -5,6 +5,7 @@
 mod agent;
 mod clock;
 mod directory;
+mod foreign_store;
 mod interruption;
 mod jobs;
 mod member;

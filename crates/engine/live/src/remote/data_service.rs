@@ -21,6 +21,7 @@ use super::flush_history::StorePositions;
 use super::link_cuts::LinkMonitor;
 use super::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::audit::{LocalStores, Stores};
+use crate::foreign_stores::{read_reference_blocks, read_stored_blocks};
 use crate::injection::SharedPlan;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, Plan, get_unix_nanos};
@@ -135,6 +136,10 @@ impl DataService {
                 || (state.phase < HostPhase::Stopping && state.inherited_time_bound.is_some()))
     }
 
+    fn list_nodes(&self) -> Vec<NodeId> {
+        self.plan.lock().list_host_nodes(&self.config, self.host_index)
+    }
+
     fn list_unrepaired_nodes(&self, attempt: u32) -> Result<Bitmap> {
         let plan = self.plan.lock().clone();
         ensure!(plan.attempt == attempt, "the host has attempt {} instead of {attempt}", plan.attempt);
@@ -195,6 +200,12 @@ impl DataService {
                 Vec::new()
             }
             Request::UnrepairedNodes { attempt } => borsh::to_vec(&self.list_unrepaired_nodes(attempt)?)?,
+            Request::StoredBlocks { slot } => {
+                borsh::to_vec(&read_stored_blocks(&self.layout, &self.config, &self.list_nodes(), slot))?
+            }
+            Request::ReferenceBlocks { slot } => {
+                borsh::to_vec(&read_reference_blocks(&self.layout, &self.config, &self.list_nodes(), slot))?
+            }
             Request::Snapshots { validators } => borsh::to_vec(&stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&stores.read_shards(&validators, payload))?,
             Request::ReleaseShards { audited_slot } => borsh::to_vec(&stores.release_shards(audited_slot)?)?,

@@ -48,6 +48,10 @@ pub enum Request {
     FailoverChain { node: NodeId, after_slot: Slot },
     /// Returns a `Bitmap` of the host's nodes that lack data. It fails unless the host has a plan of `attempt`.
     UnrepairedNodes { attempt: u32 },
+    /// Returns a `Vec<StoredBlock>` with the last block up to `slot` of each of the host's nodes.
+    StoredBlocks { slot: Slot },
+    /// Like `StoredBlocks`, for a sample of the stores that are no copies.
+    ReferenceBlocks { slot: Slot },
 }
 
 /// How far the protocol clock may run before it waits for the checker.

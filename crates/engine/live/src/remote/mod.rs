@@ -40,6 +40,9 @@ pub use messages::HostReport;
 pub use messages::{Json, Request};
 pub use plan_client::{ClockFigures, PlanClient, report_failure};
 pub use plan_delivery::{check_ownership, deliver_plan, request_unrepaired_nodes, take_over_hosts};
-pub use restart::{are_hosts_silent, check_lost_hosts, find_resumable_plan, find_running_plan, release_hosts};
+pub use restart::{
+    are_hosts_silent, check_lost_hosts, check_running_chain, find_resumable_plan, find_running_plan, release_hosts,
+    request_reference_blocks,
+};
 pub use shard_audit_client::ShardAuditClient;
 pub use start_files::StartFiles;

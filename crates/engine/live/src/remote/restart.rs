@@ -11,14 +11,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use slotsim_channel::Client;
-use slotsim_types::{Config, Nanos};
+use slotsim_types::{Config, Nanos, Slot};
 
 use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::messages::{PlanResponse, Request};
 use super::plan_delivery::call_hosts;
 use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
-use crate::foreign_stores::check_stored_blocks;
+use crate::foreign_stores::{SavedRows, StoredBlock};
 use crate::layout::Layout;
 use crate::plan::{Plan, Restart, get_unix_nanos};
 
@@ -101,6 +101,30 @@ pub fn check_lost_hosts(plan: &Plan, config: &Config, lost_hosts: &[usize]) -> R
     Ok(())
 }
 
+/// Sends `request` to the remaining hosts of `plan`, all at once.
+fn request_blocks(cluster: &ClusterSettings, plan: &Plan, request: &Request) -> Vec<Result<Vec<StoredBlock>>> {
+    let host_addresses = plan.iter_remaining_hosts().map(|index| cluster.host_addresses[index]).collect();
+    call_hosts(&ClusterSettings { host_addresses, ..cluster.clone() }, |mut client| client.send_request(request))
+}
+
+/// Returns the last block up to `slot` in some stores of each host that answers. None of those stores is a copy.
+pub fn request_reference_blocks(cluster: &ClusterSettings, plan: &Plan, slot: Slot) -> Vec<StoredBlock> {
+    request_blocks(cluster, plan, &Request::ReferenceBlocks { slot }).into_iter().flatten().flatten().collect()
+}
+
+/// Fails if the running hosts have saved another chain than the run directory in `layout`. A conflict between their own
+/// stores is a fork, which the checker must report.
+pub fn check_running_chain(
+    cluster: &ClusterSettings,
+    plan: &Plan,
+    layout: &Layout,
+    evidence: EvidenceEnd,
+) -> Result<()> {
+    let rows = SavedRows::read(layout, evidence);
+    let responses = request_blocks(cluster, plan, &Request::StoredBlocks { slot: rows.last_slot });
+    rows.check_run_directory(&Vec::from_iter(responses.into_iter().flatten().flatten()))
+}
+
 /// Returns the last time at which any host was active, once all have reported it. `known_times` holds each host's time
 /// in its last report before the interruption.
 pub fn find_interruption_time(
@@ -133,7 +157,10 @@ pub fn find_interruption_time(
             cluster_client.get_contact(index).report.layout.get_root().display()
         );
     }
-    check_stored_blocks(layout, config, evidence, &hosts)?;
+    let rows = SavedRows::read(layout, evidence);
+    let responses = request_blocks(&cluster_client.cluster, &plan, &Request::StoredBlocks { slot: rows.last_slot });
+    let Ok(blocks) = responses.into_iter().collect::<Result<Vec<_>>>() else { return Ok(None) };
+    rows.check_stored_blocks(config, &blocks.concat(), &plan.list_node_hosts(config))?;
     Ok(Some(hosts.iter().map(|host| host.data.end_time.max(host.reported_time)).fold(restart.watermark, Nanos::max)))
 }
 

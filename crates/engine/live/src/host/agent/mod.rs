@@ -29,6 +29,7 @@ use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
 use self::clock_steps::ClockStepDetector;
 use self::suspensions::SuspensionDetector;
+use super::foreign_store::rename_foreign_store;
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
 use super::reporter::Report;
@@ -342,12 +343,17 @@ impl Agent {
                     let (context, events) = (context.clone(), events.clone());
                     (node.state, node.is_kill_due) = (NodeState::Spawning { is_listening: false }, false);
                     node.start_count += 1;
-                    if node.has_run && is_store_lost(&context, id) {
+                    let is_lost = node.has_run && is_store_lost(&context, id);
+                    if is_lost {
                         self.state.unrepaired_nodes.insert(id);
                     }
                     let api_address = self.api_addresses.get(id.as_usize()).copied();
+                    // Before the clock starts, `resume` has compared the stores.
+                    let plan = (is_lost && self.plan.genesis_unix_nanos.is_some()).then(|| self.plan.clone());
                     self.pool.spawn_fifo(move || {
-                        let _ = events.send(AgentEvent::Spawned(id, context.spawn_node(id, api_address)));
+                        let result = plan.map_or(Ok(()), |plan| rename_foreign_store(&context, &plan, id));
+                        let _ = events
+                            .send(AgentEvent::Spawned(id, result.and_then(|()| context.spawn_node(id, api_address))));
                     });
                 }
                 _ => {}
