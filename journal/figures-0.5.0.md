@@ -44,6 +44,9 @@ points and seeds. The exception is the `ideal` column of study 1, which again ra
 
 Both plots of study 3 and the plot of accepted late proofs were exported again. The new exports of the other six differ only in the build's id, so the files were kept.
 
+On 4d3d90e, which counts late releases in the percentiles, all of study 3 ran once more and gave the same means and intervals. Twelve runs, at least one from each study,
+have the same digest and rows on both commits.
+
 ## What was not rerun
 
 - Runs on real networks and on several machines, wall-clock speeds, the API's download times, and the CPU times of `cubic` and `bbr`.
