@@ -9,6 +9,8 @@ a fourth account answered 404, although nothing had executed. With eight account
 determined the balance of the next, so that a replacement blocked transfers before it had executed.
 
 **Fix.** The eviction skips executable transfers, so the sender that caused the excess always covers it. The cheapest transfer of a nonce determines the balance of the next.
+A second test found that a cheaper replacement counted only from the next saved slot. It now counts at once, which
+`cheaper_replacement_makes_the_next_nonce_executable_without_a_saved_slot` shows.
 
 **Tests.** `executed_replacement_evicts_only_the_blocked_transfers_of_its_sender` and `pending_replacement_blocks_no_transfer`. Both fail without the fix.
 

@@ -101,7 +101,21 @@ fn record_removal(removed: &mut VecDeque<RemovedTransfer>, id: Digest, unused_sl
     removed.push_front(RemovedTransfer { id, state_slot: saved.slot, is_replaced });
 }
 
+fn get_remaining_balance(transfer: Transfer, balance: u64) -> u64 {
+    if transfer.from == transfer.to { balance } else { balance - transfer.amount }
+}
+
 impl SenderQueue {
+    /// Makes `account` the `next_account`, marks the transfers from its nonce on as blocked, and returns how many were executable.
+    fn rewind_to_account(&mut self, account: Account) -> usize {
+        let later_transfers = self.transfers.range_mut((account.nonce, 0, 0)..);
+        let unmarked_count: usize =
+            later_transfers.map(|(_, pending)| usize::from(std::mem::take(&mut pending.is_executable))).sum();
+        self.executable_count -= unmarked_count;
+        self.next_account = account;
+        unmarked_count
+    }
+
     /// Marks the transfers that can execute from `next_account` on, and returns their number.
     fn mark_executable_transfers(&mut self) -> usize {
         let previous_count = self.executable_count;
@@ -111,9 +125,8 @@ impl SenderQueue {
             let candidates = self.transfers.range_mut(get_nonce_range(nonce)).map(|(_, pending)| pending);
             for pending in candidates.filter(|pending| pending.transfer.amount <= balance) {
                 (pending.is_executable, pending.available_balance) = (true, balance);
-                let Transfer { from, to, amount, .. } = pending.transfer;
-                let remaining_balance = if from == to { balance } else { balance - amount };
-                max_remaining_balance = max_remaining_balance.max(Some(remaining_balance));
+                max_remaining_balance =
+                    max_remaining_balance.max(Some(get_remaining_balance(pending.transfer, balance)));
                 self.executable_count += 1;
             }
             let Some(balance) = max_remaining_balance else {
@@ -174,6 +187,12 @@ impl TransferPool {
             // `mark_executable_transfers` visits only the nonces from `next_account` on.
             let is_executable = available_balance.is_some() && nonce < sender.next_account.nonce;
             let (available_balance, state_slot) = (available_balance.unwrap_or_default(), saved.slot);
+            if is_executable {
+                let balance = get_remaining_balance(transfer, available_balance);
+                if sender.find_available_balance(nonce + 1) < Some(balance) {
+                    self.executable_count -= sender.rewind_to_account(Account { balance, nonce: nonce + 1 });
+                }
+            }
             let pending =
                 PendingTransfer { transfer, age_slots, is_local, is_executable, available_balance, state_slot };
             sender.executable_count += usize::from(is_executable);

@@ -231,3 +231,15 @@ fn executed_replacement_evicts_only_the_blocked_transfers_of_its_sender() {
         assert!(transfers.len() <= 2 * MAX_PENDING_TRANSFERS + from as usize);
     }
 }
+
+#[test]
+fn cheaper_replacement_makes_the_next_nonce_executable_without_a_saved_slot() {
+    let costly = Transfer { amount: GENESIS_BALANCE, ..create_transfer(1, 0) };
+    let (cheap, next) = (create_transfer(1, 0), create_transfer(1, 1));
+    for transfers in [[costly, cheap, next], [costly, next, cheap]] {
+        let TestPool { mut pool, saved, .. } = TestPool::new();
+        assert!(transfers.into_iter().all(|transfer| pool.insert_transfer(transfer, TransferOrigin::Client, &saved)));
+        (0..2000).for_each(|_| drop(pool.advance_slot()));
+        assert_eq!(pool.list_transfers(), [cheap, costly, next]);
+    }
+}
