@@ -7,9 +7,16 @@ extern crate slotsim_console;
 
 use anyhow::Result;
 use clap::Parser;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use slotsim_history::{CheckOptions, RecordOptions, check_history, read_history, record_history};
-use std::{path::PathBuf, process::ExitCode, sync::Arc};
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 /// Records what clients of a live cluster send and receive, and checks that history against the promises.
 ///
@@ -35,13 +42,16 @@ enum Command {
 fn run_command(command: Command) -> Result<u8> {
     let (history_path, check_options) = match command {
         Command::Record { record_options, check_options } => {
-            let stop = Arc::default();
+            let (stop, has_session_ended) = (Arc::default(), Arc::new(AtomicBool::new(false)));
             for signal in [SIGINT, SIGTERM] {
-                // The first signal ends the session with its checkpoint, and the second one ends the process.
-                signal_hook::flag::register_conditional_default(signal, Arc::clone(&stop))?;
+                // A signal ends the process only after the session has stored its checkpoint.
+                signal_hook::flag::register_conditional_default(signal, Arc::clone(&has_session_ended))?;
                 signal_hook::flag::register(signal, Arc::clone(&stop))?;
             }
+            // As in `slotsim`, a closed terminal does not end the command.
+            signal_hook::flag::register(SIGHUP, Arc::default())?;
             record_history(&record_options, &stop)?;
+            has_session_ended.store(true, Ordering::Relaxed);
             (record_options.history_path, check_options)
         }
         Command::Check { history_path, check_options } => (history_path, check_options),

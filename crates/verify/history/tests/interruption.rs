@@ -18,7 +18,10 @@ fn signal_stops_the_recorder_like_its_timeout() {
             .spawn()
             .unwrap();
         let _connection = listener.accept().unwrap();
-        kill(Pid::from_raw(recorder.id() as i32), signal).unwrap();
+        // A closed terminal sends SIGHUP, and timeout(1) repeats its signal.
+        for signal in [Signal::SIGHUP, signal, Signal::SIGTERM] {
+            kill(Pid::from_raw(recorder.id() as i32), signal).unwrap();
+        }
         let output = recorder.wait_with_output().unwrap();
         assert_eq!(output.status.code(), Some(2), "{signal} ended the process");
         assert!(String::from_utf8_lossy(&output.stderr).contains("no node of . answered"));
