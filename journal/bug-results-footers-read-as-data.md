@@ -18,3 +18,6 @@ categories remain data. The last ten rows are also compared with all rows above 
 
 **Open.** A footer with an unknown label, whose numbers are outdated or are no sum or mean, is a block, and such a row with its column is a region. Comparing the last rows
 with the minimum, maximum and median too would refuse data rows that repeat a value. `footer_with_an_unknown_label_and_outdated_numbers_is_no_block` is expected to fail.
+
+**Regression.** An independent test, by a model, found that this fix refused a category of 100 rows named `std`, `p5` or `media`. A label that is too frequent
+for a subtotal is data again, which `frequent_category_with_the_name_of_a_statistic_is_data` shows.

@@ -155,11 +155,19 @@ fn find_row_with_statistic_name(rows: &[Row], column: usize) -> Option<usize> {
         return None;
     }
     let body_series: HashSet<String> = rows[..start].iter().map(|row| strip_numbers(row.get_cell(column))).collect();
+    let other_rows: Vec<&str> = rows.iter().filter(|row| !is_named(row)).map(|row| row.get_cell(column)).collect();
+    let other_label_count = other_rows.iter().collect::<HashSet<_>>().len();
+    // A subtotal has one row for each other label, or at most half as many rows as those labels have on average.
+    let is_frequent =
+        |row_count: usize| row_count > other_label_count && 2 * row_count * other_label_count > other_rows.len();
     (start..rows.len()).find(|&index| {
         let label = rows[index].get_cell(column);
         // A repeated `max` is a category, unless `find_computed_row` finds the maxima in its rows.
-        let is_category =
-            |row_count| row_count > 1 && find_named_statistic(label).is_some() && !has_row_number(&rows[0]);
+        let is_category = |row_count| {
+            row_count > 1
+                && (find_named_statistic(label).is_some() || is_frequent(row_count))
+                && !has_row_number(&rows[0])
+        };
         row_counts.get(label).is_some_and(|&row_count| !is_category(row_count))
             && !body_series.contains(&strip_numbers(label))
     })

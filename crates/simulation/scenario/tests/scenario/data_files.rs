@@ -599,3 +599,15 @@ fn footer_with_an_unknown_label_and_outdated_numbers_is_no_block() {
         assert!(list_blocks(&scenario, 5).iter().all(|block| block.1 != 33), "the footer is a block");
     }
 }
+
+#[test]
+fn frequent_category_with_the_name_of_a_statistic_is_data() {
+    let create_file = |labels: [&str; 3]| {
+        let rows = (0..12).map(|index| format!("{},{},{}\n", labels[index % 3], 5 + index * 7 % 11, 10 + index));
+        format!("tier,proving_ms,payload_bytes\n{}", rows.collect::<String>())
+    };
+    for labels in [["fast", "std", "slow"], ["g6e", "p5", "p4d"], ["baja", "media", "alta"]] {
+        assert_sizes(&create_file(labels), &Vec::from_iter(10..22));
+    }
+    assert_refused(WORKLOAD, create_file(["run", "run", "p95"]), "line 4: `p95`");
+}
