@@ -19,3 +19,6 @@ It, `timeline_omits_a_first_send_that_may_precede_the_trace` and `explain_pairs_
 
 **Limit.** `timing.clock_skew` is not added to the offset, because that would hide every time of the parent's proof. It is at most half a slot, so it can matter only
 for a repeated message about the parent whose first copy is sent within the skew of that slot's start.
+
+**Regression.** An independent test, by a model, found that one early `clock-offset` hid the send times of every later slot. An offset now counts only if its clock
+reached the listed slots, which `explain_lists_transit_times_long_after_a_clock_offset` shows.

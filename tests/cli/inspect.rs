@@ -181,3 +181,13 @@ fn explain_pairs_no_receipt_of_a_message_from_before_its_slots() {
         assert_eq!(listing.lines().find_map(parse_transit_time), None, "{listing}");
     }
 }
+
+#[test]
+fn explain_lists_transit_times_long_after_a_clock_offset() {
+    let fault = "faults = [{ kind = 'clock-offset', validators = '3', amount = '1500ms', slots = '2-3' }]";
+    let workspace = Workspace::new(30, fault);
+    assert_output(&workspace.execute("run small.toml --output out --engine virtual"), 0, "");
+    let text = get_text(&workspace.execute("explain out --slot 25 --node 0"));
+    let listing = text.split_once("Messages and events of").unwrap().1;
+    assert!(listing.lines().any(|line| line.contains("block") && parse_transit_time(line).is_some()), "{listing}");
+}

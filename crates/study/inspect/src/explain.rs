@@ -78,7 +78,7 @@ impl SlotQuery {
         [self.row.slot - 1, self.row.slot, next_slot - 1, next_slot]
     }
 
-    /// Returns the most by which `clock-offset` faults put a clock ahead until the last listed slot has ended.
+    /// Returns the most by which `clock-offset` faults put a clock ahead that reached the listed slots before their end.
     fn find_max_clock_offset(&self) -> Result<Nanos> {
         let commands: Option<Vec<FaultCommand>> =
             serde_json::from_value(read_fault_commands(self.directory.get_path())?)?;
@@ -89,11 +89,14 @@ impl SlotQuery {
         if !schedule.has_fault(FaultKind::ClockOffset) {
             return Ok(0);
         }
-        let [.., last_slot] = self.list_slots();
+        let [first_slot, .., last_slot] = self.list_slots();
         let times = schedule.iter_change_times(0..self.config.get_slot_start(Slot(last_slot + 1)));
         let iter_nodes = || self.config.iter_validators().chain(self.config.iter_builders());
         let samples = times.flat_map(|time| iter_nodes().map(move |node| (node, time)));
-        Ok(samples.map(|(node, time)| schedule.get_local_faults(node, time).clock_offset).fold(0, Nanos::max))
+        // An offset lasts for at most a slot from its sample, and bids precede their slot by at most another one.
+        let min_reading = self.config.get_slot_start(Slot(first_slot)) - 2 * self.config.timing.slot_duration;
+        let offsets = samples.map(|(node, time)| (time, schedule.get_local_faults(node, time).clock_offset));
+        Ok(offsets.filter(|(time, offset)| time + offset >= min_reading).map(|(_, offset)| offset).fold(0, Nanos::max))
     }
 
     /// Reads the listed slots of the trace in `directory`, which was written with `filter`.
