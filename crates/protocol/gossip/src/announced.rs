@@ -2,6 +2,7 @@
 //! to the others, which request it if they lack it.
 
 use crate::{
+    congestion::get_min_timeout,
     members::{get_transmission_time, get_uplink},
     mesh::{Graph, Mesh},
     router::{Entry, Strategy, get_repair_timer},
@@ -21,6 +22,8 @@ pub(crate) struct Announced {
     mesh: Mesh,
     /// Each is sent once, so dropping those that overtake their block could lose the payload.
     early_announcements: VecDeque<(NodeId, GossipMessage)>,
+    /// The congested peers, each with the slot of its `Unsubscribe`. Until the next slot's deadline they get only announcements.
+    unsubscribed_peers: Vec<(NodeId, Slot)>,
 }
 
 #[derive(Default)]
@@ -64,6 +67,7 @@ impl Entry<State> {
         let timeout = config.timing.relay_timeout
             + config.get_slow_start_time(config.get_chunk_length(payload.length, index).into())
             + get_transmission_time(config, pushed_byte_count, get_uplink(config, peer));
+        let timeout = timeout.max(get_min_timeout(config, self.is_congested));
         if chunk.request_count == 0 || context.has_timed_out(chunk.requested_at, timeout) {
             (chunk.request_count, chunk.requested_at) = (chunk.request_count + 1, context.now);
             context.send(peer, Message::Gossip(GossipMessage::Request { payload, first_index: index, chunks: 1 }));
@@ -91,7 +95,7 @@ impl Entry<State> {
 
 impl Announced {
     pub fn new(graph: &Graph, node: NodeId) -> Announced {
-        Announced { mesh: Mesh::new(graph, node), early_announcements: VecDeque::new() }
+        Announced { mesh: Mesh::new(graph, node), early_announcements: VecDeque::new(), unsubscribed_peers: Vec::new() }
     }
 
     /// No builder relays for a validator, so validators with full meshes can leave a builder without any mesh peer.
@@ -117,21 +121,21 @@ impl Announced {
         let mut peers: SmallVec<[NodeId; 16]> = (self.mesh.iter_mesh_peers())
             .filter(|&peer| peer != from && Some(peer) != builder && !announcers.contains(&peer))
             .collect();
-        push_and_announce_chunk(context, entry, index, &mut peers);
+        self.push_and_announce_chunk(context, entry, index, &mut peers);
     }
-}
 
-/// Pushes chunk `index` to `PUSH_COUNT` of `peers`, and announces it to the others.
-fn push_and_announce_chunk(context: &mut Context, entry: &Entry<State>, index: u32, peers: &mut [NodeId]) {
-    let payload = entry.assembly.id;
-    let counters = [payload.slot.0, context.node.0.into(), index.into()];
-    let offset = derive_index(context.config.seed, "gossip/push", &counters, peers.len());
-    peers.rotate_left(offset);
-    for (rank, &peer) in peers.iter().enumerate() {
-        if rank < PUSH_COUNT {
-            entry.assembly.send_chunk(context, peer, index);
-        } else {
-            context.send(peer, Message::Gossip(GossipMessage::ChunkAnnouncement { payload, index }));
+    /// Pushes chunk `index` to up to `PUSH_COUNT` of `peers`, and announces it to the others.
+    fn push_and_announce_chunk(&self, context: &mut Context, entry: &Entry<State>, index: u32, peers: &mut [NodeId]) {
+        let payload = entry.assembly.id;
+        let counters = [payload.slot.0, context.node.0.into(), index.into()];
+        let offset = derive_index(context.config.seed, "gossip/push", &counters, peers.len());
+        peers.rotate_left(offset);
+        for (rank, &peer) in peers.iter().enumerate() {
+            if rank < PUSH_COUNT && self.unsubscribed_peers.iter().all(|&(node, _)| node != peer) {
+                entry.assembly.send_chunk(context, peer, index);
+            } else {
+                context.send(peer, Message::Gossip(GossipMessage::ChunkAnnouncement { payload, index }));
+            }
         }
     }
 }
@@ -165,7 +169,7 @@ impl Strategy for Announced {
         let mut validators = self.mesh.sample_ungraftable_peers(context);
         if !validators.is_empty() {
             (0..entry.assembly.chunk_count)
-                .for_each(|index| push_and_announce_chunk(context, entry, index, &mut validators));
+                .for_each(|index| self.push_and_announce_chunk(context, entry, index, &mut validators));
         }
         self.handle_expected(context, entry);
         entry.state.is_unanswered = true;
@@ -198,6 +202,10 @@ impl Strategy for Announced {
     ) {
         if !self.mesh.handle_control(context, from, &message) {
             return;
+        }
+        if matches!(message, GossipMessage::Unsubscribe(_)) {
+            self.unsubscribed_peers.retain(|&(node, _)| node != from);
+            self.unsubscribed_peers.push((from, context.get_slot()));
         }
         let Some(entry) = entry else {
             if matches!(message, GossipMessage::ChunkAnnouncement { .. }) {
@@ -255,5 +263,12 @@ impl Strategy for Announced {
 
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
         self.mesh.handle_deadline(context, entries, slot);
+        self.unsubscribed_peers.retain(|&(_, unsubscribed_in)| unsubscribed_in == slot);
+        // Peers do not push to a chunk's announcers, so the pushes concentrate on the slowest nodes, and can alone sustain a backlog.
+        if entries.last().is_some_and(|entry| entry.is_congested) {
+            for peer in self.mesh.iter_mesh_peers() {
+                context.send(peer, Message::Gossip(GossipMessage::Unsubscribe(0)));
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@
 
 mod announced;
 mod assembly;
+mod congestion;
 mod members;
 mod mesh;
 mod proofs;

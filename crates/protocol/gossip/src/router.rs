@@ -1,6 +1,10 @@
 //! What all gossip modes share: admission and verification of chunks, buffering, completion and pruning.
 
-use crate::{Completion, Topic, assembly::Assembly};
+use crate::{
+    Completion, Topic,
+    assembly::Assembly,
+    congestion::{Backoff, LateDuplicates},
+};
 use slotsim_types::{Context, Event, Fragment, GossipMessage, GossipTimer, Nanos, NodeId, Payload, PayloadId, Slot};
 
 /// The most payloads that a node buffers before a block names them. Each sender may open one per slot.
@@ -17,6 +21,9 @@ pub(crate) struct Entry<State> {
     pub last_received_at: Nanos,
     /// Gossip had delivered no chunk when the payload arrived outside it, after its observation deadline.
     pub is_missed: bool,
+    /// The node was in [`Backoff`] at some time since it created this entry.
+    pub is_congested: bool,
+    late_duplicates: LateDuplicates,
     unreported_duplicate_bytes: u32,
     pub state: State,
 }
@@ -67,6 +74,7 @@ pub(crate) struct Router<S: Strategy> {
     /// In order of creation. The last is nearly always the one that a message names.
     entries: Vec<Entry<S::State>>,
     pruned_below: Slot,
+    backoff: Backoff,
     topic: Topic,
     strategy: S,
 }
@@ -76,6 +84,7 @@ impl<S: Strategy> Router<S> {
         Router {
             entries: Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             pruned_below: Slot::GENESIS,
+            backoff: Backoff::default(),
             topic,
             strategy,
         }
@@ -144,6 +153,16 @@ impl<S: Strategy> Router<S> {
                     let byte_count = context.config.get_chunk_length(chunk.payload.length, chunk.index);
                     entry.unreported_duplicate_bytes = entry.unreported_duplicate_bytes.saturating_add(byte_count);
                     self.strategy.handle_chunk(context, entry, from, chunk.index, false);
+                    if entry.builder.is_some()
+                        && entry.late_duplicates.record_duplicate(
+                            context.config,
+                            received_at,
+                            entry.assembly.chunk_count,
+                        )
+                    {
+                        self.backoff.restart(context.now);
+                        self.entries.iter_mut().for_each(|entry| entry.is_congested = true);
+                    }
                     return None;
                 }
                 (chunk.index < entry.assembly.chunk_count && self.topic.verify_chunk(context, &chunk))
@@ -153,6 +172,7 @@ impl<S: Strategy> Router<S> {
         };
         let entry = &mut self.entries[entry_index];
         entry.assembly.insert_chunk(chunk.index, chunk.data);
+        entry.late_duplicates.record_new_chunk(received_at);
         entry.last_received_at = entry.last_received_at.max(received_at);
         self.strategy.handle_chunk(context, entry, from, chunk.index, true);
         report_if_complete(context, entry)
@@ -227,6 +247,8 @@ impl<S: Strategy> Router<S> {
             first_sender,
             last_received_at: Nanos::MIN,
             is_missed: false,
+            is_congested: self.backoff.is_active(context),
+            late_duplicates: LateDuplicates::default(),
             unreported_duplicate_bytes: 0,
             state: S::State::default(),
         });

@@ -4,7 +4,7 @@ use slotsim_backend::RealBackend;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
 use slotsim_types::{
     Backend, Config, Context, Digest, Event, Fragment, GossipMessage, GossipMode, GossipsubLibrary, MILLISECOND,
-    Message, Nanos, NodeId, Output, Payload, PayloadId, Slot,
+    Message, Nanos, NodeId, Output, Payload, PayloadId, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -245,4 +245,94 @@ fn publisher_floods_as_many_peers_as_its_uplink_serves_in_a_heartbeat() {
         fixture.call_handler(|gossip, context| gossip.publish(context, &payload));
         assert_eq!(fixture.take_sent_chunk_count(), expected_count);
     }
+}
+
+/// Delivers the payload of slot 5, and its first `chunk_count` chunks again after `delay_percent` of a slot.
+fn receive_duplicates(fixture: &mut Fixture, delay_percent: Nanos, chunk_count: usize) {
+    let mut payload = fixture.build_payload(5, 200_000);
+    fixture.expect_payload(payload.id);
+    fixture.receive_chunks(BUILDER, &payload);
+    fixture.now += fixture.config.timing.slot_duration * delay_percent / 100;
+    payload.chunks.truncate(chunk_count);
+    fixture.receive_chunks(PEER, &payload);
+    fixture.outputs.clear();
+}
+
+/// Returns the number of requests within a slot's duration for a one-chunk payload that peers offer and never send.
+fn count_unanswered_requests(fixture: &mut Fixture, slot: u64) -> usize {
+    fixture.now = fixture.config.get_slot_start(Slot(slot));
+    let (payload, end) = (fixture.build_payload(slot, 1000).id, fixture.now + fixture.config.timing.slot_duration);
+    fixture.expect_payload(payload);
+    for peer in 1..VALIDATOR_COUNT {
+        fixture.receive_message(NodeId(peer), GossipMessage::ChunkAnnouncement { payload, index: 0 });
+    }
+    let mut request_count = 0;
+    while !fixture.outputs.is_empty() {
+        fixture.outputs.sort_by_key(|output| matches!(output, Output::SetTimer { .. }));
+        match fixture.outputs.remove(0) {
+            Output::Send { to, message: Message::Gossip(GossipMessage::Query { stripes, .. }) } => {
+                fixture.receive_message(to, GossipMessage::Offer { payload, stripes });
+            }
+            Output::Send { message: Message::Gossip(GossipMessage::Request { .. }), .. } => request_count += 1,
+            Output::SetTimer { at, timer: Timer::Gossip(timer) } if at < end => {
+                fixture.now = at;
+                fixture.call_handler(|gossip, context| gossip.handle_timer(context, timer));
+            }
+            _ => {}
+        }
+    }
+    request_count
+}
+
+#[test]
+fn a_copy_of_late_duplicates_suspends_retries_for_three_slots() {
+    for mode in [GossipMode::Segmented, GossipMode::Announced] {
+        for (delay_percent, chunk_count, slot, has_retries) in
+            [(50, 4, 6, false), (50, 4, 8, false), (50, 4, 9, true), (49, 4, 6, true), (50, 3, 6, true)]
+        {
+            let mut fixture = Fixture::new(mode);
+            receive_duplicates(&mut fixture, delay_percent, chunk_count);
+            let request_count = count_unanswered_requests(&mut fixture, slot);
+            assert!(
+                if has_retries { request_count > 1 } else { request_count == 1 },
+                "{mode:?}, {chunk_count} duplicates after {delay_percent}%: {request_count} requests in slot {slot}"
+            );
+        }
+    }
+}
+
+#[test]
+fn congested_node_unsubscribes_from_announced_pushes() {
+    for (delay_percent, is_congested) in [(49, false), (50, true)] {
+        let mut fixture = Fixture::new(GossipMode::Announced);
+        receive_duplicates(&mut fixture, delay_percent, 4);
+        fixture.call_handler(|gossip, context| gossip.prune(context, Slot(4)));
+        let is_unsubscribe = |output: &Output| {
+            matches!(output, Output::Send { to: PEER, message: Message::Gossip(GossipMessage::Unsubscribe(_)) })
+        };
+        assert_eq!(fixture.outputs.iter().any(is_unsubscribe), is_congested, "{delay_percent}%");
+    }
+}
+
+#[test]
+fn unsubscribed_peer_gets_only_announcements_for_one_slot() {
+    let mut fixture = Fixture::new(GossipMode::Announced);
+    fixture.receive_message(PEER, GossipMessage::Unsubscribe(0));
+    let chunk_counts = [6, 7].map(|slot| {
+        fixture.call_handler(|gossip, context| gossip.prune(context, Slot(slot - 2)));
+        fixture.now = fixture.config.get_slot_start(Slot(slot));
+        let payload = fixture.build_payload(slot, 1_000_000);
+        fixture.expect_payload(payload.id);
+        fixture.receive_chunks(BUILDER, &payload);
+        let (mut pushed_count, mut announced_count) = (0, 0);
+        for output in fixture.outputs.drain(..) {
+            if let Output::Send { to: PEER, message: Message::Gossip(message) } = output {
+                pushed_count += usize::from(message.is_bulk());
+                announced_count += usize::from(matches!(message, GossipMessage::ChunkAnnouncement { .. }));
+            }
+        }
+        assert_eq!(pushed_count + announced_count, payload.chunks.len(), "slot {slot}");
+        pushed_count
+    });
+    assert!(chunk_counts[0] == 0 && chunk_counts[1] > 0, "pushed chunks in slots 6 and 7: {chunk_counts:?}");
 }

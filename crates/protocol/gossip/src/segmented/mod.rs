@@ -13,7 +13,10 @@ mod subscriptions;
 
 pub(crate) use forest::Forest;
 
-use crate::router::{Entry, Strategy, get_repair_timer};
+use crate::{
+    congestion::get_min_timeout,
+    router::{Entry, Strategy, get_repair_timer},
+};
 use forest::PUBLISHER;
 use repair::Repair;
 use serving::Serving;
@@ -194,10 +197,11 @@ impl Strategy for Segmented {
             if let Some(builder) = entry.builder
                 && get_repair_timer(&entry.assembly.id) == timer
             {
-                let Entry { assembly, state, last_received_at, .. } = entry;
+                let Entry { assembly, state, last_received_at, is_congested, .. } = entry;
                 let repair = state.repair.get_or_insert_with(|| {
                     Repair::new(context.config, self.stripes, builder, assembly, *last_received_at)
                 });
+                repair.min_timeout = get_min_timeout(context.config, *is_congested);
                 repair.handle_timer(context, &self.forest, assembly, *last_received_at, state.parent_stripes);
                 if let Some(serving) = &mut state.serving {
                     serving.send_offers(context, self.stripes.get_complete(assembly));

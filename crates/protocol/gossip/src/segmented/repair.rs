@@ -38,6 +38,8 @@ pub(super) struct Repair {
     stripes: Stripes,
     builder: NodeId,
     relays: Range<u32>,
+    /// The lower bound of the request timeout and of the time between rounds.
+    pub min_timeout: Nanos,
     round_count: u32,
     is_timer_set: bool,
     was_deferred: bool,
@@ -102,6 +104,7 @@ impl Repair {
             stripes,
             builder,
             relays: Members::new(config).relays,
+            min_timeout: 0,
             round_count: 0,
             is_timer_set: false,
             was_deferred: false,
@@ -225,7 +228,7 @@ impl Repair {
         if !self.is_timer_set && self.round_count < MAX_ROUND_COUNT && !assembly.is_complete() {
             self.is_timer_set = true;
             let get_delay = if self.has_offers() { get_request_timeout } else { get_interval };
-            let at = context.now + get_delay(context.config, forest, &assembly.id);
+            let at = context.now + get_delay(context.config, forest, &assembly.id).max(self.min_timeout);
             context.set_timer(at, Timer::Gossip(get_repair_timer(&assembly.id)));
         }
     }
@@ -248,7 +251,7 @@ impl Repair {
 
     /// Requests each incomplete stripe that an idle peer has offered.
     fn request_offered(&mut self, context: &mut Context, forest: &Forest, assembly: &Assembly) {
-        self.expire_requests(context, get_request_timeout(context.config, forest, &assembly.id));
+        self.expire_requests(context, get_request_timeout(context.config, forest, &assembly.id).max(self.min_timeout));
         // Nodes start with different stripes, so that they have something to offer each other.
         let mut stripes: SmallVec<[u32; 8]> =
             (0..self.stripes.count).map(|offset| (offset + context.node.0) % self.stripes.count).collect();
