@@ -17,4 +17,7 @@ On the virtual engine, one early restart changes outcomes much later. We did not
 
 Marks cannot fix it, because runs without any failure differ too.
 
+The [backoff of gossip](bug-slow-downlink-collapse.md) removes most of the no-ops. In virtual runs of seeds 1 to 150, 97% of slots 13 to 36 are proven instead of 43%.
+An early restart still changes one of those outcomes in about half of the seeds, but no longer in seed 88, so the test now runs seeds 81 to 100.
+
 **Test.** `outcomes_under_packet_loss_do_not_depend_on_earlier_messages` is expected to fail. The script was not rerun.

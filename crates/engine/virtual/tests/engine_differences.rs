@@ -122,13 +122,15 @@ fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {
 #[test]
 #[should_panic(expected = "a restart changes much later outcomes")]
 fn outcomes_under_packet_loss_do_not_depend_on_earlier_messages() {
-    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '1', slots = '5' }"].map(|crash| {
-        list_outcomes(&format!(
-            "seed = 88\nslots = 36\nvalidators.count = 4\nbuilders.count = 1\npayload.size = '300kB'\nprover.cost = '2ms'\n\
-             network = {{ time_scale = 3, packet_loss = '1%' }}\nfaults = [{crash}]"
-        ))
-    });
-    assert!(undisturbed[12..] == restarted[12..], "a restart changes much later outcomes");
+    for seed in 81..=100 {
+        let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '1', slots = '5' }"].map(|crash| {
+            list_outcomes(&format!(
+                "seed = {seed}\nslots = 36\nvalidators.count = 4\nbuilders.count = 1\npayload.size = '300kB'\nprover.cost = '2ms'\n\
+                 network = {{ time_scale = 3, packet_loss = '1%' }}\nfaults = [{crash}]"
+            ))
+        });
+        assert!(undisturbed[12..] == restarted[12..], "a restart changes much later outcomes of seed {seed}");
+    }
 }
 
 /// Returns the slots whose outcome changes under `skip-absent` if two validators crash in slot 11, without the slots up to 16.
