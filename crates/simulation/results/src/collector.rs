@@ -161,6 +161,7 @@ impl EventCollector {
         let frame_index = match measurement {
             Measurement::NodeDown(node)
             | Measurement::DiskLost(node)
+            | Measurement::FutureDiskLoss { node, .. }
             | Measurement::DiskReplaced(node)
             | Measurement::ShardLost { node, .. }
             | Measurement::ShardsKept { node, .. }
@@ -231,6 +232,10 @@ impl EventCollector {
             Measurement::DiskLost(node) => {
                 frame.disk_loss_times.push(time);
                 frame.add_action(node, Action::DiskLost, 0)
+            }
+            Measurement::FutureDiskLoss { node, slot } => {
+                frame.disk_loss_times.push(time);
+                frame.add_action(node, Action::FutureDiskLoss { slot }, 0)
             }
             Measurement::ShardLost { node, slot } => frame.add_action(node, Action::ShardLost { slot }, 0),
             Measurement::ShardsKept { node, slot } => frame.add_action(node, Action::ShardsKept { slot }, 0),

@@ -67,6 +67,9 @@ pub enum Measurement {
     /// The validator has verified its store, and has its shard of each unexpired payload up to `saved_slot` that is not
     /// lost (P5). Under a retention limit, a live validator records it in each slot in which that holds.
     CustodyComplete { node: NodeId, saved_slot: Slot },
+    /// `DiskLost` for a node whose host is lost only in the later `slot`. The audits cannot read the disk from now on, but the
+    /// fault model counts the loss from `slot` on. No event log holds this variant.
+    FutureDiskLoss { node: NodeId, slot: Slot },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -169,7 +169,7 @@ impl NodeRow {
                 self.restart_count += u64::from(*is_restart);
                 self.is_disk_loss_counted = false;
             }
-            Action::DiskLost if !self.is_disk_loss_counted => {
+            Action::DiskLost | Action::FutureDiskLoss { .. } if !self.is_disk_loss_counted => {
                 self.disk_loss_count += 1;
                 self.is_disk_loss_counted = true;
             }

@@ -208,6 +208,9 @@ pub(crate) enum Action {
         slot: Slot,
     },
     DiskUnreadable,
+    FutureDiskLoss {
+        slot: Slot,
+    },
 }
 
 impl Action {
@@ -222,6 +225,7 @@ impl Action {
             | Action::ShardLost { .. }
             | Action::ShardsKept { .. }
             | Action::DiskUnreadable
+            | Action::FutureDiskLoss { .. }
             | Action::Unobserved
             | Action::QueueFull
             | Action::Unreachable => Slot::GENESIS,

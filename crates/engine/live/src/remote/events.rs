@@ -91,6 +91,40 @@ impl HostBuffer {
         nodes.flat_map(|&node| [Measurement::DiskLost(node), Measurement::DiskUnreadable(node)]).collect()
     }
 
+    /// Returns a time before which the disks of the lost host `host_index` were not lost. The protocol clock stands still
+    /// from the loss until the move. On the wall clock the host answered until `end_time`.
+    fn get_loss_time(&self, plan: &Plan, host_index: usize) -> Nanos {
+        match plan.membership.lost_hosts.get(&host_index) {
+            Some(moved_at) => moved_at.or(plan.get_time()).unwrap_or(0),
+            None => self.end_time,
+        }
+    }
+
+    /// Returns all that the slot that ends at `slot_end` records for the nodes of the lost host `host_index`.
+    fn take_loss_measurements(
+        &mut self,
+        plan: &Plan,
+        host_index: usize,
+        slot_end: Nanos,
+        config: &Config,
+    ) -> Vec<Measurement> {
+        let (slot_duration, mut measurements) = (config.timing.slot_duration, Vec::new());
+        if !self.is_loss_recorded {
+            measurements = self.record_loss(plan, slot_end, slot_duration);
+        }
+        if self.is_loss_recorded {
+            measurements.extend(self.list_repeated_losses(plan, slot_end - slot_duration));
+        }
+        let loss_time = self.get_loss_time(plan, host_index);
+        let add_loss_slot = |measurement| match measurement {
+            Measurement::DiskLost(node) if loss_time >= slot_end => {
+                Measurement::FutureDiskLoss { node, slot: config.get_slot_at(loss_time) }
+            }
+            _ => measurement,
+        };
+        measurements.into_iter().map(add_loss_slot).collect()
+    }
+
     /// Records the stores that were found lost before `watermark`, each after the entries of the host's previous process.
     /// One of those could be a start, which the checker would take for the start without the data.
     fn record_lost_stores(&mut self, watermark: Nanos, collector: &mut EventCollector) {
@@ -119,6 +153,7 @@ pub struct RemoteEvents {
     cluster_client: Arc<ClusterClient>,
     buffers: Vec<Arc<Mutex<HostBuffer>>>,
     latest_time: Nanos,
+    config: Config,
     slot_duration: Nanos,
     link_cuts: LinkCuts,
 }
@@ -170,6 +205,7 @@ impl RemoteEvents {
             cluster_client,
             buffers,
             latest_time: Nanos::MIN,
+            config: config.clone(),
             slot_duration: config.timing.slot_duration,
             link_cuts: LinkCuts::default(),
         })
@@ -321,14 +357,9 @@ impl EventSource for RemoteEvents {
                 buffer.flush_history.record_event_end(end_time, watermark);
             }
             // The audit cannot read a lost host's disk from now on, even if the check has not reached its last entry.
-            if is_lost && !buffer.is_loss_recorded {
-                for measurement in buffer.record_loss(&self.cluster_client.get_plan(), watermark, self.slot_duration) {
-                    collector.record_measurement(watermark - 1, measurement);
-                }
-            }
-            if is_lost && buffer.is_loss_recorded {
-                let (plan, slot_start) = (self.cluster_client.get_plan(), watermark - self.slot_duration);
-                for measurement in buffer.list_repeated_losses(&plan, slot_start) {
+            if is_lost {
+                let plan = self.cluster_client.get_plan();
+                for measurement in buffer.take_loss_measurements(&plan, index, watermark, &self.config) {
                     collector.record_measurement(watermark - 1, measurement);
                 }
             }
@@ -411,6 +442,34 @@ mod tests {
     #[test]
     fn host_that_is_lost_while_the_check_catches_up_is_not_backdated() {
         assert_eq!(select_measurement(100, true), Measurement::DiskUnreadable(NodeId(0)), "the loss is backdated");
+    }
+
+    #[test]
+    fn loss_of_a_host_after_the_checked_slot_states_its_own_slot() {
+        let (config, node) = (Config::new_uniform(4, 1), NodeId(0));
+        let get_start = |slot| config.get_slot_start(Slot(slot));
+        let future_loss = |slot| Measurement::FutureDiskLoss { node, slot: Slot(slot) };
+        // The check is in slot 7, and the clock in slot 9. Only the protocol clock lists the host as lost.
+        for (moved_at, end_slot, expected) in [
+            (Some(Some(get_start(10))), 7, future_loss(10)),
+            (Some(Some(get_start(8))), 7, future_loss(8)),
+            (Some(Some(get_start(8) - 1)), 7, Measurement::DiskLost(node)),
+            (Some(None), 7, future_loss(9)),
+            (None, 8, future_loss(8)),
+            (None, 7, Measurement::DiskLost(node)),
+        ] {
+            let table = Arc::new(ClockTable::create().unwrap());
+            table.raise_time(get_start(9));
+            let mut plan = match moved_at {
+                Some(_) => Plan { genesis_unix_nanos: Some(0), clock_table: Some(table), ..Plan::default() },
+                None => Plan { clock: ClockMode::Wall, ..Plan::default() },
+            };
+            plan.membership.lost_hosts.extend(moved_at.map(|time| (1, time)));
+            let mut buffer = HostBuffer { end_time: get_start(end_slot), ..create_buffer() };
+            let measurements = buffer.take_loss_measurements(&plan, 1, get_start(8), &config);
+            assert_eq!(measurements[0], expected, "{moved_at:?}, {end_slot}");
+            assert_eq!(measurements.contains(&Measurement::DiskLost(node)), expected == Measurement::DiskLost(node));
+        }
     }
 
     /// Returns the violations of order if process 2 of a host reaches slot 9 in an empty directory, and process 3 starts at

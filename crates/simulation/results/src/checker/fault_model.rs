@@ -2,17 +2,22 @@
 
 use super::Checker;
 use crate::{ExcessCause, ModelExcess, SlotSet};
-use slotsim_types::Bitmap;
+use slotsim_types::{Bitmap, NodeId};
 
 impl Checker {
     /// Counts the validators that are faulty at the end of the current frame.
     pub(super) fn check_fault_model(&mut self) {
-        let lost_disks = self.list_validators(|node, state| {
-            state.has_lost_disk_since(self.current_slot)
-                || state.has_unrecovered_disk_loss()
-                || self.custody.unrepaired.contains(node)
-        });
+        let lost_disks = self.list_validators(|node, _| self.has_unrepaired_loss(node));
         self.check_faulty_validators(&lost_disks, &self.conditions.slow_clocks.clone());
+    }
+
+    /// Returns whether `node` has lost disk contents by the current frame, and has not repaired them before it.
+    pub(super) fn has_unrepaired_loss(&self, node: NodeId) -> bool {
+        let state = &self.nodes[node.as_usize()];
+        state.future_loss_slot.is_none_or(|slot| slot <= self.current_slot)
+            && (state.has_lost_disk_since(self.current_slot)
+                || state.has_unrecovered_disk_loss()
+                || self.custody.unrepaired.contains(node))
     }
 
     /// Records an excess if W validators are Byzantine, in `lost_disks` or in `slow_clocks`.

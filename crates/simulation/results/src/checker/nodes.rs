@@ -38,6 +38,8 @@ pub(super) struct NodeState {
     /// The last slot in which the validator's clock was behind by more than `clock_skew`.
     pub slow_clock_slot: Option<Slot>,
     pub disk_loss_slot: Option<Slot>,
+    /// The slot in which that loss occurs, if it was recorded ahead of time for a disk without an unrepaired loss.
+    pub future_loss_slot: Option<Slot>,
     /// When the node restarted after that loss, its disk had nothing of this slot or a later one.
     pub first_absent_slot: Option<Slot>,
     /// The last slot whose shard has survived the loss that precedes the next start.
@@ -63,7 +65,7 @@ pub(super) struct NodeState {
 impl NodeState {
     fn record_disk_loss(&mut self, slot: Slot, has_clock_offset: bool) {
         self.has_pending_disk_loss = true;
-        (self.disk_loss_slot, self.first_absent_slot) = (Some(slot), None);
+        (self.disk_loss_slot, self.first_absent_slot, self.future_loss_slot) = (Some(slot), None, None);
         self.signing.apply_disk_loss(has_clock_offset);
     }
 
@@ -261,10 +263,19 @@ impl Checker {
                 (state.is_down, state.is_unobserved) = (true, true);
             }
             Action::DiskLost => state.record_disk_loss(self.current_slot, self.clock_offset.contains(node)),
+            Action::FutureDiskLoss { slot } => {
+                let is_intact = !self.has_unrepaired_loss(node);
+                let state = &mut self.nodes[node.as_usize()];
+                // A node that moves twice is listed by both lost hosts.
+                let slot = state.future_loss_slot.filter(|&it| it > self.current_slot).map_or(slot, |it| it.min(slot));
+                state.record_disk_loss(self.current_slot, self.clock_offset.contains(node));
+                state.future_loss_slot = (is_intact && state.shard_loss_slot < Some(self.current_slot)).then_some(slot);
+            }
             Action::DiskReplaced => state.is_disk_replaced = true,
             Action::DiskUnreadable => state.is_unobserved = true,
             Action::ShardsKept { slot } => state.kept_shard_slot = slot,
             Action::ShardLost { slot } => {
+                state.future_loss_slot = None;
                 let is_first = state.shard_loss_slot.replace(self.current_slot) != Some(self.current_slot);
                 state.lost_shard_slot = if is_first { slot } else { slot.min(state.lost_shard_slot) };
             }

@@ -44,6 +44,50 @@ fn repair_that_ends_before_the_next_loss_of_the_same_slot_does_not_count_with_it
     }
 }
 
+/// Returns a run in which validators 0 and 1 lose their disks in slot 5 and repair them in slot 6. Validators 2 and 3 move in
+/// `move_slot`, and the check records `create_loss` for them in slot 5.
+fn create_failover_run(move_slot: u64, create_loss: impl Fn(NodeId) -> Measurement) -> Run {
+    let mut run = create_run();
+    (0..2).for_each(|node| run.restart_node(node, 5, 5, 0, true));
+    for node in 2..4 {
+        run.restart_node(node, move_slot, move_slot, 0, true);
+        run.add_measurement(get_time(6, 0) - 1, node, create_loss(NodeId(node)));
+    }
+    run
+}
+
+#[test]
+fn host_that_is_lost_while_the_check_lags_counts_from_the_slot_of_its_loss() {
+    for (move_slot, lacks_shards, expected) in [(8, false, None), (6, false, Some(6)), (8, true, Some(8))] {
+        let check_run = |create_loss: &dyn Fn(NodeId) -> Measurement| {
+            let mut run = create_failover_run(move_slot, create_loss);
+            run.disks.unrepaired = create_bitmap((0..2).filter(|_| lacks_shards));
+            run.check()
+        };
+        let (summary, rows) = check_run(&|node| Measurement::FutureDiskLoss { node, slot: Slot(move_slot) });
+        assert_eq!(summary.fault_model_exceeded_in_slot, expected, "{move_slot}, {lacks_shards}");
+        let (backdated_summary, backdated_rows) = check_run(&Measurement::DiskLost);
+        assert_eq!(backdated_summary.fault_model_exceeded_in_slot, Some(5));
+        assert_eq!((summary.promises, rows), (backdated_summary.promises, backdated_rows));
+    }
+}
+
+#[test]
+fn future_disk_loss_hides_no_earlier_loss_of_the_same_validator() {
+    let loss_constructors: [fn(NodeId) -> Measurement; 3] = [
+        Measurement::DiskLost,
+        |node| Measurement::ShardLost { node, slot: Slot(2) },
+        |node| Measurement::FutureDiskLoss { node, slot: Slot(6) },
+    ];
+    for (index, loss_slot, expected) in [(0, 4, 5), (0, 5, 5), (0, 6, 6), (1, 4, 5), (1, 5, 5), (1, 6, 6), (2, 5, 6)] {
+        let mut run = create_failover_run(9, |node| Measurement::FutureDiskLoss { node, slot: Slot(9) });
+        for node in 2..4 {
+            run.add_measurement(get_time(loss_slot, 100), node, loss_constructors[index](NodeId(node)));
+        }
+        assert_eq!(run.check().0.fault_model_exceeded_in_slot, Some(expected), "{index}, {loss_slot}");
+    }
+}
+
 #[test]
 fn corrupt_shard_makes_its_validator_faulty_until_it_is_repaired() {
     for (last_loss_slot, lacks_shards, expected) in
