@@ -126,6 +126,8 @@ async fn serve_connection(mut stream: TcpStream, router: Router, header_timeout:
     let (socket, subscription) = (&ClientSocket::new(write_half.as_ref()), &Notify::new());
     let service = &TowerToHyperService::new(router);
     let handle_request = |request: hyper::Request<Incoming>| async move {
+        // The response to HEAD has the headers of an event stream, but ends with them.
+        let has_body = request.method() != hyper::Method::HEAD;
         let mut handler = pin!(service.call(request));
         let response = tokio::select! {
             biased;
@@ -133,7 +135,7 @@ async fn serve_connection(mut stream: TcpStream, router: Router, header_timeout:
             () = socket.probe_client() => handler.await,
         };
         response.inspect(|response| {
-            if response.headers().get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+            if has_body && response.headers().get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
                 subscription.notify_one();
             }
         })

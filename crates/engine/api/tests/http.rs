@@ -294,6 +294,23 @@ fn client_that_half_closes_after_pipelined_requests_gets_each_response_intact() 
 }
 
 #[test]
+fn client_that_half_closes_gets_the_responses_after_a_head_request_for_events() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 10);
+    let mut stream = TcpStream::connect(node.address).unwrap();
+    let slot = node.payload.id.slot;
+    let requests = format!("HEAD /v1/events HTTP/1.1\r\n\r\nGET /v1/slots/{slot}/payload HTTP/1.1\r\n\r\n");
+    stream.write_all(requests.as_bytes()).unwrap();
+    let mut client = BufReader::new(stream);
+    assert_stream_head(&mut client);
+    node.inputs.recv_timeout(TIMEOUT).unwrap();
+    client.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+    assert!(!client.fill_buf().unwrap().is_empty(), "the request after HEAD got no response");
+    node.api.complete_retrieval(node.payload.id, Some(node.payload.clone()));
+    node.assert_download(client, &node.payload);
+}
+
+#[test]
 fn rejects_malformed_requests_with_their_cause() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 10);
