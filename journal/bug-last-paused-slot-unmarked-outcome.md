@@ -14,7 +14,4 @@ A first version marked every unsaved slot. That marked all empty slots of a stal
 
 **Cost.** One more marked slot after each interruption, and in a stall of the votes one for each unsaved block.
 
-**Arrivals in that pause.** The failure also discards the messages that wait for the paused node. In a live run with 7 validators, the unmarked slot 17 had
-6 proof arrivals instead of 7, and a `proof_p99_ms` of 12.5 instead of 4,800. Its outcome was the same, and the row states what arrived.
-The times to save of the whole pause differ for the same reason, so only marks on all of its slots would remove the difference. They stay unmarked,
-and the manual names both omissions.
+**Arrivals in that pause.** The failure also changed [the arrivals and times to save](bug-failure-in-pause-omits-arrivals-and-saves.md) of unmarked rows.

@@ -202,7 +202,12 @@ fn node_that_is_killed_during_a_pause_does_not_mark_the_rest_of_the_pause() {
     workspace.wait_for_saved_slot(0, 3);
     send_signal(&[nix::unistd::Pid::from_raw(workspace.read_pid(6).unwrap())], Signal::SIGKILL).unwrap();
     let rows = workspace.assert_promises_hold_after_outage(&run.wait_for_output());
-    assert!(!rows[40..59].iter().any(|row| row.is_marked()));
+    assert!(!rows[40..55].iter().any(|row| row.is_marked()));
+    // An undisturbed validator reports a proof for each block whose row is not final when the pause ends.
+    assert!(rows[56..60].iter().all(|row| row.is_marked() || row.block_id.is_none()));
+    assert!(rows[55..59].iter().all(|row| !row.is_marked() || row.block_id.is_some()));
+    assert!(rows[40..55].iter().all(|row| row.time_to_save_max_ms.is_none()));
+    assert!(rows[40..55].iter().all(|row| row.time_to_save_p50_ms.is_some() == row.block_id.is_some()));
     assert!(rows[60..63].iter().all(|row| row.is_marked()));
 }
 

@@ -36,6 +36,11 @@ impl FailureKind {
     pub(crate) fn is_repeated(self) -> bool {
         matches!(self, FailureKind::NodeStopped | FailureKind::HostUnreachable | FailureKind::MessageLoss)
     }
+
+    /// Returns whether the processes of its nodes end, and lose the messages that wait for them.
+    pub(crate) fn is_restart(self) -> bool {
+        !self.is_repeated() && self != FailureKind::Stall
+    }
 }
 
 impl std::fmt::Display for FailureKind {

@@ -28,6 +28,8 @@ pub(super) struct SlotActivity {
     pub paused_candidates: Vec<NodeId>,
     /// A fault paused them during the whole slot, so they had no events.
     pub fully_paused_nodes: Bitmap,
+    /// Delayed nodes that an unplanned failure stopped before they had saved the slot.
+    pub lost_save_nodes: Bitmap,
     pub down_validator_count: u32,
     /// Validators that were down, paused or recovering.
     pub absent_validators: Bitmap,
@@ -116,6 +118,12 @@ impl SlotActivity {
             block.payload_on_time_count = block.payload_on_time_count.max(viewer_count);
             block.early_view_count = self.counters[CounterKind::EarlyViews as usize] as usize;
         }
+    }
+
+    /// Returns whether the slot has a signed block, and `validator` has reported no arrival of a proof.
+    pub fn is_proof_arrival_pending(&self, validator: NodeId) -> bool {
+        let mut proofs = self.arrivals.iter().filter(|(key, _)| key.0 == SampleKind::ProofArrival);
+        self.iter_signed_blocks().next().is_some() && !proofs.any(|(_, group)| group.validators.contains(validator))
     }
 
     pub fn has_fault(&self, kinds: &[&str]) -> bool {

@@ -14,7 +14,7 @@ use crate::{
 };
 use slotsim_spec::ProposerRules;
 use slotsim_types::{Bitmap, Nanos, NodeId, SECOND, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The summary lists this many failures of each kind.
 const MAX_LISTED_FAILURE_COUNT: usize = 1000;
@@ -77,6 +77,11 @@ impl Failures {
     /// Iterates over the nodes that the reports of the next frame name.
     pub fn iter_reported_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.next.reports.iter().filter_map(|(report, _)| report.node)
+    }
+
+    /// Iterates over those of them whose processes have ended.
+    pub fn iter_restarted_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.next.reports.iter().filter_map(|(report, _)| report.node.filter(|_| report.kind.is_restart()))
     }
 
     /// Iterates over the nodes without which the wall clock went on during the next frame.
@@ -166,8 +171,13 @@ impl Checker {
         }
         let hindered_nodes = self.list_hindered_nodes(frame, &crashed);
         let needed_validators = self.list_needed_validators(frame, &crashed, quorum_sides);
-        let mut open = std::mem::take(&mut self.failures.open);
+        let (mut open, slot_count) = (std::mem::take(&mut self.failures.open), self.slot_count);
         let ended_failures = open.extract_if(.., |failure| {
+            if failure.first_report.kind.is_restart() {
+                let nodes = failure.pending_nodes.subtract(&crashed);
+                let slots = BTreeSet::from_iter(nodes.iter().flat_map(|node| self.list_lost_arrival_slots(node)));
+                self.mark_slots(failure, slots.into_iter().map(|slot| slot.0).filter(|&slot| slot <= slot_count));
+            }
             // A node that ends during a pause starts when the pause ends, and changes nothing until then.
             let is_start_paused =
                 |node: NodeId| self.nodes[node.as_usize()].is_down && self.conditions.paused.contains(node);
@@ -341,14 +351,19 @@ impl Checker {
         let end_slot = failure.interruption_end_slot;
         let is_affected = |&slot: &u64| slot >= end_slot.0 || self.has_undecided_block(Slot(slot), end_slot);
         let slots = Vec::from_iter(slots.filter(|_| kind != FailureKind::Stall).filter(is_affected));
+        self.mark_slots(failure, slots);
+        self.failures.update_entry(failure);
+    }
+
+    /// Marks `slots`, whose rows are not final.
+    fn mark_slots(&mut self, failure: &OpenFailure, slots: impl IntoIterator<Item = u64>) {
         let mut entry = failure.index.map(|index| &mut self.failures.listed[index]);
         for slot in slots {
             let activity = self.activities.entry(Slot(slot)).or_default();
-            activity.failure_kinds.insert(kind);
+            activity.failure_kinds.insert(failure.first_report.kind);
             self.statistics.mark_slot(slot, iter_histograms(activity));
             entry.iter_mut().for_each(|entry| entry.marked_slots.push(slot));
         }
-        self.failures.update_entry(failure);
     }
 
     /// Returns whether the unsaved `slot` has a block that is certified, or can be from `current_slot` on. Otherwise it stays empty.

@@ -365,6 +365,7 @@ impl Checker {
         self.fast_clocks = self.next_fast_clocks.take();
         self.clock_offset.union_with(&frame.faults.clock_offset);
         self.record_states_before_failures();
+        let delayed_nodes = self.list_delayed_failing_nodes();
         let mut absent_candidates =
             self.list_candidates(frame.slot, |node| self.is_node_down(node) || self.is_node_recovering(node));
         let silent_candidates = self.list_candidates(frame.slot + 1, |node| self.is_node_down(node));
@@ -419,6 +420,7 @@ impl Checker {
         self.statistics.add_frame(frame, &arrivals);
         self.update_failures(frame);
         self.update_pause_start_slots();
+        self.record_lost_saves(delayed_nodes);
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);
         self.check_late_audits();
         self.release_rows(false);

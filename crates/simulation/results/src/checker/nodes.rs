@@ -12,6 +12,8 @@ use std::ops::Range;
 pub(super) struct NodeState {
     /// The node's next record must be for the following slot.
     pub saved_slot: Slot,
+    /// The last slot that it had reported before its latest start.
+    saved_slot_before_start: Slot,
     /// The slot of the validator's latest vote since its start.
     voted_slot: Option<Slot>,
     /// V5: the slots that the vote certificate of its latest vote decides, until it shows another flush.
@@ -108,6 +110,18 @@ impl NodeState {
     /// Returns the first slot in which it may have run during its latest time without an event log.
     pub fn get_first_unobserved_slot(&self) -> Option<Slot> {
         self.log_loss_slot.or(self.unobserved_start_slot)
+    }
+
+    /// Returns the slots up to `current_slot` to which the node adds no time to save, because it is down or has restarted in
+    /// `current_slot`.
+    pub fn get_unmeasured_slots(&self, current_slot: Slot) -> Range<Slot> {
+        if self.restart_slot == Some(current_slot) {
+            self.saved_slot_before_start + 1..current_slot + u64::from(self.is_down)
+        } else if self.is_down {
+            self.saved_slot + 1..current_slot + 1
+        } else {
+            Range::default()
+        }
     }
 
     pub fn was_down_since(&self, slot: Slot) -> bool {
@@ -282,6 +296,7 @@ impl Checker {
             Action::Started { saved_slot, is_restart } => {
                 // A higher slot is no gap: a crash can fall between a record's flush and its report.
                 let reported_slot = std::mem::replace(&mut state.saved_slot, saved_slot);
+                state.saved_slot_before_start = reported_slot;
                 // V5. `check_caught_up_slot` requires the node to have them again before it answers clients.
                 let unflushed_slots = std::mem::take(&mut state.unflushed_slots);
                 let is_unflushed = unflushed_slots == (saved_slot + 1..reported_slot + 1);

@@ -61,6 +61,27 @@ impl Checker {
             && self.find_undisturbed_state(node).is_none_or(|state| state.is_recovering)
     }
 
+    /// Returns whether `node` is paused during the whole frame, and is down only because of an unplanned failure.
+    pub(super) fn has_failed_during_pause(&self, node: NodeId) -> bool {
+        self.is_fully_paused(node) && self.nodes[node.as_usize()].is_down && !self.is_node_down(node)
+    }
+
+    /// If the pause of the failed `node` ends in the current frame, returns the slots whose rows would now get its arrivals
+    /// in an undisturbed run. The failure has discarded the messages that waited for it.
+    pub(super) fn list_lost_arrival_slots(&self, node: NodeId) -> Vec<Slot> {
+        let previous_activity = self.activities.get(&(self.current_slot - 1));
+        let has_pause_ended =
+            previous_activity.is_some_and(|it| it.fully_paused_nodes.contains(node)) && !self.is_fully_paused(node);
+        let was_down = self.pauses.states_before_failure.get(&node).is_some_and(|state| state.is_down);
+        if !has_pause_ended || was_down || !self.config.is_validator(node) {
+            return Vec::new();
+        }
+        let activities = self.activities.range(..self.current_slot);
+        let activities =
+            activities.filter(|(_, it)| it.fully_paused_nodes.contains(node) && it.is_proof_arrival_pending(node));
+        activities.map(|(&slot, _)| slot).collect()
+    }
+
     pub(super) fn is_partly_paused(&self, node: NodeId) -> bool {
         self.conditions.paused.contains(node) && !self.is_fully_paused(node)
     }
