@@ -33,6 +33,8 @@ pub(super) struct SlotActivity {
     pub down_validator_count: u32,
     /// Validators that were down, paused or recovering.
     pub absent_validators: Bitmap,
+    /// Those of them that were only recovering from an unplanned failure. An undisturbed run may have their arrivals.
+    pub restarted_validators: Bitmap,
     /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
     /// stands. Both are in order of time.
     pub evidence_times: Vec<(View, Nanos)>,

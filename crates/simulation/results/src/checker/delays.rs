@@ -24,7 +24,8 @@ impl Checker {
         self.list_missing_receivers(slot, activity, kind).subtract(excluded).len() as u64
     }
 
-    /// Returns the honest validators that ran throughout `slot` and reported no arrival of `kind`.
+    /// Returns the honest validators that ran throughout `slot` and reported no arrival of `kind`. In an unmarked slot, these
+    /// include its `restarted_validators`.
     fn list_missing_receivers(&self, slot: Slot, activity: &SlotActivity, kind: SampleKind) -> Bitmap {
         let mut receivers = Bitmap::default();
         let groups = activity.arrivals.iter().filter(|(key, _)| key.0 == kind);
@@ -41,7 +42,8 @@ impl Checker {
         activity.blocks.iter().for_each(|block| deciders.union_with(&list_deciders(block)));
         self.list_validators(|node, state| {
             !receivers.contains(node)
-                && !activity.absent_validators.contains(node)
+                && (!activity.absent_validators.contains(node)
+                    || activity.failure_kinds.is_empty() && activity.restarted_validators.contains(node))
                 && !state.was_byzantine_since(slot)
                 && !state.was_unobserved_since(slot)
                 // A validator reports nothing if its clock is in another slot, or the proposer stopped before sending the block.
@@ -148,6 +150,16 @@ impl Checker {
         let proof_host_delay = activity.host_delay.and_then(|delay| delay.proof_p99);
         row.proof_delay_ms =
             get_arrival_delay(ProofArrival, missing.proof_count, proof_start, timing.slot_duration, proof_host_delay);
+        // A recovering validator reports no view even if the items are on time, so its missing arrival gives no lower limit.
+        for (kind, missing_count, delay) in [
+            (PayloadArrival, missing.payload_count, &mut row.payload_delay_ms),
+            (ProofArrival, missing.proof_count, &mut row.proof_delay_ms),
+        ] {
+            if !activity.restarted_validators.is_empty() && get_delay_end(kind, missing_count, 99).is_none() {
+                let other_count = self.count_missing_arrivals(slot, activity, kind, &activity.restarted_validators);
+                *delay = delay.filter(|_| get_delay_end(kind, other_count, 99).is_none());
+            }
+        }
         row.vote_delay_ms = get_delay(
             get_ranked_time(VoteSent, self.quorum as u64),
             get_offset(VoteCertificate),

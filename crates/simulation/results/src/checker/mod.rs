@@ -421,6 +421,7 @@ impl Checker {
         self.update_failures(frame);
         self.update_pause_start_slots();
         self.record_lost_saves(delayed_nodes);
+        self.record_restarted_validators();
         self.finalize_rows(frame.slot - ROW_DELAY_SLOTS);
         self.check_late_audits();
         self.release_rows(false);

@@ -82,6 +82,22 @@ impl Checker {
         activities.map(|(&slot, _)| slot).collect()
     }
 
+    /// Records the validators that an undisturbed run has running in the current frame, and that are still recovering from an
+    /// unplanned failure. Call after the failures of that frame are applied.
+    pub(super) fn record_restarted_validators(&mut self) {
+        let nodes = self.pauses.states_before_failure.iter().filter(|&(&node, before)| {
+            let state = &self.nodes[node.as_usize()];
+            self.config.is_validator(node)
+                && self.failures.is_node_pending(node)
+                && !(before.is_down || before.is_recovering || state.is_down || self.conditions.paused.contains(node))
+                && state.is_recovering_in(self.current_slot)
+        });
+        let validators = nodes.map(|(&node, _)| node).collect();
+        if let Some(activity) = self.get_activity(self.current_slot) {
+            activity.restarted_validators = validators;
+        }
+    }
+
     pub(super) fn is_partly_paused(&self, node: NodeId) -> bool {
         self.conditions.paused.contains(node) && !self.is_fully_paused(node)
     }

@@ -814,6 +814,18 @@ fn saves_that_the_failure_of_a_partitioned_node_prevents_rank_last() {
 }
 
 #[test]
+fn arrivals_of_a_validator_that_a_partition_keeps_recovering_rank_last() {
+    let partition = "{ kind = 'partition', groups = [{ validators = '3-3' }], slots = '6-20' }";
+    let [expected, mut row] =
+        [None, Some((12, 12))].map(|slots| create_run_with_delayed_validator(partition, slots).check().1.remove(15));
+    assert_eq!((row.is_marked(), row.block_p99_ms, row.payload_p99_ms, row.proof_p99_ms), (false, None, None, None));
+    // The evidence does not show whether the undisturbed validator would have had the items on time.
+    assert_eq!((row.payload_delay_ms, row.proof_delay_ms), (None, None));
+    (row.payload_delay_ms, row.proof_delay_ms) = (expected.payload_delay_ms, expected.proof_delay_ms);
+    assert_eq!(row, expected);
+}
+
+#[test]
 #[should_panic(expected = "the summary understates the slowest save")]
 fn summary_does_not_understate_the_saves_that_a_failure_prevents() {
     let [expected, actual] = [None, Some((10, 21))]
