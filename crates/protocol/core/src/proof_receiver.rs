@@ -6,8 +6,8 @@ use crate::{Protocol, proofs};
 use slotsim_gossip::ProofGossip;
 use slotsim_spec::blocks;
 use slotsim_types::{
-    Blob, Block, BlockRef, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage,
-    ProofTimer, Slot, Timer,
+    Blob, BlockRef, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer,
+    Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -30,33 +30,31 @@ pub struct ProofReceiver {
     pub gossip: Option<Box<ProofGossip>>,
     /// The sender and the end of the verification of each input. Each has one timer, and they fire in this order.
     pending_inputs: VecDeque<(NodeId, Nanos, ProofInput)>,
-    /// The latest blocks that lacked a proof at this validator's observation deadline.
-    unproven_blocks: VecDeque<Arc<Block>>,
 }
 
 impl ProofReceiver {
     pub fn new(protocol: &Protocol, node: NodeId) -> ProofReceiver {
         let gossip = protocol.proof_overlay.as_ref().map(|overlay| Box::new(ProofGossip::new(overlay, node)));
-        ProofReceiver { gossip, pending_inputs: VecDeque::new(), unproven_blocks: VecDeque::new() }
+        ProofReceiver { gossip, pending_inputs: VecDeque::new() }
     }
 
     /// At the observation deadline of `slot`, remembers its blocks that lack a proof.
-    pub fn add_unproven_blocks(&mut self, chain: &Chain, slot: Slot) {
+    pub fn add_unproven_blocks(chain: &mut Chain, slot: Slot) {
         for entry in chain.tree.get_slot_entries(slot).iter().filter(|entry| entry.proof.is_none()) {
-            self.unproven_blocks.truncate(MAX_UNPROVEN_BLOCK_COUNT - 1);
-            self.unproven_blocks.push_front(entry.block.clone());
+            chain.unproven_blocks.truncate(MAX_UNPROVEN_BLOCK_COUNT - 1);
+            chain.unproven_blocks.push_front(entry.block.clone());
         }
     }
 
     /// Reports the first valid proof of a block that has left the tree. The protocol has no use for that proof.
-    fn report_pruned_proof(&mut self, context: &mut Context, chain: &Chain, proof: &Proof, received_at: Nanos) {
+    fn report_pruned_proof(context: &mut Context, chain: &mut Chain, proof: &Proof, received_at: Nanos) {
         let block = proof.claim.block;
         if block.slot < chain.get_tip_slot()
             && received_at > context.config.get_observation_deadline(block.slot)
-            && let Some(index) = self.unproven_blocks.iter().position(|unproven| unproven.get_ref() == block)
-            && blocks::validate_proof(context, proof, &self.unproven_blocks[index]).is_ok()
+            && let Some(index) = chain.unproven_blocks.iter().position(|unproven| unproven.get_ref() == block)
+            && blocks::validate_proof(context, proof, &chain.unproven_blocks[index]).is_ok()
         {
-            self.unproven_blocks.remove(index);
+            chain.unproven_blocks.remove(index);
             context.report(Event::LateProofReceived { block, received_at });
         }
     }
@@ -118,7 +116,7 @@ impl ProofReceiver {
         input: ProofInput,
     ) {
         if let ProofInput::Published(proof) | ProofInput::Assembled(proof) | ProofInput::Forwarded(proof) = &input {
-            self.report_pruned_proof(context, chain, proof, received_at);
+            Self::report_pruned_proof(context, chain, proof, received_at);
         }
         let first_output_index = context.outputs.len();
         match input {

@@ -195,6 +195,7 @@ impl Chain {
             Some(entry) if entry.proof.is_some() => {}
             Some(entry) if blocks::validate_proof(context, &proof, &entry.block).is_ok() => {
                 entry.proof = Some((proof, received_at));
+                self.unproven_blocks.retain(|unproven| unproven.get_ref() != block);
                 if context.config.is_validator(context.node)
                     && received_at.max(entry.received_at) > context.config.get_observation_deadline(block.slot)
                 {

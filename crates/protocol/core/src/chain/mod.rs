@@ -88,6 +88,8 @@ pub struct Chain {
     orphans: Vec<Orphan>,
     /// Proofs that precede their block, with their arrival times.
     early_proofs: Vec<(Arc<Proof>, Nanos)>,
+    /// The latest blocks that lacked a proof at this validator's observation deadline, and have received none since.
+    pub unproven_blocks: VecDeque<Arc<Block>>,
     synchronizer: sync::Synchronizer,
 }
 
@@ -107,6 +109,7 @@ impl Chain {
             flush_actions: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             orphans: Vec::new(),
             early_proofs: Vec::new(),
+            unproven_blocks: VecDeque::new(),
             synchronizer: sync::Synchronizer::default(),
         }
     }

@@ -15,7 +15,7 @@ use crate::aggregation::Round;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
-use crate::proof_receiver::ProofInput;
+use crate::proof_receiver::{ProofInput, ProofReceiver};
 use crate::uploads::UploadQueue;
 use crate::{Protocol, proofs, shard_relay};
 use slotsim_types::{
@@ -173,7 +173,7 @@ impl Validator {
         if context.now >= context.config.get_observation_deadline(slot) {
             self.voter.observe_slot(context, &mut self.follower, &mut self.custody, slot);
             head_certificate::send_to_candidates(context, &self.follower.chain, slot);
-            self.follower.proof_receiver.add_unproven_blocks(&self.follower.chain, slot);
+            ProofReceiver::add_unproven_blocks(&mut self.follower.chain, slot);
             proofs::schedule_query(context, &self.follower.chain);
             proofs::query_large_proof(context, &self.follower.protocol.groups, &self.follower.chain, slot);
             self.custody.request_missing_shards(context, &self.follower, slot);

@@ -213,3 +213,22 @@ fn proof_that_precedes_a_late_block_is_reported() {
         .collect();
     assert!(matches!(arrival_times[..], [received_at] if received_at < deadline), "{arrival_times:?}");
 }
+
+#[test]
+fn late_proof_is_reported_once_also_after_its_block_is_pruned() {
+    for has_earlier_copy in [false, true] {
+        let mut cluster = create_cluster(7, 3);
+        drop_messages(&mut cluster, |_, _, _, message| is_proof_of(message, 3));
+        let config = cluster.protocol.config.clone();
+        let (receiver, from) = (list_non_proposers(&cluster, 3..=4)[0], NodeId(7));
+        let times = [config.get_observation_deadline(Slot(3)) + MILLISECOND, config.get_slot_start(Slot(7))];
+        for received_at in times.into_iter().skip(usize::from(!has_earlier_copy)) {
+            cluster.run_until(received_at);
+            let message = Message::Announcement(Announcement::Proof(find_published_proof(&cluster, 3)));
+            cluster.deliver_input(receiver, Input::Message { from, received_at, message });
+        }
+        let is_report =
+            |event: &&Event| matches!(event, Event::LateProofReceived { block, .. } if block.slot == Slot(3));
+        assert_eq!(cluster.hosts[receiver.as_usize()].events.iter().filter(is_report).count(), 1);
+    }
+}
