@@ -1,6 +1,6 @@
 # A failure during a pause understated the arrivals and times to save of unmarked rows
 
-**Found by.** An independent test of the last fixes, by a model.
+**Found by.** An independent test, by a model.
 
 **Symptom.** One of 7 validators was paused in slots 6 to 20, which lasted 300 ms each. It was killed in slot 10, or the run was killed and resumed. The unmarked slot 17
 had a `proof_p99_ms` of 3.1 instead of 1,208, and the unmarked slot 5 a `time_to_save_p99_ms` of 21.5 instead of 4,512.
