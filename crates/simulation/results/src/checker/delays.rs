@@ -87,15 +87,15 @@ impl Checker {
             get_offset(ProofPublished)
         };
         let has_late_release = |kind| self.attacks.has_late_release(BlockRef { slot, id: block.id }, kind);
-        let is_payload_due =
-            payload_start.or(get_offset(PayloadPublished)).is_some() || has_late_release(PayloadArrival);
+        let is_payload_due = payload_start.or(get_offset(PayloadPublished)).is_some();
         // The next block cancels an overdue proof (A7). That of an uncertified block may wait for a certificate (A8).
         let is_proof_due = proof_start.or(get_offset(ProofPublished)).is_some()
-            || has_late_release(ProofArrival)
             || (get_offset(ProofOverdue).is_some() && block.is_certified());
         let mut missing_receivers = MissingReceivers::new();
         let mut count_missing = |kind, is_due: bool, unsent_faults: &[&str]| {
-            let is_sent = is_due && (get_samples(kind).get_count() > 0 || !activity.has_fault(unsent_faults));
+            // A late release is recorded only for an item that the builder sends, whatever its other faults.
+            let is_sent = has_late_release(kind)
+                || is_due && (get_samples(kind).get_count() > 0 || !activity.has_fault(unsent_faults));
             let validators =
                 if is_sent { self.list_missing_receivers(slot, activity, kind) } else { Bitmap::default() };
             missing_receivers.entry((slot, kind)).or_insert(validators).len() as u64

@@ -231,6 +231,8 @@ fn withheld_item_ranks_last_if_its_release_follows_the_run() {
         (payload, "release_at = '2000%'", [0, 10, 0]),
         (proof, "release_at = '2000%'", [0, 0, 10]),
         ("kind = 'split-view'", "recipients = 0\nmargin = '2000%'", [0, 0, 10]),
+        (payload, "release_at = '2000%'\n[[faults]]\nkind = 'vanish'\nafter = 'payload'\nslots = '2'", [0, 10, 0]),
+        (payload, "release_at = '2000%'\n[[faults]]\nkind = 'vanish'\nafter = 'bid'\nslots = '2'", [0; 3]),
         (payload, "", [0; 3]),
         (proof, "", [0; 3]),
         // The builder reported no release that was due within the slot, so it sent nothing.
