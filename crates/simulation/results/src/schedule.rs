@@ -27,6 +27,27 @@ pub fn is_disrupted(schedule: &FaultSchedule, slot: Slot) -> bool {
     kinds.any(|kind| matches!(kind, Crash | Pause | DiskFull | Partition | Delay | Loss | FalseSync))
 }
 
+/// Upper bounds on the pending fsyncs of one disk under `slow-disk`.
+#[derive(Default)]
+struct SlowFsyncs {
+    end_time: Nanos,
+    max_delay: Nanos,
+}
+
+impl SlowFsyncs {
+    /// Adds the flushes that are requested during `times`, each of which `slow-disk` extends by `delay`. A flush keeps that
+    /// delay while it waits for the running fsync, and at most one waits (`FlushTimer`).
+    fn add_requests(&mut self, times: Range<Nanos>, delay: Nanos) {
+        if self.end_time < times.start {
+            self.max_delay = 0;
+        }
+        let last_request_time = times.end - 1;
+        let wait_time = (self.end_time - last_request_time).min(self.max_delay).max(delay);
+        self.end_time = self.end_time.max(last_request_time.saturating_add(wait_time).saturating_add(delay));
+        self.max_delay = self.max_delay.max(delay);
+    }
+}
+
 pub(crate) struct ScheduleReader {
     config: Arc<Config>,
     faults: SharedFaultSchedule,
@@ -40,6 +61,7 @@ pub(crate) struct ScheduleReader {
     pause_starts: BTreeMap<NodeId, Nanos>,
     crashed_nodes: BTreeSet<NodeId>,
     full_disk_nodes: BTreeSet<NodeId>,
+    slow_fsyncs: BTreeMap<NodeId, SlowFsyncs>,
     /// The validators that have a Byzantine fault in any slot.
     byzantine: Bitmap,
 }
@@ -56,6 +78,7 @@ impl ScheduleReader {
             pause_starts: BTreeMap::new(),
             crashed_nodes: BTreeSet::new(),
             full_disk_nodes: BTreeSet::new(),
+            slow_fsyncs: BTreeMap::new(),
             byzantine: Bitmap::default(),
         }
     }
@@ -100,7 +123,10 @@ impl ScheduleReader {
                     self.pause_ends.entry(timed.node).and_modify(|end| *end = timed.time.min(*end));
                     self.crashed_nodes.extend((timed.action == NodeAction::Crash).then_some(timed.node));
                 }
-                NodeAction::Restart(_) => _ = self.crashed_nodes.remove(&timed.node),
+                NodeAction::Restart(_) => {
+                    self.crashed_nodes.remove(&timed.node);
+                    self.slow_fsyncs.remove(&timed.node);
+                }
                 NodeAction::SetDiskFull(true) => _ = self.full_disk_nodes.insert(timed.node),
                 NodeAction::SetDiskFull(false) => _ = self.full_disk_nodes.remove(&timed.node),
                 _ => {}
@@ -159,8 +185,9 @@ impl ScheduleReader {
         pauses.map(|(&node, _)| node).collect()
     }
 
-    /// Returns the nodes by the last slot in which an fsync that starts during `slot` can end, if `slow-disk` makes that a later slot.
-    pub fn list_fsync_end_slots(&self, slot: Slot) -> BTreeMap<Slot, Bitmap> {
+    /// Returns the nodes by the last slot in which a flush that is requested by the end of `slot` can end, if a `slow-disk` in
+    /// `slot` makes that a later slot. `slot` is that of the latest call of `describe_faults`.
+    pub fn list_fsync_end_slots(&mut self, slot: Slot) -> BTreeMap<Slot, Bitmap> {
         let (schedule, config, mut end_slots) = (self.faults.load(), &self.config, BTreeMap::<Slot, Bitmap>::new());
         if !schedule.list_slot_faults(slot, None).contains(&FaultKind::SlowDisk) {
             return end_slots;
@@ -168,8 +195,16 @@ impl ScheduleReader {
         let [start, end] = [slot, slot + 1].map(|slot| config.get_slot_start(slot));
         let times = Vec::from_iter(schedule.iter_change_times(start..end).chain([end]));
         for node in (0..config.get_node_count() as u32).map(NodeId) {
-            let get_end_time = |range: &[Nanos]| range[1] - 1 + schedule.get_local_faults(node, range[0]).disk_delay;
-            if let Some(end_time) = times.windows(2).map(get_end_time).max().filter(|&time| time >= end) {
+            let mut end_time = 0;
+            for range in times.windows(2) {
+                let delay = schedule.get_local_faults(node, range[0]).disk_delay;
+                if delay > 0 {
+                    let fsyncs = self.slow_fsyncs.entry(node).or_default();
+                    fsyncs.add_requests(range[0]..range[1], delay);
+                    end_time = fsyncs.end_time;
+                }
+            }
+            if end_time >= end {
                 end_slots.entry(config.get_slot_at(end_time)).or_default().insert(node);
             }
         }

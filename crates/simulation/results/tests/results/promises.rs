@@ -656,9 +656,10 @@ fn check_lagging_validator(fault: &str) -> PromiseStatus {
 #[test]
 fn recovery_limit_starts_when_a_slow_fsync_of_the_node_ends() {
     for (times, expected) in [
-        ("slots = '12', amount = '2400ms'", PromiseStatus::Violated),
-        ("slots = '12', amount = '2401ms'", PromiseStatus::Incomplete),
-        ("slots = '12', duration = '100ms', amount = '3500ms'", PromiseStatus::Violated),
+        ("slots = '12', amount = '1200ms'", PromiseStatus::Violated),
+        ("slots = '12', amount = '1201ms'", PromiseStatus::Incomplete),
+        ("slots = '12', duration = '100ms', amount = '1750ms'", PromiseStatus::Violated),
+        ("slots = '12', duration = '100ms', amount = '1751ms'", PromiseStatus::Incomplete),
         ("slots = '9', amount = '60s'", PromiseStatus::Incomplete),
     ] {
         assert_eq!(
@@ -666,6 +667,27 @@ fn recovery_limit_starts_when_a_slow_fsync_of_the_node_ends() {
             expected,
             "{times}"
         );
+    }
+}
+
+#[test]
+fn recovery_limit_includes_the_wait_behind_an_fsync_of_an_earlier_fault() {
+    for (first_fault, second_amount, expected) in [
+        // The fsyncs of slot 10 end at most 2,200 ms after slot 12.
+        ("slots = '10', amount = '2300ms'", "200ms", PromiseStatus::Violated),
+        ("slots = '10', amount = '2300ms'", "201ms", PromiseStatus::Incomplete),
+        // They end before slot 12.
+        ("slots = '10', amount = '500ms'", "1200ms", PromiseStatus::Violated),
+        // The restart discards them.
+        (
+            "slots = '3', amount = '60s' }, { kind = 'crash', validators = '2', slots = '4-8'",
+            "1200ms",
+            PromiseStatus::Violated,
+        ),
+    ] {
+        let prefix = "kind = 'slow-disk', validators = '2'";
+        let faults = format!("{prefix}, {first_fault} }}, {{ {prefix}, slots = '12', amount = '{second_amount}'");
+        assert_eq!(check_lagging_validator(&faults), expected, "{faults}");
     }
 }
 
