@@ -24,4 +24,4 @@ a later outcome differed in 1 of 80 pairs. The run that had the failure proved t
 `restart_under_skip_absent_changes_later_outcomes_only_during_a_fault` requires equal outcomes outside the marks.
 `outcomes_on_slow_links_under_skip_absent_do_not_depend_on_an_earlier_restart` is expected to fail.
 
-**Cost.** Under `skip-absent` with a continuous fault, a restart marks about 78 slots. Runs without faults have no further marks.
+**Cost.** Under `skip-absent` with a continuous fault, a restart marks about 78 slots. Runs without faults have further marks only for [proofs near the deadline](bug-skip-absent-unmarked-deadline.md).

@@ -100,3 +100,38 @@ fn restart_under_skip_absent_marks_the_faults_that_another_proposer_can_meet() {
         assert_eq!(list_marked_ranges(run, kind, 6), expected, "{kind}: {text}");
     }
 }
+
+/// The scripted blocks arrive after 20 ms, and the deadline is at 900 ms.
+#[test]
+fn restart_under_skip_absent_marks_a_later_arrival_near_the_deadline() {
+    for (selection, slot, payload_ms, proof_ms, expected) in [
+        ("skip-absent", 14, 100, 870, &[(5, 9), (13, 15)][..]),
+        ("skip-absent", 14, 100, 930, &[(5, 9), (13, 15)]),
+        ("skip-absent", 14, 870, 180, &[(5, 9), (13, 15)]),
+        ("skip-absent", 14, 100, 850, &[(5, 9)]),
+        ("skip-absent", 14, 870, 950, &[(5, 9)]),
+        ("skip-absent", 82, 100, 870, &[(5, 9)]),
+        ("scheduled", 14, 100, 870, &[(5, 8)]),
+    ] {
+        let text = format!("protocol.proposer_selection = '{selection}'");
+        let mut run = Run::with_scenario(10, &"p".repeat(100), &text, |_, _| {});
+        let [payload_time, proof_time] = [payload_ms, proof_ms].map(|offset_ms| get_time(slot, offset_ms));
+        for (time, _, input) in
+            run.inputs.iter_mut().filter(|it| (get_time(slot, 0)..get_time(slot + 1, 0)).contains(&it.0))
+        {
+            match input {
+                Input::Event(Event::ProofPublished(_)) => *time = proof_time,
+                Input::Event(Event::PayloadReceived { received_at, .. }) => {
+                    (*time, *received_at) = (payload_time, payload_time)
+                }
+                Input::Event(Event::ViewFrozen(view)) => {
+                    view.payload_received_at = Some(payload_time);
+                    view.proof_received_at = (proof_ms <= 900).then_some(proof_time);
+                }
+                _ => {}
+            }
+        }
+        let case = format!("{text}, slot {slot}, payload at {payload_ms} ms, proof at {proof_ms} ms");
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 6), expected, "{case}");
+    }
+}

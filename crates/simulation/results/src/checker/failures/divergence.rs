@@ -4,10 +4,14 @@
 //! later ones. Under `loss`, any message can decide a slot, and a failure changes for good which messages are sent.
 //! Under `skip-absent`, another proposer collects other signers, which select another proposer two slots later (S2).
 
-use super::{Checker, OpenFailure};
-use crate::{FailureKind, recording::Frame};
+use super::{Checker, OpenFailure, SlotActivity};
+use crate::{
+    FailureKind,
+    histogram::BinScale,
+    recording::{Frame, MilestoneKind, SampleKind},
+};
 use slotsim_spec::stalls::is_long_stall;
-use slotsim_types::{Bitmap, Slot};
+use slotsim_types::{Bitmap, Nanos, Slot};
 
 /// A proposer collects prevotes for two slots after its own, and the votes follow.
 pub(super) const CERTIFICATION_SLOTS: u64 = 3;
@@ -27,7 +31,7 @@ pub(super) struct Divergence {
     has_loss: bool,
     /// The last slot in which a failure can have changed the proposer under `skip-absent`.
     last_proposer_divergence_slot: Option<Slot>,
-    /// Whether a fault can affect such a proposer, or no slot was saved on time since it could.
+    /// Whether a fault or the deadline can affect such a proposer, or no slot was saved on time since it could.
     has_proposer_fault: bool,
     /// The failure that has ended last, to which the marks are attributed.
     failure: Option<OpenFailure>,
@@ -60,6 +64,7 @@ impl Checker {
         let has_fault = !frame.faults.label.is_empty()
             || self.activities.get(&frame.slot).is_some_and(|activity| {
                 activity.absent_candidates.iter().any(|&node| !self.failures.is_node_pending(node))
+                    || self.is_near_deadline(frame.slot, activity)
             });
 
         let divergence = &mut self.failures.divergence;
@@ -86,6 +91,26 @@ impl Checker {
             }
         }
         may_diverge
+    }
+
+    /// Returns whether the block of another proposer could move the payload or the proof of `slot` across the deadline.
+    fn is_near_deadline(&self, slot: Slot, activity: &SlotActivity) -> bool {
+        let (timing, scale) = (&self.config.timing, BinScale::new(self.config.timing.slot_duration));
+        let get_last_arrival = |kind| {
+            let groups = activity.arrivals.iter().filter(|(key, _)| key.0 == kind);
+            groups.filter_map(|(_, group)| group.times.get_percentile(100)).max().map(|bin| scale.get_time(bin))
+        };
+        let Some(block) = activity.find_main_block(None) else { return false };
+        let release_time = match block.get_milestone_time(MilestoneKind::ProofPublished) {
+            Some(time) => time - self.config.get_slot_start(slot),
+            None => timing.slot_duration,
+        };
+        // The builder starts when it has the block. Another proposer shifts that by at most its latency to this proposer,
+        // which the last arrival of the block bounds. The factor allows for jitter.
+        let max_shift = 2 * get_last_arrival(SampleKind::BlockArrival).unwrap_or(0);
+        let arrival_times = [SampleKind::PayloadArrival, SampleKind::ProofArrival].map(get_last_arrival);
+        let last_time = arrival_times.into_iter().flatten().fold(release_time, Nanos::max);
+        release_time - max_shift <= timing.observation_deadline && last_time + max_shift >= timing.observation_deadline
     }
 
     /// Returns whether the unplanned restarts of the current frame suffice to prevent the vote certificate of `slot`.
