@@ -135,3 +135,27 @@ fn restart_under_skip_absent_marks_a_later_arrival_near_the_deadline() {
         assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 6), expected, "{case}");
     }
 }
+
+/// Returns the marks of a restart in `restart_slot` if all builders are down in slots 10 to 15, and slot 18 has the next block.
+fn list_marked_ranges_around_stall(restart_slot: u64) -> Vec<(u64, u64)> {
+    let text = "faults = [{ kind = 'crash', builders = 'all', slots = '10-15' }]";
+    let mut run = Run::with_scenario(10, "pppppppppeeeeeeeepppppp", text, |_, _| {});
+    [10, 11].into_iter().for_each(|builder| run.restart_node(builder, 10, 16, 8, false));
+    list_marked_ranges(run, FailureKind::NodeExit, restart_slot)
+}
+
+/// Open: journal/bug-stall-end-depends-on-marked-slot.md
+#[test]
+#[should_panic(expected = "the end of a stall after a marked block is unmarked")]
+fn stall_after_a_marked_block_marks_its_end() {
+    assert_eq!(
+        list_marked_ranges_around_stall(7),
+        [(6, 9), (16, 18)],
+        "the end of a stall after a marked block is unmarked"
+    );
+}
+
+#[test]
+fn stall_after_an_unmarked_block_has_no_marks() {
+    assert_eq!(list_marked_ranges_around_stall(6), [(5, 8)]);
+}
