@@ -83,7 +83,9 @@ impl Validator {
             Message::Attestation(attestation) => {
                 return self.relay.add_attestation(context, follower, from, attestation);
             }
-            Message::RelayAcknowledgement(id) => return self.proposer.handle_acknowledgement(follower, from, id),
+            Message::RelayAcknowledgement(id) => {
+                return self.proposer.handle_acknowledgement(context, follower, from, id);
+            }
             Message::Aggregate(aggregate) => self.proposer.add_aggregate(context, follower, from, aggregate),
             Message::LateVote(slot, vote, prevote) => {
                 return self.proposer.add_late_vote(context, follower, from, slot, *vote, prevote.as_deref());

@@ -6,7 +6,7 @@ use slotsim_core::testing::{Cluster, Disk};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Announcement, Backend, Bitmap, Block, BlockRef, Config, Digest, Event, Header, Input, MILLISECOND,
-    Message, NodeId, ProposerSelection, SigningDomain, Slot, Statement, StatementKind,
+    Message, Nanos, NodeId, ProposerSelection, SigningDomain, Slot, Statement, StatementKind,
 };
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
@@ -160,13 +160,18 @@ fn list_seeds(accepts_candidates: impl Fn(&[NodeId], &[NodeId]) -> bool) -> Vec<
     seeds
 }
 
-/// Returns a cluster in which the first candidate of slot 4 receives no prevotes for its block.
-fn create_cluster_with_failed_proposer(seed: u64) -> Cluster {
+/// Returns a cluster in which the first candidate of slot 4 receives no prevotes for its block, and receives the other
+/// validators' acknowledgements of that slot `acknowledgement_offset` after its prevote deadline.
+fn create_cluster_with_failed_proposer(seed: u64, acknowledgement_offset: Nanos) -> Cluster {
     let mut cluster = create_configured_cluster(create_config(7, seed));
-    let proposer = cluster.protocol.config.get_scheduled_proposer(Slot(4));
-    drop_messages(&mut cluster, move |slot, _, to, message| {
-        let is_prevote = matches!(message, Message::Aggregate(it) if it.statement.kind == StatementKind::Prevote);
-        slot == 4 && to == proposer && is_prevote
+    let config = cluster.protocol.config.clone();
+    let proposer = config.get_scheduled_proposer(Slot(4));
+    let acknowledgement_time = config.get_prevote_deadline(Slot(4)) + acknowledgement_offset;
+    cluster.filter = Box::new(move |now, from, to, message| match message {
+        _ if config.get_slot_at(now) != Slot(4) || to != proposer => Some(0),
+        Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Prevote => None,
+        Message::RelayAcknowledgement(_) if from != to => Some((acknowledgement_time - now).max(0)),
+        _ => Some(0),
     });
     cluster
 }
@@ -174,7 +179,7 @@ fn create_cluster_with_failed_proposer(seed: u64) -> Cluster {
 #[test]
 fn proposer_of_an_uncertified_block_yields_the_next_slot() {
     for seed in list_seeds(|first, second| first[0] == second[0] && second[1] != second[0]) {
-        let mut cluster = create_cluster_with_failed_proposer(seed);
+        let mut cluster = create_cluster_with_failed_proposer(seed, 50 * MILLISECOND);
         cluster.run_until_slot(9);
         let config = &cluster.protocol.config;
         assert_eq!(list_proposers(&cluster, 4), [config.get_scheduled_proposer(Slot(4))], "seed {seed}");
@@ -184,10 +189,22 @@ fn proposer_of_an_uncertified_block_yields_the_next_slot() {
 }
 
 #[test]
+fn proposer_of_an_uncertified_block_keeps_the_next_slot_after_a_timely_acknowledgement() {
+    for seed in list_seeds(|first, second| first[0] == second[0] && second[1] != second[0]) {
+        let mut cluster = create_cluster_with_failed_proposer(seed, -50 * MILLISECOND);
+        cluster.run_until_slot(9);
+        let proposer = cluster.protocol.config.get_scheduled_proposer(Slot(5));
+        assert_eq!(list_proposers(&cluster, 4), [proposer], "seed {seed}");
+        assert_eq!(list_proposers(&cluster, 5), [proposer], "seed {seed}");
+        assert_slots_proven(&cluster, 5..=6, &[]);
+    }
+}
+
+#[test]
 fn proposer_of_an_uncertified_block_takes_the_next_slot_if_no_other_candidate_is_up() {
     let has_at_most_three_candidates = |second: &[NodeId]| second.iter().copied().collect::<Bitmap>().len() <= 3;
     for seed in list_seeds(|first, second| first[0] == second[0] && has_at_most_three_candidates(second)) {
-        let mut cluster = create_cluster_with_failed_proposer(seed);
+        let mut cluster = create_cluster_with_failed_proposer(seed, 50 * MILLISECOND);
         let config = cluster.protocol.config.clone();
         cluster.run_until(config.get_prevote_deadline(Slot(4)));
         let proposer = config.get_scheduled_proposer(Slot(5));

@@ -375,6 +375,13 @@ impl Duty {
         }
     }
 
+    pub fn is_block_broadcast(&self, id: BroadcastId) -> bool {
+        self.broadcasts.iter().any(|broadcast| {
+            broadcast.id == id
+                && matches!(broadcast.announcement, Announcement::Block(_) | Announcement::BlockWithEvidence(..))
+        })
+    }
+
     pub fn is_broadcast_finished(&self, id: BroadcastId) -> bool {
         let is_open = |round: Round| {
             round.phase == Phase::Observation

@@ -57,7 +57,7 @@ impl Proposer {
             if !follower.can_omit_observations(context.config, slot - 1) {
                 duty.set_collection_timer(context, follower);
             }
-            self.takeover.handle_deadline(follower, slot, self.proposed_slot);
+            self.takeover.handle_deadline(context, follower, slot, self.proposed_slot);
             if !self.takeover.is_demoted(slot) {
                 takeover::send_heartbeats(context, follower, slot);
             }
@@ -140,7 +140,10 @@ impl Proposer {
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, follower: &Follower, relay: NodeId, id: BroadcastId) {
+    pub fn handle_acknowledgement(&mut self, context: &Context, follower: &Follower, relay: NodeId, id: BroadcastId) {
+        if let Some(duty) = self.duties.iter().find(|duty| duty.is_block_broadcast(id)) {
+            self.takeover.handle_block_acknowledgement(context, follower, relay, duty.slot);
+        }
         self.duties.iter_mut().for_each(|duty| duty.handle_acknowledgement(follower, relay, id));
     }
 

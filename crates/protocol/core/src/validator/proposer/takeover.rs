@@ -2,7 +2,7 @@
 
 use crate::follower::Follower;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Announcement, Block, Context, Message, NodeId, Slot};
+use slotsim_types::{Announcement, Bitmap, Block, Context, Message, NodeId, Slot};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -11,6 +11,8 @@ pub struct Takeover {
     yielded_slots: Vec<Slot>,
     /// The current and the next slot, if any other candidate has sent a heartbeat for it.
     contested_slots: Vec<Slot>,
+    /// The slot of this validator's latest acknowledged block, and the members of the groups that answered in time.
+    acknowledgements: (Slot, Bitmap),
     /// The latest slot in which this validator ranks below every other candidate.
     demoted_slot: Option<Slot>,
     /// The slot after the latest observation deadline, and the slot of the head at that deadline.
@@ -31,14 +33,36 @@ impl Takeover {
         self.prune_heartbeats(context.get_slot());
     }
 
+    /// Records that `relay` has acknowledged this validator's block of `slot`. Round trips to the groups of a quorum
+    /// before the prevote deadline show that this validator receives in time, even if the block gets no prevotes.
+    pub fn handle_block_acknowledgement(&mut self, context: &Context, follower: &Follower, relay: NodeId, slot: Slot) {
+        let config = context.config;
+        if relay == context.node || !config.is_validator(relay) || context.now >= config.get_prevote_deadline(slot) {
+            return;
+        }
+        if self.acknowledgements.0 != slot {
+            self.acknowledgements = (slot, Bitmap::default());
+        }
+        // This validator may be the only relay of its own group.
+        for node in [relay, context.node] {
+            for &member in &follower.protocol.groups.get_group(node).members {
+                self.acknowledgements.1.insert(member);
+            }
+        }
+    }
+
     /// Called at the observation deadline before `slot`. Ranks this validator last in `slot` if its block of
-    /// `proposed_slot` is the only one of the previous slot and has no certificate. It may receive messages too late to
-    /// collect prevotes, which its heartbeat would not show.
-    pub fn handle_deadline(&mut self, follower: &Follower, slot: Slot, proposed_slot: Slot) {
+    /// `proposed_slot` is the only one of the previous slot, has no certificate and was not acknowledged in time. It may
+    /// receive messages too late to collect prevotes, which its heartbeat would not show.
+    pub fn handle_deadline(&mut self, context: &Context, follower: &Follower, slot: Slot, proposed_slot: Slot) {
         let tree = &follower.chain.tree;
         let head_slot = tree.get_head().reference.slot;
-        let has_failed =
-            proposed_slot + 1 == slot && head_slot < proposed_slot && tree.get_slot_entries(proposed_slot).len() == 1;
+        let is_acknowledged =
+            self.acknowledgements.0 == proposed_slot && self.acknowledgements.1.len() >= context.config.get_quorum();
+        let has_failed = proposed_slot + 1 == slot
+            && !is_acknowledged
+            && head_slot < proposed_slot
+            && tree.get_slot_entries(proposed_slot).len() == 1;
         self.demoted_slot = has_failed.then_some(slot);
         self.head_at_deadline = Some((slot, head_slot));
     }
