@@ -13,7 +13,7 @@ That block's certificate formed 199 ms into slot 26, after the next proposal. A 
 That alone moved the failure to slot 26. The heartbeats for validator 6 waited behind older messages of their connections, while the builders' bids did not, so it proposed a competing block.
 A candidate that shows such a delay therefore waits for heartbeats until a quarter of the prevote deadline. That is one that ranks last, or one other than the first whose head's certificate arrived after the deadline.
 
-A slow first candidate still loses the first slot that it proposes, as under `scheduled`. The row of an empty slot names the first candidate that was up, also if that one ranked last.
+A slow first candidate still loses the first slot that it proposes, as under `scheduled`. The rule was [narrowed later](bug-demoted-proposer-yields-to-slow-candidate.md). The row of an empty slot names the first candidate that was up, also if that one ranked last.
 
 **Test.** The case `slow-candidate-blocks-takeover` fails without the fix. So do `proposers::proposer_of_an_uncertified_block_yields_the_next_slot` and
 `proposers::candidate_with_a_late_head_waits_for_a_late_heartbeat`, whose mutants are `s3-demotion` and `s3-late-head`.

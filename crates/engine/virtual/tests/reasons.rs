@@ -4,6 +4,7 @@ mod common;
 
 use common::{create_scenario, format_fault};
 use slotsim_results::{LossCause, Reason, RowOutcome, SlotRow, Summary};
+use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, run_in_memory};
 
 /// Runs 100 validators. `toml` continues the `[payload]` table.
@@ -116,4 +117,32 @@ fn view_that_precedes_a_timely_payload_is_no_eviction() {
         let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
         assert_eq!(rows[slot - 1].reason.to_string(), expected);
     }
+}
+
+/// Returns the rows of a run in which validator 4 is the first candidate of slots 21 and 22. The second candidate of
+/// slot 22 is validator 6, which receives every message 1 s late. `fault` is an inline table.
+fn run_with_slow_second_candidate(fault: &str) -> Vec<SlotRow> {
+    let text = format!(
+        "seed = 3\nslots = 26\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '50kB'\n\
+         protocol.proposer_selection = 'skip-absent'\nfaults = [{fault}, {{ kind = 'delay', amount = '1s', \
+         groups = [{{ validators = '0-5', builders = 'all' }}], one_way = true }}]"
+    );
+    let scenario = Scenario::parse("test", &text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
+    let rows = run_in_memory(&scenario.unwrap(), RunOptions::default()).unwrap().rows;
+    assert_eq!((rows[20].proposer, rows[20].outcome, rows[21].proposer), (4, RowOutcome::Empty, 4));
+    rows
+}
+
+#[test]
+fn proposer_of_a_refused_block_does_not_yield_to_a_slow_candidate() {
+    let rows = run_with_slow_second_candidate("{ kind = 'omit-proof', slots = '21' }");
+    assert_eq!(rows[21].outcome, RowOutcome::Proven);
+}
+
+#[test]
+fn slot_yielded_to_a_slow_candidate_has_the_cause_proposer_yielded() {
+    let rows = run_with_slow_second_candidate(
+        "{ kind = 'partition', slots = '21', duration = '80%', one_way = true, groups = [{ validators = '0-3,5' }] }",
+    );
+    assert_eq!(rows[21].loss_cause, Some(LossCause::ProposerYielded));
 }

@@ -94,6 +94,7 @@ pub enum LossCause {
     CertificateLate,
     ProposerPaused,
     ValidatorsBehind,
+    ProposerYielded,
 }
 
 impl std::fmt::Display for LossCause {

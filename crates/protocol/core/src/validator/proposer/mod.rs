@@ -165,6 +165,8 @@ impl Proposer {
                 duty.publish_observations(context, follower);
                 duty.rebuild_parent_payload(context, follower);
                 duty.proof_supply.answer_queries(context, follower, duty.slot);
+            } else {
+                self.takeover.report_demotion(context, follower, duty.slot);
             }
             if duty.slot >= first_slot
                 && duty.slot > self.proposed_slot

@@ -2,7 +2,7 @@
 
 use crate::follower::Follower;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Announcement, Bitmap, Block, Context, Message, NodeId, Slot};
+use slotsim_types::{Announcement, Bitmap, Block, Context, Event, Message, NodeId, Slot};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub struct Takeover {
     acknowledgements: (Slot, Bitmap),
     /// The latest slot in which this validator ranks below every other candidate.
     demoted_slot: Option<Slot>,
+    /// The latest slot for which [`Event::SlotYielded`] was reported.
+    reported_slot: Slot,
     /// The slot after the latest observation deadline, and the slot of the head at that deadline.
     head_at_deadline: Option<(Slot, Slot)>,
 }
@@ -69,6 +71,13 @@ impl Takeover {
 
     pub fn is_demoted(&self, slot: Slot) -> bool {
         self.demoted_slot == Some(slot)
+    }
+
+    /// Reports once that this validator, which has yielded `slot`, was demoted in it.
+    pub fn report_demotion(&mut self, context: &mut Context, follower: &Follower, slot: Slot) {
+        if self.is_demoted(slot) && std::mem::replace(&mut self.reported_slot, slot) != slot {
+            context.report(Event::SlotYielded { slot, parent: follower.chain.tree.get_head().reference });
+        }
     }
 
     /// Returns whether S3 applies to `slot`, another candidate ranks above this one, and that one's heartbeat may be
