@@ -2,6 +2,7 @@
 //! to the others, which request it if they lack it.
 
 use crate::{
+    Topic,
     congestion::get_min_timeout,
     members::{get_transmission_time, get_uplink},
     mesh::{Graph, Mesh},
@@ -20,6 +21,7 @@ const MAX_EARLY_ANNOUNCEMENT_COUNT: usize = 256;
 
 pub(crate) struct Announced {
     mesh: Mesh,
+    topic: Topic,
     /// Each is sent once, so dropping those that overtake their block could lose the payload.
     early_announcements: VecDeque<(NodeId, GossipMessage)>,
     /// The congested peers, each with the slot of its `Unsubscribe`. Until the next slot's deadline they get only announcements.
@@ -33,6 +35,8 @@ pub(crate) struct State {
     is_timer_set: bool,
     /// This node published the payload, and no peer has sent a control message about it since.
     is_unanswered: bool,
+    /// A `Heartbeat` timer is set, at which this node sends IWANT if its mesh has stayed silent about the payload.
+    is_query_pending: bool,
     /// The peers outside the mesh that have sent IHAVE.
     holders: Vec<NodeId>,
 }
@@ -94,8 +98,13 @@ impl Entry<State> {
 }
 
 impl Announced {
-    pub fn new(graph: &Graph, node: NodeId) -> Announced {
-        Announced { mesh: Mesh::new(graph, node), early_announcements: VecDeque::new(), unsubscribed_peers: Vec::new() }
+    pub fn new(graph: &Graph, node: NodeId, topic: Topic) -> Announced {
+        Announced {
+            mesh: Mesh::new(graph, node),
+            topic,
+            early_announcements: VecDeque::new(),
+            unsubscribed_peers: Vec::new(),
+        }
     }
 
     /// No builder relays for a validator, so validators with full meshes can leave a builder without any mesh peer.
@@ -111,6 +120,20 @@ impl Announced {
             };
             for builder in peers.into_iter().filter(|&peer| config.is_builder(peer)) {
                 context.send(builder, Message::Gossip(GossipMessage::IHave(payload)));
+            }
+        }
+    }
+
+    /// Sends IWANT to the validators outside the mesh if no peer has pushed or announced a chunk of `entry`, because
+    /// every mesh peer may be down. A congested node does not, because the chunks may be queued on its downlink.
+    fn query_other_peers(&self, context: &mut Context, entry: &mut Entry<State>) {
+        if std::mem::take(&mut entry.state.is_query_pending)
+            && !entry.is_congested
+            && entry.assembly.is_empty()
+            && entry.state.chunks.is_empty()
+        {
+            for peer in self.mesh.iter_other_peers().filter(|&peer| context.config.is_validator(peer)) {
+                context.send(peer, Message::Gossip(GossipMessage::IWant(entry.assembly.id)));
             }
         }
     }
@@ -162,6 +185,10 @@ impl Strategy for Announced {
         }
         if entry.assembly.is_complete() {
             self.announce_completion(context, entry.assembly.id);
+        } else if self.topic == Topic::Payloads && context.config.is_validator(context.node) {
+            entry.state.is_query_pending = true;
+            context
+                .set_timer(context.now + context.config.timing.prevote_deadline, Timer::Gossip(GossipTimer::Heartbeat));
         }
     }
 
@@ -230,6 +257,9 @@ impl Strategy for Announced {
                 entry.allocate_chunk_states();
                 entry.set_repair_timer(context, context.config.gossip.heartbeat);
             }
+            GossipMessage::IWant(payload) if entry.assembly.is_complete() => {
+                context.send(from, Message::Gossip(GossipMessage::IHave(payload)));
+            }
             GossipMessage::Request { first_index: index, .. } if entry.assembly.has_chunk(index) => {
                 if let Some(chunk) = entry.get_chunk_state(index).filter(|chunk| !chunk.served_peers.contains(&from)) {
                     chunk.served_peers.push(from);
@@ -241,6 +271,9 @@ impl Strategy for Announced {
     }
 
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
+        if timer == GossipTimer::Heartbeat {
+            return entries.iter_mut().for_each(|entry| self.query_other_peers(context, entry));
+        }
         for entry in entries.iter_mut().filter(|entry| get_repair_timer(&entry.assembly.id) == timer) {
             entry.state.is_timer_set = false;
             // Every mesh peer of the publisher may be down. Gossipsub's IHAVE reaches other peers then.

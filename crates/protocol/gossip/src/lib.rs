@@ -115,7 +115,9 @@ impl PayloadGossip {
         PayloadGossip(match &overlay.0 {
             Tables::Segmented(forest) => Mode::Segmented(Router::new(Segmented::new(forest.clone(), node), topic)),
             Tables::Whole(graph) => Mode::Whole(Box::new(Router::new(Whole::new(graph, node), topic))),
-            Tables::Announced(graph) => Mode::Announced(Box::new(Router::new(Announced::new(graph, node), topic))),
+            Tables::Announced(graph) => {
+                Mode::Announced(Box::new(Router::new(Announced::new(graph, node, topic), topic)))
+            }
         })
     }
 

@@ -96,7 +96,7 @@ pub struct ProofGossipMessage {
 pub enum GossipTimer {
     /// A repair round is due for the payload of `slot` whose commitment starts with `commitment_prefix`.
     Repair { slot: Slot, commitment_prefix: u32 },
-    /// `whole`: the gossipsub heartbeat.
+    /// `whole`: the gossipsub heartbeat. `announced`: the timeout for the first chunk or announcement of a payload.
     Heartbeat,
 }
 
