@@ -3,6 +3,7 @@
 //! It has the run's chain id and looks like an older copy, but its node would serve other records and never catch up.
 //! A block's id covers its ancestors, so two chains are compared at the last slot that both reach.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -20,6 +21,8 @@ use crate::layout::{Layout, get_role_and_index};
 const SEARCHED_SLOT_COUNT: u32 = 8;
 /// The number of a host's stores with which a replaced store is compared.
 const REFERENCE_STORE_COUNT: usize = 8;
+/// A reference can itself be an undetected foreign store, so one conflict is not sufficient.
+const MIN_CONFLICT_COUNT: usize = 2;
 
 /// A committed block in the store of `node`.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -48,9 +51,27 @@ impl StoredBlock {
         Some(StoredBlock { slot, id, end_slot, node })
     }
 
+    pub fn has_same_id(&self, other: &StoredBlock) -> bool {
+        self.id == other.id
+    }
+
     pub fn conflicts_with(&self, other: &StoredBlock) -> bool {
         self.slot <= other.end_slot && other.slot <= self.end_slot && self.id != other.id
     }
+}
+
+/// Returns whether the stores of several nodes in `references` conflict with a store, and none confirms it.
+/// `read_block` returns that store's last block up to a slot.
+pub fn is_store_foreign(references: &[StoredBlock], read_block: impl Fn(Slot) -> Option<StoredBlock>) -> bool {
+    let mut conflicting_nodes = BTreeSet::new();
+    for reference in references {
+        match read_block(reference.end_slot) {
+            Some(block) if block.has_same_id(reference) => return false,
+            Some(block) if block.conflicts_with(reference) => conflicting_nodes.insert(reference.node),
+            _ => continue,
+        };
+    }
+    conflicting_nodes.len() >= MIN_CONFLICT_COUNT
 }
 
 /// Returns the last block up to `slot` of each of `nodes` that has one.
@@ -116,16 +137,12 @@ impl SavedRows {
     }
 }
 
-/// After a violation the run itself may have forked, and must still be able to finish.
+/// After a violation the run itself may have forked, and must still be able to finish. A chain that only lacks the blocks of the
+/// last rows is not foreign either: the run's own nodes save such a chain if they lose their disks after the evidence's end.
 fn find_foreign_block(rows: &[SlotRow], evidence: EvidenceEnd, blocks: &[StoredBlock]) -> Option<StoredBlock> {
-    blocks.iter().copied().filter(|_| !evidence.has_violation).find(|block| {
-        (block.slot.0.max(1)..=block.end_slot.min(evidence.saved_slot).0).any(|slot| {
-            rows.get(slot as usize - 1).is_some_and(|row| match row.outcome {
-                RowOutcome::Unsaved => false,
-                _ if slot == block.slot.0 => row.block_id != Some(block.id),
-                outcome => outcome != RowOutcome::Empty,
-            })
-        })
+    blocks.iter().copied().filter(|block| !evidence.has_violation && block.slot <= evidence.saved_slot).find(|block| {
+        let row = (block.slot.0 as usize).checked_sub(1).and_then(|index| rows.get(index));
+        row.is_some_and(|row| row.outcome != RowOutcome::Unsaved && row.block_id != Some(block.id))
     })
 }
 
@@ -158,6 +175,54 @@ mod tests {
     }
 
     #[test]
+    fn run_that_forks_after_the_last_saved_row_is_not_refused() {
+        let rows = [1, 2, 3].map(|id| SlotRow {
+            outcome: RowOutcome::Proven,
+            block_id: Some(Digest([id; 32])),
+            ..SlotRow::default()
+        });
+        let evidence = EvidenceEnd { saved_slot: Slot(3), ..EvidenceEnd::default() };
+        let rows = SavedRows { rows: rows.into(), evidence, last_slot: Slot(3) };
+        let check_blocks = |blocks: &[_]| rows.check_stored_blocks(&Config::new_uniform(4, 1), blocks, &[0; 5]);
+        // The chain continues in slot 22 from genesis after a loss of all disks, or from block 1 after a rollback.
+        for block in [create_block(0, 0, 21), create_block(1, 1, 21)] {
+            check_blocks(&[block]).unwrap();
+            check_blocks(&[block, create_block(3, 3, 3)]).unwrap();
+        }
+        assert!(check_blocks(&[create_block(2, 9, 21)]).is_err());
+    }
+
+    /// Compares a store whose block of each slot has the slot as its id with `references`, given as (node, slot, id).
+    fn is_foreign_for_references(references: &[(u32, u64, u8)]) -> bool {
+        let create_reference = |&(node, slot, id)| StoredBlock { node: NodeId(node), ..create_block(slot, id, slot) };
+        let references = Vec::from_iter(references.iter().map(create_reference));
+        is_store_foreign(&references, |Slot(slot)| Some(create_block(slot, slot as u8, slot)))
+    }
+
+    #[test]
+    fn store_is_foreign_only_if_several_references_conflict_and_none_confirms_it() {
+        for (references, expected) in [
+            (&[][..], false),
+            (&[(0, 9, 99)], false),
+            (&[(0, 9, 99), (0, 9, 99)], false),
+            (&[(0, 9, 99), (1, 9, 9)], false),
+            (&[(0, 9, 99), (1, 9, 99), (2, 9, 9)], false),
+            (&[(2, 8, 8), (0, 9, 99), (1, 9, 99)], false),
+            (&[(0, 9, 99), (1, 8, 98)], true),
+        ] {
+            assert_eq!(is_foreign_for_references(references), expected, "{references:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a reference that ends before the divergence confirms the store")]
+    fn store_is_foreign_although_a_lagging_reference_has_its_prefix() {
+        let is_foreign = is_foreign_for_references(&[(0, 9, 99), (1, 9, 99), (2, 1, 1)]);
+        assert!(is_foreign, "a reference that ends before the divergence confirms the store");
+    }
+
+    #[test]
+    #[should_panic(expected = "expected is_foreign = true")]
     fn store_that_skips_the_block_of_a_row_is_foreign() {
         let rows = [(RowOutcome::Proven, Some(1)), (RowOutcome::Empty, None), (RowOutcome::Proven, Some(3))]
             .map(|(outcome, id)| SlotRow { outcome, block_id: id.map(|id| Digest([id; 32])), ..SlotRow::default() });
@@ -168,7 +233,11 @@ mod tests {
             (create_block(1, 1, 99), true),
             (create_block(0, 0, 1), true),
         ] {
-            assert_eq!(find_foreign_block(&rows, evidence, &[block]).is_some(), expected, "{block:?}");
+            assert_eq!(
+                find_foreign_block(&rows, evidence, &[block]).is_some(),
+                expected,
+                "expected is_foreign = {expected} for {block:?}"
+            );
         }
     }
 

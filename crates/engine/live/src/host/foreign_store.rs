@@ -7,7 +7,7 @@ use slotsim_node::is_store_replaced;
 use slotsim_types::{NodeId, Slot};
 
 use super::jobs::JobContext;
-use crate::foreign_stores::{StoredBlock, read_reference_blocks};
+use crate::foreign_stores::{StoredBlock, is_store_foreign, read_reference_blocks};
 use crate::layout::{get_role_and_index, sync_path};
 use crate::plan::{Plan, get_unix_nanos};
 use crate::remote::request_reference_blocks;
@@ -15,7 +15,7 @@ use crate::remote::request_reference_blocks;
 /// No chain reaches this slot.
 const MAX_SLOT: Slot = Slot(u32::MAX as u64);
 
-/// Renames the store of `node`, which is down, if it is a copy whose chain conflicts with a store that this run has written.
+/// Renames the store of `node`, which is down, if it is a copy whose chain conflicts with the stores that this run has written.
 /// The node then starts as after the loss of its disk. A store that the node itself has written stays, so no fork is hidden.
 pub fn rename_foreign_store(context: &JobContext, plan: &Plan, node: NodeId) -> Result<()> {
     let JobContext { layout, config, .. } = context;
@@ -26,11 +26,11 @@ pub fn rename_foreign_store(context: &JobContext, plan: &Plan, node: NodeId) -> 
     };
     let mut references =
         read_reference_blocks(layout, config, &plan.list_host_nodes(config, context.host_index), tip.slot);
-    if let Some(bundle) = context.bundle.as_ref().filter(|_| references.iter().all(|block| block.end_slot < tip.slot)) {
+    let is_confirmed = references.iter().any(|it| read_block(it.end_slot).is_some_and(|block| block.has_same_id(it)));
+    if let Some(bundle) = context.bundle.as_ref().filter(|_| !is_confirmed) {
         references.extend(request_reference_blocks(&bundle.cluster, plan, tip.slot));
     }
-    if references.iter().any(|reference| read_block(reference.end_slot).is_some_and(|it| it.conflicts_with(reference)))
-    {
+    if is_store_foreign(&references, read_block) {
         let (source, (role, index)) = (arguments.data_directory, get_role_and_index(config, node));
         let target = source.with_extension(format!("foreign-{}", get_unix_nanos()));
         let cause = format!("the store of {role} {index} is from another continuation of this run");

@@ -231,6 +231,24 @@ fn restored_node_directory_that_lacks_only_votes_counts_as_a_lost_disk() {
     assert!(items.contains(&expected), "the lost lock is not logged as a lost disk: {items:?}");
 }
 
+/// A host compares a store with those of other nodes only if `is_store_replaced` returns true.
+#[test]
+#[should_panic(expected = "a store that was restored without its identity file is not a copy")]
+fn store_that_is_restored_without_its_identity_file_counts_as_replaced() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    for directory in &directories {
+        run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
+    }
+    let [source, target] = directories.each_ref().map(|directory| create_arguments(directory.path(), 1));
+    let is_replaced_after_restore = |name| {
+        fs::remove_file(target.data_directory.join(name)).unwrap();
+        fs::copy(source.data_directory.join(name), target.data_directory.join(name)).unwrap();
+        is_store_replaced(&target).unwrap()
+    };
+    let results = ["log-0", "log-1"].map(is_replaced_after_restore);
+    assert!(results.contains(&true), "a store that was restored without its identity file is not a copy");
+}
+
 #[test]
 fn bad_sectors_in_the_event_log_and_the_fingerprint_are_corruption_and_no_error() {
     let directory = tempfile::tempdir().unwrap();
