@@ -140,9 +140,9 @@ fn proposer_of_a_refused_block_does_not_yield_to_a_slow_candidate() {
 }
 
 #[test]
-fn slot_yielded_to_a_slow_candidate_has_the_cause_proposer_yielded() {
+fn demoted_proposer_takes_the_slot_that_a_slow_candidate_leaves_empty() {
     let rows = run_with_slow_second_candidate(
         "{ kind = 'partition', slots = '21', duration = '80%', one_way = true, groups = [{ validators = '0-3,5' }] }",
     );
-    assert_eq!(rows[21].loss_cause, Some(LossCause::ProposerYielded));
+    assert_eq!(rows[21].outcome, RowOutcome::Proven);
 }

@@ -86,11 +86,6 @@ pub enum Event {
     },
     /// The next proposer requested the observations of this block only after its deadline (O5, O6).
     OmittedObservationsRequested(BlockRef),
-    /// A candidate that ranks last in `slot`, because its previous block failed, left that slot to another (S3).
-    SlotYielded {
-        slot: Slot,
-        parent: BlockRef,
-    },
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

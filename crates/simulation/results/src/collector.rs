@@ -134,9 +134,6 @@ impl EventCollector {
             &Event::OmittedObservationsRequested(block) => {
                 frame.milestones.push(create_milestone(block, MilestoneKind::OmittedObservationsRequested))
             }
-            &Event::SlotYielded { slot, parent } => {
-                frame.milestones.push(create_milestone(parent, MilestoneKind::SlotYielded { slot, candidate: node }))
-            }
             &Event::BidReceived { slot, parent, view } => {
                 frame.milestones.push(create_milestone(parent, MilestoneKind::BidReceived { slot, view }))
             }

@@ -284,11 +284,6 @@ pub(crate) enum MilestoneKind {
     },
     ProofOverdue,
     OmittedObservationsRequested,
-    /// The milestone's block is the head of `candidate`.
-    SlotYielded {
-        slot: Slot,
-        candidate: NodeId,
-    },
 }
 
 /// A time measured from the start of the slot that it concerns; for `Saved`, from the start of the following slot.

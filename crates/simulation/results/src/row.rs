@@ -94,7 +94,6 @@ pub enum LossCause {
     CertificateLate,
     ProposerPaused,
     ValidatorsBehind,
-    ProposerYielded,
 }
 
 impl std::fmt::Display for LossCause {

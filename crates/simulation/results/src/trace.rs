@@ -151,9 +151,6 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
         Event::MessageReceived { from, message } => ("message_received", describe_message(message, "from", *from)),
         Event::DeletionOverdue => ("deletion_overdue", json!({})),
         Event::ProofOverdue(block) => ("proof_overdue", json!({"block": describe_block(*block)})),
-        Event::SlotYielded { slot, parent } => {
-            ("slot_yielded", json!({"slot": slot, "parent": describe_block(*parent)}))
-        }
         Event::BidReceived { slot, parent, view } => {
             ("bid_received", json!({"slot": slot, "parent": describe_block(*parent), "view": view}))
         }

@@ -207,11 +207,6 @@ impl Results<'_> {
             && match cause {
                 LossCause::ProposerDown => row.proposer_down,
                 LossCause::ProposerPaused => !row.proposer_down && has_fault(row, "pause"),
-                LossCause::ProposerYielded => {
-                    let is_proposed_predecessor =
-                        |previous: &SlotRow| previous.slot + 1 == row.slot && has_block(previous);
-                    row.reason == Reason::NoBlock && self.rows.iter().any(is_proposed_predecessor)
-                }
                 LossCause::NoBid => row.reason == Reason::NoBlock,
                 LossCause::BidsRefused if row.reason == Reason::NoBlock => true,
                 LossCause::CompetingBlocks => lacks_prevotes,

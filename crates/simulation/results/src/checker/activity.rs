@@ -25,8 +25,6 @@ pub(super) struct SlotActivity {
     pub absent_candidates: Vec<NodeId>,
     /// The candidates that were down when the previous slot began, and so sent no heartbeat (S3).
     pub silent_candidates: Vec<NodeId>,
-    /// The candidates that ranked last after a failed block, and received another candidate's heartbeat (S3).
-    pub yielded_candidates: Vec<NodeId>,
     pub paused_candidates: Vec<NodeId>,
     /// A fault paused them during the whole slot, so they had no events.
     pub fully_paused_nodes: Bitmap,
@@ -265,9 +263,6 @@ impl Checker {
                 self.get_activity(block.slot + 1)?.observation_request_time = Some(time)
             }
             MilestoneKind::BidReceived { slot, view } => self.get_activity(slot)?.bid_times.push((view, time)),
-            MilestoneKind::SlotYielded { slot, candidate } => {
-                self.get_activity(slot)?.yielded_candidates.push(candidate)
-            }
             MilestoneKind::Proposed { builder } => {
                 _ = self.get_block_activity(block)?.proposal.get_or_insert((builder, time))
             }

@@ -116,9 +116,6 @@ impl Checker {
         let proposer_absence = self.find_proposer_absence(slot, activity);
         let block_count = activity.iter_signed_blocks().count();
         if block_count == 0 {
-            if activity.yielded_candidates.contains(&self.get_proposer(slot, activity)) {
-                return proposer_absence.unwrap_or(LossCause::ProposerYielded);
-            }
             let prevote_deadline = self.config.get_slot_start(slot) + self.config.timing.prevote_deadline;
             let has_bid = activity.bid_times.iter().any(|&(_, time)| time < prevote_deadline);
             return proposer_absence.unwrap_or(if has_bid { LossCause::BidsRefused } else { LossCause::NoBid });

@@ -158,6 +158,7 @@ impl Proposer {
     /// `first_slot` is the first slot in which the validator may sign a block (R3).
     pub fn advance(&mut self, context: &mut Context, follower: &mut Follower, first_slot: Slot) {
         for duty in &mut self.duties {
+            self.takeover.expire_demotion(context, follower, duty.slot);
             // A candidate that has yielded would repeat the proposer's publications.
             if !self.takeover.has_yielded(context, follower, duty.slot) {
                 duty.announce_head(context, follower);
@@ -165,8 +166,6 @@ impl Proposer {
                 duty.publish_observations(context, follower);
                 duty.rebuild_parent_payload(context, follower);
                 duty.proof_supply.answer_queries(context, follower, duty.slot);
-            } else {
-                self.takeover.report_demotion(context, follower, duty.slot);
             }
             if duty.slot >= first_slot
                 && duty.slot > self.proposed_slot

@@ -1,8 +1,8 @@
 //! S3: in the two slots after one without a certified block, the first candidate that is up proposes.
 
 use crate::follower::Follower;
-use slotsim_spec::ProposerRules;
-use slotsim_types::{Announcement, Bitmap, Block, Context, Event, Message, NodeId, Slot};
+use slotsim_spec::{ProposerRules, auction::list_timeouts};
+use slotsim_types::{Announcement, Bitmap, Block, Config, Context, Message, Nanos, NodeId, Slot, Timer};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -15,8 +15,6 @@ pub struct Takeover {
     acknowledgements: (Slot, Bitmap),
     /// The latest slot in which this validator ranks below every other candidate.
     demoted_slot: Option<Slot>,
-    /// The latest slot for which [`Event::SlotYielded`] was reported.
-    reported_slot: Slot,
     /// The slot after the latest observation deadline, and the slot of the head at that deadline.
     head_at_deadline: Option<(Slot, Slot)>,
 }
@@ -56,7 +54,7 @@ impl Takeover {
     /// Called at the observation deadline before `slot`. Ranks this validator last in `slot` if its block of
     /// `proposed_slot` is the only one of the previous slot, has no certificate and was not acknowledged in time. It may
     /// receive messages too late to collect prevotes, which its heartbeat would not show.
-    pub fn handle_deadline(&mut self, context: &Context, follower: &Follower, slot: Slot, proposed_slot: Slot) {
+    pub fn handle_deadline(&mut self, context: &mut Context, follower: &Follower, slot: Slot, proposed_slot: Slot) {
         let tree = &follower.chain.tree;
         let head_slot = tree.get_head().reference.slot;
         let is_acknowledged =
@@ -66,18 +64,25 @@ impl Takeover {
             && head_slot < proposed_slot
             && tree.get_slot_entries(proposed_slot).len() == 1;
         self.demoted_slot = has_failed.then_some(slot);
+        if has_failed && context.config.allows_takeover(slot, tree.get_expected_parent(slot)) {
+            context.set_timer(get_demotion_end(context.config, slot), Timer::SlotStart(slot));
+        }
         self.head_at_deadline = Some((slot, head_slot));
+    }
+
+    /// Restores this validator's rank if no block of `slot` has arrived by half of the prevote deadline, because the
+    /// candidate to which it yielded may be unable to propose.
+    pub fn expire_demotion(&mut self, context: &Context, follower: &Follower, slot: Slot) {
+        if self.is_demoted(slot)
+            && context.now >= get_demotion_end(context.config, slot)
+            && follower.chain.tree.get_slot_entries(slot).is_empty()
+        {
+            self.demoted_slot = None;
+        }
     }
 
     pub fn is_demoted(&self, slot: Slot) -> bool {
         self.demoted_slot == Some(slot)
-    }
-
-    /// Reports once that this validator, which has yielded `slot`, was demoted in it.
-    pub fn report_demotion(&mut self, context: &mut Context, follower: &Follower, slot: Slot) {
-        if self.is_demoted(slot) && std::mem::replace(&mut self.reported_slot, slot) != slot {
-            context.report(Event::SlotYielded { slot, parent: follower.chain.tree.get_head().reference });
-        }
     }
 
     /// Returns whether S3 applies to `slot`, another candidate ranks above this one, and that one's heartbeat may be
@@ -116,6 +121,10 @@ impl Takeover {
     pub fn has_yielded(&self, context: &Context, follower: &Follower, slot: Slot) -> bool {
         self.has_heartbeat(slot) && context.config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot))
     }
+}
+
+fn get_demotion_end(config: &Config, slot: Slot) -> Nanos {
+    config.get_slot_start(slot) + list_timeouts(config)[1]
 }
 
 /// Tells the other candidates of `slot` that this one is up, unless it cannot propose.
