@@ -7,4 +7,9 @@ With too many validators down instead, and `omit-proof` after their restart, slo
 
 **Cause.** The failure ended while its marked block was still the tip. The first blocks after a stall depend on that tip, for example on whether it has a proof to omit.
 
-**Test.** `stall_after_a_marked_block_marks_its_end` is expected to fail.
+**Fix.** If a partition, or the lack of a quorum or of a running builder, keeps a marked tip unsaved, the checker marks the slots from the end of that
+condition until one is saved on time.
+
+**Tests.** `stall_after_a_marked_block_marks_its_end` fails without the fix. `stall_after_an_unmarked_block_has_no_marks` bounds the marks.
+
+**Cost.** Such a failure marks the recovery from the stall too, which was three slots in the first case.

@@ -422,16 +422,20 @@ impl Checker {
         voters.filter(|&node| recovering.contains(node)).chain(candidates).collect()
     }
 
+    /// Returns whether `frame` has a partition, or the nodes that satisfy `is_stopped` leave no quorum or no builder.
+    fn is_progress_blocked(&self, frame: &Frame, is_stopped: impl Fn(NodeId) -> bool) -> bool {
+        self.count_validators(|node, _| !is_stopped(node)) < self.quorum
+            || self.config.iter_builders().all(is_stopped)
+            || frame.faults.iter_kinds().any(|kind| kind == "partition")
+    }
+
     /// Returns the nodes that only a fault keeps from signing, if they do not sign. A fault holds the `crashed` ones down.
     ///
     /// Any other fault explains a delay only once the time of an unhindered recovery has passed. One that merely slows
     /// nodes does not explain the time to fetch a lost chain.
     fn list_hindered_nodes(&self, frame: &Frame, crashed: &Bitmap) -> Bitmap {
         let is_stopped = |node| crashed.contains(node) || self.conditions.paused.contains(node);
-        let running_count = self.count_validators(|node, _| !is_stopped(node));
-        let is_blocked = running_count < self.quorum
-            || self.config.iter_builders().all(is_stopped)
-            || frame.faults.iter_kinds().any(|kind| kind == "partition");
+        let is_blocked = self.is_progress_blocked(frame, is_stopped);
         let honest_count = self.count_validators(|node, _| !is_stopped(node) && !self.byzantine.contains(node));
         let is_slowed = frame.faults.is_communication_impaired || honest_count < self.quorum;
         let nodes = (0..).map(NodeId).zip(&self.nodes).filter(|&(node, state)| {

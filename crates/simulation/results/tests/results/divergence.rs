@@ -144,9 +144,7 @@ fn list_marked_ranges_around_stall(restart_slot: u64) -> Vec<(u64, u64)> {
     list_marked_ranges(run, FailureKind::NodeExit, restart_slot)
 }
 
-/// Open: journal/bug-stall-end-depends-on-marked-slot.md
 #[test]
-#[should_panic(expected = "the end of a stall after a marked block is unmarked")]
 fn stall_after_a_marked_block_marks_its_end() {
     assert_eq!(
         list_marked_ranges_around_stall(7),

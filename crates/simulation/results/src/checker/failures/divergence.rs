@@ -3,6 +3,7 @@
 //! In a stall of the votes, the number of unsaved blocks decides when V8 and A10 apply, so one changed slot shifts all
 //! later ones. Under `loss`, any message can decide a slot, and a failure changes for good which messages are sent.
 //! Under `skip-absent`, another proposer collects other signers, which select another proposer two slots later (S2).
+//! The first blocks after any stall depend on its tip: builders may have to execute it, or can omit its proof.
 
 use super::{Checker, OpenFailure, SlotActivity};
 use crate::{
@@ -33,6 +34,8 @@ pub(super) struct Divergence {
     last_proposer_divergence_slot: Option<Slot>,
     /// Whether a fault or the deadline can affect such a proposer, or no slot was saved on time since it could.
     has_proposer_fault: bool,
+    /// Whether no slot was saved on time since too few nodes could communicate to save a marked tip.
+    has_marked_tip: bool,
     /// The failure that has ended last, to which the marks are attributed.
     failure: Option<OpenFailure>,
 }
@@ -67,6 +70,10 @@ impl Checker {
                     || self.is_near_deadline(frame.slot, activity)
             });
 
+        let is_stopped = |node| self.is_node_down(node) || self.conditions.paused.contains(node);
+        let is_blocked = self.is_progress_blocked(frame, is_stopped);
+        let is_tip_marked = self.activities.get(&(self.saved_slot + 1)).is_some_and(|it| !it.failure_kinds.is_empty());
+
         let divergence = &mut self.failures.divergence;
         if has_failure && !self.config.proposer_selection.is_scheduled() {
             divergence.last_proposer_divergence_slot = Some(slot + PROPOSER_DIVERGENCE_SLOTS);
@@ -80,7 +87,18 @@ impl Checker {
         let has_loss = frame.faults.iter_kinds().any(|kind| kind == "loss");
         divergence.has_loss |= has_loss;
         let may_diverge = divergence.has_failed_in_stall || divergence.has_loss || divergence.has_proposer_fault;
+        divergence.has_marked_tip |= is_blocked && is_tip_marked;
+        let is_stall_ending = divergence.has_marked_tip && !is_blocked;
+        if divergence.has_marked_tip
+            && is_blocked
+            && !may_diverge
+            && let Some(failure) = &mut divergence.failure
+        {
+            // These slots are empty whatever the tip, unless they have an undecided block.
+            failure.interruption_end_slot = slot + 1;
+        }
         if self.saved_slot + 1 >= slot {
+            divergence.has_marked_tip = false;
             (divergence.has_loss, divergence.has_proposer_fault) = (has_loss, has_proposer_fault);
             // While the fault lasts, the undisturbed run may still be stalled, until V8 applies.
             if divergence
@@ -90,7 +108,7 @@ impl Checker {
                 (divergence.vote_stall_slot, divergence.has_failed_in_stall) = (None, false);
             }
         }
-        may_diverge
+        may_diverge || is_stall_ending
     }
 
     /// Returns whether the block of another proposer could move the payload or the proof of `slot` across the deadline.
