@@ -24,3 +24,4 @@ With the script, the third and fourth host now wait on both clocks, and the run 
 it is `ready`, so a rolling replacement that does not wait for that can now stop a run whose nodes had already copied the chain.
 
 **Limits.** On the wall clock, hosts that each keep some of their stores do not count each other if they start at the same moment.
+`hosts_that_keep_some_stores_and_start_together_form_no_quorum` shows that and is expected to fail.

@@ -7,8 +7,9 @@ use std::process::{Command, Output, Stdio};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_process_state, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::stale_state::copy_directory;
 
 /// Starts `slotsim` with `arguments`, and with its standard error in the file `name`.
 fn spawn_logged(workspace: &Workspace, arguments: &str, name: &str) -> Process {
@@ -206,6 +207,37 @@ fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_protocol_cloc
 fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_wall_clock() {
     let _lock = reserve_cores();
     assert_every_host_rejoins_after_the_previous_repair("wall");
+}
+
+#[test]
+fn hosts_restart_from_complete_copies_beside_one_lost_store() {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock paced"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
+    let records = read_records(&workspace);
+    wait_until("endpoints.json has every pid", || workspace.read_endpoints().iter().all(|it| it.pid.is_some()));
+    let pids = Vec::from_iter(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
+    kill_hosts(&workspace, hosts);
+    wait_until("every node has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
+    copy_directory(&workspace, "disks", "moved");
+    fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
+
+    // Host 1 starts last, so that its own check counts the other hosts' answers.
+    let _hosts = [0, 2, 3, 4].map(|index| {
+        let host = spawn_host_in(&workspace, index, "moved");
+        let path = workspace.get_path(&format!("moved/host-{index}/hosts/{index}/state.json"));
+        wait_until("the host has reported its copies", || {
+            let state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap_or_default();
+            state["inherited_time_bound"].is_number()
+        });
+        host
+    });
+    let _last_host = spawn_host_in(&workspace, 1, "moved");
+    wait_until("validator 1 has started", || {
+        assert!(!fs::read_to_string(workspace.get_path("host-1.txt")).unwrap().contains("waiting"), "host 1 waits");
+        workspace.fetch_json(1, "/v1/status").is_some()
+    });
+    assert_records_are_served(&workspace, &records);
 }
 
 #[test]

@@ -328,6 +328,8 @@ pub struct HostState {
     pub unrepaired_nodes: BTreeSet<NodeId>,
     /// The bound in the directory of a process that joins a running protocol clock, until its first epoch starts.
     pub inherited_time_bound: Option<Nanos>,
+    /// Until then: the nodes whose stores have all data that the directory shows. They are unrepaired only if they are copies.
+    pub intact_nodes: BTreeSet<NodeId>,
     /// Until then: the nodes whose stores in that directory lack a flush that the host or the coordinator has seen. The coordinator sets it.
     #[serde(skip)]
     pub outdated_nodes: Vec<NodeId>,
@@ -375,6 +377,12 @@ impl HostState {
             outdated_nodes: Vec::new(),
             ..self
         }
+    }
+
+    /// Returns the unrepaired nodes that count against a joining host. An intact copy does not: it cannot become ready
+    /// before its host's first epoch, and the coordinator checks its age before that epoch.
+    pub fn iter_incomplete_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.unrepaired_nodes.difference(&self.intact_nodes).copied()
     }
 
     pub fn get_phase(&self, plan: &Plan) -> HostPhase {

@@ -16,7 +16,7 @@ use super::Host;
 use super::agent::AgentEvent;
 use super::directory::HostDirectory;
 use super::interruption::{record_log_ends, record_outages};
-use super::rejoin::check_rejoin;
+use super::rejoin::{check_rejoin, list_intact_nodes};
 use crate::layout::{Durability, write_json};
 use crate::plan::Plan;
 use crate::preflight::{self, DiskRequirement, Preflight};
@@ -191,6 +191,8 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         write_start_files(&plan)?;
     }
     let nodes = stored_data.iter().flat_map(|data| &data.nodes);
+    let is_joining_protocol_clock = plan.clock_table.is_some() && plan.genesis_unix_nanos.is_some();
+    host.state.intact_nodes = list_intact_nodes(&host.state, nodes.clone().filter(|_| is_joining_protocol_clock));
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),
         state: host.state.clone(),

@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use slotsim_types::{Bitmap, Config, NodeId};
 
 use super::directory::HostDirectory;
-use crate::plan::Plan;
+use crate::plan::{HostState, Plan};
 use crate::remote::{Bundle, request_unrepaired_nodes};
+use crate::stored_data::NodeData;
 use crate::supervision::check_missing_data;
 
 /// Fails if the host lacks data, and too few of the other validators are known to have theirs. A host that this refuses
@@ -43,6 +44,17 @@ pub fn check_rejoin(
     })
 }
 
+/// Returns [`HostState::intact_nodes`] for a process that finds `nodes` and `previous_state` in its directory.
+pub fn list_intact_nodes<'a>(
+    previous_state: &HostState,
+    nodes: impl Iterator<Item = &'a NodeData>,
+) -> BTreeSet<NodeId> {
+    let incomplete_nodes = Bitmap::from_iter(previous_state.iter_incomplete_nodes());
+    let is_intact =
+        |data: &&NodeData| data.is_store_intact && !data.is_store_outdated() && data.disk_loss_slot.is_none();
+    nodes.filter(is_intact).map(|data| data.node).filter(|&node| !incomplete_nodes.contains(node)).collect()
+}
+
 /// Returns the number of validators whose data may be missing, and the number of hosts that wait or may wait.
 /// `unrepaired_nodes` is indexed by host, and `None` for a host that does not answer or has no store.
 ///
@@ -67,7 +79,43 @@ fn count_missing_data(
 
 #[cfg(test)]
 mod tests {
+    use slotsim_types::Slot;
+
     use super::*;
+
+    #[test]
+    fn store_is_intact_unless_its_files_or_the_previous_process_show_a_loss() {
+        let (node, new_state) = (NodeId(0), HostState::default());
+        let intact = NodeData { node, is_store_intact: true, store_log_end: Some((1, 9)), ..NodeData::default() };
+        let unrepaired_state = HostState { unrepaired_nodes: [node].into(), ..HostState::default() };
+        let pending_state = HostState { intact_nodes: [node].into(), ..unrepaired_state.clone() };
+        for (description, state, data, expected) in [
+            ("complete copy", &new_state, intact, true),
+            ("second start before the first epoch", &pending_state, intact, true),
+            ("unfinished repair", &unrepaired_state, intact, false),
+            ("corrupt log", &new_state, NodeData { is_store_intact: false, ..intact }, false),
+            ("missing flush", &pending_state, NodeData { flush_position: Some((1, 10)), ..intact }, false),
+            ("missing vote", &new_state, NodeData { voted_slot: Slot(1), ..intact }, false),
+            ("disk fault", &new_state, NodeData { disk_loss_slot: Some(Slot(1)), ..intact }, false),
+        ] {
+            assert_eq!(list_intact_nodes(state, [data].iter()).contains(&node), expected, "{description}");
+        }
+    }
+
+    /// Two hosts with four validators each have lost three stores each. Neither answers, because both are starting.
+    #[test]
+    #[should_panic(expected = "both hosts join")]
+    fn hosts_that_keep_some_stores_and_start_together_form_no_quorum() {
+        let (config, node_hosts) = (Config::new_uniform(8, 1), [0, 1, 0, 1, 0, 1, 0, 1, 0]);
+        let is_admitted = |host_index: usize| {
+            let mut unrepaired_nodes = [None, None];
+            unrepaired_nodes[host_index] = Some((host_index as u32..6).step_by(2).map(NodeId).collect());
+            let (validator_count, host_count) =
+                count_missing_data(&config, &node_hosts, &unrepaired_nodes, false, true);
+            check_missing_data(&config, validator_count, host_count, false).is_ok()
+        };
+        assert!(!(is_admitted(0) && is_admitted(1)), "both hosts join, and 6 of 8 validators lack their stores");
+    }
 
     #[test]
     fn unrepaired_validators_of_answering_hosts_count_unless_a_fault_explains_the_loss() {

@@ -24,7 +24,7 @@ use crate::audit::{LocalStores, Stores};
 use crate::foreign_stores::{read_reference_blocks, read_stored_blocks};
 use crate::injection::SharedPlan;
 use crate::layout::Layout;
-use crate::plan::{HostPhase, Plan, get_unix_nanos};
+use crate::plan::{HostPhase, HostState, Plan, get_unix_nanos};
 use crate::supervision::list_unrepaired_nodes;
 use crate::tail::LogTail;
 
@@ -144,7 +144,9 @@ impl DataService {
         let plan = self.plan.lock().clone();
         ensure!(plan.attempt == attempt, "the host has attempt {} instead of {attempt}", plan.attempt);
         let report = self.report.lock();
-        let mut nodes = list_unrepaired_nodes(&self.config, &plan, self.host_index, &report.state);
+        let state =
+            HostState { unrepaired_nodes: report.state.iter_incomplete_nodes().collect(), ..report.state.clone() };
+        let mut nodes = list_unrepaired_nodes(&self.config, &plan, self.host_index, &state);
         // The agent has not reported on its stores yet.
         if report.state.phase == HostPhase::Starting {
             let is_outdated = |node: &NodeId| {
@@ -308,7 +310,6 @@ mod tests {
     use slotsim_types::Slot;
 
     use super::*;
-    use crate::plan::HostState;
     use crate::setup::{create_unkeyed_config, parse_scenario};
 
     #[test]

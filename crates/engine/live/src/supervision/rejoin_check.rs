@@ -67,7 +67,7 @@ fn find_outdated_hosts(config: &Config, plan: &Plan, states: &[HostState], check
     };
     let hosts = Vec::from_iter(plan.iter_remaining_hosts().filter(|&index| !list_outdated_nodes(index).is_empty()));
     let outdated_nodes = hosts.iter().copied().flat_map(list_outdated_nodes);
-    let unrepaired_nodes = plan.iter_remaining_hosts().flat_map(|index| states[index].unrepaired_nodes.iter().copied());
+    let unrepaired_nodes = plan.iter_remaining_hosts().flat_map(|index| states[index].iter_incomplete_nodes());
     let validators: Bitmap = outdated_nodes.chain(unrepaired_nodes).filter(|&node| config.is_validator(node)).collect();
     (hosts, validators.len())
 }
@@ -111,6 +111,23 @@ mod tests {
             }
             let checked_time = config.get_slot_start(Slot(checked_slot));
             assert_eq!(find_outdated_hosts(&config, &plan, &states, checked_time), expected, "{bound_slots:?}");
+        }
+    }
+
+    #[test]
+    fn intact_copies_count_beside_a_lost_store_only_if_they_are_outdated() {
+        let (config, plan) = (Config::new_uniform(4, 1), Plan { hosts: vec![String::new(); 4], ..Plan::default() });
+        let time = config.get_slot_start(Slot(20));
+        for (bound_slot, lacks_flush, expected) in [(21, false, 1), (21, true, 4), (5, false, 4)] {
+            let states = [0, 1, 2, 3].map(NodeId).map(|node| HostState {
+                inherited_time_bound: Some(config.get_slot_start(Slot(bound_slot)) - 1),
+                unrepaired_nodes: [node].into(),
+                intact_nodes: (node.0 < 3).then_some(node).into_iter().collect(),
+                outdated_nodes: Vec::from_iter((node.0 == 3 || lacks_flush).then_some(node)),
+                ..HostState::default()
+            });
+            let (_, count) = find_outdated_hosts(&config, &plan, &states, time);
+            assert_eq!(count, expected, "bound in slot {bound_slot}, lacks_flush {lacks_flush}");
         }
     }
 

@@ -187,6 +187,7 @@ impl Agent {
         self.state
             .unrepaired_nodes
             .extend(nodes.into_iter().filter(is_down).filter(|&id| is_store_lost(&self.context, id)));
+        self.state.intact_nodes.retain(|&id| !self.context.is_store_missing(id));
     }
 
     fn add_initial_nodes(&mut self) {
