@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::cluster::{Process, Workspace, assert_output, get_process_state, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
-use crate::stale_state::copy_directory;
+use crate::stale_state::{SHORT_SLOTS, copy_directory, inject_empty_slot, interrupt_run};
 
 /// Starts `slotsim` with `arguments`, and with its standard error in the file `name`.
 fn spawn_logged(workspace: &Workspace, arguments: &str, name: &str) -> Process {
@@ -209,6 +209,15 @@ fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_wall_clock() 
     assert_every_host_rejoins_after_the_previous_repair("wall");
 }
 
+/// Waits until host `index` in `directory` has passed its own check, and reports that it awaits its first epoch.
+fn wait_for_pending_admission(workspace: &Workspace, directory: &str, index: usize) {
+    let path = workspace.get_path(&format!("{directory}/host-{index}/hosts/{index}/state.json"));
+    wait_until("the host awaits its first epoch", || {
+        let state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap_or_default();
+        state["inherited_time_bound"].is_number()
+    });
+}
+
 #[test]
 fn hosts_restart_from_complete_copies_beside_one_lost_store() {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
@@ -225,11 +234,7 @@ fn hosts_restart_from_complete_copies_beside_one_lost_store() {
     // Host 1 starts last, so that its own check counts the other hosts' answers.
     let _hosts = [0, 2, 3, 4].map(|index| {
         let host = spawn_host_in(&workspace, index, "moved");
-        let path = workspace.get_path(&format!("moved/host-{index}/hosts/{index}/state.json"));
-        wait_until("the host has reported its copies", || {
-            let state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap_or_default();
-            state["inherited_time_bound"].is_number()
-        });
+        wait_for_pending_admission(&workspace, "moved", index);
         host
     });
     let _last_host = spawn_host_in(&workspace, 1, "moved");
@@ -238,6 +243,101 @@ fn hosts_restart_from_complete_copies_beside_one_lost_store() {
         workspace.fetch_json(1, "/v1/status").is_some()
     });
     assert_records_are_served(&workspace, &records);
+}
+
+/// Validators 0, 4 and 5 are down, so that those of hosts 1 to 3 stay unrepaired.
+#[test]
+fn hosts_that_lose_their_node_directories_in_turn_form_no_quorum() {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (_run, [_first_host, hosts @ ..]) = spawn_cluster(&workspace, &format!("{options} --clock paced"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
+    assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
+    let is_running = |index| workspace.fetch_json(index, "/v1/status").is_some();
+    wait_until("the fault has begun", || ![0, 4, 5].into_iter().any(is_running));
+    let _hosts = Vec::from_iter(hosts.into_iter().zip(1..).map(|(host, index)| {
+        kill_process(host);
+        wait_until("the validators have ended", || !(index..7).step_by(5).any(is_running));
+        for name in ["nodes", "flush-positions"] {
+            let source = workspace.get_path(&format!("disks/host-{index}/{name}"));
+            fs::rename(source, workspace.get_path(&format!("{name}-{index}"))).unwrap();
+        }
+        let host = spawn_host_in(&workspace, index, "disks");
+        wait_until("the host has joined", || index == 4 || is_running(index));
+        host
+    }));
+    wait_until("host 4 is refused", || {
+        assert!(!workspace.get_path("disks/host-4/nodes").exists(), "host 4 has joined");
+        fs::read_to_string(workspace.get_path("host-4.txt")).unwrap().contains("a quorum of the validators could lack")
+    });
+}
+
+/// Returns a run that has resumed from a backup. `abandoned-disks` holds the host directories of an earlier continuation
+/// of that backup, which has an empty slot and 60 slots after it.
+fn spawn_cluster_beside_abandoned_copy(workspace: &Workspace, options: &str) -> (Process, [Process; 5]) {
+    let resume_cluster = || (workspace.spawn("resume out"), [0, 1, 2, 3, 4].map(|index| spawn_host(workspace, index)));
+    let stop_cluster = |(run, hosts): (Process, [Process; 5]), slot, name: &str| {
+        interrupt_run(workspace, run, slot);
+        hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+        ["out", "disks"].iter().for_each(|source| copy_directory(workspace, source, &format!("{name}-{source}")));
+        workspace.open_run().read_rows().unwrap().len() as u64
+    };
+    let slot_count = stop_cluster(spawn_cluster(workspace, &format!("{options} {SHORT_SLOTS}")), 3, "backup");
+    let cluster = resume_cluster();
+    workspace.wait_for_saved_slot(0, slot_count + 4);
+    let empty_slot = inject_empty_slot(workspace);
+    stop_cluster(cluster, empty_slot + 60, "abandoned");
+
+    ["out", "disks"].iter().for_each(|target| copy_directory(workspace, &format!("backup-{target}"), target));
+    let cluster = resume_cluster();
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, empty_slot + 3));
+    cluster
+}
+
+/// Restarts hosts 1 to 4, which have five of the seven validators, with foreign stores and then with their own.
+fn assert_quorum_of_foreign_stores_waits(is_first_host_down: bool) {
+    let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());
+    let (_run, [first_host, hosts @ ..]) = spawn_cluster_beside_abandoned_copy(&workspace, &options);
+    let (records, validators) = (read_records(&workspace), [1, 2, 3, 4, 6]);
+    kill_hosts(&workspace, hosts);
+    let first_host = if is_first_host_down {
+        kill_process(first_host);
+        None
+    } else {
+        Some(first_host)
+    };
+    wait_until("validator 6 has ended", || workspace.fetch_json(6, "/v1/status").is_none());
+    for validator in validators {
+        fs::rename(get_store_path(&workspace, validator), workspace.get_path(&format!("store-{validator}"))).unwrap();
+        let store = format!("disks/host-{}/nodes/validator-{validator}/data", validator % 5);
+        copy_directory(&workspace, &format!("abandoned-{store}"), &store);
+    }
+
+    let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "disks"));
+    let _first_host = first_host.unwrap_or_else(|| {
+        (1..5).for_each(|index| wait_for_pending_admission(&workspace, "disks", index));
+        spawn_host(&workspace, 0)
+    });
+    for index in 1..5 {
+        wait_for_refusal(&workspace, &format!("host-{index}.txt"), "data is from another continuation of this run");
+    }
+    kill_hosts(&workspace, hosts);
+    for validator in validators {
+        fs::remove_dir_all(get_store_path(&workspace, validator)).unwrap();
+        fs::rename(workspace.get_path(&format!("store-{validator}")), get_store_path(&workspace, validator)).unwrap();
+    }
+    let _hosts = [1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    assert_records_are_served(&workspace, &records);
+}
+
+#[test]
+fn quorum_of_foreign_stores_waits() {
+    assert_quorum_of_foreign_stores_waits(false);
+}
+
+#[test]
+#[should_panic(expected = "a node has started")]
+fn quorum_of_foreign_stores_waits_if_the_only_other_host_starts_last() {
+    assert_quorum_of_foreign_stores_waits(true);
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn store_that_is_restored_from_an_old_copy_counts_as_a_lost_disk() {
 }
 
 /// Crashes both builders for four slots, and returns a slot that is empty for that reason once every validator has saved it.
-fn inject_empty_slot(workspace: &Workspace) -> u64 {
+pub fn inject_empty_slot(workspace: &Workspace) -> u64 {
     let output = workspace.execute("fault out crash --builders 0-1 --duration 500ms");
     assert_output(&output, 0, "accepted");
     // The fault can begin many slots after the slot that the nodes report.

@@ -96,13 +96,18 @@ impl<'a> HostDirectory<'a> {
     }
 
     /// Returns whether `plan` gives the host validators, and the directory holds the store of none of them in this run.
-    pub fn is_data_absent(&self, plan: &Plan) -> bool {
+    /// The stores of `foreign_validators` count as absent.
+    pub fn is_data_absent(&self, plan: &Plan, foreign_validators: &Bitmap) -> bool {
         let config = &self.bundle.genesis.config;
         let mut validators = plan.list_host_nodes(config, self.host_index);
         validators.retain(|&node| config.is_validator(node));
         let layout = Layout::new(&self.root).ok().filter(|_| matches!(self.read_stored_plan(), Ok(Some(_))));
         !validators.is_empty()
-            && layout.is_none_or(|layout| validators.iter().all(|&node| is_store_missing(&layout, config, node)))
+            && layout.is_none_or(|layout| {
+                validators
+                    .iter()
+                    .all(|&node| foreign_validators.contains(node) || is_store_missing(&layout, config, node))
+            })
     }
 
     /// Returns the host's validators whose stores are absent or old copies, unless the run has recorded that loss.
@@ -117,8 +122,11 @@ impl<'a> HostDirectory<'a> {
         // Reading a node's data takes its whole event log.
         let is_outdated = |&node: &NodeId| {
             let arguments = layout.get_node_arguments(config, node);
-            (is_store_missing(&layout, config, node) || may_store_lack_data(&arguments, config).unwrap_or(true))
-                && NodeData::read(&layout, config, node).is_ok_and(|data| data.has_unrecorded_loss())
+            let is_missing = is_store_missing(&layout, config, node);
+            // The keys precede a node's first start. If they are absent too, no file may be left that shows the loss.
+            is_missing && !arguments.secrets.exists() && !arguments.event_log.exists()
+                || (is_missing || may_store_lack_data(&arguments, config).unwrap_or(true))
+                    && NodeData::read(&layout, config, node).is_ok_and(|data| data.has_unrecorded_loss())
         };
         Ok(Bitmap::from_iter(validators.into_par_iter().filter(is_outdated).collect::<Vec<_>>()))
     }

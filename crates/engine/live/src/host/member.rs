@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use slotsim_clock::ClockMode;
 use slotsim_node::wait_for_ports;
+use slotsim_types::Bitmap;
 
 use super::Host;
 use super::agent::AgentEvent;
@@ -108,8 +109,8 @@ fn list_host_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<Socke
     addresses
 }
 
-/// The client of the plan, the copy that it updates, and the plan for which the directory was checked.
-type Admission = (PlanClient, Arc<Mutex<Plan>>, Plan);
+/// The client of the plan, the copy that it updates, the plan for which the directory was checked, and the result of [`check_rejoin`].
+type Admission = (PlanClient, Arc<Mutex<Plan>>, Plan, Bitmap);
 
 /// Waits until the host may run the plan from `directory`, and returns `None` if the run does not need it.
 /// Each try reads the directory again, because its file system may be mounted meanwhile.
@@ -137,8 +138,9 @@ fn wait_for_admission(
             "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
         );
         directory.check_data(&plan)?;
-        let Err(refusal) = check_rejoin(bundle, directory, &plan, host_index, was_refused) else {
-            return Ok(Some((plan_client, shared_plan, plan)));
+        let refusal = match check_rejoin(bundle, directory, &plan, host_index, was_refused) {
+            Ok(outdated_validators) => return Ok(Some((plan_client, shared_plan, plan, outdated_validators))),
+            Err(refusal) => refusal,
         };
         ensure!(stopwatch.read_time() < linger_time, "{refusal:#}; the host has waited for --linger ({linger_time:?})");
         if !std::mem::replace(&mut was_refused, true) {
@@ -151,7 +153,8 @@ fn wait_for_admission(
 
 fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, linger_time: Duration) -> Result<()> {
     let (cluster, config) = (&bundle.cluster, &bundle.genesis.config);
-    let Some((plan_client, shared_plan, mut plan)) = wait_for_admission(bundle, host_index, directory, linger_time)?
+    let Some((plan_client, shared_plan, mut plan, outdated_validators)) =
+        wait_for_admission(bundle, host_index, directory, linger_time)?
     else {
         return Ok(());
     };
@@ -192,14 +195,17 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
     }
     let nodes = stored_data.iter().flat_map(|data| &data.nodes);
     let is_joining_protocol_clock = plan.clock_table.is_some() && plan.genesis_unix_nanos.is_some();
-    host.state.intact_nodes = list_intact_nodes(&host.state, nodes.clone().filter(|_| is_joining_protocol_clock));
+    host.state.intact_nodes = list_intact_nodes(
+        &host.state,
+        nodes.clone().filter(|data| is_joining_protocol_clock && !outdated_validators.contains(data.node)),
+    );
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),
         state: host.state.clone(),
         stored_data: restart_data.cloned(),
         initially_outdated_nodes: nodes
             .clone()
-            .filter(|data| data.has_unrecorded_loss())
+            .filter(|data| data.has_unrecorded_loss() || outdated_validators.contains(data.node))
             .map(|data| data.node)
             .collect(),
         initial_log_ends: nodes.filter_map(|data| Some((data.node.0, data.store_log_end?))).collect(),

@@ -1,32 +1,37 @@
 //! Decides whether a host may join a running clock without its data. It needs no coordinator, and writes nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use slotsim_types::{Bitmap, Config, NodeId};
+use slotsim_node::is_store_replaced;
+use slotsim_types::{Bitmap, Config, NodeId, Slot};
 
 use super::directory::HostDirectory;
+use crate::foreign_stores::{StoredBlock, is_store_foreign, read_reference_blocks};
+use crate::layout::Layout;
 use crate::plan::{HostState, Plan};
-use crate::remote::{Bundle, request_unrepaired_nodes};
+use crate::remote::{Bundle, request_reference_blocks, request_unrepaired_nodes};
 use crate::stored_data::NodeData;
 use crate::supervision::check_missing_data;
 
 /// Fails if the host lacks data, and too few of the other validators are known to have theirs. A host that this refuses
-/// starts no service, so it does not count for another one.
+/// starts no service, so it does not count for another one. Returns the host's validators that lack data without a recorded loss.
 pub fn check_rejoin(
     bundle: &Bundle,
     directory: &HostDirectory,
     plan: &Plan,
     host_index: usize,
     was_refused: bool,
-) -> Result<()> {
+) -> Result<Bitmap> {
     if plan.genesis_unix_nanos.is_none() {
-        return Ok(());
+        return Ok(Bitmap::default());
     }
-    let (is_data_absent, outdated_validators) =
-        (directory.is_data_absent(plan), directory.list_outdated_validators(plan)?);
+    let foreign_validators = list_foreign_validators(bundle, directory, plan, host_index)?;
+    let (is_data_absent, mut outdated_validators) =
+        (directory.is_data_absent(plan, &foreign_validators), directory.list_outdated_validators(plan)?);
+    outdated_validators.union_with(&foreign_validators);
     if !is_data_absent && outdated_validators.is_empty() {
-        return Ok(());
+        return Ok(outdated_validators);
     }
     let (config, root) = (&bundle.genesis.config, std::path::absolute(&directory.root)?);
     let mut unrepaired_nodes = request_unrepaired_nodes(&bundle.cluster, plan.attempt);
@@ -39,9 +44,46 @@ pub fn check_rejoin(
         !outdated_validators.is_empty(),
     );
     check_missing_data(config, validator_count, host_count, was_refused).with_context(|| {
-        let state = if is_data_absent { "is absent from" } else { "is incomplete in" };
+        let state = match is_data_absent {
+            _ if !foreign_validators.is_empty() => "is from another continuation of this run in",
+            true => "is absent from",
+            false => "is incomplete in",
+        };
         format!("the host's data {state} {}, and too few hosts answer with theirs", root.display())
-    })
+    })?;
+    Ok(outdated_validators)
+}
+
+/// Returns the host's validators whose stores the other hosts show to be foreign. The agent would start them with empty ones.
+fn list_foreign_validators(
+    bundle: &Bundle,
+    directory: &HostDirectory,
+    plan: &Plan,
+    host_index: usize,
+) -> Result<Bitmap> {
+    if directory.read_stored_plan()?.is_none() {
+        return Ok(Bitmap::default());
+    }
+    let (layout, config) = (Layout::new(&directory.root)?, &bundle.genesis.config);
+    let nodes = plan.list_host_nodes(config, host_index);
+    // One request serves all stores with the same tip, because a host that is down delays each request.
+    let mut references = BTreeMap::new();
+    let is_foreign = |&node: &NodeId| {
+        let read_block = |slot| StoredBlock::read(&layout, config, node, slot);
+        let is_copy =
+            config.is_validator(node) && is_store_replaced(&layout.get_node_arguments(config, node)).unwrap_or(false);
+        is_copy.then(|| read_block(Slot(u32::MAX.into()))).flatten().is_some_and(|StoredBlock { slot, .. }| {
+            let read_references = || {
+                [
+                    read_reference_blocks(&layout, config, &nodes, slot),
+                    request_reference_blocks(&bundle.cluster, plan, slot),
+                ]
+                .concat()
+            };
+            is_store_foreign(references.entry(slot).or_insert_with(read_references), read_block)
+        })
+    };
+    Ok(nodes.iter().copied().filter(is_foreign).collect())
 }
 
 /// Returns [`HostState::intact_nodes`] for a process that finds `nodes` and `previous_state` in its directory.
@@ -79,8 +121,6 @@ fn count_missing_data(
 
 #[cfg(test)]
 mod tests {
-    use slotsim_types::Slot;
-
     use super::*;
 
     #[test]
