@@ -12,7 +12,7 @@ could not become ready, because the refusal held the clock.
 coordinator nor another joining host counts them. The coordinator still counts a copy that is old by its time bound or by a flush that it has seen. From the first epoch
 on, and for a failover or `slotsim fault`, every copy counts as before.
 
-**Tests.** `hosts_restart_from_complete_copies_beside_one_lost_store` and `intact_copies_count_beside_a_lost_store_only_if_they_are_outdated` fail without the fix.
+**Tests.** `hosts_restart_from_complete_copies_beside_one_lost_store` fails without the fix. `intact_copies_count_beside_a_lost_store_only_if_they_are_outdated` covers the count.
 `store_is_intact_unless_its_files_or_the_previous_process_show_a_loss` covers the definition.
 
 **Cost.** `state.json` has one more field, which is optional.
