@@ -30,5 +30,15 @@ The live case passes in both modes, in one run each.
 **Tests.** `backlog_drains_under_segmented_gossip` and `backlog_drains_under_announced_gossip` run the 6 Mbit/s case. `a_copy_of_late_duplicates_suspends_retries_for_three_slots`,
 `congested_node_unsubscribes_from_announced_pushes` and `unsubscribed_peer_gets_only_announcements_for_one_slot` test one node.
 
-**Cost.** During the backoff, a lost request or a false offer makes the node late for that payload. A peer could cause the backoff by sending late duplicates, which no simulated fault does on purpose.
+**Cost.** During the backoff, a lost request or a false offer makes the node late for that payload. A peer could cause the backoff by sending late duplicates.
 `standard` and `quickstart` keep their digests over 300 virtual slots.
+
+**Regression.** The fuzzer (seeds 130060533 and 130093063) and an independent test of the fix, by a model, found that the backoff cost honest blocks and slots on idle downlinks.
+A late release, a slow relay and a delay in one slot all deliver a copy of late duplicates. The backoff then also postponed the deferred first round of repair by a slot, although no request had failed.
+Now the first evidence must be duplicates that the node requested, a second payload within 3 slots must confirm it, and rounds are postponed only after a request.
+The test had 47 virtual scenarios in which the backoff cost slots, and each now proves as many as without a backoff.
+
+The backoff starts later, which costs timeliness on links that are close to their capacity. No run of the table above has a violation. In the order of its rows, the means are now
+10.0, 10.0, 9.9, 9.0 and 30.0 under `segmented`, and 10.0, 9.0, 8.9, 7.7 and 29.6 under `announced`. A long delay in two nearby slots can still start the backoff.
+The tests are `late_duplicates_that_were_not_requested_start_no_backoff`, `late_duplicates_of_one_payload_start_no_backoff`, `backoff_does_not_postpone_the_deferred_first_round`,
+and the fuzz cases `late-release-starts-backoff.toml` and `slow-relay-starts-backoff.toml`.

@@ -270,6 +270,11 @@ impl Strategy for Announced {
         }
     }
 
+    fn was_requested(&self, entry: &Entry<State>, from: NodeId, index: u32) -> bool {
+        (entry.state.chunks.get(index as usize))
+            .is_some_and(|chunk| chunk.announcers[..chunk.request_count].contains(&from))
+    }
+
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
         if timer == GossipTimer::Heartbeat {
             return entries.iter_mut().for_each(|entry| self.query_other_peers(context, entry));

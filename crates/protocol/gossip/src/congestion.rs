@@ -3,7 +3,7 @@
 //! A backlog that exceeds the request timeout expires every request, and the responses to the retries sustain it. A node
 //! does not know the rate of its downlink, so it detects that state by duplicates that keep arriving, and backs off.
 
-use slotsim_types::{Config, Context, Nanos};
+use slotsim_types::{Config, Context, Nanos, Slot};
 
 /// The backoff ends this many slots after the latest duplicate that indicated a backlog.
 const BACKOFF_SLOT_COUNT: Nanos = 3;
@@ -33,11 +33,26 @@ impl LateDuplicates {
 #[derive(Default)]
 pub(crate) struct Backoff {
     started_at: Option<Nanos>,
+    /// The slot of the latest payload whose duplicates indicated a backlog.
+    backlog_slot: Option<Slot>,
 }
 
 impl Backoff {
-    pub fn restart(&mut self, now: Nanos) {
-        self.started_at = Some(now);
+    /// Records that the payload of `slot` indicated a backlog, and returns whether that starts or extends the backoff.
+    /// It takes two payloads to start it, because a short delay has the same effect on one.
+    pub fn record_backlog(&mut self, context: &Context, slot: Slot) -> bool {
+        let is_persistent =
+            self.is_active(context) || (self.has_recent_backlog(slot) && self.backlog_slot != Some(slot));
+        self.backlog_slot = Some(slot);
+        if is_persistent {
+            self.started_at = Some(context.now);
+        }
+        is_persistent
+    }
+
+    /// Returns whether a payload within `BACKOFF_SLOT_COUNT` slots of `slot` has indicated a backlog.
+    pub fn has_recent_backlog(&self, slot: Slot) -> bool {
+        self.backlog_slot.is_some_and(|backlog_slot| backlog_slot.0.abs_diff(slot.0) <= BACKOFF_SLOT_COUNT as u64)
     }
 
     pub fn is_active(&self, context: &Context) -> bool {

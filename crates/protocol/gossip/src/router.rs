@@ -60,6 +60,11 @@ pub(crate) trait Strategy {
         message: GossipMessage,
     );
 
+    /// Returns whether this node has requested chunk `index` from `from`.
+    fn was_requested(&self, _entry: &Entry<Self::State>, _from: NodeId, _index: u32) -> bool {
+        false
+    }
+
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<Self::State>], timer: GossipTimer);
 
     fn is_timer_obsolete(&self, _entries: &[Entry<Self::State>], _timer: GossipTimer) -> bool {
@@ -153,14 +158,17 @@ impl<S: Strategy> Router<S> {
                     let byte_count = context.config.get_chunk_length(chunk.payload.length, chunk.index);
                     entry.unreported_duplicate_bytes = entry.unreported_duplicate_bytes.saturating_add(byte_count);
                     self.strategy.handle_chunk(context, entry, from, chunk.index, false);
+                    // A late release or a slow relay also causes late duplicates, so the first evidence must be responses.
                     if entry.builder.is_some()
+                        && (self.backoff.has_recent_backlog(chunk.payload.slot)
+                            || self.strategy.was_requested(entry, from, chunk.index))
                         && entry.late_duplicates.record_duplicate(
                             context.config,
                             received_at,
                             entry.assembly.chunk_count,
                         )
+                        && self.backoff.record_backlog(context, chunk.payload.slot)
                     {
-                        self.backoff.restart(context.now);
                         self.entries.iter_mut().for_each(|entry| entry.is_congested = true);
                     }
                     return None;

@@ -247,33 +247,54 @@ fn publisher_floods_as_many_peers_as_its_uplink_serves_in_a_heartbeat() {
     }
 }
 
-/// Delivers the payload of slot 5, and its first `chunk_count` chunks again after `delay_percent` of a slot.
+/// Calls [`receive_duplicate_responses`] for slots 4 and 5.
 fn receive_duplicates(fixture: &mut Fixture, delay_percent: Nanos, chunk_count: usize) {
-    let mut payload = fixture.build_payload(5, 200_000);
-    fixture.expect_payload(payload.id);
+    for slot in [4, 5] {
+        receive_duplicate_responses(fixture, slot, delay_percent, chunk_count);
+    }
+}
+
+/// Lets requests for the payload of `slot` time out, and delivers it. After `delay_percent` of a slot, the peers that were
+/// asked first send its first `chunk_count` chunks again.
+fn receive_duplicate_responses(fixture: &mut Fixture, slot: u64, delay_percent: Nanos, chunk_count: usize) {
+    fixture.now = fixture.config.get_slot_start(Slot(slot));
+    let (payload, slot_duration) = (fixture.build_payload(slot, 200_000), fixture.config.timing.slot_duration);
+    let requests = collect_unanswered_requests(fixture, payload.id, slot_duration * 45 / 100);
     fixture.receive_chunks(BUILDER, &payload);
-    fixture.now += fixture.config.timing.slot_duration * delay_percent / 100;
-    payload.chunks.truncate(chunk_count);
-    fixture.receive_chunks(PEER, &payload);
+    fixture.now += slot_duration * delay_percent / 100;
+    for chunk in &payload.chunks[..chunk_count] {
+        let &(peer, _) = requests.iter().find(|&&(_, index)| index == chunk.index).unwrap();
+        fixture.receive_message(peer, GossipMessage::Chunk(chunk.clone()));
+    }
     fixture.outputs.clear();
 }
 
 /// Returns the number of requests within a slot's duration for a one-chunk payload that peers offer and never send.
 fn count_unanswered_requests(fixture: &mut Fixture, slot: u64) -> usize {
     fixture.now = fixture.config.get_slot_start(Slot(slot));
-    let (payload, end) = (fixture.build_payload(slot, 1000).id, fixture.now + fixture.config.timing.slot_duration);
+    let (payload, duration) = (fixture.build_payload(slot, 1000).id, fixture.config.timing.slot_duration);
+    collect_unanswered_requests(fixture, payload, duration).len()
+}
+
+/// Returns the peer and the first chunk of each request within `duration` for a `payload` that peers offer and never send.
+fn collect_unanswered_requests(fixture: &mut Fixture, payload: PayloadId, duration: Nanos) -> Vec<(NodeId, u32)> {
+    let end = fixture.now + duration;
     fixture.expect_payload(payload);
     for peer in 1..VALIDATOR_COUNT {
-        fixture.receive_message(NodeId(peer), GossipMessage::ChunkAnnouncement { payload, index: 0 });
+        for index in 0..fixture.config.get_chunk_count(payload.length) {
+            fixture.receive_message(NodeId(peer), GossipMessage::ChunkAnnouncement { payload, index });
+        }
     }
-    let mut request_count = 0;
+    let mut requests = Vec::new();
     while !fixture.outputs.is_empty() {
         fixture.outputs.sort_by_key(|output| matches!(output, Output::SetTimer { .. }));
         match fixture.outputs.remove(0) {
             Output::Send { to, message: Message::Gossip(GossipMessage::Query { stripes, .. }) } => {
                 fixture.receive_message(to, GossipMessage::Offer { payload, stripes });
             }
-            Output::Send { message: Message::Gossip(GossipMessage::Request { .. }), .. } => request_count += 1,
+            Output::Send { to, message: Message::Gossip(GossipMessage::Request { first_index, .. }) } => {
+                requests.push((to, first_index));
+            }
             Output::SetTimer { at, timer: Timer::Gossip(timer) } if at < end => {
                 fixture.now = at;
                 fixture.call_handler(|gossip, context| gossip.handle_timer(context, timer));
@@ -281,7 +302,57 @@ fn count_unanswered_requests(fixture: &mut Fixture, slot: u64) -> usize {
             _ => {}
         }
     }
-    request_count
+    requests
+}
+
+#[test]
+fn late_duplicates_that_were_not_requested_start_no_backoff() {
+    for mode in [GossipMode::Segmented, GossipMode::Announced] {
+        let mut fixture = Fixture::new(mode);
+        for slot in [4, 5] {
+            fixture.now = fixture.config.get_slot_start(Slot(slot));
+            let payload = fixture.build_payload(slot, 200_000);
+            fixture.expect_payload(payload.id);
+            fixture.receive_chunks(PEER, &payload);
+            fixture.now += fixture.config.timing.slot_duration * 3 / 4;
+            fixture.receive_chunks(BUILDER, &payload);
+        }
+        fixture.outputs.clear();
+        let request_count = count_unanswered_requests(&mut fixture, 6);
+        assert!(request_count > 1, "{mode:?}: {request_count} requests in slot 6");
+    }
+}
+
+#[test]
+fn late_duplicates_of_one_payload_start_no_backoff() {
+    for mode in [GossipMode::Segmented, GossipMode::Announced] {
+        let mut fixture = Fixture::new(mode);
+        receive_duplicate_responses(&mut fixture, 5, 50, 4);
+        let request_count = count_unanswered_requests(&mut fixture, 6);
+        assert!(request_count > 1, "{mode:?}: {request_count} requests in slot 6");
+    }
+}
+
+#[test]
+fn backoff_does_not_postpone_the_deferred_first_round() {
+    let mut fixture = Fixture::new(GossipMode::Segmented);
+    receive_duplicates(&mut fixture, 50, 4);
+    fixture.now = fixture.config.get_slot_start(Slot(6));
+    let payload = fixture.build_payload(6, 200_000);
+    fixture.expect_payload(payload.id);
+    let take_timer = |fixture: &mut Fixture| {
+        let timer = fixture.outputs.drain(..).find_map(|output| match output {
+            Output::SetTimer { at, timer: Timer::Gossip(timer) } => Some((at, timer)),
+            _ => None,
+        });
+        timer.unwrap()
+    };
+    let (first_at, timer) = take_timer(&mut fixture);
+    fixture.now = first_at;
+    fixture.receive_message(PEER, GossipMessage::Chunk(payload.chunks[0].clone()));
+    fixture.call_handler(|gossip, context| gossip.handle_timer(context, timer));
+    let (second_at, _) = take_timer(&mut fixture);
+    assert!(second_at < fixture.config.get_slot_start(Slot(7)), "rounds at {first_at} and {second_at}");
 }
 
 #[test]

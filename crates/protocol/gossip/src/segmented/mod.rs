@@ -192,6 +192,11 @@ impl Strategy for Segmented {
         }
     }
 
+    fn was_requested(&self, entry: &Entry<State>, from: NodeId, index: u32) -> bool {
+        let stripe = self.stripes.get_stripe(index);
+        entry.state.repair.as_ref().is_some_and(|repair| repair.was_requested(from, stripe))
+    }
+
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
         for entry in entries.iter_mut().filter(|entry| !entry.assembly.is_complete()) {
             if let Some(builder) = entry.builder

@@ -38,7 +38,7 @@ pub(super) struct Repair {
     stripes: Stripes,
     builder: NodeId,
     relays: Range<u32>,
-    /// The lower bound of the request timeout and of the time between rounds.
+    /// The lower bound of the request timeout and of the time between rounds after the first request.
     pub min_timeout: Nanos,
     round_count: u32,
     is_timer_set: bool,
@@ -47,6 +47,8 @@ pub(super) struct Repair {
     peers: Vec<Peer>,
     /// Indexed by stripe.
     downloads: Vec<Download>,
+    /// The peer and the stripe of each request that has been sent.
+    requests: Vec<(NodeId, u32)>,
 }
 
 struct Peer {
@@ -109,6 +111,7 @@ impl Repair {
             is_timer_set: false,
             was_deferred: false,
             peers: Vec::new(),
+            requests: Vec::new(),
             downloads: vec![Download { push_expires_at: Nanos::MIN, ..Download::default() }; stripes.count as usize],
         });
         for index in (0..assembly.chunk_count).filter(|&index| assembly.has_chunk(index)) {
@@ -125,6 +128,11 @@ impl Repair {
     /// Returns whether a peer is sending, or has sent, a stripe on request.
     pub fn has_downloads(&self) -> bool {
         self.downloads.iter().any(|download| download.peer.is_some() || download.server.is_some())
+    }
+
+    /// Returns whether `stripe` has been requested from `from`.
+    pub fn was_requested(&self, from: NodeId, stripe: u32) -> bool {
+        self.requests.contains(&(from, stripe))
     }
 
     /// Runs a round for an incomplete payload. `parent_stripes` are those of which the static parent sent a chunk.
@@ -154,7 +162,7 @@ impl Repair {
         {
             let parent = forest.trees[stripe as usize].parents[context.node.as_usize()];
             let parent = if parent == PUBLISHER { self.builder } else { parent };
-            self.stripes.request_missing(context, assembly, parent, stripe);
+            self.send_request(context, assembly, parent, stripe);
         }
         // After a timeout, the peer that has the new request may be the one that failed, so others are queried too.
         if unassigned_stripes != 0 || self.peers.iter().any(|peer| peer.timeout_count > 0) {
@@ -228,7 +236,9 @@ impl Repair {
         if !self.is_timer_set && self.round_count < MAX_ROUND_COUNT && !assembly.is_complete() {
             self.is_timer_set = true;
             let get_delay = if self.has_offers() { get_request_timeout } else { get_interval };
-            let at = context.now + get_delay(context.config, forest, &assembly.id).max(self.min_timeout);
+            // Before the first request there is no retry to postpone.
+            let min_delay = if self.requests.is_empty() { 0 } else { self.min_timeout };
+            let at = context.now + get_delay(context.config, forest, &assembly.id).max(min_delay);
             context.set_timer(at, Timer::Gossip(get_repair_timer(&assembly.id)));
         }
     }
@@ -274,8 +284,13 @@ impl Repair {
                 server: None,
                 ..self.downloads[stripe as usize]
             };
-            self.stripes.request_missing(context, assembly, node, stripe);
+            self.send_request(context, assembly, node, stripe);
         }
+    }
+
+    fn send_request(&mut self, context: &mut Context, assembly: &Assembly, node: NodeId, stripe: u32) {
+        self.requests.push((node, stripe));
+        self.stripes.request_missing(context, assembly, node, stripe);
     }
 
     /// Returns the peer to ask for `stripe` now, if any. One stripe per peer at a time spreads the load, and limits
