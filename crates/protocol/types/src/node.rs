@@ -150,6 +150,8 @@ pub enum ReadPurpose {
     ServePart { peer: NodeId, part_index: u32 },
     /// To execute saved blocks again.
     Replay,
+    /// To reopen the snapshot of the restored tip's interval (C5).
+    SnapshotBlock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -81,7 +81,7 @@ pub struct Chain {
     visible_tip: Arc<Block>,
     /// The block of this validator's latest vote, which is durable with its prevote certificate (V4).
     voted_block: Option<BlockRef>,
-    /// The latest snapshot block (C1) that has become visible since the start.
+    /// The latest snapshot block (C1) that has become visible since the start, or else the restored one (C5).
     snapshot_block: Option<Arc<Block>>,
     /// One list for each outstanding flush; the flag marks the last action of a list.
     flush_actions: VecDeque<(FlushAction, bool)>,
@@ -171,6 +171,11 @@ impl Chain {
 
     pub fn get_snapshot_block(&self) -> Option<&Arc<Block>> {
         self.snapshot_block.as_ref()
+    }
+
+    /// Sets the snapshot block to the stored `block`, unless a later one has become visible since the start.
+    pub fn restore_snapshot_block(&mut self, block: Option<Arc<Block>>) {
+        self.snapshot_block = self.snapshot_block.take().or(block);
     }
 
     pub fn get_buffered_item_count(&self) -> usize {

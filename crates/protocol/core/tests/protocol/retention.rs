@@ -211,6 +211,22 @@ fn lost_shard_of_a_replaced_snapshot_is_not_taken_for_that_of_a_payload() {
 }
 
 #[test]
+fn restarted_validators_certify_the_open_snapshot() {
+    for restart_slot in 17..22 {
+        let mut cluster = create_configured_cluster(create_config(7, 2));
+        cluster.run_until_slot(restart_slot);
+        // The other four validators are fewer than Q.
+        for validator in (4..7).map(NodeId) {
+            cluster.crash_node(validator);
+            cluster.restart_node(validator);
+        }
+        cluster.run_until_slot(31);
+        let certified_slots: Vec<_> = (0..7).map(|validator| get_certified_slot(&cluster, validator)).collect();
+        assert_eq!(certified_slots, [16; 7], "restart in slot {restart_slot}");
+    }
+}
+
+#[test]
 fn validator_that_gets_no_certificate_is_not_ready() {
     // No payload has expired, so only the unknown certificate keeps the validator from being ready.
     let mut cluster = create_configured_cluster(Config { custody_retention_slots: Some(33), ..create_config(7, 2) });
