@@ -153,7 +153,7 @@ pub(super) struct BlockActivity {
     pub timely: Bitmap,
     /// Those of `timely` that had no Byzantine fault then, and whose arrival times are all within the deadline.
     pub confirmed_timely: Bitmap,
-    /// Validators that signed a `timely` observation while they had no Byzantine fault.
+    /// Validators that signed a `timely` observation, and had no Byzantine fault from its slot until its report.
     pub timely_observers: Bitmap,
     /// Validators that froze a view without having the payload by the deadline.
     viewers_without_payload: Bitmap,
@@ -275,13 +275,21 @@ impl Checker {
         let honest_nodes = nodes.subtract(&self.byzantine_faults.active);
         match action {
             Action::Attested(statement) => {
+                // A pause can delay the report of a Byzantine observation until after its fault.
+                let is_honest = |node: &NodeId| {
+                    self.nodes.get(node.as_usize()).is_some_and(|state| state.fault_slot < Some(statement.slot))
+                };
+                let observers: Bitmap = match statement.kind {
+                    StatementKind::Observation(View::Timely) => honest_nodes.iter().filter(is_honest).collect(),
+                    _ => Bitmap::default(),
+                };
                 let block = self.get_block_activity(statement.block)?;
                 match statement.kind {
                     StatementKind::Prevote => {
                         block.prevoters.union_with(nodes);
                         block.responders.union_with(nodes);
                     }
-                    StatementKind::Observation(View::Timely) => block.timely_observers.union_with(&honest_nodes),
+                    StatementKind::Observation(View::Timely) => block.timely_observers.union_with(&observers),
                     StatementKind::Observation(View::Late) | StatementKind::UncertifiedView(_) => {}
                     StatementKind::Vote => {
                         block.voters.union_with(nodes);

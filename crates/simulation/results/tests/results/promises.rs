@@ -199,6 +199,24 @@ fn view_counts_unless_its_validator_was_byzantine_in_that_slot() {
 }
 
 #[test]
+fn delayed_byzantine_observation_is_no_restored_view() {
+    for (fault_slot, expected) in [("1", PromiseStatus::Holds), ("2", PromiseStatus::Violated)] {
+        let mut run = create_run_with_byzantine("0", fault_slot);
+        set_views(&mut run, 2, 0..10, View::Late);
+        run.alter_events(|slot, node, event| {
+            let is_view = |kind| matches!(kind, StatementKind::Observation(_));
+            let is_report = matches!(event, Event::ViewFrozen(_))
+                || matches!(event, Event::Attested(statement) if is_view(statement.kind));
+            (slot, node) != (2, 0) || !is_report
+        });
+        run.restart_node(0, 3, 3, 1, false);
+        let (kind, block) = (StatementKind::Observation(View::Timely), run.disks.blocks[1].get_ref());
+        run.add_event(get_time(3, 20), 0, Event::Attested(Statement { kind, slot: Slot(2), block }));
+        assert_eq!(run.check().0.promises.validity.status, expected, "fault in slot {fault_slot}");
+    }
+}
+
+#[test]
 fn only_faults_until_the_save_excuse_a_dropped_proof() {
     let check_run = |mut run: Run, is_excused| {
         set_views(&mut run, 3, 0..7, View::Timely);
