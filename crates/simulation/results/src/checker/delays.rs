@@ -17,6 +17,8 @@ const PROOF_FAULTS: [&str; 2] = ["withhold-proof", "split-view"];
 /// The faults under which a builder can report a publication although nothing valid leaves it.
 const UNSENT_PAYLOAD_FAULTS: [&str; 1] = ["vanish"];
 const UNSENT_PROOF_FAULTS: [&str; 3] = ["vanish", "invalid-proof", "replay-proof"];
+/// The faults that postpone an arrival, or its report, by any time.
+const LATENCY_FAULTS: [&str; 2] = ["delay", "slow-disk"];
 
 impl Checker {
     /// Counts the validators of [`Self::list_missing_receivers`] outside `excluded`.
@@ -52,6 +54,26 @@ impl Checker {
                 // `clock_skew` alone can cause that, which shows in a validator that had a block by the prevote deadline.
                 && (has_view(node) || !(needs_view && (activity.slow_clocks.contains(node) || deciders.contains(node))))
         })
+    }
+
+    /// Returns the first slot whose row is not final, and whose published proof `validator` may still report in an undisturbed
+    /// run. The end of its process discards the messages in transit to it, and the reports that wait for its fsync.
+    pub(super) fn find_pending_arrival_slot(&self, validator: NodeId) -> Option<Slot> {
+        let state = self.nodes.get(validator.as_usize()).filter(|_| self.config.is_validator(validator))?;
+        let is_published = |block: &BlockActivity| block.get_milestone_time(MilestoneKind::ProofPublished).is_some();
+        let is_pending = |slot, activity: &SlotActivity| {
+            let is_undelivered =
+                [&["partition"][..], &PROOF_FAULTS, &UNSENT_PROOF_FAULTS].iter().any(|kinds| activity.has_fault(kinds));
+            (!is_undelivered || activity.has_fault(&LATENCY_FAULTS))
+                && activity.blocks.iter().any(is_published)
+                && activity.is_proof_arrival_pending(validator)
+                && !activity.absent_validators.contains(validator)
+                && !(state.was_byzantine_since(slot) || state.was_unobserved_since(slot))
+                // A recording before version 4 does not name the receivers.
+                && activity.samples[SampleKind::ProofArrival as usize].get_count() == 0
+        };
+        let mut activities = self.activities.range(self.final_slot + 1..);
+        activities.find(|&(&slot, activity)| is_pending(slot, activity)).map(|(&slot, _)| slot)
     }
 
     /// Fills in the arrival times and the delay columns of `row`.

@@ -233,8 +233,9 @@ impl Checker {
         let first_unsaved_slot = unsaved.map_or(slot, |(&unsaved_slot, _)| unsaved_slot.min(slot));
         let restarted_node = report.node.filter(|_| !report.kind.is_repeated());
         let pause_start_slot = restarted_node.and_then(|node| self.find_pause_start_slot(node));
-        let first_slot =
-            self.find_log_loss_slot(&report).into_iter().chain(pause_start_slot).fold(first_unsaved_slot, Slot::min);
+        let pending_arrival_slot = restarted_node.and_then(|node| self.find_pending_arrival_slot(node));
+        let earlier_slots = [self.find_log_loss_slot(&report), pause_start_slot, pending_arrival_slot];
+        let first_slot = earlier_slots.into_iter().flatten().fold(first_unsaved_slot, Slot::min);
 
         let open_index = self.failures.open.iter().position(|failure| failure.matches_report(&report, frame_slot));
         let open_index = open_index.unwrap_or_else(|| {

@@ -825,6 +825,46 @@ fn arrivals_of_a_validator_that_a_partition_keeps_recovering_rank_last() {
     assert_eq!(row, expected);
 }
 
+/// Returns a run with `fault` in which validator 3 exits in slot 10, and reports only saves from its view of `first_lost_slot` on.
+fn create_run_with_lost_views(fault: &str, first_lost_slot: u64) -> Run {
+    let mut run = create_run(fault);
+    run.alter_events(|slot, node, event| {
+        let is_lost = slot > first_lost_slot || slot == first_lost_slot && matches!(event, Event::ViewFrozen(_));
+        node != 3 || slot >= 10 || !is_lost || matches!(event, Event::Saved(_))
+    });
+    add_restart(&mut run, 10, NodeExit, 3, None);
+    run
+}
+
+#[test]
+fn failure_of_a_delayed_validator_marks_the_rows_that_lack_its_proof_arrival() {
+    for fault in [
+        "{ kind = 'slow-disk', validators = '3-3', amount = '2s', slots = '6-14' }",
+        // The fsync ends after the fault.
+        "{ kind = 'slow-disk', validators = '3-3', amount = '5s', slots = '6' }",
+        "{ kind = 'delay', groups = [{ validators = '3-3' }], amount = '3s', slots = '6-9' }",
+    ] {
+        let summary = create_run_with_lost_views(fault, 7).check().0;
+        assert_eq!(summary.slots.marked_slots.ranges[0].0, 7, "{fault}");
+        assert!(!summary.slots.delay_bound.exceeded, "{fault}");
+        // No earlier slot is marked if the validator has reported its arrivals.
+        assert_eq!(list_marked_ranges(create_run_with_lost_views(fault, 10))[0].0, 9, "{fault}");
+    }
+}
+
+#[test]
+fn missing_arrival_that_a_failure_does_not_cause_still_exceeds_the_delay_bound() {
+    for (fault, first_lost_slot, first_marked_slot) in [
+        ("{ kind = 'partition', groups = [{ validators = '3-3' }], slots = '7-9' }", 7, 9),
+        // The rows up to slot 5 are final before the failure.
+        ("{ kind = 'delay', groups = [{ validators = '3-3' }], amount = '60s', slots = '4-9' }", 4, 6),
+    ] {
+        let summary = create_run_with_lost_views(fault, first_lost_slot).check().0;
+        assert_eq!(summary.slots.marked_slots.ranges[0].0, first_marked_slot, "{fault}");
+        assert!(summary.slots.delay_bound.exceeded, "{fault}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the summary understates the slowest save")]
 fn summary_does_not_understate_the_saves_that_a_failure_prevents() {
