@@ -162,7 +162,7 @@ impl Checker {
                 self.nodes[node.as_usize()].record_possible_start(frame.slot);
             }
         }
-        let may_diverge = self.update_divergence(frame);
+        let may_diverge = self.update_divergence(frame, has_saved);
         if may_diverge && self.failures.open.iter().all(|failure| failure.first_report.kind == FailureKind::Stall) {
             self.mark_diverging_slots(previous_saved_slot + 1);
         }

@@ -157,3 +157,30 @@ fn stall_after_a_marked_block_marks_its_end() {
 fn stall_after_an_unmarked_block_has_no_marks() {
     assert_eq!(list_marked_ranges_around_stall(6), [(5, 8)]);
 }
+
+const TIMING_FAULTS: [&str; 3] = [
+    "kind = 'delay', amount = '3s'",
+    "kind = 'clock-offset', validators = '4-9', amount = '3s'",
+    "kind = 'slow-disk', validators = 'all', amount = '3s'",
+];
+
+/// Returns the marks of a restart in `restart_slot` if `fault` is in force in slots 10 to 15.
+fn list_marked_ranges_under_fault(fault: &str, outcomes: &str, restart_slot: u64) -> Vec<(u64, u64)> {
+    let run = Run::with_scenario(10, outcomes, &format!("faults = [{{ {fault}, slots = '10-15' }}]"), |_, _| {});
+    list_marked_ranges(run, FailureKind::NodeExit, restart_slot)
+}
+
+#[test]
+fn stall_under_a_timing_fault_is_marked_after_a_marked_block() {
+    for fault in TIMING_FAULTS {
+        assert_eq!(list_marked_ranges_under_fault(fault, "pppppppppeeeeeeeepppppp", 7), [(6, 18)], "{fault}");
+    }
+}
+
+#[test]
+fn timing_fault_extends_no_marks_without_a_stall_or_a_marked_tip() {
+    for fault in TIMING_FAULTS {
+        assert_eq!(list_marked_ranges_under_fault(fault, &"p".repeat(23), 7), [(6, 9)], "{fault}");
+        assert_eq!(list_marked_ranges_under_fault(fault, "pppppppppeeeeeeeepppppp", 6), [(5, 8)], "{fault}");
+    }
+}

@@ -34,7 +34,7 @@ pub(super) struct Divergence {
     last_proposer_divergence_slot: Option<Slot>,
     /// Whether a fault or the deadline can affect such a proposer, or no slot was saved on time since it could.
     has_proposer_fault: bool,
-    /// Whether no slot was saved on time since too few nodes could communicate to save a marked tip.
+    /// Whether no slot was saved on time since too few nodes could communicate in time to save a marked tip.
     has_marked_tip: bool,
     /// The failure that has ended last, to which the marks are attributed.
     failure: Option<OpenFailure>,
@@ -50,7 +50,8 @@ impl Divergence {
 
 impl Checker {
     /// Returns whether any earlier failure can have changed the slots that were unsaved during `frame`.
-    pub(super) fn update_divergence(&mut self, frame: &Frame) -> bool {
+    /// `has_saved` is whether the saved slot advanced during `frame`.
+    pub(super) fn update_divergence(&mut self, frame: &Frame, has_saved: bool) -> bool {
         let (slot, is_impaired) = (self.get_chain_slot(), frame.faults.is_communication_impaired);
         if self.failures.divergence.vote_stall_slot.is_none() && self.has_failure_interrupted_votes(slot) {
             self.failures.divergence.interrupted_slots.push(slot);
@@ -72,6 +73,8 @@ impl Checker {
 
         let is_stopped = |node| self.is_node_down(node) || self.conditions.paused.contains(node);
         let is_blocked = self.is_progress_blocked(frame, is_stopped);
+        // Unlike a blocked slot, such a slot can have a block in the undisturbed run, so it is marked too.
+        let is_stalled = !has_saved && self.is_certification_stalled(frame);
         let is_tip_marked = self.activities.get(&(self.saved_slot + 1)).is_some_and(|it| !it.failure_kinds.is_empty());
 
         let divergence = &mut self.failures.divergence;
@@ -87,8 +90,9 @@ impl Checker {
         let has_loss = frame.faults.iter_kinds().any(|kind| kind == "loss");
         divergence.has_loss |= has_loss;
         let may_diverge = divergence.has_failed_in_stall || divergence.has_loss || divergence.has_proposer_fault;
-        divergence.has_marked_tip |= is_blocked && is_tip_marked;
-        let is_stall_ending = divergence.has_marked_tip && !is_blocked;
+        divergence.has_marked_tip |= (is_blocked || is_stalled) && is_tip_marked;
+        // An open failure marks the stalled slots that depend on its nodes.
+        let is_stall_ending = divergence.has_marked_tip && !is_blocked && !(is_stalled && has_failure);
         if divergence.has_marked_tip
             && is_blocked
             && !may_diverge
@@ -109,6 +113,13 @@ impl Checker {
             }
         }
         may_diverge || is_stall_ending
+    }
+
+    /// Returns whether `frame` has a timing fault, and no block after the tip is certified.
+    fn is_certification_stalled(&self, frame: &Frame) -> bool {
+        let mut blocks = self.activities.range(self.saved_slot + 2..).flat_map(|(_, activity)| &activity.blocks);
+        frame.faults.iter_kinds().any(|kind| matches!(kind, "delay" | "clock-offset" | "slow-disk"))
+            && !blocks.any(|block| block.is_certified())
     }
 
     /// Returns whether the block of another proposer could move the payload or the proof of `slot` across the deadline.
