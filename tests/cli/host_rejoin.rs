@@ -245,6 +245,32 @@ fn hosts_restart_from_complete_copies_beside_one_lost_store() {
     assert_records_are_served(&workspace, &records);
 }
 
+/// Hosts 0, 2 and 3 have four of the seven validators, so their copies cannot become ready before host 1 joins.
+#[test]
+fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
+    let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
+    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
+    let records = read_records(&workspace);
+    wait_until("endpoints.json has every pid", || workspace.read_endpoints().iter().all(|it| it.pid.is_some()));
+    let pids = Vec::from_iter(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
+    kill_hosts(&workspace, hosts);
+    wait_until("every node has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
+    copy_directory(&workspace, "disks", "moved");
+    fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
+
+    let _hosts = [0, 2, 3, 1, 4].map(|index| {
+        let host = spawn_host_in(&workspace, index, "moved");
+        wait_until("the host's validators have started", || {
+            let log = fs::read_to_string(workspace.get_path(&format!("host-{index}.txt"))).unwrap();
+            assert!(!log.contains("could lack data"), "host {index} waits: {log}");
+            (index..7).step_by(5).all(|validator| workspace.fetch_json(validator, "/v1/status").is_some())
+        });
+        host
+    });
+    assert_records_are_served(&workspace, &records);
+}
+
 /// Validators 0, 4 and 5 are down, so that those of hosts 1 to 3 stay unrepaired.
 #[test]
 fn hosts_that_lose_their_node_directories_in_turn_form_no_quorum() {

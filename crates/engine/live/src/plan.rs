@@ -328,9 +328,10 @@ pub struct HostState {
     pub unrepaired_nodes: BTreeSet<NodeId>,
     /// The bound in the directory of a process that joins a running protocol clock, until its first epoch starts.
     pub inherited_time_bound: Option<Nanos>,
-    /// Until then: the nodes whose stores have all data that the directory shows. They are unrepaired only if they are copies.
+    /// The nodes whose stores have all data that the directory shows. They are unrepaired only if they are copies.
+    /// A node is removed at that epoch, or on the wall clock when it is ready or loses data.
     pub intact_nodes: BTreeSet<NodeId>,
-    /// Until then: the nodes whose stores in that directory lack a flush that the host or the coordinator has seen. The coordinator sets it.
+    /// Until that epoch: the nodes whose stores in that directory lack a flush that the host or the coordinator has seen. The coordinator sets it.
     #[serde(skip)]
     pub outdated_nodes: Vec<NodeId>,
     /// On the wall clock: the nodes that are stopped without a `pause` fault.
@@ -380,7 +381,7 @@ impl HostState {
     }
 
     /// Returns the unrepaired nodes that count against a joining host. An intact copy does not: it cannot become ready
-    /// before its host's first epoch, and the coordinator checks its age before that epoch.
+    /// without a quorum, which may need that host. On the protocol clock the coordinator checks its age.
     pub fn iter_incomplete_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.unrepaired_nodes.difference(&self.intact_nodes).copied()
     }

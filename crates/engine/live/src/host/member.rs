@@ -194,10 +194,10 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         write_start_files(&plan)?;
     }
     let nodes = stored_data.iter().flat_map(|data| &data.nodes);
-    let is_joining_protocol_clock = plan.clock_table.is_some() && plan.genesis_unix_nanos.is_some();
+    let is_clock_running = plan.genesis_unix_nanos.is_some();
     host.state.intact_nodes = list_intact_nodes(
         &host.state,
-        nodes.clone().filter(|data| is_joining_protocol_clock && !outdated_validators.contains(data.node)),
+        nodes.clone().filter(|data| is_clock_running && !outdated_validators.contains(data.node)),
     );
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),

@@ -187,7 +187,9 @@ impl Agent {
         self.state
             .unrepaired_nodes
             .extend(nodes.into_iter().filter(is_down).filter(|&id| is_store_lost(&self.context, id)));
-        self.state.intact_nodes.retain(|&id| !self.context.is_store_missing(id));
+        self.state
+            .intact_nodes
+            .retain(|&id| self.state.unrepaired_nodes.contains(&id) && !self.context.is_store_missing(id));
     }
 
     fn add_initial_nodes(&mut self) {
@@ -327,6 +329,7 @@ impl Agent {
                     }
                     if disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced) {
                         self.state.unrepaired_nodes.insert(id);
+                        self.state.intact_nodes.remove(&id);
                     }
                     let (context, events) = (context.clone(), events.clone());
                     node.state = NodeState::Recording;
@@ -347,6 +350,10 @@ impl Agent {
                     let is_lost = node.has_run && is_store_lost(&context, id);
                     if is_lost {
                         self.state.unrepaired_nodes.insert(id);
+                    }
+                    // `intact_nodes` describes the store of the first start only.
+                    if is_lost && node.start_count > 1 {
+                        self.state.intact_nodes.remove(&id);
                     }
                     let api_address = self.api_addresses.get(id.as_usize()).copied();
                     // Before the clock starts, `resume` has compared the stores.

@@ -35,6 +35,7 @@ impl Agent {
         for (id, start_count) in starts {
             if self.nodes.get(id).is_some_and(|node| node.start_count == *start_count && node.is_listening()) {
                 self.is_report_due |= self.state.unrepaired_nodes.remove(id);
+                self.state.intact_nodes.remove(id);
             }
         }
     }
