@@ -56,3 +56,12 @@ So any change of the draws failed the test with a chance of about one in eight.
 
 It now requires a lost honest successor on each of four seeds instead of one, with the old assertions. Any other lost slot must follow an overloaded block with split views,
 and such slots must be fewer than a quarter of all lost ones. They are 1 of 14.
+
+## `every_copy_arrives_as_it_was_sent_and_equal_data_enters_a_host_once`
+
+It failed once under heavy load, because host 2 received three copies of the data instead of two. A delay of 2 s before host 0 sends its frame to host 2 gives the same failure.
+The hash that host 1 forwards then overtakes the original, and host 2 requests the data, as `DataCache` prescribes. Every node still gets every copy at its modelled time,
+so the test assumed an order between connections that nothing ensures. To avoid the second transfer would only save traffic.
+
+Nodes of hosts 1 and 2 now forward once both hosts have the original. The assertions are unchanged. The test passes with that delay, and 200 of 200 times under load without it.
+`reference_that_overtakes_the_original_is_requested_and_delivered_once` covers the other order.

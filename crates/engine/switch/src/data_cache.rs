@@ -160,3 +160,32 @@ impl DataCache {
         self.entries.retain(|_, entry| entry.expiry >= watermark);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Route;
+    use slotsim_clock::Impact;
+
+    #[test]
+    fn reference_that_overtakes_the_original_is_requested_and_delivered_once() {
+        let data = Bytes::from_static(b"chunk");
+        let digest = Digest(blake3::hash(&data).into());
+        let create_packet = |from, data| {
+            let route = Route { from: NodeId(from), to: NodeId(2), arrival: 100, host_delay: 0, impact: Impact::High };
+            let mut body = Body::new(vec![0], data, Sharing::OnDemand);
+            body.reference = Some(digest);
+            Packet { route, body: Arc::new(body) }
+        };
+        let mut cache = DataCache::new(1000);
+        cache.receive_packet(1, create_packet(1, Bytes::new()), true);
+        assert!(cache.complete_packets.is_empty());
+        cache.receive_packet(0, create_packet(0, data.clone()), true);
+        cache.handle_message(1, DataMessage::Response(digest, Blob(data.clone())), true);
+
+        assert!(matches!(cache.messages[..], [(1, DataMessage::Request(requested))] if requested == digest));
+        let copies = Vec::from_iter(cache.complete_packets.iter().map(|it| (it.route.from.0, it.body.data.clone())));
+        assert_eq!(copies, [(1, data.clone()), (0, data)]);
+        assert_eq!(cache.iter_waiting_packets().count(), 0);
+    }
+}

@@ -20,6 +20,8 @@ const ALTERING_NODE: NodeId = NodeId(7);
 struct Network {
     switches: OnceLock<Vec<Arc<Switch>>>,
     received_bytes: [AtomicUsize; HOST_COUNT],
+    /// Set once the first frame with data is queued at the host.
+    first_deliveries: [OnceLock<()>; HOST_COUNT],
 }
 
 struct Link(usize, Arc<Network>);
@@ -28,13 +30,17 @@ impl RemoteHosts for Link {
     fn send_frame(&self, host_index: usize, parts: Vec<Bytes>) {
         let frame = parts.concat();
         self.1.received_bytes[host_index].fetch_add(frame.len(), Ordering::SeqCst);
+        let has_data = frame.len() >= DATA_BYTES;
         self.1.switches.wait()[host_index].handle_frame(self.0, frame.into());
+        if has_data {
+            self.1.first_deliveries[host_index].get_or_init(|| ());
+        }
     }
 }
 
 /// Node 0 sends its data to all, and each node forwards its first copy to all. Returns each sender with the byte that
 /// its data repeats, and the arrival.
-fn run_node(id: NodeId, socket: UnixStream, sharing: Sharing) -> Vec<(u32, u8, Nanos)> {
+fn run_node(id: NodeId, socket: UnixStream, sharing: Sharing, network: &Network) -> Vec<(u32, u8, Nanos)> {
     let (mut reader, mut writer, mut received) = (FrameReader::default(), FrameWriter::default(), Vec::new());
     let mut has_sent = false;
     while let Ok((ToNode::Grant(grant), packets)) = reader.read_frame(&socket) {
@@ -44,6 +50,10 @@ fn run_node(id: NodeId, socket: UnixStream, sharing: Sharing) -> Vec<(u32, u8, N
         }
         let mut packets = Vec::new();
         if (id.0 == 0 || !received.is_empty()) && !std::mem::replace(&mut has_sent, true) {
+            // A forward that overtakes the original makes its recipient's host request a second copy.
+            if !id.as_usize().is_multiple_of(HOST_COUNT) {
+                network.first_deliveries[1..].iter().for_each(|delivery| *delivery.wait());
+            }
             let body = Arc::new(Body::new(vec![0], vec![u8::from(id == ALTERING_NODE); DATA_BYTES].into(), sharing));
             let arrival = received.first().map_or(0, |&(.., time)| time) + LATENCY;
             let create_packet = |to| Packet {
@@ -91,7 +101,8 @@ fn assert_copies_arrive(sharing: Sharing) {
         let switch = &switches[node_hosts[id.as_usize()]];
         let socket = switch.connect_node(id).unwrap();
         switch.update_scheduler(|scheduler| (scheduler.hold_node(id), scheduler.attach_node(id)));
-        (id, switch, thread::spawn(move || run_node(id, socket, sharing)))
+        let network = network.clone();
+        (id, switch, thread::spawn(move || run_node(id, socket, sharing, &network)))
     };
     let nodes: Vec<_> = (0..NODE_COUNT).map(NodeId).map(start_node).collect();
     for switch in switches {
