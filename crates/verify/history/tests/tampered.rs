@@ -271,6 +271,42 @@ fn never_passes_with_missing_data() {
 }
 
 #[test]
+fn audit_of_an_earlier_session_does_not_cover_the_last_session() {
+    let mut entries = create_history();
+    entries.extend([entries[0].clone(), create_operation(12, 0, Request::Latest, create_records([11]))]);
+    let report = check_default(&entries);
+    assert_eq!(report.get_exit_status(), 3, "{report}");
+    let text = report.to_string();
+    assert_eq!(text.matches("the last session has no final audit").count(), 2, "{text}");
+    assert!(text.contains("slot 11 was not verified and executed"), "{text}");
+}
+
+#[test]
+fn audit_of_the_last_session_covers_earlier_sessions() {
+    let mut entries = create_history();
+    let audit_index = entries.iter().position(|entry| matches!(entry, Entry::FinalAudit { .. })).unwrap();
+    entries.insert(audit_index, entries[0].clone());
+    assert_eq!(check_default(&entries).get_exit_status(), 0);
+}
+
+#[test]
+fn lagging_node_violates_recovery_only_in_the_session_of_the_audit() {
+    for (is_in_audit_session, expected_status) in [(true, 1), (false, 3)] {
+        let mut entries = edit_operations(|operation| {
+            if operation.node == 2 && operation.request == Request::Status {
+                operation.response = Response::Disconnected;
+            }
+        });
+        let status = Response::Status { is_caught_up: false, ready: false, slot: 12, run_time_ms: None, saved_slot: 3 };
+        let index = entries.len() + usize::from(!is_in_audit_session);
+        entries.push(entries[0].clone());
+        entries.insert(index, create_operation(12, 2, Request::Status, status));
+        let report = check_default(&entries);
+        assert_eq!(report.get_exit_status(), expected_status, "{report}");
+    }
+}
+
+#[test]
 fn reports_a_stall() {
     let entries = [create_history(), vec![create_operation(16, 0, Request::Latest, create_records([11]))]].concat();
     assert_eq!(check_default(&entries).stalls, [(11.5, 16.5)]);

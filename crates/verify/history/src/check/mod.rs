@@ -33,13 +33,25 @@ struct History<'a> {
     genesis: &'a Genesis,
     /// The first record of each slot that any client received.
     chain: BTreeMap<u64, &'a Record>,
-    /// The slot of the last final audit, and the entries since its start.
+    /// The final audit of the last session. That of an earlier session does not cover what was recorded after it.
     final_audit: Option<(u64, &'a [Entry])>,
     clock: timing::SlotClock,
 }
 
 fn iter_operations(entries: &[Entry]) -> impl Iterator<Item = &Operation> {
     entries.iter().filter_map(|entry| if let Entry::Operation(operation) = entry { Some(operation) } else { None })
+}
+
+fn iter_sessions(entries: &[Entry]) -> impl DoubleEndedIterator<Item = &[Entry]> {
+    entries.split(|entry| matches!(entry, Entry::Session { .. }))
+}
+
+/// Returns the slot of the final audit of `session`, and the session's entries since the start of that audit.
+fn find_final_audit(session: &[Entry]) -> Option<(u64, &[Entry])> {
+    session.iter().enumerate().rev().find_map(|(index, entry)| match entry {
+        Entry::FinalAudit { slot } => Some((*slot, &session[index..])),
+        _ => None,
+    })
 }
 
 impl Operation {
@@ -67,10 +79,7 @@ pub fn check_history(entries: &[Entry], options: &CheckOptions) -> Result<Report
     for record in iter_operations(entries).flat_map(Operation::get_records) {
         chain.entry(record.slot).or_insert(record);
     }
-    let final_audit = entries.iter().enumerate().rev().find_map(|(index, entry)| match entry {
-        Entry::FinalAudit { slot } => Some((*slot, &entries[index..])),
-        _ => None,
-    });
+    let final_audit = iter_sessions(entries).next_back().and_then(find_final_audit);
     let history =
         History { entries, genesis, chain, final_audit, clock: timing::SlotClock::estimate(entries, genesis) };
     let mut report = Report::default();

@@ -78,7 +78,7 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
         });
     }
     let Some((final_slot, entries)) = history.final_audit else {
-        return verdict.report_missing_data("the history has no final audit".into());
+        return verdict.report_missing_data("the last session has no final audit".into());
     };
     let retrieved_slots: HashSet<u64> = iter_operations(entries)
         .filter_map(|operation| match (&operation.request, &operation.response) {

@@ -1,6 +1,6 @@
 //! Agreement, order and recovery.
 
-use super::{History, Verdict, iter_operations};
+use super::{History, Verdict, find_final_audit, iter_operations, iter_sessions};
 use crate::{Operation, Outcome, Request, Response};
 use std::collections::{HashMap, HashSet};
 
@@ -121,9 +121,11 @@ pub fn check_time_order(history: &History, verdict: &mut Verdict) {
 
 /// Promise 5: in the final audit every node is caught up and serves every record. Agreement compares those records.
 pub fn check_recovery(history: &History, verdict: &mut Verdict) {
-    let Some((final_slot, entries)) = history.final_audit else {
-        return verdict.report_missing_data("the history has no final audit".into());
-    };
+    if history.final_audit.is_none() {
+        verdict.report_missing_data("the last session has no final audit".into());
+    }
+    // A violation in the audit of an earlier session stands until another audit replaces it.
+    let Some((final_slot, entries)) = iter_sessions(history.entries).rev().find_map(find_final_audit) else { return };
     let (mut served_slots, mut caught_up_nodes) = (HashMap::<u32, HashSet<u64>>::new(), HashSet::new());
     // When each node first reported that it is caught up to `final_slot`.
     let mut catch_up_times_us = HashMap::<u32, u64>::new();

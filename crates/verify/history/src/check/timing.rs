@@ -1,6 +1,6 @@
 //! The slot clock as clients saw it, latencies and finality stalls.
 
-use super::{History, Percentiles, Report, iter_operations};
+use super::{History, Percentiles, Report, iter_operations, iter_sessions};
 use crate::{Entry, Genesis, Request, Response};
 use std::collections::{BTreeMap, HashMap};
 
@@ -30,8 +30,7 @@ impl SlotClock {
                 readings
             }
         };
-        let mut readings: Vec<_> =
-            entries.split(|entry| matches!(entry, Entry::Session { .. })).flat_map(list_readings).collect();
+        let mut readings: Vec<_> = iter_sessions(entries).flat_map(list_readings).collect();
         readings.sort_by_key(|&(time_us, _)| time_us);
         SlotClock { readings }
     }
