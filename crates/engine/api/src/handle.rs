@@ -37,6 +37,8 @@ pub struct ApiOptions {
     pub get_public_keys: Box<dyn Fn() -> PublicKeys + Send + Sync>,
     /// Returns the reading of the run's clock. It is called only after the node has published a status.
     pub get_time: Box<dyn Fn() -> Nanos + Send + Sync>,
+    /// Returns how far the node's clock is ahead of the run's clock at the given reading of the latter.
+    pub get_clock_offset: Box<dyn Fn(Nanos) -> Nanos + Send + Sync>,
     /// Returns false if the run may have gone on without this node's host.
     pub is_time_current: Box<dyn Fn() -> bool + Send + Sync>,
     /// Queues a client's input for the node without blocking. Returns false if the queue is full.
@@ -58,11 +60,10 @@ pub struct Counters {
     pub(crate) rejected_connections: Counter,
 }
 
-/// The node's latest status and the slot of its clock.
+/// The node's latest status.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Progress {
     pub status: Status,
-    pub current_slot: Slot,
     /// Whether the node has published a status, and so has the run's clock.
     pub is_started: bool,
 }
@@ -99,6 +100,15 @@ impl Shared {
         *self.progress.borrow()
     }
 
+    /// Returns the run's time and the slot of the node's clock at that time. Both are 0 until the node has started.
+    pub fn read_clock(&self) -> (Nanos, Slot) {
+        if !self.get_progress().is_started {
+            return (0, Slot::GENESIS);
+        }
+        let time = (self.options.get_time)();
+        (time, self.options.config.get_slot_at(time + (self.options.get_clock_offset)(time)))
+    }
+
     pub fn get_slot_duration(&self) -> Duration {
         Duration::from_nanos(self.options.config.timing.slot_duration.unsigned_abs())
     }
@@ -122,11 +132,10 @@ pub struct ApiHandle {
 
 impl ApiHandle {
     /// Makes the records up to `status.saved_slot` visible. Until the first call the node is not caught up.
-    pub fn publish_status(&self, status: Status, current_slot: Slot) {
+    pub fn publish_status(&self, status: Status) {
         self.shared.ledger.lock().update_status(status);
         self.shared.progress.send_if_modified(|progress| {
-            std::mem::replace(progress, Progress { status, current_slot, is_started: true }).status.saved_slot
-                != status.saved_slot
+            std::mem::replace(progress, Progress { status, is_started: true }).status.saved_slot != status.saved_slot
         });
     }
 

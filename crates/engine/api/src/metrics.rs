@@ -13,12 +13,13 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 ))]
 pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     let (progress, counters) = (shared.get_progress(), &shared.counters);
+    let (_, current_slot) = shared.read_clock();
     let [memory_buffer_count, file_buffer_count] = shared.payloads.buffers.count_buffers();
     let mut registry = Registry::with_prefix("slotsim");
     for (name, help, value) in [
         ("caught_up", "1 unless the node is recovering its chain", i64::from(progress.status.is_caught_up)),
         ("ready", "1 if the node is caught up and has repaired its shards", i64::from(progress.status.is_ready)),
-        ("slot", "The slot of the node's clock", progress.current_slot.0 as i64),
+        ("slot", "The slot of the node's clock", current_slot.0 as i64),
         ("saved_slot", "The highest slot with a durable record", progress.status.saved_slot.0 as i64),
         ("missing_shards", "Shards of proven blocks that await repair", progress.status.missing_shard_count as i64),
         ("buffered_items", "Blocks, payloads and requests in memory", progress.status.buffered_item_count as i64),

@@ -140,13 +140,13 @@ pub(crate) fn create_corruption_error(slot: Slot) -> ApiError {
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = StatusBody)))]
 pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<StatusBody> {
     let progress = shared.get_progress();
+    let (time, current_slot) = shared.read_clock();
     Json(StatusBody {
         is_caught_up: progress.status.is_caught_up,
         ready: progress.status.is_ready,
-        slot: progress.current_slot.0,
-        run_time_ms: (progress.is_started.then(&shared.options.get_time))
-            .filter(|&time| time >= shared.options.config.get_slot_start(Slot(1)) && (shared.options.is_time_current)())
-            .map(|time| (time / MILLISECOND) as u64),
+        slot: current_slot.0,
+        run_time_ms: (time >= shared.options.config.get_slot_start(Slot(1)) && (shared.options.is_time_current)())
+            .then_some((time / MILLISECOND) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
     })
@@ -248,6 +248,7 @@ mod tests {
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(|| unreachable!()),
             get_time: Box::new(|| 0),
+            get_clock_offset: Box::new(|_| 0),
             is_time_current: Box::new(|| true),
             submit_input: Box::new(|_| false),
             wake_node: Box::new(|| {}),

@@ -75,6 +75,7 @@ impl TestNode {
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(move || public_keys.clone()),
             get_time: Box::new(|| 7_500_000_000),
+            get_clock_offset: Box::new(|_| -SECOND),
             is_time_current: Box::new(|| true),
             submit_input: Box::new(move |input| sender.send(input).is_ok()),
             wake_node: Box::new(|| {}),
@@ -86,10 +87,7 @@ impl TestNode {
 
     /// `is_ready` stays false, because no route may wait for repair.
     fn publish_status(&self, is_caught_up: bool, saved_slot: u64) {
-        self.api.publish_status(
-            Status { is_caught_up, saved_slot: Slot(saved_slot), ..Status::default() },
-            Slot(saved_slot + 1),
-        );
+        self.api.publish_status(Status { is_caught_up, saved_slot: Slot(saved_slot), ..Status::default() });
     }
 
     /// Uses HTTP/1.0, whose responses are not chunked and end with the connection.
@@ -229,11 +227,33 @@ fn serves_only_saved_records_and_answers_not_ready_while_recovering() {
 
 #[test]
 fn run_time_is_null_before_slot_1_of_the_run_whatever_the_clock_of_the_node() {
-    for (time, node_slot, expected) in [(7 * SECOND, 0, json!(7000)), (SECOND, 5, Value::Null)] {
-        let node = TestNode::start_with(NodeId(0), |options| options.get_time = Box::new(move || time));
+    for (time, clock_offset, expected) in [(7 * SECOND, -7 * SECOND, json!(7000)), (SECOND, 5 * SECOND, Value::Null)] {
+        let node = TestNode::start_with(NodeId(0), |options| {
+            options.get_time = Box::new(move || time);
+            options.get_clock_offset = Box::new(move |_| clock_offset);
+        });
         assert_eq!(node.get_json("/v1/status").1["run_time_ms"], Value::Null);
-        node.api.publish_status(Status::default(), Slot(node_slot));
+        node.api.publish_status(Status::default());
         assert_eq!(node.get_json("/v1/status").1["run_time_ms"], expected);
+    }
+}
+
+#[test]
+fn slot_follows_the_clock_of_the_node_without_a_new_status() {
+    use std::sync::atomic::{AtomicI64, Ordering};
+    let time = Arc::new(AtomicI64::new(3 * SECOND));
+    let node = TestNode::start_with(NodeId(0), |options| {
+        let time = time.clone();
+        options.get_time = Box::new(move || time.load(Ordering::SeqCst));
+        options.get_clock_offset = Box::new(|time| if time < 12 * SECOND { 0 } else { 60 * SECOND });
+    });
+    assert_eq!(node.get_json("/v1/status").1["slot"], 0);
+    node.publish_status(true, 1);
+    for (seconds, expected_slot) in [(3, 2), (6, 5), (12, 60)] {
+        time.store(seconds * SECOND, Ordering::SeqCst);
+        assert_eq!(node.get_json("/v1/status").1["slot"], expected_slot);
+        let metrics = std::io::read_to_string(node.send_request("GET", "/metrics", "", "")).unwrap();
+        assert!(metrics.contains(&format!("\nslotsim_slot {expected_slot}\n")), "{metrics}");
     }
 }
 

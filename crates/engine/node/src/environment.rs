@@ -76,6 +76,12 @@ impl Environment {
         self.clock_skew + self.get_local_faults(time).clock_offset
     }
 
+    /// Returns [`Self::get_clock_offset`] as a function for other threads. It has no cache, and sees later fault commands.
+    pub fn create_clock_offset_reader(&self) -> impl Fn(Nanos) -> Nanos + Send + Sync + use<> {
+        let (schedule, node, clock_skew) = (self.shared_schedule.clone(), self.node, self.clock_skew);
+        move |time| clock_skew + schedule.load().get_local_faults(node, time).clock_offset
+    }
+
     /// Returns the first time within two slots after `time` at which the node's clock steps.
     pub fn find_clock_step(&self, time: Nanos) -> Option<Nanos> {
         let get_offset = |time| self.schedule.get_local_faults(self.node, time).clock_offset;

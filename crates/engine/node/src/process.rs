@@ -67,6 +67,7 @@ impl Process {
             spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
             get_time: Box::new(move || api_clock.get_time()),
+            get_clock_offset: Box::new(environment.create_clock_offset_reader()),
             is_time_current: Box::new(move || leased_clock.is_current()),
             submit_input: Box::new(move |input| {
                 input_sender.try_send(input).inspect(|()| api_notifier.set_readable()).is_ok()

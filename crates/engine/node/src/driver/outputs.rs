@@ -130,17 +130,16 @@ impl Driver<'_> {
             self.is_caught_up = true;
             self.log_measurement(Measurement::CaughtUp { node: self.process.id, saved_slot: status.saved_slot });
         }
-        let (now, process) = (self.get_time(), &mut *self.process);
+        let process = &mut *self.process;
         process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
         if mem::take(&mut self.has_handled_input) {
             if let Some((snapshot, pool)) = self.node.get_saved_state().zip(self.node.get_transfer_pool()) {
                 process.api.publish_transfer_pool(pool);
                 process.api.publish_saved_state(snapshot);
             }
-            let slot = process.config.get_slot_at(now + process.environment.get_clock_offset(now));
             let mut status = self.node.get_status();
             status.is_ready &= self.store.is_custody_verified();
-            process.api.publish_status(status, slot);
+            process.api.publish_status(status);
             self.published_status = status;
             self.retrievals.drain(..).for_each(|(id, payload)| process.api.complete_retrieval(id, payload));
         }

@@ -338,3 +338,18 @@ fn second_loss_of_a_shard_is_reported_only_once_the_node_knows_of_its_repair() {
         assert_eq!(read_damage(driver), [slotsim_store::Damage::Shard(payload)]);
     });
 }
+
+#[test]
+fn clock_offset_of_the_api_equals_that_of_the_node_also_after_a_fault_command() {
+    use slotsim_scenario::{FaultChange, FaultCommand, FaultKind};
+    run_validator(tempfile::tempdir().unwrap().path(), 9, Vec::new(), |driver| {
+        let Process { environment, config, .. } = &mut *driver.process;
+        let get_clock_offset = environment.create_clock_offset_reader();
+        let times = [4, 5, 7].map(|slot| config.get_slot_start(Slot(slot)));
+        let command = FaultCommand { time: times[2], change: FaultChange::End(FaultKind::ClockOffset) };
+        environment.apply_fault_commands(&[command]).unwrap();
+        let offsets = times.map(get_clock_offset);
+        assert_eq!(offsets, times.map(|time| environment.get_clock_offset(time)));
+        assert_eq!(offsets.map(|offset| offset - offsets[0]), [0, 60 * SECOND, 0]);
+    });
+}
