@@ -1,13 +1,14 @@
 //! A backlog on a slow downlink drains, although it is longer than the request timeout of gossip.
 
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_virtual::{RunOptions, run_in_memory};
+use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
-/// Three of the ten validators have links that carry 4.5 payloads a slot.
-fn assert_backlog_drains(gossip: &str) {
+/// Runs ten validators without faults. `slow_percent` of them have links of `slow_rate`.
+fn run_with_slow_links(gossip: &str, seed: u64, slow_percent: u32, slow_rate: &str) -> RunOutcome {
+    let fast_percent = 100 - slow_percent;
     let text = format!(
         r#"
-        seed = 1
+        seed = {seed}
         slots = 150
         validators.count = 10
         builders.count = 2
@@ -15,13 +16,18 @@ fn assert_backlog_drains(gossip: &str) {
         prover.cost = "2%"
         network.gossip = "{gossip}"
         network.classes = [
-            {{ name = "home", share = "30%", uplink = "6Mbit/s", downlink = "6Mbit/s", access_latency = "10ms" }},
-            {{ name = "hosted", share = "70%", uplink = "1Gbit/s", downlink = "1Gbit/s", access_latency = "1ms" }},
+            {{ name = "home", share = "{slow_percent}%", uplink = "{slow_rate}", downlink = "{slow_rate}", access_latency = "10ms" }},
+            {{ name = "hosted", share = "{fast_percent}%", uplink = "1Gbit/s", downlink = "1Gbit/s", access_latency = "1ms" }},
         ]
         "#
     );
     let scenario = Scenario::parse("test", &text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
-    let run = run_in_memory(&scenario.unwrap(), RunOptions::default()).unwrap();
+    run_in_memory(&scenario.unwrap(), RunOptions::default()).unwrap()
+}
+
+/// Three of the ten validators have links that carry 4.5 payloads a slot.
+fn assert_backlog_drains(gossip: &str) {
+    let run = run_with_slow_links(gossip, 1, 30, "6Mbit/s");
     // With a permanent backlog, at most nine validators are timely in any later slot.
     let timely_counts: Vec<u32> = run.rows[130..].iter().map(|row| row.timely_count).collect();
     assert!(timely_counts.contains(&10), "timely_count in the last 20 slots: {timely_counts:?}");
@@ -36,4 +42,28 @@ fn backlog_drains_under_segmented_gossip() {
 #[test]
 fn backlog_drains_under_announced_gossip() {
     assert_backlog_drains("announced");
+}
+
+#[test]
+fn backlog_of_announced_pushes_keeps_payloads_available() {
+    for seed in 1..=3 {
+        let run = run_with_slow_links("announced", seed, 60, "4Mbit/s");
+        assert_eq!(run.summary.promises.availability.violation_count, 0, "seed {seed}");
+    }
+}
+
+/// An open bug: see `journal/bug-pushed-backlog-starts-no-backoff.md`.
+#[test]
+#[should_panic(expected = "links were overloaded")]
+fn payloads_stay_available_on_links_near_the_payload_rate() {
+    let violations = run_with_slow_links("announced", 16, 60, "3Mbit/s").summary.promises.availability.violations;
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
+/// An open bug: see `journal/bug-pushed-backlog-starts-no-backoff.md`.
+#[test]
+#[should_panic(expected = "links were overloaded")]
+fn payloads_stay_available_with_a_slow_majority_under_segmented_gossip() {
+    let violations = run_with_slow_links("segmented", 20, 60, "4Mbit/s").summary.promises.availability.violations;
+    assert!(violations.is_empty(), "{violations:?}");
 }

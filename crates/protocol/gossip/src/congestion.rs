@@ -8,6 +8,12 @@ use slotsim_types::{Config, Context, Nanos, Slot};
 /// The backoff ends this many slots after the latest duplicate that indicated a backlog.
 const BACKOFF_SLOT_COUNT: Nanos = 3;
 
+/// A busy period of this many slots indicates saturation. Late releases in consecutive slots cause shorter ones.
+const SATURATION_SLOT_COUNT: Nanos = 3;
+
+/// For this many slots after saturation, a busy period of one slot suffices, because the backlog recurs when the backoff ends.
+const RECURRENCE_SLOT_COUNT: Nanos = 32;
+
 /// Counts the duplicates of one payload that arrive at least half a slot after its first chunk.
 #[derive(Default)]
 pub(crate) struct LateDuplicates {
@@ -30,6 +36,44 @@ impl LateDuplicates {
     }
 }
 
+/// The latest interval in which chunks arrived at most 1/6 of a slot apart, or 1/4 after recent saturation.
+/// A downlink with a backlog is never idle.
+#[derive(Default)]
+pub(crate) struct BusyPeriod {
+    started_at: Nanos,
+    last_received_at: Nanos,
+    last_saturated_at: Option<Nanos>,
+}
+
+impl BusyPeriod {
+    #[inline]
+    pub fn record_chunk(&mut self, context: &Context, received_at: Nanos) {
+        let max_gap = context.config.timing.slot_duration / if self.has_recent_saturation(context) { 4 } else { 6 };
+        // The difference is negative after the clock has stepped back.
+        if received_at.abs_diff(self.last_received_at) > max_gap as u64 {
+            self.started_at = received_at;
+        }
+        self.last_received_at = received_at;
+    }
+
+    fn has_recent_saturation(&self, context: &Context) -> bool {
+        let duration = RECURRENCE_SLOT_COUNT * context.config.timing.slot_duration;
+        self.last_saturated_at.is_some_and(|saturated_at| !context.has_timed_out(saturated_at, duration))
+    }
+
+    /// Returns whether the period that includes this duplicate is long enough to indicate a saturated downlink.
+    pub fn record_duplicate(&mut self, context: &Context, received_at: Nanos) -> bool {
+        self.record_chunk(context, received_at);
+        let slot_duration = context.config.timing.slot_duration;
+        let min_slot_count = if self.has_recent_saturation(context) { 1 } else { SATURATION_SLOT_COUNT };
+        let is_saturated = received_at.saturating_sub(self.started_at) >= min_slot_count * slot_duration;
+        if is_saturated {
+            self.last_saturated_at = Some(context.now);
+        }
+        is_saturated
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Backoff {
     started_at: Option<Nanos>,
@@ -38,15 +82,16 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
+    pub fn restart(&mut self, now: Nanos) {
+        self.started_at = Some(now);
+    }
+
     /// Records that the payload of `slot` indicated a backlog, and returns whether that starts or extends the backoff.
     /// It takes two payloads to start it, because a short delay has the same effect on one.
     pub fn record_backlog(&mut self, context: &Context, slot: Slot) -> bool {
         let is_persistent =
             self.is_active(context) || (self.has_recent_backlog(slot) && self.backlog_slot != Some(slot));
         self.backlog_slot = Some(slot);
-        if is_persistent {
-            self.started_at = Some(context.now);
-        }
         is_persistent
     }
 

@@ -3,7 +3,7 @@
 use crate::{
     Completion, Topic,
     assembly::Assembly,
-    congestion::{Backoff, LateDuplicates},
+    congestion::{Backoff, BusyPeriod, LateDuplicates},
 };
 use slotsim_types::{Context, Event, Fragment, GossipMessage, GossipTimer, Nanos, NodeId, Payload, PayloadId, Slot};
 
@@ -80,6 +80,7 @@ pub(crate) struct Router<S: Strategy> {
     entries: Vec<Entry<S::State>>,
     pruned_below: Slot,
     backoff: Backoff,
+    busy_period: BusyPeriod,
     topic: Topic,
     strategy: S,
 }
@@ -90,6 +91,7 @@ impl<S: Strategy> Router<S> {
             entries: Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
             pruned_below: Slot::GENESIS,
             backoff: Backoff::default(),
+            busy_period: BusyPeriod::default(),
             topic,
             strategy,
         }
@@ -158,17 +160,16 @@ impl<S: Strategy> Router<S> {
                     let byte_count = context.config.get_chunk_length(chunk.payload.length, chunk.index);
                     entry.unreported_duplicate_bytes = entry.unreported_duplicate_bytes.saturating_add(byte_count);
                     self.strategy.handle_chunk(context, entry, from, chunk.index, false);
+                    entry.builder?;
+                    let chunk_count = entry.assembly.chunk_count;
+                    let is_saturated = self.busy_period.record_duplicate(context, received_at);
                     // A late release or a slow relay also causes late duplicates, so the first evidence must be responses.
-                    if entry.builder.is_some()
-                        && (self.backoff.has_recent_backlog(chunk.payload.slot)
-                            || self.strategy.was_requested(entry, from, chunk.index))
-                        && entry.late_duplicates.record_duplicate(
-                            context.config,
-                            received_at,
-                            entry.assembly.chunk_count,
-                        )
-                        && self.backoff.record_backlog(context, chunk.payload.slot)
-                    {
+                    let has_backlog = (self.backoff.has_recent_backlog(chunk.payload.slot)
+                        || self.strategy.was_requested(entry, from, chunk.index))
+                        && entry.late_duplicates.record_duplicate(context.config, received_at, chunk_count)
+                        && self.backoff.record_backlog(context, chunk.payload.slot);
+                    if is_saturated || has_backlog {
+                        self.backoff.restart(context.now);
                         self.entries.iter_mut().for_each(|entry| entry.is_congested = true);
                     }
                     return None;
@@ -180,6 +181,7 @@ impl<S: Strategy> Router<S> {
         };
         let entry = &mut self.entries[entry_index];
         entry.assembly.insert_chunk(chunk.index, chunk.data);
+        self.busy_period.record_chunk(context, received_at);
         entry.late_duplicates.record_new_chunk(received_at);
         entry.last_received_at = entry.last_received_at.max(received_at);
         self.strategy.handle_chunk(context, entry, from, chunk.index, true);

@@ -247,11 +247,18 @@ fn publisher_floods_as_many_peers_as_its_uplink_serves_in_a_heartbeat() {
     }
 }
 
-/// Calls [`receive_duplicate_responses`] for slots 4 and 5.
+/// Lets the payload of slot 4 indicate a backlog. Then delivers the payload of slot 5, and its first `chunk_count` chunks
+/// again, without a request, after `delay_percent` of a slot.
 fn receive_duplicates(fixture: &mut Fixture, delay_percent: Nanos, chunk_count: usize) {
-    for slot in [4, 5] {
-        receive_duplicate_responses(fixture, slot, delay_percent, chunk_count);
-    }
+    receive_duplicate_responses(fixture, 4, 50, 4);
+    fixture.now = fixture.config.get_slot_start(Slot(5));
+    let mut payload = fixture.build_payload(5, 200_000);
+    fixture.expect_payload(payload.id);
+    fixture.receive_chunks(BUILDER, &payload);
+    fixture.now += fixture.config.timing.slot_duration * delay_percent / 100;
+    payload.chunks.truncate(chunk_count);
+    fixture.receive_chunks(PEER, &payload);
+    fixture.outputs.clear();
 }
 
 /// Lets requests for the payload of `slot` time out, and delivers it. After `delay_percent` of a slot, the peers that were
@@ -323,6 +330,51 @@ fn late_duplicates_that_were_not_requested_start_no_backoff() {
     }
 }
 
+/// Pushes the only chunk of the payload of `slot` at the start of that slot, and `duplicate_count` more times at
+/// intervals of `gap_percent` of a slot.
+fn receive_busy_period(fixture: &mut Fixture, slot: u64, gap_percent: Nanos, duplicate_count: usize) {
+    fixture.now = fixture.config.get_slot_start(Slot(slot));
+    let payload = fixture.build_payload(slot, 1000);
+    fixture.expect_payload(payload.id);
+    fixture.receive_chunks(BUILDER, &payload);
+    for _ in 0..duplicate_count {
+        fixture.now += fixture.config.timing.slot_duration * gap_percent / 100;
+        fixture.receive_chunks(PEER, &payload);
+    }
+    fixture.outputs.clear();
+}
+
+#[test]
+fn busy_period_of_three_slots_starts_backoff() {
+    for mode in [GossipMode::Segmented, GossipMode::Announced] {
+        for (gap_percent, duplicate_count, has_retries) in [(16, 19, false), (16, 18, true), (17, 19, true)] {
+            let mut fixture = Fixture::new(mode);
+            receive_busy_period(&mut fixture, 5, gap_percent, duplicate_count);
+            let request_count = count_unanswered_requests(&mut fixture, 9);
+            assert!(
+                if has_retries { request_count > 1 } else { request_count == 1 },
+                "{mode:?}, {duplicate_count} duplicates {gap_percent}% apart: {request_count} requests"
+            );
+        }
+    }
+}
+
+#[test]
+fn busy_period_of_one_slot_starts_backoff_within_32_slots_of_saturation() {
+    for mode in [GossipMode::Segmented, GossipMode::Announced] {
+        for (slot, duplicate_count, has_retries) in [(38, 4, false), (38, 3, true), (40, 4, true)] {
+            let mut fixture = Fixture::new(mode);
+            receive_busy_period(&mut fixture, 5, 16, 19);
+            receive_busy_period(&mut fixture, slot, 25, duplicate_count);
+            let request_count = count_unanswered_requests(&mut fixture, slot + 2);
+            assert!(
+                if has_retries { request_count > 1 } else { request_count == 1 },
+                "{mode:?}, {duplicate_count} duplicates in slot {slot}: {request_count} requests"
+            );
+        }
+    }
+}
+
 #[test]
 fn late_duplicates_of_one_payload_start_no_backoff() {
     for mode in [GossipMode::Segmented, GossipMode::Announced] {
@@ -330,6 +382,22 @@ fn late_duplicates_of_one_payload_start_no_backoff() {
         receive_duplicate_responses(&mut fixture, 5, 50, 4);
         let request_count = count_unanswered_requests(&mut fixture, 6);
         assert!(request_count > 1, "{mode:?}: {request_count} requests in slot 6");
+    }
+}
+
+#[test]
+fn first_evidence_of_a_backlog_is_a_copy_of_late_responses() {
+    for mode in [GossipMode::Segmented, GossipMode::Announced] {
+        for (delay_percent, chunk_count, has_retries) in [(50, 4, false), (49, 4, true), (50, 3, true)] {
+            let mut fixture = Fixture::new(mode);
+            receive_duplicate_responses(&mut fixture, 4, delay_percent, chunk_count);
+            receive_duplicate_responses(&mut fixture, 5, 50, 4);
+            let request_count = count_unanswered_requests(&mut fixture, 6);
+            assert!(
+                if has_retries { request_count > 1 } else { request_count == 1 },
+                "{mode:?}, {chunk_count} responses after {delay_percent}%: {request_count} requests"
+            );
+        }
     }
 }
 
