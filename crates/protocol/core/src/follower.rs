@@ -10,8 +10,8 @@ use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
 use slotsim_spec::recovery;
 use slotsim_types::{
-    Announcement, Context, Event, Input, Message, Nanos, NodeId, ReadPurpose, ReadResult, Slot, StatementKind, Status,
-    StoredState, Timer,
+    Announcement, Context, Event, Input, Message, Nanos, NodeId, Output, Read, ReadPurpose, ReadResult, Slot,
+    StatementKind, Status, StoredState, Timer,
 };
 use std::sync::Arc;
 
@@ -64,6 +64,18 @@ impl Follower {
             gossip.start(context);
         }
         self.schedule_next_deadline(context);
+    }
+
+    /// C1, C5: reads the snapshot block of the restored tip's interval unless the node knows its certificate, so that
+    /// a validator resumes C2 and C3, and a builder keeps the pre-state when its replay reaches that block. Without
+    /// retention a missed snapshot delays no deletion and does not affect readiness.
+    pub fn read_open_snapshot_block(&self, context: &mut Context) {
+        let interval = context.config.get_snapshot_interval();
+        let first_slot = Slot(self.chain.get_tip_slot().0 / interval * interval);
+        if context.config.custody_retention_slots.is_some() && self.certified_snapshot_slot < first_slot {
+            let read = Read::Chain { after_slot: first_slot - 1, limit: 1 };
+            context.outputs.push(Output::Read { purpose: ReadPurpose::SnapshotBlock, read });
+        }
     }
 
     fn compute_restart_slot(&self, context: &Context) -> Slot {
@@ -226,6 +238,10 @@ impl Follower {
             Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
             Input::PayloadRequested(payload) => self.payloads.retrieve(context, payload, Requester::Client, &[]),
             Input::PayloadRequestCancelled(payload) => self.payloads.cancel_client_request(&payload),
+            Input::ReadCompleted { purpose: ReadPurpose::SnapshotBlock, result: ReadResult::Chain(Some(segment)) } => {
+                let block = segment.blocks.into_iter().find(|block| context.config.is_snapshot_block(block));
+                self.chain.restore_snapshot_block(block)
+            }
             Input::ReadCompleted { purpose: ReadPurpose::Serve(peer), result } => match result {
                 ReadResult::Chain(Some(segment)) => context.send(peer, Message::SyncResponse(Arc::new(segment))),
                 ReadResult::Shard(Some(shard)) => context.send(peer, Message::Shard(shard)),

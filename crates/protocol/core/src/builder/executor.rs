@@ -295,7 +295,8 @@ impl Executor {
         let offset = u64::from(context.node.0) * SNAPSHOT_INTERVAL_SLOTS / u64::from(context.config.builder_count);
         let get_interval = |snapshot: &Snapshot| (snapshot.slot.0 + offset) / SNAPSHOT_INTERVAL_SLOTS;
         if self.saved.as_ref().map(get_interval) != Some(get_interval(&snapshot)) {
-            context.outputs.push(Output::WriteSnapshot(snapshot.clone()));
+            let stored = self.snapshot_server.select_stored_state(context.config, &snapshot);
+            context.outputs.push(Output::WriteSnapshot(stored));
         }
         self.saved = Some(snapshot);
     }

@@ -131,6 +131,7 @@ impl Node for Builder {
             }
             Input::Start(stored) => {
                 follower.start(context, stored.as_deref());
+                follower.read_open_snapshot_block(context);
                 self.executor.start(context, follower, stored.and_then(|stored| stored.snapshot));
                 self.bidder.handle_timer(context);
             }

@@ -48,6 +48,14 @@ impl SnapshotServer {
         self.open_snapshots.push(snapshot);
     }
 
+    /// Returns the state to write to the disk for `saved`. With retention, that is an open snapshot at most two download
+    /// windows before `saved`, if there is one, because the replay after a restart yields only later states.
+    pub fn select_stored_state(&self, config: &Config, saved: &Snapshot) -> Snapshot {
+        let slots = saved.slot - 2 * config.get_snapshot_window()..=saved.slot;
+        let open = self.open_snapshots.iter().find(|open| slots.contains(&open.slot));
+        open.filter(|_| config.custody_retention_slots.is_some()).unwrap_or(saved).clone()
+    }
+
     pub fn serve_validator(&mut self, context: &mut Context, validator: NodeId, root: &Digest, page_index: u32) {
         let page_count = self.sent_page_counts.entry(validator).or_default();
         if let Some(snapshot) = self.open_snapshots.iter().find(|snapshot| snapshot.state.get_root() == *root)

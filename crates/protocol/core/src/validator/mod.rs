@@ -264,10 +264,6 @@ impl Node for Validator {
                 purpose: ReadPurpose::ServePart { peer, part_index },
                 result: ReadResult::Shard(Some(shard)),
             } => snapshots::send_shard_part(context, peer, &shard, part_index),
-            Input::ReadCompleted { purpose: ReadPurpose::SnapshotBlock, result: ReadResult::Chain(Some(segment)) } => {
-                let block = segment.blocks.into_iter().find(|block| context.config.is_snapshot_block(block));
-                self.follower.chain.restore_snapshot_block(block)
-            }
             Input::ShardLost(id) if self.snapshots.is_snapshot(&id) => self.snapshots.forget_shard(&id),
             Input::ShardLost(payload) => self.custody.repair.add_missing_shard(payload),
             Input::ShardFound(payload) => self.custody.repair.remove_missing_shard(context, &payload),

@@ -66,7 +66,7 @@ impl SnapshotCustodian {
         (self.latest_certificate, self.stored_certificate) = (stored.certificate.clone(), stored.certificate.clone());
         follower.certified_snapshot_slot = stored.get_certified_slot();
         follower.payloads.set_snapshots(context, self.get_certified_snapshot().as_slice());
-        read_open_snapshot_block(context, follower);
+        follower.read_open_snapshot_block(context);
         self.query = Some(CertificateQuery::default());
         self.advance_query(context, follower);
     }
@@ -337,17 +337,6 @@ impl SnapshotCustodian {
         for validator in context.config.iter_validators() {
             context.send(validator, Message::SnapshotCertificate(self.latest_certificate.clone()));
         }
-    }
-}
-
-/// C5: reads the snapshot block of the restored tip's interval if the disk has no certificate of it, so that the
-/// validator resumes C2 and C3. Without retention a missed snapshot delays no deletion and does not affect readiness.
-fn read_open_snapshot_block(context: &mut Context, follower: &Follower) {
-    let interval = context.config.get_snapshot_interval();
-    let first_slot = Slot(follower.chain.get_tip_slot().0 / interval * interval);
-    if context.config.custody_retention_slots.is_some() && follower.certified_snapshot_slot < first_slot {
-        let read = Read::Chain { after_slot: first_slot - 1, limit: 1 };
-        context.outputs.push(Output::Read { purpose: ReadPurpose::SnapshotBlock, read });
     }
 }
 

@@ -226,6 +226,55 @@ fn restarted_validators_certify_the_open_snapshot() {
     }
 }
 
+/// Restarts all builders, alone and with all validators, in each of the first slots after `snapshot_slot`.
+fn assert_certification_survives_restarts(config: Config, snapshot_slot: u64) {
+    for first_node in [config.validator_count, 0] {
+        for restart_slot in snapshot_slot + 1..snapshot_slot + 5 {
+            let mut cluster = create_configured_cluster(config.clone());
+            cluster.run_until_slot(restart_slot);
+            for node in (first_node..config.validator_count + config.builder_count).map(NodeId) {
+                cluster.crash_node(node);
+                cluster.restart_node(node);
+            }
+            cluster.run_until_slot(snapshot_slot + 18);
+            let certified_slot = get_certified_slot(&cluster, 0);
+            assert_eq!(certified_slot, snapshot_slot, "restart of the nodes from {first_node} in slot {restart_slot}");
+        }
+    }
+}
+
+#[test]
+fn restarted_builders_serve_the_open_snapshot() {
+    // The replay passes slot 16, and a builder has stored the state of slot 64.
+    for (builder_count, snapshot_slot) in [(1, 16), (1, 64), (3, 16), (3, 64)] {
+        assert_certification_survives_restarts(create_config(7, builder_count), snapshot_slot);
+    }
+}
+
+#[test]
+fn state_stored_during_downloads_restores_the_open_snapshot() {
+    // K is 21, and the builder stores a state in slot 64.
+    assert_certification_survives_restarts(Config { custody_retention_slots: Some(42), ..create_config(7, 1) }, 63);
+}
+
+/// Expected failure: see `journal/bug-builder-restart-forgets-open-snapshot.md`.
+#[test]
+#[should_panic(expected = "the snapshot of slot 60 has no certificate")]
+fn restarted_builder_serves_a_snapshot_whose_downloads_are_late() {
+    // K is 30, the download window is one slot, and the builder with the latest stored state has that of slot 64.
+    let mut cluster = create_configured_cluster(Config { custody_retention_slots: Some(60), ..create_config(4, 4) });
+    cluster.run_until_slot(59);
+    drop_messages(&mut cluster, |_, _, _, message| matches!(message, Message::Snapshot(_)));
+    cluster.run_until_slot(65);
+    for builder in (4..8).map(NodeId) {
+        cluster.crash_node(builder);
+        cluster.restart_node(builder);
+    }
+    drop_messages(&mut cluster, |_, _, _, _| false);
+    cluster.run_until_slot(89);
+    assert_eq!(get_certified_slot(&cluster, 0), 60, "the snapshot of slot 60 has no certificate");
+}
+
 #[test]
 fn validator_that_gets_no_certificate_is_not_ready() {
     // No payload has expired, so only the unknown certificate keeps the validator from being ready.
