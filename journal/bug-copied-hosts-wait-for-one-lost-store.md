@@ -18,4 +18,4 @@ on, and for a failover or `slotsim fault`, every copy counts as before.
 **Cost.** `state.json` has one more field, which is optional.
 
 **Limits.** A copy still counts between its node's start and `ready`, because its host does not learn whether the coordinator found it old. A host that loses a store
-in that interval can wait. For the wall clock, see `bug-wall-clock-copies-wait-for-one-lost-store.md`.
+in that interval can wait. For the wall clock, see `bug-wall-clock-copies-wait-for-one-lost-store.md`, and for `resume`, `bug-resumed-copies-wait-for-one-lost-store.md`.

@@ -13,8 +13,6 @@ or a fault damages it, and when a later start finds a loss.
 
 **Test.** `host_with_one_lost_store_joins_complete_copies_on_the_wall_clock` fails without the fix.
 
-**Cost.** Nothing checks the age of a copy on the wall clock, so an old copy of a whole host directory counts as complete too. Such copies and lost stores that are a
-quorum together can save another chain, as in 0.4.0. Since 18d7a0ae the host with the lost store had waited, but only if it started after the copies.
-`quorum_of_old_copies_waits_on_the_wall_clock` shows the missing check and is expected to fail.
+**Cost.** This fix checked no copy's age, so an old copy and lost stores could save another chain. `bug-old-copy-and-empty-host-fork.md` adds the check.
 
 **Limits.** A copy whose host restarts a second time before the node is `ready` can count as lost again.

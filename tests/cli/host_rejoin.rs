@@ -35,6 +35,14 @@ fn kill_hosts(workspace: &Workspace, hosts: impl IntoIterator<Item = Process>) {
     wait_until("the nodes have ended", || (1..5).all(|index| workspace.fetch_json(index, "/v1/status").is_none()));
 }
 
+/// Kills `hosts`, and waits for the end of every node.
+fn kill_all_hosts(workspace: &Workspace, hosts: [Process; 5]) {
+    wait_until("endpoints.json has every pid", || workspace.read_endpoints().iter().all(|it| it.pid.is_some()));
+    let pids = Vec::from_iter(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
+    kill_hosts(workspace, hosts);
+    wait_until("every node has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
+}
+
 fn spawn_host_in(workspace: &Workspace, index: usize, directory: &str) -> Process {
     let arguments = format!("host out/bundle.json --index {index} --directory {directory}");
     spawn_logged(workspace, &arguments, &format!("host-{index}.txt"))
@@ -224,10 +232,7 @@ fn hosts_restart_from_complete_copies_beside_one_lost_store() {
     let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock paced"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
     let records = read_records(&workspace);
-    wait_until("endpoints.json has every pid", || workspace.read_endpoints().iter().all(|it| it.pid.is_some()));
-    let pids = Vec::from_iter(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
-    kill_hosts(&workspace, hosts);
-    wait_until("every node has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
+    kill_all_hosts(&workspace, hosts);
     copy_directory(&workspace, "disks", "moved");
     fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
 
@@ -252,10 +257,7 @@ fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
     let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
     let records = read_records(&workspace);
-    wait_until("endpoints.json has every pid", || workspace.read_endpoints().iter().all(|it| it.pid.is_some()));
-    let pids = Vec::from_iter(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
-    kill_hosts(&workspace, hosts);
-    wait_until("every node has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
+    kill_all_hosts(&workspace, hosts);
     copy_directory(&workspace, "disks", "moved");
     fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
 
@@ -269,6 +271,69 @@ fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
         host
     });
     assert_records_are_served(&workspace, &records);
+}
+
+/// Hosts 0, 2 and 3 have four of the seven validators, and host 1 has two.
+#[test]
+fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
+    let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
+    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 1));
+    workspace.wait_for_saved_slot(0, copy_host_directories(&workspace, &hosts) + 4);
+    kill_all_hosts(&workspace, hosts);
+
+    let _old_hosts = [0, 2, 3].map(|index| spawn_host_in(&workspace, index, "old"));
+    wait_until("the copies have started", || {
+        [0, 2, 3, 5].iter().all(|&index| workspace.fetch_json(index, "/v1/status").is_some())
+    });
+    let _empty_host = spawn_host_in(&workspace, 1, "unmounted");
+    wait_until("host 1 is refused", || {
+        assert!(!workspace.get_path("unmounted").exists(), "host 1 has joined");
+        fs::read_to_string(workspace.get_path("host-1.txt")).unwrap().contains("a quorum of the validators could lack")
+    });
+}
+
+/// Hosts 0, 2, 3 and 4 have five of the seven validators. Validators 0, 4 and 5 are down, so no copy becomes ready.
+fn assert_host_with_one_lost_store_joins_resumed_copies(clock: &str) {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
+    let records = read_records(&workspace);
+    assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
+    let is_running = |index| workspace.fetch_json(index, "/v1/status").is_some();
+    wait_until("the fault has begun", || ![0, 4, 5].into_iter().any(is_running));
+    run.send_signal(Signal::SIGINT);
+    run.wait_for_output();
+    hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+    copy_directory(&workspace, "disks", "moved");
+
+    let _run = workspace.spawn("resume out");
+    let [host, _hosts @ ..] = [1, 0, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "moved"));
+    let fetch_time = || workspace.fetch_json(1, "/v1/status").and_then(|status| status["run_time_ms"].as_f64());
+    let mut first_time = None;
+    wait_until("the clock runs", || fetch_time().is_some_and(|time| time > *first_time.get_or_insert(time) + 2000.0));
+    kill_process(host);
+    wait_until("validator 1 has ended", || !is_running(1));
+    fs::rename(workspace.get_path("moved/host-1/nodes/validator-1/data"), workspace.get_path("store-1")).unwrap();
+    let _host = spawn_host_in(&workspace, 1, "moved");
+    wait_until("validator 1 has started", || {
+        let log = fs::read_to_string(workspace.get_path("host-1.txt")).unwrap();
+        assert!(!log.contains("could lack data"), "host 1 waits: {log}");
+        is_running(1)
+    });
+    assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
+    assert_records_are_served(&workspace, &records);
+}
+
+#[test]
+fn host_with_one_lost_store_joins_resumed_copies_on_the_protocol_clock() {
+    assert_host_with_one_lost_store_joins_resumed_copies("paced");
+}
+
+#[test]
+fn host_with_one_lost_store_joins_resumed_copies_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    assert_host_with_one_lost_store_joins_resumed_copies("wall --allow-overload");
 }
 
 /// Validators 0, 4 and 5 are down, so that those of hosts 1 to 3 stay unrepaired.

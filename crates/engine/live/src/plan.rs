@@ -328,8 +328,8 @@ pub struct HostState {
     pub unrepaired_nodes: BTreeSet<NodeId>,
     /// The bound in the directory of a process that joins a running protocol clock, until its first epoch starts.
     pub inherited_time_bound: Option<Nanos>,
-    /// The nodes whose stores have all data that the directory shows. They are unrepaired only if they are copies.
-    /// A node is removed at that epoch, or on the wall clock when it is ready or loses data.
+    /// The nodes whose stores have all data that the directory shows, and whose age is checked. They are unrepaired only if
+    /// they are copies. A node is removed at that epoch, when it is ready, or when it loses data.
     pub intact_nodes: BTreeSet<NodeId>,
     /// Until that epoch: the nodes whose stores in that directory lack a flush that the host or the coordinator has seen. The coordinator sets it.
     #[serde(skip)]
@@ -381,7 +381,7 @@ impl HostState {
     }
 
     /// Returns the unrepaired nodes that count against a joining host. An intact copy does not: it cannot become ready
-    /// without a quorum, which may need that host. On the protocol clock the coordinator checks its age.
+    /// without a quorum, which may need that host.
     pub fn iter_incomplete_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.unrepaired_nodes.difference(&self.intact_nodes).copied()
     }

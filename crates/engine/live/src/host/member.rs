@@ -17,13 +17,13 @@ use super::Host;
 use super::agent::AgentEvent;
 use super::directory::HostDirectory;
 use super::interruption::{record_log_ends, record_outages};
-use super::rejoin::{check_rejoin, list_intact_nodes};
+use super::rejoin::{check_rejoin, list_age_checked_nodes, list_intact_nodes};
 use crate::layout::{Durability, write_json};
-use crate::plan::Plan;
+use crate::plan::{HostState, Plan};
 use crate::preflight::{self, DiskRequirement, Preflight};
 use crate::remote::{
     Bundle, ClusterSettings, DataService, EXCLUSION_POLL_INTERVAL, HostReport, PlanClient, poll_exclusion,
-    report_failure, truncate_stored_cuts,
+    report_failure, request_observed_stores, truncate_stored_cuts,
 };
 use crate::setup::parse_scenario;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
@@ -194,10 +194,15 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         write_start_files(&plan)?;
     }
     let nodes = stored_data.iter().flat_map(|data| &data.nodes);
-    let is_clock_running = plan.genesis_unix_nanos.is_some();
+    let checked_nodes = match &stored_data {
+        Some(data) => list_age_checked_nodes(&plan, host_index, &HostState::read(&layout, host_index)?, data, || {
+            request_observed_stores(cluster, host_index).list_current_nodes(data, &earlier_process_ids)
+        }),
+        None => Bitmap::default(),
+    };
     host.state.intact_nodes = list_intact_nodes(
         &host.state,
-        nodes.clone().filter(|data| is_clock_running && !outdated_validators.contains(data.node)),
+        nodes.clone().filter(|data| checked_nodes.contains(data.node) && !outdated_validators.contains(data.node)),
     );
     let report = Arc::new(Mutex::new(HostReport {
         layout: layout.clone(),

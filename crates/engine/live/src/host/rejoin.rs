@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
+use slotsim_clock::ClockMode;
 use slotsim_node::is_store_replaced;
 use slotsim_types::{Bitmap, Config, NodeId, Slot};
 
 use super::directory::HostDirectory;
 use crate::foreign_stores::{StoredBlock, is_store_foreign, read_reference_blocks};
 use crate::layout::Layout;
-use crate::plan::{HostState, Plan};
+use crate::plan::{HostPhase, HostState, Plan};
 use crate::remote::{Bundle, request_reference_blocks, request_unrepaired_nodes};
-use crate::stored_data::NodeData;
+use crate::stored_data::{HostData, NodeData};
 use crate::supervision::check_missing_data;
 
 /// Fails if the host lacks data, and too few of the other validators are known to have theirs. A host that this refuses
@@ -86,6 +87,29 @@ fn list_foreign_validators(
     Ok(nodes.iter().copied().filter(is_foreign).collect())
 }
 
+/// Returns the nodes in `data` that cannot start from an old copy unnoticed. `stored_state` is the state in the host's directory, and
+/// `request_current_nodes` compares the stores with the host's last report to the coordinator.
+pub fn list_age_checked_nodes(
+    plan: &Plan,
+    host_index: usize,
+    stored_state: &HostState,
+    data: &HostData,
+    request_current_nodes: impl FnOnce() -> Bitmap,
+) -> Bitmap {
+    let is_checked = match plan.get_pending_restart() {
+        // `resume` tolerates a copy that is slightly too old, so the copy must also show the stop of the previous attempt.
+        Some(restart) => {
+            plan.is_validation_pending()
+                && !restart.lost_hosts.contains(&host_index)
+                && (stored_state.phase, stored_state.attempt + 1) == (HostPhase::Stopped, plan.attempt)
+        }
+        None if plan.clock == ClockMode::Wall => return request_current_nodes(),
+        // The coordinator checks the age before the host's first epoch.
+        None => plan.genesis_unix_nanos.is_some(),
+    };
+    data.nodes.iter().filter(|_| is_checked).map(|data| data.node).collect()
+}
+
 /// Returns [`HostState::intact_nodes`] for a process that finds `nodes` and `previous_state` in its directory.
 pub fn list_intact_nodes<'a>(
     previous_state: &HostState,
@@ -122,6 +146,25 @@ fn count_missing_data(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::plan::Restart;
+
+    #[test]
+    fn resume_confirms_only_a_copy_from_the_stop_of_the_previous_attempt() {
+        let data = HostData { nodes: vec![NodeData::default()], ..HostData::default() };
+        for (description, phase, attempt, lost_hosts, is_interruption_time_pending, expected) in [
+            ("copy of the stopped host", HostPhase::Stopped, 1, vec![], true, true),
+            ("copy of the running host", HostPhase::Running, 1, vec![], true, false),
+            ("copy from an earlier stop", HostPhase::Stopped, 0, vec![], true, false),
+            ("--lost-hosts", HostPhase::Stopped, 1, vec![0], true, false),
+            ("start after the validation", HostPhase::Stopped, 1, vec![], false, false),
+        ] {
+            let restart = Some(Restart { lost_hosts, is_interruption_time_pending, ..Restart::default() });
+            let plan = Plan { attempt: 2, restart, ..Plan::default() };
+            let state = HostState { phase, attempt, ..HostState::default() };
+            let nodes = list_age_checked_nodes(&plan, 0, &state, &data, Bitmap::default);
+            assert_eq!(nodes.contains(NodeId(0)), expected, "{description}");
+        }
+    }
 
     #[test]
     fn store_is_intact_unless_its_files_or_the_previous_process_show_a_loss() {

@@ -18,6 +18,7 @@ use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, Paylo
 
 use super::bundle::ClusterSettings;
 use super::messages::{CheckerLimit, HostReport, Request};
+use super::observed_stores::StoreObservation;
 use crate::audit::{ShardSearch, Stores};
 use crate::plan::{Plan, PlanVersion};
 use crate::stopwatch::ProcessStopwatch;
@@ -29,6 +30,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct HostContact {
     pub report: HostReport,
+    /// `None` on the protocol clock, and before the first report.
+    pub store_observation: Option<StoreObservation>,
     /// When the host last answered, or else when the coordinator started. Times leave out stops of the coordinator.
     pub answered_at: Duration,
     pub answer_count: u64,
@@ -85,6 +88,7 @@ impl ClusterClient {
         let create_contact = |_| {
             Mutex::new(HostContact {
                 report: HostReport::default(),
+                store_observation: None,
                 answered_at,
                 answer_count: 0,
                 plan_version: PlanVersion::default(),

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
+use slotsim_node::is_store_replaced;
 use slotsim_scenario::Scenario;
 use slotsim_store::read_latest_flush;
 use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos, NodeId, SECOND};
@@ -45,7 +46,7 @@ fn encode_plan(plan: Plan) -> Result<Vec<u8>> {
     Ok(borsh::to_vec(&PlanResponse { plan: Json(plan), genesis_unix_nanos, unix_nanos })?)
 }
 
-/// Serves the coordinator's plan and time, and accepts the hosts' failures, until the process ends.
+/// Serves the coordinator's plan, time and observed stores, and accepts the hosts' failures, until the process ends.
 pub fn serve_plan(cluster_client: Arc<ClusterClient>, plan: Arc<SharedPlan>) -> Result<()> {
     serve_requests(
         bind_listener(cluster_client.cluster.coordinator_address)?,
@@ -56,6 +57,11 @@ pub fn serve_plan(cluster_client: Arc<ClusterClient>, plan: Arc<SharedPlan>) -> 
             Request::Failure { host_index, cause } if host_index < cluster_client.get_host_count() => {
                 cluster_client.get_contact(host_index).exit_cause = Some(cause);
                 Ok(Vec::new())
+            }
+            Request::ObservedStores { host_index } if host_index < cluster_client.get_host_count() => {
+                let contact = cluster_client.get_contact(host_index);
+                let stores = contact.store_observation.as_ref().and_then(|it| it.get_current_stores(Instant::now()));
+                Ok(borsh::to_vec(&stores.cloned().unwrap_or_default())?)
             }
             _ => bail!("the coordinator serves only the plan"),
         },
@@ -150,7 +156,10 @@ impl DataService {
         // The agent has not reported on its stores yet.
         if report.state.phase == HostPhase::Starting {
             let is_outdated = |node: &NodeId| {
-                !report.initial_log_ends.contains_key(&node.0) || report.initially_outdated_nodes.contains(node)
+                !report.initial_log_ends.contains_key(&node.0)
+                    || report.initially_outdated_nodes.contains(node)
+                    || (!report.state.intact_nodes.contains(node)
+                        && is_store_replaced(&self.layout.get_node_arguments(&self.config, *node)).unwrap_or(true))
             };
             nodes.union_with(
                 &plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(is_outdated).collect(),
@@ -213,6 +222,7 @@ impl DataService {
             Request::ReleaseShards { audited_slot } => borsh::to_vec(&stores.release_shards(audited_slot)?)?,
             Request::ReleasedSlot => borsh::to_vec(&stores.get_released_slot())?,
             Request::Failure { .. } => bail!("only the coordinator accepts a host's failure"),
+            Request::ObservedStores { .. } => bail!("only the coordinator observes a host's stores"),
             Request::Release => {
                 let mut plan = self.plan.lock();
                 plan.release_hosts();
@@ -312,11 +322,10 @@ mod tests {
     use super::*;
     use crate::setup::{create_unkeyed_config, parse_scenario};
 
-    #[test]
-    fn rejoining_host_answers_the_audit_only_from_its_first_epoch_or_its_stop_on() {
-        let (root, scenario) = (tempfile::tempdir().unwrap(), parse_scenario("slots = 1").unwrap());
+    fn create_service(root: &tempfile::TempDir) -> DataService {
+        let scenario = parse_scenario("slots = 1").unwrap();
         let (layout, config) = (Layout::new(root.path()).unwrap(), Arc::new(create_unkeyed_config(&scenario)));
-        let service = DataService {
+        DataService {
             stores: LocalStores::open(&config, |_| &layout),
             layout,
             config,
@@ -327,7 +336,27 @@ mod tests {
             reader: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
             link_monitor: None,
-        };
+        }
+    }
+
+    #[test]
+    fn starting_host_lists_a_copy_as_unrepaired_unless_it_is_intact() {
+        let (root, node) = (tempfile::tempdir().unwrap(), NodeId(0));
+        let service = create_service(&root);
+        let is_listed = || service.list_unrepaired_nodes(0).unwrap().contains(node);
+        service.report.lock().initial_log_ends.insert(node.0, (1, 100));
+        assert!(!is_listed());
+        std::fs::create_dir_all(service.layout.get_node_directory(&service.config, node)).unwrap();
+        slotsim_node::mark_store_replaced(&service.layout.get_node_arguments(&service.config, node)).unwrap();
+        assert!(is_listed());
+        service.report.lock().state.intact_nodes.insert(node);
+        assert!(!is_listed());
+    }
+
+    #[test]
+    fn rejoining_host_answers_the_audit_only_from_its_first_epoch_or_its_stop_on() {
+        let root = tempfile::tempdir().unwrap();
+        let service = create_service(&root);
         let (node, after_slot, table) = (NodeId(0), Slot::GENESIS, Arc::new(ClockTable::create().unwrap()));
         for (is_wall_clock, phase, inherited_time_bound, expected) in [
             (false, HostPhase::Starting, None, false),

@@ -19,6 +19,7 @@ use super::exclusion::announce_exclusion;
 use super::flush_history::{FlushHistories, FlushHistory};
 use super::link_cuts::LinkCuts;
 use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
+use super::observed_stores::{ObservedStores, StoreObservation};
 use crate::check_loop::MAX_UNCHECKED_SLOTS;
 use crate::layout::Layout;
 use crate::plan::{HostPhase, Plan};
@@ -265,11 +266,19 @@ fn gather_events(
         let response = response.and_then(|is_needed| is_needed.map(request_batch).transpose());
         let now = cluster_client.stopwatch.read_time();
         match response {
-            Err(error) => cluster_client.get_contact(host_index).failure = Some((now, format!("{error:#}"))),
+            Err(error) => {
+                let mut contact = cluster_client.get_contact(host_index);
+                contact.failure = Some((now, format!("{error:#}")));
+                contact.store_observation.iter_mut().for_each(|it| it.record_failure(&error, requested_at));
+            }
             Ok(None) => cluster_client.get_contact(host_index).record_answer(now),
             Ok(Some(_)) if cluster_client.is_excluded(host_index) => {}
             Ok(Some(mut batch)) => {
                 admitted_flushes.mark_outdated_nodes(&mut batch.report.0, &batch.flush_positions);
+                let store_observation = (plan.clock == ClockMode::Wall).then(|| StoreObservation {
+                    stores: ObservedStores::new(&batch.report.0.state, batch.flush_positions.clone()),
+                    confirmed_at: requested_at,
+                });
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
@@ -302,6 +311,7 @@ fn gather_events(
                 cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = cluster_client.get_contact(host_index);
                 (contact.report, contact.plan_version) = (batch.report.0, batch.plan_version);
+                contact.store_observation = store_observation;
                 contact.record_answer(now);
             }
         }

@@ -52,6 +52,8 @@ pub enum Request {
     StoredBlocks { slot: Slot },
     /// Like `StoredBlocks`, for a sample of the stores that are no copies.
     ReferenceBlocks { slot: Slot },
+    /// Returns the coordinator's `ObservedStores` of a host.
+    ObservedStores { host_index: usize },
 }
 
 /// How far the protocol clock may run before it waits for the checker.

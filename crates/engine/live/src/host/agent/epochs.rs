@@ -55,7 +55,10 @@ impl Agent {
     }
 
     fn start_own_clock(&mut self, clock: &ProtocolClock, start: EpochStart) -> Result<()> {
-        self.state.intact_nodes.clear();
+        // An epoch may admit an old copy, but `resume` refuses one.
+        if self.is_late {
+            self.state.intact_nodes.clear();
+        }
         self.detect_restored_directory(start.time)?;
         self.start_bound_writer(clock.table.clone(), start.time)?;
         clock.table.raise_time(start.time);
