@@ -294,7 +294,7 @@ fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
 }
 
 /// Hosts 0, 2, 3 and 4 have five of the seven validators. Validators 0, 4 and 5 are down, so no copy becomes ready.
-fn assert_host_with_one_lost_store_joins_resumed_copies(clock: &str) {
+fn assert_host_with_one_lost_store_joins_resumed_copies(clock: &str, stop_signal: Signal) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
@@ -302,9 +302,12 @@ fn assert_host_with_one_lost_store_joins_resumed_copies(clock: &str) {
     assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
     let is_running = |index| workspace.fetch_json(index, "/v1/status").is_some();
     wait_until("the fault has begun", || ![0, 4, 5].into_iter().any(is_running));
-    run.send_signal(Signal::SIGINT);
+    run.send_signal(stop_signal);
     run.wait_for_output();
-    hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+    match stop_signal {
+        Signal::SIGKILL => kill_hosts(&workspace, hosts),
+        _ => hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, "")),
+    }
     copy_directory(&workspace, "disks", "moved");
 
     let _run = workspace.spawn("resume out");
@@ -327,13 +330,19 @@ fn assert_host_with_one_lost_store_joins_resumed_copies(clock: &str) {
 
 #[test]
 fn host_with_one_lost_store_joins_resumed_copies_on_the_protocol_clock() {
-    assert_host_with_one_lost_store_joins_resumed_copies("paced");
+    assert_host_with_one_lost_store_joins_resumed_copies("paced", Signal::SIGINT);
+}
+
+#[test]
+#[should_panic(expected = "host 1 waits")]
+fn host_with_one_lost_store_joins_resumed_copies_of_a_killed_run() {
+    assert_host_with_one_lost_store_joins_resumed_copies("paced", Signal::SIGKILL);
 }
 
 #[test]
 fn host_with_one_lost_store_joins_resumed_copies_on_the_wall_clock() {
     let _lock = reserve_cores();
-    assert_host_with_one_lost_store_joins_resumed_copies("wall --allow-overload");
+    assert_host_with_one_lost_store_joins_resumed_copies("wall --allow-overload", Signal::SIGINT);
 }
 
 /// Validators 0, 4 and 5 are down, so that those of hosts 1 to 3 stay unrepaired.
