@@ -85,6 +85,7 @@ pub fn record_history(options: &RecordOptions, stop: &AtomicBool) -> Result<()> 
             () = audit => {}
             () = wait_until_saved(&session, options.stop_slot.unwrap_or(u64::MAX)) => {}
             () = auditor::execute_chain(session.clone(), options.seed, &mut checkpoint, &executed_slot) => {}
+            () = auditor::poll_clock(session.clone(), options.seed) => {}
             () = follow_endpoints(&session.transport, options) => {}
             result = wait_until_idle(&session, options.idle_timeout) => result?,
             _ = tokio::time::timeout_at(deadline, wait_for_stop()) => {}

@@ -157,6 +157,47 @@ fn excuses_an_unavailable_payload_only_in_impaired_slots() {
     }
 }
 
+/// Returns the exit status for a download that fails from second 20 to second 22, with slots 41 to 51 impaired. Each of
+/// `readings` is a status: the seconds of its start and end, and the slot of the run's clock.
+fn check_failed_download(readings: &[(u64, u64, u64)]) -> u8 {
+    let create_entry = |start_second: u64, end_second: u64, request, response| {
+        let [start_us, end_us] = [start_second, end_second].map(|second| second * 1_000_000);
+        Entry::Operation(Operation { client: 0, node: 0, start_us, end_us, request, response })
+    };
+    let mut entries = create_history();
+    entries.push(create_entry(20, 22, Request::Payload { slot: 1 }, create_error(503, "payload_unavailable")));
+    for &(start_second, end_second, slot) in readings {
+        let run_time_ms = Some(slot * SLOT_US / 1000);
+        let status = Response::Status { is_caught_up: true, ready: false, slot, run_time_ms, saved_slot: LAST_SLOT };
+        entries.push(create_entry(start_second, end_second, Request::Status, status));
+    }
+    let options = CheckOptions { impaired_slots: vec![41..=51], ..CheckOptions::default() };
+    check_history(&entries, &options).unwrap().get_exit_status()
+}
+
+#[test]
+fn failed_download_is_not_a_violation_by_interpolation() {
+    assert_eq!(check_failed_download(&[(12, 12, 12), (23, 23, 500)]), 3);
+    assert_eq!(check_failed_download(&[(23, 23, 500)]), 3);
+    assert_eq!(check_failed_download(&[(12, 12, 12)]), 3);
+}
+
+#[test]
+fn failed_download_is_not_excused_by_interpolation() {
+    assert_eq!(check_failed_download(&[(12, 12, 12), (30, 30, 80)]), 3);
+    assert_eq!(check_failed_download(&[(12, 12, 45)]), 3);
+    assert_eq!(check_failed_download(&[(30, 30, 45)]), 3);
+    assert_eq!(check_failed_download(&[(12, 30, 45)]), 3);
+}
+
+#[test]
+fn failed_download_is_judged_by_the_statuses_that_bound_it() {
+    assert_eq!(check_failed_download(&[(19, 19, 41), (23, 23, 51)]), 0);
+    assert_eq!(check_failed_download(&[(12, 12, 12), (21, 21, 45), (23, 23, 500)]), 0);
+    assert_eq!(check_failed_download(&[(19, 19, 52)]), 1);
+    assert_eq!(check_failed_download(&[(23, 23, 40)]), 1);
+}
+
 #[test]
 fn accepts_an_unavailable_payload_only_if_it_had_expired_on_some_node() {
     for (retention_slots, is_reported_earlier, expected_count) in [(9, true, 0), (9, false, 1), (10, true, 1)] {

@@ -49,13 +49,22 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
         let later_claims = claims[&operation.node].iter().filter(|&&(start_us, _)| start_us > operation.end_us);
         history.genesis.is_expired(slot, later_claims.map(|&(_, saved_slot)| saved_slot).min().unwrap_or(u64::MAX))
     };
+    let overlaps_impaired_slots = |start_slot: f64, end_slot: f64| {
+        options
+            .impaired_slots
+            .iter()
+            .any(|range| start_slot as u64 <= *range.end() && end_slot as u64 >= *range.start())
+    };
     // The highest slot that any node had reported when the response arrived.
     let mut saved_slot = 0;
     for operation in iter_operations(history.entries) {
         saved_slot = saved_slot.max(records::get_reported_slot(operation));
         let (Request::Payload { slot } | Request::Burst { slot }) = operation.request else { continue };
         let Some(record) = history.chain.get(&slot) else { continue };
-        let [start_slot, end_slot] = [operation.start_us, operation.end_us].map(|time| history.clock.get_slot(time));
+        let (min_start_slot, max_start_slot) = history.clock.get_slot_bounds(operation.start_us);
+        let (min_end_slot, max_end_slot) = history.clock.get_slot_bounds(operation.end_us);
+        let describe_request =
+            || format!("between slots {min_start_slot:.1} and {max_end_slot:.1}, {}", operation.describe());
         let is_correct = match (&operation.response, operation.get_error_code()) {
             (Response::Payload { commitment, .. }, _) => {
                 record.outcome == Outcome::Proven && record.payload_commitment == Some(*commitment)
@@ -65,17 +74,18 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
             (_, Some("payload_expired")) if is_retention_known => may_have_expired(operation, slot),
             // A node that lags does not know yet that the others may delete the shards.
             (_, Some("payload_unavailable")) if history.genesis.is_expired(slot, saved_slot) => true,
-            (_, Some("payload_unavailable")) => (options.impaired_slots.iter())
-                .any(|range| start_slot as u64 <= *range.end() && end_slot as u64 >= *range.start()),
+            (_, Some("payload_unavailable")) if overlaps_impaired_slots(max_start_slot, min_end_slot) => true,
+            (_, Some("payload_unavailable")) if overlaps_impaired_slots(min_start_slot, max_end_slot) => {
+                verdict.report_missing_data(format!(
+                    "{}; no status shows whether that was in --impaired-slots",
+                    describe_request()
+                ));
+                continue;
+            }
+            (_, Some("payload_unavailable")) => false,
             _ => continue,
         };
-        verdict.require(is_correct, || {
-            format!(
-                "in slots {start_slot:.1} to {end_slot:.1}, {}; the slot is {:?}",
-                operation.describe(),
-                record.outcome
-            )
-        });
+        verdict.require(is_correct, || format!("{}; the slot is {:?}", describe_request(), record.outcome));
     }
     let Some((final_slot, entries)) = history.final_audit else {
         return verdict.report_missing_data("the last session has no final audit".into());

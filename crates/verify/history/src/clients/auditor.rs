@@ -13,6 +13,11 @@ const CONCURRENT_NODE_COUNT: usize = 128;
 const CONCURRENT_PAYLOAD_COUNT: usize = 16;
 /// An auditor waits at most this long between attempts, because a fast clock may pass a slot in milliseconds.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The target interval between two readings of the run's clock, in slots of that clock.
+const CLOCK_INTERVAL_SLOTS: f64 = 0.5;
+const MIN_CLOCK_DELAY: Duration = Duration::from_millis(1);
+/// The delay grows slowly, because a fast clock that waits for its host may skip again at any time.
+const MAX_CLOCK_DELAY_GROWTH: f64 = 1.25;
 
 /// What became of the payload of one slot.
 enum SlotPayload {
@@ -70,6 +75,32 @@ async fn send_attempt(session: Rc<Session>, client: u32, node: u32, request: Req
     is_final.then_some((response, body))
 }
 
+/// Returns the wall time until the next reading of the run's clock, which advanced by `elapsed_run_time` during `delay`.
+fn compute_clock_delay(delay: Duration, elapsed_run_time: Duration, slot_duration: Duration) -> Duration {
+    let interval = slot_duration.mul_f64(CLOCK_INTERVAL_SLOTS);
+    let factor = interval.div_duration_f64(elapsed_run_time).min(MAX_CLOCK_DELAY_GROWTH);
+    delay.mul_f64(factor).min(interval).max(MIN_CLOCK_DELAY)
+}
+
+/// Records statuses at the pace of the run's clock, so that the checker can bound the slots of each request. The other
+/// clients sleep in wall time, during which a fast clock may pass hundreds of slots.
+pub async fn poll_clock(session: Rc<Session>, seed: u64) {
+    let mut client = Client::new(FIRST_AUDITOR_ID + 2, session.clone(), seed);
+    let (mut node, mut delay, mut previous_time_ms) = (0, MIN_CLOCK_DELAY, 0);
+    loop {
+        let status = client.send_request(node, Request::Status).await;
+        if let Response::Status { run_time_ms: Some(time_ms), .. } = status {
+            let elapsed_run_time = Duration::from_millis(time_ms.saturating_sub(previous_time_ms));
+            delay = compute_clock_delay(delay, elapsed_run_time, session.get_slot_duration());
+            previous_time_ms = time_ms;
+            tokio::time::sleep(delay).await;
+        } else {
+            node = client.random.u32(..session.transport.addresses.len() as u32);
+            tokio::time::sleep(MAX_RETRY_DELAY).await;
+        }
+    }
+}
+
 /// The clients' own state after `slot`.
 pub struct Checkpoint {
     pub slot: u64,
@@ -121,4 +152,20 @@ pub async fn run_final_audit(session: Rc<Session>, seed: u64, final_slot: u64) {
         nodes.for_each_concurrent(CONCURRENT_NODE_COUNT, &audit_node),
         stream::iter(1..=final_slot).for_each_concurrent(CONCURRENT_PAYLOAD_COUNT, &audit_payload),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_delay_converges_to_half_a_slot_of_the_run_at_any_speed() {
+        let mut delay = MIN_CLOCK_DELAY;
+        for (speed, expected_ms) in [(1, 6000.0), (1000, 6.0), (0, 6000.0), (100_000, 1.0), (10, 600.0)] {
+            for _ in 0..50 {
+                delay = compute_clock_delay(delay, delay * speed, Duration::from_secs(12));
+            }
+            assert_eq!((delay.as_secs_f64() * 1000.0).round(), expected_ms, "speed {speed}");
+        }
+    }
 }
