@@ -82,6 +82,8 @@ pub struct Driver<'process> {
     prover: Prover,
     /// The latest timestamp of a handled input.
     latest_due: Nanos,
+    /// The timestamp of the last queued input of a client.
+    client_input_time: Nanos,
     pub node: Box<dyn Node>,
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
@@ -116,6 +118,7 @@ impl<'process> Driver<'process> {
             maintenance_slot: Slot::GENESIS,
             has_rebuilt: false,
             latest_due: Nanos::MIN,
+            client_input_time: Nanos::MIN,
             host_delays: HostDelays::default(),
             start_slot: Slot::GENESIS,
             outputs: Vec::new(),
@@ -145,6 +148,7 @@ impl<'process> Driver<'process> {
     }
 
     /// Queues what clients have submitted at `time`. A payload that the node has needs no protocol time.
+    /// On several hosts `time` can decrease. An input then gets the timestamp of the previous one, to keep their order.
     pub fn queue_client_inputs(&mut self, time: Nanos) {
         while let Ok(input) = self.process.client_inputs.try_recv() {
             if let Input::PayloadRequested(id) = input
@@ -152,7 +156,8 @@ impl<'process> Driver<'process> {
             {
                 self.process.api.complete_retrieval(id, Some(payload));
             } else {
-                self.queue_input(time, input);
+                self.client_input_time = self.client_input_time.max(time);
+                self.queue_input(self.client_input_time, input);
             }
         }
     }
