@@ -1,5 +1,6 @@
 //! A backlog on a slow downlink drains, although it is longer than the request timeout of gossip.
 
+use slotsim_results::RowOutcome;
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
@@ -21,7 +22,11 @@ fn run_with_slow_links(gossip: &str, seed: u64, slow_percent: u32, slow_rate: &s
         ]
         "#
     );
-    let scenario = Scenario::parse("test", &text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
+    run_scenario(&text)
+}
+
+fn run_scenario(text: &str) -> RunOutcome {
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
     run_in_memory(&scenario.unwrap(), RunOptions::default()).unwrap()
 }
 
@@ -66,4 +71,37 @@ fn payloads_stay_available_on_links_near_the_payload_rate() {
 fn payloads_stay_available_with_a_slow_majority_under_segmented_gossip() {
     let violations = run_with_slow_links("segmented", 20, 60, "4Mbit/s").summary.promises.availability.violations;
     assert!(violations.is_empty(), "{violations:?}");
+}
+
+/// An open bug: see `journal/bug-one-slow-validator-fails-retrieval.md`.
+#[test]
+#[should_panic(expected = "dropped messages at 1 of 12 nodes")]
+fn payloads_stay_available_on_one_slow_validator() {
+    let violations = run_with_slow_links("segmented", 3, 10, "2Mbit/s").summary.promises.availability.violations;
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
+#[test]
+fn blocks_are_proven_with_slow_uplinks_and_fast_downlinks() {
+    let mut unproven_count = 0;
+    for seed in 1..=3 {
+        let run = run_scenario(&format!(
+            r#"
+            seed = {seed}
+            slots = 50
+            validators.count = 16
+            builders.count = 2
+            payload.size = "2MB"
+            prover.cost = "2%"
+            network.gossip = "announced"
+            network.classes = [
+                {{ name = "home", share = "60%", uplink = "4Mbit/s", downlink = "1Gbit/s", access_latency = "10ms" }},
+                {{ name = "hosted", share = "40%", uplink = "1Gbit/s", downlink = "1Gbit/s", access_latency = "1ms" }},
+            ]
+            "#
+        ));
+        unproven_count += run.rows.iter().filter(|row| row.outcome != RowOutcome::Proven).count();
+    }
+    // Seed 1 has one unproven slot even without the detection of saturation.
+    assert!(unproven_count <= 1, "{unproven_count} of 150 slots are not proven");
 }

@@ -14,6 +14,9 @@ const SATURATION_SLOT_COUNT: Nanos = 3;
 /// For this many slots after saturation, a busy period of one slot suffices, because the backlog recurs when the backoff ends.
 const RECURRENCE_SLOT_COUNT: Nanos = 32;
 
+/// A chunk that arrives at over this multiple of a busy period's mean rate shows that chunks do not fill the downlink.
+const MAX_BURST_RATIO: u128 = 4;
+
 /// Counts the duplicates of one payload that arrive at least half a slot after its first chunk.
 #[derive(Default)]
 pub(crate) struct LateDuplicates {
@@ -37,23 +40,37 @@ impl LateDuplicates {
 }
 
 /// The latest interval in which chunks arrived at most 1/6 of a slot apart, or 1/4 after recent saturation.
-/// A downlink with a backlog is never idle.
+/// A downlink with a backlog is never idle. Nor is a peer's uplink with one, so a burst also restarts the period.
 #[derive(Default)]
 pub(crate) struct BusyPeriod {
     started_at: Nanos,
     last_received_at: Nanos,
+    /// The bytes of the chunks that followed the first.
+    byte_count: u64,
     last_saturated_at: Option<Nanos>,
 }
 
 impl BusyPeriod {
     #[inline]
-    pub fn record_chunk(&mut self, context: &Context, received_at: Nanos) {
+    pub fn record_chunk(&mut self, context: &Context, received_at: Nanos, byte_count: u32) {
         let max_gap = context.config.timing.slot_duration / if self.has_recent_saturation(context) { 4 } else { 6 };
         // The difference is negative after the clock has stepped back.
-        if received_at.abs_diff(self.last_received_at) > max_gap as u64 {
-            self.started_at = received_at;
+        let gap = received_at.abs_diff(self.last_received_at);
+        if gap > max_gap as u64 || self.is_burst(context.config, gap, byte_count) {
+            (self.started_at, self.byte_count) = (received_at, 0);
+        } else {
+            self.byte_count += u64::from(byte_count);
         }
         self.last_received_at = received_at;
+    }
+
+    /// Returns whether `byte_count` bytes in `gap` exceed `MAX_BURST_RATIO` times the mean rate of the period.
+    fn is_burst(&self, config: &Config, gap: u64, byte_count: u32) -> bool {
+        let duration = self.last_received_at.abs_diff(self.started_at);
+        // In a shorter period, one long gap dominates the mean.
+        duration >= config.timing.slot_duration as u64 / 2
+            && u128::from(byte_count) * u128::from(duration)
+                > MAX_BURST_RATIO * u128::from(self.byte_count) * u128::from(gap)
     }
 
     fn has_recent_saturation(&self, context: &Context) -> bool {
@@ -62,8 +79,8 @@ impl BusyPeriod {
     }
 
     /// Returns whether the period that includes this duplicate is long enough to indicate a saturated downlink.
-    pub fn record_duplicate(&mut self, context: &Context, received_at: Nanos) -> bool {
-        self.record_chunk(context, received_at);
+    pub fn record_duplicate(&mut self, context: &Context, received_at: Nanos, byte_count: u32) -> bool {
+        self.record_chunk(context, received_at, byte_count);
         let slot_duration = context.config.timing.slot_duration;
         let min_slot_count = if self.has_recent_saturation(context) { 1 } else { SATURATION_SLOT_COUNT };
         let is_saturated = received_at.saturating_sub(self.started_at) >= min_slot_count * slot_duration;

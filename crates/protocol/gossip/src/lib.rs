@@ -83,6 +83,10 @@ impl Topic {
 /// The gossip state of one node. A node that is not a member ignores every call.
 pub struct PayloadGossip(Mode);
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "the default mode is inline, which avoids an indirection for each message"
+)]
 enum Mode {
     Segmented(Router<Segmented>),
     // Boxed, so that they do not enlarge the nodes of the default mode.

@@ -162,7 +162,7 @@ impl<S: Strategy> Router<S> {
                     self.strategy.handle_chunk(context, entry, from, chunk.index, false);
                     entry.builder?;
                     let chunk_count = entry.assembly.chunk_count;
-                    let is_saturated = self.busy_period.record_duplicate(context, received_at);
+                    let is_saturated = self.busy_period.record_duplicate(context, received_at, byte_count);
                     // A late release or a slow relay also causes late duplicates, so the first evidence must be responses.
                     let has_backlog = (self.backoff.has_recent_backlog(chunk.payload.slot)
                         || self.strategy.was_requested(entry, from, chunk.index))
@@ -181,7 +181,8 @@ impl<S: Strategy> Router<S> {
         };
         let entry = &mut self.entries[entry_index];
         entry.assembly.insert_chunk(chunk.index, chunk.data);
-        self.busy_period.record_chunk(context, received_at);
+        let byte_count = context.config.get_chunk_length(chunk.payload.length, chunk.index);
+        self.busy_period.record_chunk(context, received_at, byte_count);
         entry.late_duplicates.record_new_chunk(received_at);
         entry.last_received_at = entry.last_received_at.max(received_at);
         self.strategy.handle_chunk(context, entry, from, chunk.index, true);

@@ -376,6 +376,26 @@ fn busy_period_of_one_slot_starts_backoff_within_32_slots_of_saturation() {
 }
 
 #[test]
+fn burst_of_over_four_times_the_mean_rate_restarts_the_busy_period() {
+    for mode in [GossipMode::Segmented, GossipMode::Announced] {
+        for (burst_ratio, later_count, has_retries) in [(4, 10, false), (5, 29, true), (5, 30, false)] {
+            let mut fixture = Fixture::new(mode);
+            receive_busy_period(&mut fixture, 5, 10, 20);
+            let (payload, gap) = (fixture.build_payload(5, 1000), fixture.config.timing.slot_duration / 10);
+            for gap in std::iter::once(gap / burst_ratio).chain(std::iter::repeat_n(gap, later_count)) {
+                fixture.now += gap;
+                fixture.receive_chunks(PEER, &payload);
+            }
+            let request_count = count_unanswered_requests(&mut fixture, 11);
+            assert!(
+                if has_retries { request_count > 1 } else { request_count == 1 },
+                "{mode:?}, {later_count} duplicates after {burst_ratio} times the rate: {request_count} requests"
+            );
+        }
+    }
+}
+
+#[test]
 fn late_duplicates_of_one_payload_start_no_backoff() {
     for mode in [GossipMode::Segmented, GossipMode::Announced] {
         let mut fixture = Fixture::new(mode);
