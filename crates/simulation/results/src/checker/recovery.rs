@@ -49,6 +49,7 @@ impl Checker {
             self.queue_drop_slot = Some(frame.slot);
         }
         // A restart discards the fsyncs of earlier frames.
+        self.record_discarded_fsyncs(frame);
         let has_restarted =
             |index| self.nodes.get(index).is_some_and(|it: &NodeState| it.restart_slot == Some(frame.slot));
         self.fsync_end_slots.retain(|node, _| !has_restarted(node.as_usize()));
@@ -58,6 +59,8 @@ impl Checker {
                 *slot = end_slot.max(*slot);
             }
         }
+        // It can also discard those of this frame.
+        self.record_discarded_fsyncs(frame);
     }
 
     /// Returns the clause that a finding gains if full link queues dropped messages in `slot` or later.

@@ -172,8 +172,9 @@ fn list_marked_ranges_under_fault(fault: &str, outcomes: &str, restart_slot: u64
 
 #[test]
 fn stall_under_a_timing_fault_is_marked_after_a_marked_block() {
-    for fault in TIMING_FAULTS {
-        assert_eq!(list_marked_ranges_under_fault(fault, "pppppppppeeeeeeeepppppp", 7), [(6, 18)], "{fault}");
+    // The fsyncs of the `slow-disk` can last until slot 20.
+    for (fault, last_slot) in TIMING_FAULTS.into_iter().zip([18, 18, 21]) {
+        assert_eq!(list_marked_ranges_under_fault(fault, "pppppppppeeeeeeeepppppp", 7), [(6, last_slot)], "{fault}");
     }
 }
 
@@ -182,5 +183,31 @@ fn timing_fault_extends_no_marks_without_a_stall_or_a_marked_tip() {
     for fault in TIMING_FAULTS {
         assert_eq!(list_marked_ranges_under_fault(fault, &"p".repeat(23), 7), [(6, 9)], "{fault}");
         assert_eq!(list_marked_ranges_under_fault(fault, "pppppppppeeeeeeeepppppp", 6), [(5, 8)], "{fault}");
+    }
+}
+
+#[test]
+fn omit_proof_is_marked_only_after_a_marked_block() {
+    for (restart_slot, expected) in [(6, (5, 8)), (7, (6, 21)), (12, (11, 21)), (22, (21, 24))] {
+        let run = create_run("kind = 'omit-proof', slots = '10-20'");
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
+    }
+}
+
+/// The fsyncs can last until slot 25.
+#[test]
+fn restart_marks_the_slots_of_the_slow_fsyncs_that_it_discards() {
+    for (validator, restart_slot, expected) in [(3, 8, (7, 26)), (3, 9, (8, 26)), (4, 9, (8, 11)), (3, 26, (25, 28))] {
+        let run = create_run(&format!("kind = 'slow-disk', validators = '{validator}', slots = 8, amount = '10s'"));
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
+    }
+}
+
+#[test]
+fn stall_after_a_marked_block_is_marked_while_slow_fsyncs_can_be_pending() {
+    let text = "faults = [{ kind = 'slow-disk', validators = '4-9', slots = 8, amount = '10s' }]";
+    for (restart_slot, expected) in [(7, (6, 26)), (6, (5, 8))] {
+        let run = Run::with_scenario(10, &format!("pppppppppeeee{}", "p".repeat(20)), text, |_, _| {});
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
     }
 }

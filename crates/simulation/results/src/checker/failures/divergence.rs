@@ -4,6 +4,7 @@
 //! later ones. Under `loss`, any message can decide a slot, and a failure changes for good which messages are sent.
 //! Under `skip-absent`, another proposer collects other signers, which select another proposer two slots later (S2).
 //! The first blocks after any stall depend on its tip: builders may have to execute it, or can omit its proof.
+//! Under `omit-proof`, each outcome depends on the previous one. Under `slow-disk`, a failure can discard or avoid an fsync.
 
 use super::{Checker, OpenFailure, SlotActivity};
 use crate::{
@@ -12,7 +13,7 @@ use crate::{
     recording::{Frame, MilestoneKind, SampleKind},
 };
 use slotsim_spec::stalls::is_long_stall;
-use slotsim_types::{Bitmap, Nanos, Slot};
+use slotsim_types::{Bitmap, Nanos, NodeId, Slot};
 
 /// A proposer collects prevotes for two slots after its own, and the votes follow.
 pub(super) const CERTIFICATION_SLOTS: u64 = 3;
@@ -36,6 +37,10 @@ pub(super) struct Divergence {
     has_proposer_fault: bool,
     /// Whether no slot was saved on time since too few nodes could communicate in time to save a marked tip.
     has_marked_tip: bool,
+    /// Whether an `omit-proof` applies to a marked tip, or no slot was saved on time since it did.
+    has_omitted_proof: bool,
+    /// The last slot in which an fsync that a failure has discarded or avoided can be pending in the undisturbed run.
+    fsync_end_slot: Option<Slot>,
     /// The failure that has ended last, to which the marks are attributed.
     failure: Option<OpenFailure>,
 }
@@ -73,9 +78,13 @@ impl Checker {
 
         let is_stopped = |node| self.is_node_down(node) || self.conditions.paused.contains(node);
         let is_blocked = self.is_progress_blocked(frame, is_stopped);
+        let last_fsync_slot = self.find_last_fsync_slot(frame, self.fsync_end_slots.keys().copied());
         // Unlike a blocked slot, such a slot can have a block in the undisturbed run, so it is marked too.
         let is_stalled = !has_saved && self.is_certification_stalled(frame);
-        let is_tip_marked = self.activities.get(&(self.saved_slot + 1)).is_some_and(|it| !it.failure_kinds.is_empty());
+        let is_marked = |slot| self.activities.get(&slot).is_some_and(|it| !it.failure_kinds.is_empty());
+        let is_tip_marked = is_marked(self.saved_slot + 1);
+        let has_omitted_proof = frame.faults.iter_kinds().any(|kind| kind == "omit-proof")
+            && (is_tip_marked || has_saved && is_marked(self.saved_slot));
 
         let divergence = &mut self.failures.divergence;
         if has_failure && !self.config.proposer_selection.is_scheduled() {
@@ -89,7 +98,15 @@ impl Checker {
         divergence.has_failed_in_stall |= has_failure && divergence.vote_stall_slot.is_some();
         let has_loss = frame.faults.iter_kinds().any(|kind| kind == "loss");
         divergence.has_loss |= has_loss;
-        let may_diverge = divergence.has_failed_in_stall || divergence.has_loss || divergence.has_proposer_fault;
+        divergence.has_omitted_proof |= has_omitted_proof;
+        if is_stalled && is_tip_marked {
+            divergence.fsync_end_slot = divergence.fsync_end_slot.max(last_fsync_slot);
+        }
+        let may_diverge = divergence.has_failed_in_stall
+            || divergence.has_loss
+            || divergence.has_proposer_fault
+            || divergence.has_omitted_proof && !is_blocked
+            || divergence.fsync_end_slot.is_some();
         divergence.has_marked_tip |= (is_blocked || is_stalled) && is_tip_marked;
         // An open failure marks the stalled slots that depend on its nodes.
         let is_stall_ending = divergence.has_marked_tip && !is_blocked && !(is_stalled && has_failure);
@@ -103,6 +120,8 @@ impl Checker {
         }
         if self.saved_slot + 1 >= slot {
             divergence.has_marked_tip = false;
+            divergence.has_omitted_proof = has_omitted_proof;
+            divergence.fsync_end_slot.take_if(|end_slot| *end_slot < frame.slot);
             (divergence.has_loss, divergence.has_proposer_fault) = (has_loss, has_proposer_fault);
             // While the fault lasts, the undisturbed run may still be stalled, until V8 applies.
             if divergence
@@ -115,10 +134,22 @@ impl Checker {
         may_diverge || is_stall_ending
     }
 
-    /// Returns whether `frame` has a timing fault, and no block after the tip is certified.
+    /// Returns the last slot in which a slow fsync of one of `nodes` can be pending, unless that slot precedes `frame`.
+    fn find_last_fsync_slot(&self, frame: &Frame, nodes: impl Iterator<Item = NodeId>) -> Option<Slot> {
+        nodes.filter_map(|node| self.fsync_end_slots.get(&node).copied()).max().filter(|&slot| slot >= frame.slot)
+    }
+
+    /// Records the slow fsyncs that the unplanned restarts of `frame` discard.
+    pub(in crate::checker) fn record_discarded_fsyncs(&mut self, frame: &Frame) {
+        let end_slot = self.find_last_fsync_slot(frame, self.failures.iter_restarted_nodes());
+        self.failures.divergence.fsync_end_slot = self.failures.divergence.fsync_end_slot.max(end_slot);
+    }
+
+    /// Returns whether `frame` has a timing fault or a slow fsync, and no block after the tip is certified.
     fn is_certification_stalled(&self, frame: &Frame) -> bool {
         let mut blocks = self.activities.range(self.saved_slot + 2..).flat_map(|(_, activity)| &activity.blocks);
-        frame.faults.iter_kinds().any(|kind| matches!(kind, "delay" | "clock-offset" | "slow-disk"))
+        (frame.faults.iter_kinds().any(|kind| matches!(kind, "delay" | "clock-offset" | "slow-disk"))
+            || self.find_last_fsync_slot(frame, self.fsync_end_slots.keys().copied()).is_some())
             && !blocks.any(|block| block.is_certified())
     }
 
