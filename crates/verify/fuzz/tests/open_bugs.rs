@@ -34,3 +34,10 @@ fn timely_evidence_after_the_wait_makes_no_honest_block_a_noop() {
 fn committee_evidence_after_the_wait_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait-committee.toml")).unwrap();
 }
+
+/// See journal/bug-slow-clock-view-outlasts-offset.md.
+#[test]
+#[should_panic(expected = "slot: 10, message: \"late proof accepted")]
+fn corrected_slow_clock_and_later_equivocator_cause_no_late_proof() {
+    slotsim_fuzz::check_case(include_str!("slow-clock-view-outlasts-offset.toml")).unwrap();
+}
