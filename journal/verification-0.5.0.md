@@ -17,3 +17,4 @@ The protocol changed after the 200,000 seeds, so they do not cover its final for
 
 Of seeds 100,000,000 to 100,199,999 on 7dcbf4a, 9 failed, and 100102746 and 100141266 are open. Seed 80129809 is fixed.
 Of seeds 110,000,000 to 110,199,999 on a8d4c48, 5 failed. Seeds 110118329 and 110167139 were fixed later, and 110164455 is open. Commits 5723bee, 2044f0c and df046ff changed the protocol after those.
+Of seeds 150,000,000 to 150,199,999 on ffc9cfc, 3 failed. Seeds [150030389 and 150047837](bug-half-timely-block-vetoed.md) were fixed later, and [150147480](bug-slow-clock-view-outlasts-offset.md) is open.

@@ -142,9 +142,12 @@ impl<'a> BidAssessment<'a> {
         }
     }
 
+    /// Under `full`, a `timely` proposer sends the missing shards. If half of the validators are `timely`, gossip from
+    /// them is a second source, so the estimate of that upload need not meet the prevote deadline.
     fn is_timely_shard_source(&self, context: &Context) -> bool {
         let is_timely = self.parent.view == View::Timely && context.config.availability == Availability::Full;
-        is_timely && self.can_send_shards(context, context.now - context.config.get_slot_start(self.slot))
+        let send_offset = context.now - context.config.get_slot_start(self.slot);
+        is_timely && (self.can_send_shards(context, send_offset) || self.is_half_timely(context.config))
     }
 
     /// A5: returns whether this proposer must send the missing shards, because the `proven` bids may all be accomplices'.
@@ -208,8 +211,12 @@ impl<'a> BidAssessment<'a> {
         let config = context.config;
         // A slow hop can keep the proposer's own arrival from being early, and a `noop` bid can overtake its `proven` one.
         let is_timely = self.parent.view == View::Timely;
+        let is_payload_distributed = self.parent.payload_received_at.is_some() && self.is_half_timely(config);
         self.observations.find_evidence(self.parent.reference, View::Timely).is_some()
-            && (is_timely || is_payload_early(config, self.parent) || self.is_conclusive_with_own_view(context))
+            && (is_timely
+                || is_payload_distributed
+                || is_payload_early(config, self.parent)
+                || self.is_conclusive_with_own_view(context))
             && self.can_quorum_have_proof(config)
     }
 
