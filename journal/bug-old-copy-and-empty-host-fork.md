@@ -20,5 +20,6 @@ before its agent's first report.
 **Cost.** The coordinator's service has one more request. Without a current report, as after the loss of the coordinator or of the host's machine, a current copy counts as
 lost until it is `ready`. A host with a lost store can then wait until the run is stopped and resumed.
 
-**Limits.** The coordinator polls every 100 ms, so a copy from the last interval before its host's end can lack flushes. Old copies that are a quorum by themselves are
+**Limits.** This check accepted a copy that lacked up to 2 s of flushes, or any amount behind a firewall that rejects connections. `bug-stale-report-confirms-old-copy.md`
+replaces its conditions. It did not cover directories that are no copies, for which see `bug-outdated-original-directory-forks.md`. Old copies that are a quorum by themselves are
 still not refused, which `quorum_of_old_copies_waits_on_the_wall_clock` shows as an expected failure.

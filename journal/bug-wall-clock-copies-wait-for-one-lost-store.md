@@ -11,8 +11,10 @@ without the waiting host.
 **Fix.** A host reports `intact_nodes` on the wall clock too. That clock has no epoch that clears the set, so a node leaves it when it is ready, when its store is absent
 or a fault damages it, and when a later start finds a loss.
 
-**Test.** `host_with_one_lost_store_joins_complete_copies_on_the_wall_clock` fails without the fix.
+**Test.** `host_with_one_lost_store_joins_copies_of_stopped_hosts_on_the_wall_clock` covers the fix.
 
 **Cost.** This fix checked no copy's age, so an old copy and lost stores could save another chain. `bug-old-copy-and-empty-host-fork.md` adds the check.
 
-**Limits.** A copy whose host restarts a second time before the node is `ready` can count as lost again.
+**Limits.** The bug is open again for copies of killed hosts, because accepting them allowed a fork (`bug-stale-report-confirms-old-copy.md`).
+`host_with_one_lost_store_joins_complete_copies_on_the_wall_clock` shows that as an expected failure. A copy whose host restarts a second time
+before the node is `ready` can count as lost again.

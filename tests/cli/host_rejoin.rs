@@ -37,9 +37,14 @@ fn kill_hosts(workspace: &Workspace, hosts: impl IntoIterator<Item = Process>) {
 
 /// Kills `hosts`, and waits for the end of every node.
 fn kill_all_hosts(workspace: &Workspace, hosts: [Process; 5]) {
+    end_all_nodes(workspace, || kill_hosts(workspace, hosts));
+}
+
+/// Calls `end_hosts`, and waits for the end of every node.
+fn end_all_nodes(workspace: &Workspace, end_hosts: impl FnOnce()) {
     wait_until("endpoints.json has every pid", || workspace.read_endpoints().iter().all(|it| it.pid.is_some()));
     let pids = Vec::from_iter(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
-    kill_hosts(workspace, hosts);
+    end_hosts();
     wait_until("every node has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
 }
 
@@ -219,11 +224,14 @@ fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_wall_clock() 
 
 /// Waits until host `index` in `directory` has passed its own check, and reports that it awaits its first epoch.
 fn wait_for_pending_admission(workspace: &Workspace, directory: &str, index: usize) {
-    let path = workspace.get_path(&format!("{directory}/host-{index}/hosts/{index}/state.json"));
     wait_until("the host awaits its first epoch", || {
-        let state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap_or_default();
-        state["inherited_time_bound"].is_number()
+        read_host_state(workspace, directory, index)["inherited_time_bound"].is_number()
     });
+}
+
+fn read_host_state(workspace: &Workspace, directory: &str, index: usize) -> Value {
+    let path = workspace.get_path(&format!("{directory}/host-{index}/hosts/{index}/state.json"));
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap_or_default()
 }
 
 #[test]
@@ -251,13 +259,12 @@ fn hosts_restart_from_complete_copies_beside_one_lost_store() {
 }
 
 /// Hosts 0, 2 and 3 have four of the seven validators, so their copies cannot become ready before host 1 joins.
-#[test]
-fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
+fn assert_host_with_one_lost_store_joins_complete_copies(end_hosts: fn(&Workspace, [Process; 5])) {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
     let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
     let records = read_records(&workspace);
-    kill_all_hosts(&workspace, hosts);
+    end_hosts(&workspace, hosts);
     copy_directory(&workspace, "disks", "moved");
     fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
 
@@ -273,6 +280,33 @@ fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
     assert_records_are_served(&workspace, &records);
 }
 
+/// See `journal/bug-stale-report-confirms-old-copy.md`.
+#[test]
+#[should_panic(expected = "host 1 waits")]
+fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
+    assert_host_with_one_lost_store_joins_complete_copies(kill_all_hosts);
+}
+
+#[test]
+fn host_with_one_lost_store_joins_copies_of_stopped_hosts_on_the_wall_clock() {
+    assert_host_with_one_lost_store_joins_complete_copies(|workspace, [hosts @ .., last_host]| {
+        wait_for_host_reports(workspace, 1);
+        end_all_nodes(workspace, || {
+            // The run would end if every host reported its stop.
+            kill_process(last_host);
+            hosts.iter().for_each(|host| host.send_signal(Signal::SIGTERM));
+            hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+        });
+    });
+}
+
+/// Waits until `slots.csv` has the row of `slot`, for which the coordinator needs a report of every host.
+fn wait_for_host_reports(workspace: &Workspace, slot: usize) {
+    wait_until(&format!("slots.csv has slot {slot}"), || {
+        fs::read_to_string(workspace.get_path("out/slots.csv")).is_ok_and(|text| text.lines().count() > slot)
+    });
+}
+
 /// Hosts 0, 2 and 3 have four of the seven validators, and host 1 has two.
 #[test]
 fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
@@ -282,11 +316,37 @@ fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
     workspace.wait_for_saved_slot(0, copy_host_directories(&workspace, &hosts) + 4);
     kill_all_hosts(&workspace, hosts);
 
-    let _old_hosts = [0, 2, 3].map(|index| spawn_host_in(&workspace, index, "old"));
-    wait_until("the copies have started", || {
+    assert_empty_host_waits_beside(&workspace, "old");
+}
+
+#[test]
+fn empty_host_waits_beside_outdated_original_directories_on_the_wall_clock() {
+    let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
+    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 1));
+    kill_all_hosts(&workspace, hosts);
+    copy_directory(&workspace, "disks", "moved");
+    let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "moved"));
+    wait_until("the copies are ready", || {
+        (0..7).all(|index| workspace.fetch_json(index, "/v1/status").is_some_and(|status| status["ready"] == true))
+    });
+    wait_until("no host lists an unrepaired node", || {
+        (0..5).all(|index| {
+            read_host_state(&workspace, "moved", index)["unrepaired_nodes"].as_array().is_some_and(Vec::is_empty)
+        })
+    });
+    wait_for_host_reports(&workspace, read_records(&workspace).len() + 4);
+    kill_all_hosts(&workspace, hosts);
+    assert_empty_host_waits_beside(&workspace, "disks");
+}
+
+/// Starts hosts 0, 2 and 3 in `directory`, and then host 1 without data.
+fn assert_empty_host_waits_beside(workspace: &Workspace, directory: &str) {
+    let _old_hosts = [0, 2, 3].map(|index| spawn_host_in(workspace, index, directory));
+    wait_until("hosts 0, 2 and 3 have started", || {
         [0, 2, 3, 5].iter().all(|&index| workspace.fetch_json(index, "/v1/status").is_some())
     });
-    let _empty_host = spawn_host_in(&workspace, 1, "unmounted");
+    let _empty_host = spawn_host_in(workspace, 1, "unmounted");
     wait_until("host 1 is refused", || {
         assert!(!workspace.get_path("unmounted").exists(), "host 1 has joined");
         fs::read_to_string(workspace.get_path("host-1.txt")).unwrap().contains("a quorum of the validators could lack")

@@ -5,7 +5,7 @@ use slotsim_types::{Config, Nanos, SECOND, Slot};
 use crate::stored_data::HostData;
 
 /// A host publishes its time before it has stored it, so without a clock limit its data may end this long before that.
-pub const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
+const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
 /// A clock that waits at its limit reads a little more. The tolerance is the slot length divided by this.
 const LIMIT_TOLERANCE_DIVISOR: Nanos = 10;
 

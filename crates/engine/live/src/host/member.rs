@@ -22,8 +22,8 @@ use crate::layout::{Durability, write_json};
 use crate::plan::{HostState, Plan};
 use crate::preflight::{self, DiskRequirement, Preflight};
 use crate::remote::{
-    Bundle, ClusterSettings, DataService, EXCLUSION_POLL_INTERVAL, HostReport, PlanClient, poll_exclusion,
-    report_failure, request_observed_stores, truncate_stored_cuts,
+    Bundle, ClusterSettings, DataService, EXCLUSION_POLL_INTERVAL, HostReport, ObservedStores, PlanClient,
+    poll_exclusion, report_failure, request_observed_stores, truncate_stored_cuts,
 };
 use crate::setup::parse_scenario;
 use crate::stopwatch::{ChangeTimer, Stopwatch};
@@ -194,10 +194,15 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         write_start_files(&plan)?;
     }
     let nodes = stored_data.iter().flat_map(|data| &data.nodes);
+    let observed_stores = match plan.clock == ClockMode::Wall && plan.genesis_unix_nanos.is_some() {
+        true => request_observed_stores(cluster, host_index),
+        false => ObservedStores::default(),
+    };
     let checked_nodes = match &stored_data {
-        Some(data) => list_age_checked_nodes(&plan, host_index, &HostState::read(&layout, host_index)?, data, || {
-            request_observed_stores(cluster, host_index).list_current_nodes(data, &earlier_process_ids)
-        }),
+        Some(data) => {
+            host.state.unrepaired_nodes.extend(observed_stores.list_outdated_nodes(data, &earlier_process_ids).iter());
+            list_age_checked_nodes(&plan, host_index, &HostState::read(&layout, host_index)?, data, &observed_stores)
+        }
         None => Bitmap::default(),
     };
     host.state.intact_nodes = list_intact_nodes(

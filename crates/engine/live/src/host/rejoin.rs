@@ -11,7 +11,7 @@ use super::directory::HostDirectory;
 use crate::foreign_stores::{StoredBlock, is_store_foreign, read_reference_blocks};
 use crate::layout::Layout;
 use crate::plan::{HostPhase, HostState, Plan};
-use crate::remote::{Bundle, request_reference_blocks, request_unrepaired_nodes};
+use crate::remote::{Bundle, ObservedStores, request_reference_blocks, request_unrepaired_nodes};
 use crate::stored_data::{HostData, NodeData};
 use crate::supervision::check_missing_data;
 
@@ -88,13 +88,13 @@ fn list_foreign_validators(
 }
 
 /// Returns the nodes in `data` that cannot start from an old copy unnoticed. `stored_state` is the state in the host's directory, and
-/// `request_current_nodes` compares the stores with the host's last report to the coordinator.
+/// `observed_stores` is the host's last report to the coordinator.
 pub fn list_age_checked_nodes(
     plan: &Plan,
     host_index: usize,
     stored_state: &HostState,
     data: &HostData,
-    request_current_nodes: impl FnOnce() -> Bitmap,
+    observed_stores: &ObservedStores,
 ) -> Bitmap {
     let is_checked = match plan.get_pending_restart() {
         // `resume` tolerates a copy that is slightly too old, so the copy must also show the stop of the previous attempt.
@@ -103,7 +103,7 @@ pub fn list_age_checked_nodes(
                 && !restart.lost_hosts.contains(&host_index)
                 && (stored_state.phase, stored_state.attempt + 1) == (HostPhase::Stopped, plan.attempt)
         }
-        None if plan.clock == ClockMode::Wall => return request_current_nodes(),
+        None if plan.clock == ClockMode::Wall => return observed_stores.list_current_nodes(data, stored_state),
         // The coordinator checks the age before the host's first epoch.
         None => plan.genesis_unix_nanos.is_some(),
     };
@@ -161,8 +161,23 @@ mod tests {
             let restart = Some(Restart { lost_hosts, is_interruption_time_pending, ..Restart::default() });
             let plan = Plan { attempt: 2, restart, ..Plan::default() };
             let state = HostState { phase, attempt, ..HostState::default() };
-            let nodes = list_age_checked_nodes(&plan, 0, &state, &data, Bitmap::default);
+            let nodes = list_age_checked_nodes(&plan, 0, &state, &data, &ObservedStores::default());
             assert_eq!(nodes.contains(NodeId(0)), expected, "{description}");
+        }
+    }
+
+    /// See `journal/bug-second-resume-uncounts-copies.md`.
+    #[test]
+    #[should_panic(expected = "the copy is not confirmed in attempt 2")]
+    fn resume_confirms_a_copy_after_an_attempt_in_which_no_host_started() {
+        let data = HostData { nodes: vec![NodeData::default()], ..HostData::default() };
+        let state = HostState { phase: HostPhase::Stopped, ..HostState::default() };
+        let restart = Some(Restart { is_interruption_time_pending: true, ..Restart::default() });
+        let mut plan = Plan { restart, ..Plan::default() };
+        for _ in 0..2 {
+            plan.begin_attempt();
+            let nodes = list_age_checked_nodes(&plan, 0, &state, &data, &ObservedStores::default());
+            assert!(nodes.contains(NodeId(0)), "the copy is not confirmed in attempt {}", plan.attempt);
         }
     }
 

@@ -59,9 +59,9 @@ pub fn serve_plan(cluster_client: Arc<ClusterClient>, plan: Arc<SharedPlan>) -> 
                 Ok(Vec::new())
             }
             Request::ObservedStores { host_index } if host_index < cluster_client.get_host_count() => {
-                let contact = cluster_client.get_contact(host_index);
-                let stores = contact.store_observation.as_ref().and_then(|it| it.get_current_stores(Instant::now()));
-                Ok(borsh::to_vec(&stores.cloned().unwrap_or_default())?)
+                let mut contact = cluster_client.get_contact(host_index);
+                let stores = contact.store_observation.as_mut().map(|it| it.record_host_start(Instant::now()));
+                Ok(borsh::to_vec(&stores.unwrap_or_default())?)
             }
             _ => bail!("the coordinator serves only the plan"),
         },

@@ -39,7 +39,7 @@ pub use link_cuts::truncate_stored_cuts;
 pub use messages::HostReport;
 #[cfg(test)]
 pub use messages::{Json, Request};
-pub use observed_stores::request_observed_stores;
+pub use observed_stores::{ObservedStores, request_observed_stores};
 pub use plan_client::{ClockFigures, PlanClient, report_failure};
 pub use plan_delivery::{check_ownership, deliver_plan, request_unrepaired_nodes, take_over_hosts};
 pub use restart::{

@@ -1,4 +1,4 @@
-//! Checks the age of a copy of a host's directory on the wall clock, which has no epoch at which the coordinator could.
+//! Checks the age of a host's directory on the wall clock, which has no epoch at which the coordinator could.
 
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
@@ -10,11 +10,10 @@ use slotsim_types::{Bitmap, Nanos, NodeId};
 use super::bundle::ClusterSettings;
 use super::flush_history::StorePositions;
 use super::messages::Request;
-use crate::consistency::MAX_UNSTORED_DURATION;
 use crate::plan::{HostPhase, HostState};
 use crate::stored_data::{HostData, NodeData};
 
-/// A report is discarded once the host has neither reported nor refused a connection for this long, because its nodes may run on.
+/// A report is no longer current once the host has neither reported nor refused a connection for this long, because another process may have run.
 const MAX_UNOBSERVED_DURATION: Duration = Duration::from_secs(2);
 
 /// What one report of a host shows of its stores. The default confirms no store.
@@ -24,6 +23,8 @@ pub struct ObservedStores {
     time: Nanos,
     /// The flush positions of the stores that lacked no data.
     positions: StorePositions,
+    /// False if a later process of the host may have run. `positions` are lower bounds in either case.
+    is_current: bool,
 }
 
 impl ObservedStores {
@@ -34,17 +35,34 @@ impl ObservedStores {
                 || (state.phase != HostPhase::Starting && !state.unrepaired_nodes.contains(&node))
         };
         positions.retain(|&node, _| is_complete(NodeId(node)));
-        ObservedStores { process_id: state.process_id, time: state.time, positions }
+        ObservedStores { process_id: state.process_id, time: state.time, positions, is_current: true }
     }
 
-    /// Returns the nodes in `data` whose stores have all that was reported. `process_ids` have run in the directory of `data`.
-    pub fn list_current_nodes(&self, data: &HostData, process_ids: &[u64]) -> Bitmap {
-        // The positions in another directory, or in an earlier store of the node, cannot be compared.
-        let is_recent = process_ids.contains(&self.process_id) && self.time <= data.end_time + MAX_UNSTORED_DURATION;
+    /// Returns the nodes in `data` whose stores have every flush of the reporting process. `stored_state` is from the directory of `data`.
+    pub fn list_current_nodes(&self, data: &HostData, stored_state: &HostState) -> Bitmap {
+        // Nodes can flush after the last report, so `stored_state` must show that the reporting process has stopped them.
+        let is_recent =
+            self.is_current && (stored_state.phase, stored_state.process_id) == (HostPhase::Stopped, self.process_id);
         let is_current = |data: &&NodeData| {
             is_recent && self.positions.get(&data.node.0).is_some_and(|&flush| data.store_log_end >= Some(flush))
         };
         data.nodes.iter().filter(is_current).map(|data| data.node).collect()
+    }
+
+    /// Returns the nodes in `data` whose stores lack a reported flush. `process_ids` have run in the directory of `data`, and
+    /// are empty if their file is unreadable.
+    pub fn list_outdated_nodes(&self, data: &HostData, process_ids: &[u64]) -> Bitmap {
+        let is_other_directory = !process_ids.is_empty() && !process_ids.contains(&self.process_id);
+        let is_outdated = |data: &&NodeData| match self.positions.get(&data.node.0) {
+            None => false,
+            // A store that started empty in the reporting directory can have a lower position.
+            Some(&flush) if is_other_directory => !(data.flush_position..=data.store_log_end).contains(&Some(flush)),
+            // A disk fault after the report can have reset the position.
+            Some(&flush) => {
+                data.store_log_end < Some(flush) && data.disk_loss_slot.is_none() && data.signed_at <= self.time
+            }
+        };
+        data.nodes.iter().filter(is_outdated).map(|data| data.node).collect()
     }
 }
 
@@ -57,14 +75,20 @@ pub struct StoreObservation {
 }
 
 impl StoreObservation {
-    pub fn get_current_stores(&self, now: Instant) -> Option<&ObservedStores> {
-        (now <= self.confirmed_at + MAX_UNOBSERVED_DURATION).then_some(&self.stores)
+    fn has_expired(&self, now: Instant) -> bool {
+        now > self.confirmed_at + MAX_UNOBSERVED_DURATION
     }
 
-    /// A host that refuses a connection runs no nodes.
+    /// Returns `stores` for a starting process of the host. They are not current for a later one, even if this one never reports.
+    pub fn record_host_start(&mut self, now: Instant) -> ObservedStores {
+        let is_current = std::mem::take(&mut self.stores.is_current) && !self.has_expired(now);
+        ObservedStores { is_current, ..self.stores.clone() }
+    }
+
+    /// A refused connection shows that no process of the host runs, unless a firewall has rejected it.
     pub fn record_failure(&mut self, error: &anyhow::Error, requested_at: Instant) {
         let is_refused = error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::ConnectionRefused);
-        if is_refused && self.get_current_stores(requested_at).is_some() {
+        if is_refused && !self.has_expired(requested_at) {
             self.confirmed_at = requested_at;
         }
     }
@@ -78,7 +102,7 @@ pub fn request_observed_stores(cluster: &ClusterSettings, host_index: usize) -> 
 
 #[cfg(test)]
 mod tests {
-    use slotsim_types::SECOND;
+    use slotsim_types::{SECOND, Slot};
 
     use super::*;
 
@@ -89,21 +113,95 @@ mod tests {
         let starting = HostState { phase: HostPhase::Starting, ..running.clone() };
         let unrepaired = HostState { unrepaired_nodes: [node].into(), ..running.clone() };
         let intact = HostState { intact_nodes: [node].into(), ..unrepaired.clone() };
-        for (description, state, process_id, end_second, log_offset, expected) in [
-            ("current copy", &running, 7, 10, 100, true),
-            ("missing flush", &running, 7, 10, 99, false),
-            ("another directory", &running, 6, 10, 100, false),
-            ("earlier store with a longer log", &running, 7, 7, 500, false),
-            ("second start of an old copy", &unrepaired, 7, 10, 100, false),
-            ("old copy that was killed while it started", &starting, 7, 10, 100, false),
-            ("second start of a current copy", &intact, 7, 10, 100, true),
+        for (description, state, process_id, phase, log_offset, expected) in [
+            ("current copy", &running, 7, HostPhase::Stopped, 100, true),
+            ("missing flush", &running, 7, HostPhase::Stopped, 99, false),
+            ("stop of another process", &running, 6, HostPhase::Stopped, 100, false),
+            ("copy of a host that may have run on", &running, 7, HostPhase::Running, 100, false),
+            ("earlier store with a longer log", &running, 7, HostPhase::Running, 500, false),
+            ("second start of an old copy", &unrepaired, 7, HostPhase::Stopped, 100, false),
+            ("old copy that was stopped while it started", &starting, 7, HostPhase::Stopped, 100, false),
+            ("second start of a current copy", &intact, 7, HostPhase::Stopped, 100, true),
         ] {
-            let nodes = vec![NodeData { node, store_log_end: Some((1, log_offset)), ..NodeData::default() }];
-            let data = HostData { nodes, end_time: end_second * SECOND, ..HostData::default() };
+            let data = HostData { nodes: vec![create_node_data(log_offset)], ..HostData::default() };
+            let stored_state = HostState { phase, process_id, ..HostState::default() };
             let stores = ObservedStores::new(state, [(0, (1, 100))].into());
-            assert_eq!(stores.list_current_nodes(&data, &[process_id]).contains(node), expected, "{description}");
-            assert!(ObservedStores::default().list_current_nodes(&data, &[0, process_id]).is_empty());
+            assert_eq!(stores.list_current_nodes(&data, &stored_state).contains(node), expected, "{description}");
+            assert!(ObservedStores::default().list_current_nodes(&data, &stored_state).is_empty());
         }
+    }
+
+    fn create_node_data(log_offset: u64) -> NodeData {
+        let position = Some((1, log_offset));
+        NodeData { store_log_end: position, flush_position: position, ..NodeData::default() }
+    }
+
+    /// Returns the last state of process 7, and its report of a flush of node 0 at offset 100.
+    fn create_observation() -> (HostState, StoreObservation) {
+        let state = HostState { phase: HostPhase::Stopped, process_id: 7, time: 10 * SECOND, ..HostState::default() };
+        let stores = ObservedStores::new(&state, [(0, (1, 100))].into());
+        (state, StoreObservation { stores, confirmed_at: Instant::now() })
+    }
+
+    #[test]
+    fn store_is_outdated_only_if_it_lacks_a_reported_flush() {
+        let (_, mut observation) = create_observation();
+        let stores = observation.record_host_start(observation.confirmed_at + 2 * MAX_UNOBSERVED_DURATION);
+        let erased = NodeData { disk_loss_slot: Some(Slot(5)), ..create_node_data(10) };
+        let repaired = NodeData { signed_at: 11 * SECOND, ..create_node_data(10) };
+        for (description, node_data, process_ids, expected) in [
+            ("current directory", create_node_data(100), vec![6, 7], false),
+            ("flush after the report", create_node_data(200), vec![7, 8], false),
+            ("unreadable process list", create_node_data(200), vec![], false),
+            ("disk fault after the report", erased, vec![7], false),
+            ("vote after such a fault", repaired, vec![7], false),
+            ("no flush in the other directory", create_node_data(100), vec![6], false),
+            ("restored snapshot", create_node_data(99), vec![7], true),
+            ("flush in a copy", create_node_data(99), vec![6], true),
+            ("flush in a new store", create_node_data(200), vec![6], true),
+        ] {
+            let data = HostData { nodes: vec![node_data], ..HostData::default() };
+            assert_eq!(stores.list_outdated_nodes(&data, &process_ids).contains(NodeId(0)), expected, "{description}");
+            assert!(ObservedStores::default().list_outdated_nodes(&data, &process_ids).is_empty());
+        }
+    }
+
+    /// See `journal/bug-outdated-original-directory-forks.md`.
+    #[test]
+    #[should_panic(expected = "the store at offset 99 is not outdated")]
+    fn store_stays_outdated_after_a_report_from_an_empty_directory() {
+        let (state, mut observation) = create_observation();
+        let data = HostData { nodes: vec![create_node_data(99)], ..HostData::default() };
+        assert!(!observation.stores.list_outdated_nodes(&data, &[6]).is_empty());
+        let state = HostState { process_id: 8, unrepaired_nodes: [NodeId(0)].into(), ..state };
+        observation.stores = ObservedStores::new(&state, [(0, (1, 10))].into());
+        assert!(
+            !observation.stores.list_outdated_nodes(&data, &[6]).is_empty(),
+            "the store at offset 99 is not outdated"
+        );
+    }
+
+    #[test]
+    fn report_confirms_a_copy_only_for_the_first_starting_process() {
+        let (state, mut observation) = create_observation();
+        let data = HostData { nodes: vec![create_node_data(100)], ..HostData::default() };
+        for expected in [true, false] {
+            let stores = observation.record_host_start(observation.confirmed_at);
+            assert_eq!(stores.list_current_nodes(&data, &state).contains(NodeId(0)), expected);
+        }
+    }
+
+    /// A firewall that rejects both directions hides a later process. See `journal/bug-stale-report-confirms-old-copy.md`.
+    #[test]
+    #[should_panic(expected = "the report is current after 12 s")]
+    fn report_expires_while_a_firewall_rejects_connections() {
+        let (_, mut observation) = create_observation();
+        let started_at = observation.confirmed_at;
+        let get_instant = |seconds| started_at + Duration::from_secs(seconds);
+        for seconds in 1..=12 {
+            observation.record_failure(&io::Error::from(ErrorKind::ConnectionRefused).into(), get_instant(seconds));
+        }
+        assert!(!observation.record_host_start(get_instant(12)).is_current, "the report is current after 12 s");
     }
 
     #[test]
@@ -115,11 +213,11 @@ mod tests {
             (ErrorKind::ConnectionRefused, [1, 4, 5], false),
             (ErrorKind::TimedOut, [1, 3, 5], false),
         ] {
-            let mut observation = StoreObservation { stores: ObservedStores::default(), confirmed_at: started_at };
+            let mut observation = StoreObservation { confirmed_at: started_at, ..create_observation().1 };
             for seconds in request_seconds {
                 observation.record_failure(&io::Error::from(kind).into(), get_instant(seconds));
             }
-            let is_current = observation.get_current_stores(get_instant(6)).is_some();
+            let is_current = observation.record_host_start(get_instant(6)).is_current;
             assert_eq!(is_current, expected, "{kind:?} at {request_seconds:?}");
         }
     }
