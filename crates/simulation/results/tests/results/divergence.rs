@@ -211,3 +211,32 @@ fn stall_after_a_marked_block_is_marked_while_slow_fsyncs_can_be_pending() {
         assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
     }
 }
+
+#[test]
+fn proof_fault_is_marked_only_under_a_delay_after_a_marked_block() {
+    for fault in ["'withhold-proof'", "'split-view'", "'prover-killer'", "'slow-builder', factor = 2"] {
+        for (delay_slots, restart_slot, expected) in
+            [("2-30", 12, (11, 21)), ("2-16", 12, (11, 17)), ("2-30", 6, (5, 8)), ("2-8", 12, (11, 14))]
+        {
+            let text = format!(
+                "faults = [{{ kind = {fault}, slots = '10-20' }}, \
+                 {{ kind = 'delay', amount = '497ms', slots = '{delay_slots}' }}]"
+            );
+            let run = Run::with_scenario(10, &"p".repeat(50), &text, |_, _| {});
+            assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected], "{text}");
+        }
+    }
+}
+
+#[test]
+fn proof_near_the_deadline_is_marked_under_a_delay_after_a_marked_block() {
+    for (proof_ms, expected) in [(870, (6, 11)), (700, (6, 9))] {
+        let mut run = create_run("kind = 'delay', amount = '497ms'");
+        for (time, _, input) in &mut run.inputs {
+            if matches!(input, Input::Event(Event::ProofPublished(proof)) if proof.claim.block.slot.0 == 10) {
+                *time = get_time(10, proof_ms);
+            }
+        }
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), [expected]);
+    }
+}

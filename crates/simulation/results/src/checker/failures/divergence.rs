@@ -5,6 +5,7 @@
 //! Under `skip-absent`, another proposer collects other signers, which select another proposer two slots later (S2).
 //! The first blocks after any stall depend on its tip: builders may have to execute it, or can omit its proof.
 //! Under `omit-proof`, each outcome depends on the previous one. Under `slow-disk`, a failure can discard or avoid an fsync.
+//! Under `delay`, it matters which validators relay a proof, and the signers of the previous certificate select them.
 
 use super::{Checker, OpenFailure, SlotActivity};
 use crate::{
@@ -39,6 +40,8 @@ pub(super) struct Divergence {
     has_marked_tip: bool,
     /// Whether an `omit-proof` applies to a marked tip, or no slot was saved on time since it did.
     has_omitted_proof: bool,
+    /// Whether the proof relays that a marked block selects can decide a view, or no slot was saved on time since they could.
+    has_relay_dependency: bool,
     /// The last slot in which an fsync that a failure has discarded or avoided can be pending in the undisturbed run.
     fsync_end_slot: Option<Slot>,
     /// The failure that has ended last, to which the marks are attributed.
@@ -83,8 +86,9 @@ impl Checker {
         let is_stalled = !has_saved && self.is_certification_stalled(frame);
         let is_marked = |slot| self.activities.get(&slot).is_some_and(|it| !it.failure_kinds.is_empty());
         let is_tip_marked = is_marked(self.saved_slot + 1);
-        let has_omitted_proof = frame.faults.iter_kinds().any(|kind| kind == "omit-proof")
-            && (is_tip_marked || has_saved && is_marked(self.saved_slot));
+        let follows_marked_block = is_tip_marked || has_saved && is_marked(self.saved_slot);
+        let has_omitted_proof = follows_marked_block && frame.faults.iter_kinds().any(|kind| kind == "omit-proof");
+        let has_relay_dependency = follows_marked_block && self.can_relays_decide_views(frame);
 
         let divergence = &mut self.failures.divergence;
         if has_failure && !self.config.proposer_selection.is_scheduled() {
@@ -99,13 +103,14 @@ impl Checker {
         let has_loss = frame.faults.iter_kinds().any(|kind| kind == "loss");
         divergence.has_loss |= has_loss;
         divergence.has_omitted_proof |= has_omitted_proof;
+        divergence.has_relay_dependency |= has_relay_dependency;
         if is_stalled && is_tip_marked {
             divergence.fsync_end_slot = divergence.fsync_end_slot.max(last_fsync_slot);
         }
         let may_diverge = divergence.has_failed_in_stall
             || divergence.has_loss
             || divergence.has_proposer_fault
-            || divergence.has_omitted_proof && !is_blocked
+            || (divergence.has_omitted_proof || divergence.has_relay_dependency) && !is_blocked
             || divergence.fsync_end_slot.is_some();
         divergence.has_marked_tip |= (is_blocked || is_stalled) && is_tip_marked;
         // An open failure marks the stalled slots that depend on its nodes.
@@ -121,6 +126,7 @@ impl Checker {
         if self.saved_slot + 1 >= slot {
             divergence.has_marked_tip = false;
             divergence.has_omitted_proof = has_omitted_proof;
+            divergence.has_relay_dependency = has_relay_dependency;
             divergence.fsync_end_slot.take_if(|end_slot| *end_slot < frame.slot);
             (divergence.has_loss, divergence.has_proposer_fault) = (has_loss, has_proposer_fault);
             // While the fault lasts, the undisturbed run may still be stalled, until V8 applies.
@@ -151,6 +157,14 @@ impl Checker {
         (frame.faults.iter_kinds().any(|kind| matches!(kind, "delay" | "clock-offset" | "slow-disk"))
             || self.find_last_fsync_slot(frame, self.fsync_end_slots.keys().copied()).is_some())
             && !blocks.any(|block| block.is_certified())
+    }
+
+    /// Returns whether `frame` has a `delay`, and a proof that the builder's retries through other relays may not deliver on time.
+    fn can_relays_decide_views(&self, frame: &Frame) -> bool {
+        let is_proof_fault = |kind| matches!(kind, "withhold-proof" | "split-view" | "prover-killer" | "slow-builder");
+        frame.faults.iter_kinds().any(|kind| kind == "delay")
+            && (frame.faults.iter_kinds().any(is_proof_fault)
+                || self.activities.get(&frame.slot).is_some_and(|activity| self.is_near_deadline(frame.slot, activity)))
     }
 
     /// Returns whether the block of another proposer could move the payload or the proof of `slot` across the deadline.
