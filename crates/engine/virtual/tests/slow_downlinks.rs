@@ -4,10 +4,14 @@ use slotsim_results::RowOutcome;
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
-/// Runs ten validators without faults. `slow_percent` of them have links of `slow_rate`.
 fn run_with_slow_links(gossip: &str, seed: u64, slow_percent: u32, slow_rate: &str) -> RunOutcome {
+    run_scenario(&format_scenario(gossip, seed, slow_percent, slow_rate))
+}
+
+/// Returns a scenario of ten validators without faults. `slow_percent` of them have links of `slow_rate`.
+fn format_scenario(gossip: &str, seed: u64, slow_percent: u32, slow_rate: &str) -> String {
     let fast_percent = 100 - slow_percent;
-    let text = format!(
+    format!(
         r#"
         seed = {seed}
         slots = 150
@@ -21,8 +25,7 @@ fn run_with_slow_links(gossip: &str, seed: u64, slow_percent: u32, slow_rate: &s
             {{ name = "hosted", share = "{fast_percent}%", uplink = "1Gbit/s", downlink = "1Gbit/s", access_latency = "1ms" }},
         ]
         "#
-    );
-    run_scenario(&text)
+    )
 }
 
 fn run_scenario(text: &str) -> RunOutcome {
@@ -104,4 +107,15 @@ fn blocks_are_proven_with_slow_uplinks_and_fast_downlinks() {
     }
     // Seed 1 has one unproven slot even without the detection of saturation.
     assert!(unproven_count <= 1, "{unproven_count} of 150 slots are not proven");
+}
+
+#[test]
+fn blocks_are_proven_if_slow_validators_have_short_pauses() {
+    let fault = "kind = 'pause', validators = 'class:home', slots = 1, every = 2, offset = '1000ms', duration = '30ms'";
+    let runs = (1..=3).map(|seed| {
+        run_scenario(&format!("{}faults = [{{ {fault} }}]", format_scenario("announced", seed, 60, "4Mbit/s")))
+    });
+    let unproven_count = runs.flat_map(|run| run.rows).filter(|row| row.outcome != RowOutcome::Proven).count();
+    // The pauses cost 54 slots without the detection of bursts, and 161 if their batches count as bursts.
+    assert!(unproven_count <= 90, "{unproven_count} of 450 slots are not proven");
 }

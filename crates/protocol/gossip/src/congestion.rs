@@ -48,6 +48,8 @@ pub(crate) struct BusyPeriod {
     /// The bytes of the chunks that followed the first.
     byte_count: u64,
     last_saturated_at: Option<Nanos>,
+    /// Whether the last two chunks have the same time, as those that arrived during a pause do.
+    is_after_batch: bool,
 }
 
 impl BusyPeriod {
@@ -61,11 +63,15 @@ impl BusyPeriod {
         } else {
             self.byte_count += u64::from(byte_count);
         }
-        self.last_received_at = received_at;
+        (self.last_received_at, self.is_after_batch) = (received_at, gap == 0);
     }
 
     /// Returns whether `byte_count` bytes in `gap` exceed `MAX_BURST_RATIO` times the mean rate of the period.
     fn is_burst(&self, config: &Config, gap: u64, byte_count: u32) -> bool {
+        // The gaps within and after a batch do not show the rate of the downlink.
+        if gap == 0 || self.is_after_batch {
+            return false;
+        }
         let duration = self.last_received_at.abs_diff(self.started_at);
         // In a shorter period, one long gap dominates the mean.
         duration >= config.timing.slot_duration as u64 / 2
