@@ -347,11 +347,14 @@ impl Recorder {
             }
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
-        if !reports.is_empty() || self.checker.needs_crashed_nodes() {
+        let has_failures = !reports.is_empty() || self.checker.needs_crashed_nodes();
+        if has_failures {
             self.add_entry(Entry::Failures(FrameFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
-            if let Some(sides) = self.schedule.list_quorum_sides(frame.slot) {
-                self.add_entry(Entry::QuorumSides(sides))?;
-            }
+        }
+        if (has_failures || self.checker.has_ended_failure())
+            && let Some(sides) = self.schedule.list_quorum_sides(frame.slot)
+        {
+            self.add_entry(Entry::QuorumSides(sides))?;
         }
         let saved_slot = self.checker.saved_slot;
         self.add_audit_entry(Entry::Frame(Box::new(frame)), audit)?;

@@ -46,8 +46,8 @@ pub(crate) enum Entry {
     Economics(SlotEconomics),
     /// The `fault` column of the blocks that [`SlotFaults::label`] of their slot may not describe. It precedes a frame.
     BlockFaults(Vec<(BlockRef, String)>),
-    /// The sets of at least Q validators that no partition separated at some time of a frame. It follows the `Failures` of
-    /// each frame with a partition.
+    /// The sets of at least Q validators that no partition separated at some time of a frame. It precedes each frame with a
+    /// partition during or after an unplanned failure. Earlier recordings have it only after a `Failures`.
     QuorumSides(Vec<Bitmap>),
     /// It precedes the frame that it describes, unless it is empty.
     OffsetArrivals(crate::arrivals::OffsetArrivals),

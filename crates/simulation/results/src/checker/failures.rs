@@ -162,7 +162,7 @@ impl Checker {
                 self.nodes[node.as_usize()].record_possible_start(frame.slot);
             }
         }
-        let may_diverge = self.update_divergence(frame, has_saved);
+        let may_diverge = self.update_divergence(frame, has_saved, quorum_sides.as_deref());
         if may_diverge && self.failures.open.iter().all(|failure| failure.first_report.kind == FailureKind::Stall) {
             self.mark_diverging_slots(previous_saved_slot + 1);
         }
@@ -423,11 +423,13 @@ impl Checker {
         voters.filter(|&node| recovering.contains(node)).chain(candidates).collect()
     }
 
-    /// Returns whether `frame` has a partition, or the nodes that satisfy `is_stopped` leave no quorum or no builder.
-    fn is_progress_blocked(&self, frame: &Frame, is_stopped: impl Fn(NodeId) -> bool) -> bool {
+    /// Returns whether the nodes that satisfy `is_stopped` leave no quorum or no builder, or `frame` has a partition and they
+    /// leave no quorum in any of `sides`.
+    fn is_progress_blocked(&self, frame: &Frame, sides: &[Bitmap], is_stopped: impl Fn(NodeId) -> bool) -> bool {
+        let has_quorum = |side: &Bitmap| side.iter().filter(|&node| !is_stopped(node)).count() >= self.quorum;
         self.count_validators(|node, _| !is_stopped(node)) < self.quorum
-            || self.config.iter_builders().all(is_stopped)
-            || frame.faults.iter_kinds().any(|kind| kind == "partition")
+            || self.config.iter_builders().all(&is_stopped)
+            || frame.faults.iter_kinds().any(|kind| kind == "partition") && !sides.iter().any(has_quorum)
     }
 
     /// Returns the nodes that only a fault keeps from signing, if they do not sign. A fault holds the `crashed` ones down.
@@ -436,7 +438,8 @@ impl Checker {
     /// nodes does not explain the time to fetch a lost chain.
     fn list_hindered_nodes(&self, frame: &Frame, crashed: &Bitmap) -> Bitmap {
         let is_stopped = |node| crashed.contains(node) || self.conditions.paused.contains(node);
-        let is_blocked = self.is_progress_blocked(frame, is_stopped);
+        // Any partition can isolate a recovering node.
+        let is_blocked = self.is_progress_blocked(frame, &[], is_stopped);
         let honest_count = self.count_validators(|node, _| !is_stopped(node) && !self.byzantine.contains(node));
         let is_slowed = frame.faults.is_communication_impaired || honest_count < self.quorum;
         let nodes = (0..).map(NodeId).zip(&self.nodes).filter(|&(node, state)| {

@@ -240,3 +240,49 @@ fn proof_near_the_deadline_is_marked_under_a_delay_after_a_marked_block() {
         assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), [expected]);
     }
 }
+
+/// Validator 3 signs again two slots after `restart_slot`, and the fsyncs can last until slot 25.
+#[test]
+fn recovery_marks_the_slots_of_the_slow_fsyncs_that_it_avoids() {
+    for (validator, restart_slot, expected) in [(3, 7, (6, 26)), (3, 6, (5, 26)), (3, 5, (4, 7)), (4, 7, (6, 9))] {
+        let run = create_run(&format!("kind = 'slow-disk', validators = '{validator}', slots = 8, amount = '10s'"));
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
+    }
+}
+
+/// The fsyncs can last until slot 41.
+#[test]
+fn vote_stall_after_a_marked_block_is_marked_while_slow_fsyncs_can_be_pending() {
+    for (restart_slot, expected) in [(6, (5, 42)), (3, (2, 5))] {
+        let mut run = create_run("kind = 'slow-disk', validators = '4-9', slots = 8, amount = '19700ms'");
+        stall_votes(&mut run);
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
+    }
+}
+
+#[test]
+fn partition_with_a_quorum_does_not_end_the_marks_of_a_proof_fault() {
+    for faults in [
+        "{ kind = 'omit-proof', slots = '10-20' }",
+        "{ kind = 'withhold-proof', slots = '10-20' }, { kind = 'delay', amount = '497ms' }",
+    ] {
+        let text = format!(
+            "faults = [{faults}, {{ kind = 'partition', slots = '16-30', groups = [{{ validators = '0' }}] }}]"
+        );
+        let run = Run::with_scenario(10, &"p".repeat(50), &text, |_, _| {});
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), [(6, 21)], "{text}");
+    }
+}
+
+#[test]
+fn partition_interrupts_the_marks_of_a_stall_only_without_a_quorum() {
+    for (validators, slots, expected) in [("0", "14-22", [(6, 9), (16, 18)]), ("0-4", "14-16", [(6, 9), (17, 18)])] {
+        let text = format!(
+            "faults = [{{ kind = 'crash', builders = 'all', slots = '10-15' }}, \
+             {{ kind = 'partition', slots = '{slots}', groups = [{{ validators = '{validators}' }}] }}]"
+        );
+        let mut run = Run::with_scenario(10, "pppppppppeeeeeeeepppppp", &text, |_, _| {});
+        [10, 11].into_iter().for_each(|builder| run.restart_node(builder, 10, 16, 8, false));
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), expected, "{text}");
+    }
+}

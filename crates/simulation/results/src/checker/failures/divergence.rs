@@ -57,9 +57,19 @@ impl Divergence {
 }
 
 impl Checker {
+    /// Returns whether a failure that can change later slots has ended.
+    pub fn has_ended_failure(&self) -> bool {
+        self.failures.divergence.failure.is_some()
+    }
+
     /// Returns whether any earlier failure can have changed the slots that were unsaved during `frame`.
-    /// `has_saved` is whether the saved slot advanced during `frame`.
-    pub(super) fn update_divergence(&mut self, frame: &Frame, has_saved: bool) -> bool {
+    /// `has_saved` is whether the saved slot advanced during `frame`, and `quorum_sides` are those of its partitions.
+    pub(super) fn update_divergence(
+        &mut self,
+        frame: &Frame,
+        has_saved: bool,
+        quorum_sides: Option<&[Bitmap]>,
+    ) -> bool {
         let (slot, is_impaired) = (self.get_chain_slot(), frame.faults.is_communication_impaired);
         if self.failures.divergence.vote_stall_slot.is_none() && self.has_failure_interrupted_votes(slot) {
             self.failures.divergence.interrupted_slots.push(slot);
@@ -80,8 +90,9 @@ impl Checker {
             });
 
         let is_stopped = |node| self.is_node_down(node) || self.conditions.paused.contains(node);
-        let is_blocked = self.is_progress_blocked(frame, is_stopped);
-        let last_fsync_slot = self.find_last_fsync_slot(frame, self.fsync_end_slots.keys().copied());
+        let is_blocked = self.is_progress_blocked(frame, quorum_sides.unwrap_or_default(), is_stopped);
+        // A partition that leaves a quorum can still separate it from the builders.
+        let may_be_blocked = self.is_progress_blocked(frame, &[], is_stopped);
         // Unlike a blocked slot, such a slot can have a block in the undisturbed run, so it is marked too.
         let is_stalled = !has_saved && self.is_certification_stalled(frame);
         let is_marked = |slot| self.activities.get(&slot).is_some_and(|it| !it.failure_kinds.is_empty());
@@ -89,6 +100,17 @@ impl Checker {
         let follows_marked_block = is_tip_marked || has_saved && is_marked(self.saved_slot);
         let has_omitted_proof = follows_marked_block && frame.faults.iter_kinds().any(|kind| kind == "omit-proof");
         let has_relay_dependency = follows_marked_block && self.can_relays_decide_views(frame);
+        // A recovering node omits fsyncs, and so does every node in a slot that saves nothing.
+        let affects_all_fsyncs = !has_saved && (is_tip_marked || has_failure);
+        let is_recovering = |node| {
+            self.failures
+                .open
+                .iter()
+                .any(|it| it.first_report.kind != FailureKind::Stall && it.pending_nodes.contains(node))
+        };
+        let affected_nodes =
+            self.fsync_end_slots.keys().copied().filter(|&node| affects_all_fsyncs || is_recovering(node));
+        let last_fsync_slot = self.find_last_fsync_slot(frame, affected_nodes);
 
         let divergence = &mut self.failures.divergence;
         if has_failure && !self.config.proposer_selection.is_scheduled() {
@@ -104,15 +126,13 @@ impl Checker {
         divergence.has_loss |= has_loss;
         divergence.has_omitted_proof |= has_omitted_proof;
         divergence.has_relay_dependency |= has_relay_dependency;
-        if is_stalled && is_tip_marked {
-            divergence.fsync_end_slot = divergence.fsync_end_slot.max(last_fsync_slot);
-        }
+        divergence.fsync_end_slot = divergence.fsync_end_slot.max(last_fsync_slot);
         let may_diverge = divergence.has_failed_in_stall
             || divergence.has_loss
             || divergence.has_proposer_fault
             || (divergence.has_omitted_proof || divergence.has_relay_dependency) && !is_blocked
             || divergence.fsync_end_slot.is_some();
-        divergence.has_marked_tip |= (is_blocked || is_stalled) && is_tip_marked;
+        divergence.has_marked_tip |= (may_be_blocked || is_stalled) && is_tip_marked;
         // An open failure marks the stalled slots that depend on its nodes.
         let is_stall_ending = divergence.has_marked_tip && !is_blocked && !(is_stalled && has_failure);
         if divergence.has_marked_tip
