@@ -15,6 +15,5 @@ each condition, and the current directories that must not count.
 
 **Cost.** A host with a lost store waits beside outdated directories, as it does beside old copies.
 
-**Limits.** Only the host's last report to the running coordinator is compared, and it has no positions of unrepaired stores. An outdated directory is therefore not
-noticed after a restart of the coordinator, or if the host has meanwhile reported from an empty or old directory.
-`store_stays_outdated_after_a_report_from_an_empty_directory` shows the second case as an expected failure.
+**Limits.** Only reports to the running coordinator are compared, so an outdated directory is not noticed after a restart of the coordinator. A later report from an
+empty, old or copied directory also disabled this check, which `bug-current-copy-erases-report.md` fixes.

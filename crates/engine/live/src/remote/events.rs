@@ -311,7 +311,8 @@ fn gather_events(
                 cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = cluster_client.get_contact(host_index);
                 (contact.report, contact.plan_version) = (batch.report.0, batch.plan_version);
-                contact.store_observation = store_observation;
+                contact.store_observation =
+                    store_observation.map(|it| it.inherit_flushes(contact.store_observation.take()));
                 contact.record_answer(now);
             }
         }

@@ -1,10 +1,12 @@
 //! Checks the age of a host's directory on the wall clock, which has no epoch at which the coordinator could.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_channel::Client;
+use slotsim_store::StorePosition;
 use slotsim_types::{Bitmap, Nanos, NodeId};
 
 use super::bundle::ClusterSettings;
@@ -16,6 +18,14 @@ use crate::stored_data::{HostData, NodeData};
 /// A report is no longer current once the host has neither reported nor refused a connection for this long, because another process may have run.
 const MAX_UNOBSERVED_DURATION: Duration = Duration::from_secs(2);
 
+/// The flush position of a complete store, with the process and the time of its report.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct ReportedFlush {
+    process_id: u64,
+    time: Nanos,
+    position: StorePosition,
+}
+
 /// What one report of a host shows of its stores. The default confirms no store.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct ObservedStores {
@@ -25,6 +35,8 @@ pub struct ObservedStores {
     positions: StorePositions,
     /// False if a later process of the host may have run. `positions` are lower bounds in either case.
     is_current: bool,
+    /// By node index: the last flush in the host's earlier reports. It can make a store outdated, but never current.
+    earlier_flushes: BTreeMap<u32, ReportedFlush>,
 }
 
 impl ObservedStores {
@@ -35,7 +47,18 @@ impl ObservedStores {
                 || (state.phase != HostPhase::Starting && !state.unrepaired_nodes.contains(&node))
         };
         positions.retain(|&node, _| is_complete(NodeId(node)));
-        ObservedStores { process_id: state.process_id, time: state.time, positions, is_current: true }
+        ObservedStores {
+            process_id: state.process_id,
+            time: state.time,
+            positions,
+            is_current: true,
+            ..Self::default()
+        }
+    }
+
+    fn get_reported_flush(&self, node_index: u32) -> Option<ReportedFlush> {
+        let position = *self.positions.get(&node_index)?;
+        Some(ReportedFlush { process_id: self.process_id, time: self.time, position })
     }
 
     /// Returns the nodes in `data` whose stores have every flush of the reporting process. `stored_state` is from the directory of `data`.
@@ -52,14 +75,21 @@ impl ObservedStores {
     /// Returns the nodes in `data` whose stores lack a reported flush. `process_ids` have run in the directory of `data`, and
     /// are empty if their file is unreadable.
     pub fn list_outdated_nodes(&self, data: &HostData, process_ids: &[u64]) -> Bitmap {
-        let is_other_directory = !process_ids.is_empty() && !process_ids.contains(&self.process_id);
-        let is_outdated = |data: &&NodeData| match self.positions.get(&data.node.0) {
+        let is_other_directory = |process_id| !process_ids.is_empty() && !process_ids.contains(&process_id);
+        // The reporting process has compared its own directory with `earlier_flushes`, and may have repaired it since.
+        let get_flush = |NodeId(index)| {
+            let earlier_flush = self.earlier_flushes.get(&index).filter(|_| is_other_directory(self.process_id));
+            self.get_reported_flush(index).or(earlier_flush.copied())
+        };
+        let is_outdated = |data: &&NodeData| match get_flush(data.node) {
             None => false,
             // A store that started empty in the reporting directory can have a lower position.
-            Some(&flush) if is_other_directory => !(data.flush_position..=data.store_log_end).contains(&Some(flush)),
+            Some(flush) if is_other_directory(flush.process_id) => {
+                !(data.flush_position..=data.store_log_end).contains(&Some(flush.position))
+            }
             // A disk fault after the report can have reset the position.
-            Some(&flush) => {
-                data.store_log_end < Some(flush) && data.disk_loss_slot.is_none() && data.signed_at <= self.time
+            Some(ReportedFlush { position, time, .. }) => {
+                data.store_log_end < Some(position) && data.disk_loss_slot.is_none() && data.signed_at <= time
             }
         };
         data.nodes.iter().filter(is_outdated).map(|data| data.node).collect()
@@ -75,6 +105,16 @@ pub struct StoreObservation {
 }
 
 impl StoreObservation {
+    /// Keeps the flushes of `previous`, which `self` replaces, because a report has no position of an unrepaired store.
+    pub fn inherit_flushes(mut self, previous: Option<StoreObservation>) -> StoreObservation {
+        if let Some(StoreObservation { mut stores, .. }) = previous {
+            self.stores.earlier_flushes = std::mem::take(&mut stores.earlier_flushes);
+            let flushes = stores.positions.keys().filter_map(|&index| Some((index, stores.get_reported_flush(index)?)));
+            self.stores.earlier_flushes.extend(flushes);
+        }
+        self
+    }
+
     fn has_expired(&self, now: Instant) -> bool {
         now > self.confirmed_at + MAX_UNOBSERVED_DURATION
     }
@@ -166,19 +206,53 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-outdated-original-directory-forks.md`.
+    /// Returns the successor of `previous` after `process_id` has reported a flush of node 0 at `log_offset`.
+    fn add_report(previous: StoreObservation, process_id: u64, log_offset: u64, is_complete: bool) -> StoreObservation {
+        let unrepaired_nodes = (!is_complete).then_some(NodeId(0)).into_iter().collect();
+        let state = HostState { process_id, unrepaired_nodes, time: 20 * SECOND, ..create_observation().0 };
+        let stores = ObservedStores::new(&state, [(0, (1, log_offset))].into());
+        StoreObservation { stores, confirmed_at: previous.confirmed_at }.inherit_flushes(Some(previous))
+    }
+
+    fn is_node_outdated(observation: &StoreObservation, node_data: NodeData, process_ids: &[u64]) -> bool {
+        let data = HostData { nodes: vec![node_data], ..HostData::default() };
+        observation.stores.list_outdated_nodes(&data, process_ids).contains(NodeId(0))
+    }
+
     #[test]
-    #[should_panic(expected = "the store at offset 99 is not outdated")]
     fn store_stays_outdated_after_a_report_from_an_empty_directory() {
-        let (state, mut observation) = create_observation();
-        let data = HostData { nodes: vec![create_node_data(99)], ..HostData::default() };
-        assert!(!observation.stores.list_outdated_nodes(&data, &[6]).is_empty());
-        let state = HostState { process_id: 8, unrepaired_nodes: [NodeId(0)].into(), ..state };
-        observation.stores = ObservedStores::new(&state, [(0, (1, 10))].into());
-        assert!(
-            !observation.stores.list_outdated_nodes(&data, &[6]).is_empty(),
-            "the store at offset 99 is not outdated"
-        );
+        let observation = add_report(create_observation().1, 8, 10, false);
+        assert!(is_node_outdated(&observation, create_node_data(99), &[6]), "the store at offset 99 is not outdated");
+        assert!(!is_node_outdated(&observation, create_node_data(100), &[6, 7]));
+
+        // The repaired store replaces the flush of process 7, although its offset is lower.
+        let observation = add_report(add_report(observation, 8, 20, true), 9, 20, false);
+        assert!(is_node_outdated(&observation, create_node_data(100), &[6, 7]));
+        assert!(!is_node_outdated(&observation, create_node_data(20), &[8]));
+    }
+
+    #[test]
+    fn only_an_old_store_is_outdated_after_reports_from_unrepaired_copies() {
+        let observation = add_report(add_report(create_observation().1, 8, 150, false), 9, 150, false);
+        let erased = NodeData { disk_loss_slot: Some(Slot(5)), ..create_node_data(10) };
+        let repaired = NodeData { signed_at: 11 * SECOND, ..create_node_data(10) };
+        for (description, node_data, process_ids, expected) in [
+            ("outdated original directory", create_node_data(99), vec![6], true),
+            ("restored snapshot", create_node_data(99), vec![6, 7], true),
+            ("current original directory", create_node_data(100), vec![6, 7], false),
+            ("flush after the report of process 7", create_node_data(120), vec![6, 7], false),
+            ("disk fault after that report", erased, vec![6, 7], false),
+            ("vote after such a fault", repaired, vec![6, 7], false),
+            ("directory of the last report", create_node_data(200), vec![9], false),
+            ("unreadable process list", create_node_data(10), vec![], false),
+        ] {
+            assert_eq!(is_node_outdated(&observation, node_data, &process_ids), expected, "{description}");
+        }
+        let data = HostData { nodes: vec![create_node_data(150)], ..HostData::default() };
+        for process_id in [7, 9] {
+            let stored_state = HostState { process_id, ..create_observation().0 };
+            assert!(observation.stores.list_current_nodes(&data, &stored_state).is_empty());
+        }
     }
 
     #[test]
