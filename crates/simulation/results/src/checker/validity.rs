@@ -10,7 +10,7 @@ use crate::recording::{MilestoneKind, ViewReport};
 use slotsim_types::{Bitmap, Block, BlockRef, Digest, ProofClaim, Record, SigningDomain, Slot, View};
 
 /// The only voting rule that promises never to drop a proof which Q non-faulty validators had on time.
-const VIEW_MERGE: &str = "view-merge";
+pub(super) const VIEW_MERGE: &str = "view-merge";
 
 impl Checker {
     /// Checks the outcome that `child` gives to the chain's tip (B1, B2).

@@ -189,9 +189,16 @@ fn timing_fault_extends_no_marks_without_a_stall_or_a_marked_tip() {
 #[test]
 fn omit_proof_is_marked_only_after_a_marked_block() {
     for (restart_slot, expected) in [(6, (5, 8)), (7, (6, 21)), (12, (11, 21)), (22, (21, 24))] {
-        let run = create_run("kind = 'omit-proof', slots = '10-20'");
+        let text = "protocol.voting_rule = 'frozen-only'\nfaults = [{ kind = 'omit-proof', slots = '10-20' }]";
+        let run = Run::with_scenario(10, &"p".repeat(50), text, |_, _| {});
         assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, restart_slot), [expected]);
     }
+}
+
+#[test]
+fn omit_proof_extends_no_marks_under_view_merge() {
+    let run = create_run("kind = 'omit-proof', slots = '10-20'");
+    assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 12), [(11, 14)]);
 }
 
 /// The fsyncs can last until slot 25.
@@ -241,6 +248,22 @@ fn proof_near_the_deadline_is_marked_under_a_delay_after_a_marked_block() {
     }
 }
 
+/// The proof is released at 180 ms, and arrives at 400 ms.
+#[test]
+fn early_proof_is_marked_under_a_delay_only_if_two_hops_reach_the_deadline() {
+    for (hop_ms, expected) in [(300, (6, 9)), (380, (6, 11))] {
+        let mut run = create_run(&format!("kind = 'delay', amount = '{hop_ms}ms'"));
+        for (time, _, input) in &mut run.inputs {
+            if let Input::Event(Event::ViewFrozen(view)) = input
+                && *time == get_time(10, 905)
+            {
+                (view.block_received_at, view.proof_received_at) = (get_time(10, hop_ms), Some(get_time(10, 400)));
+            }
+        }
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), [expected]);
+    }
+}
+
 /// Validator 3 signs again two slots after `restart_slot`, and the fsyncs can last until slot 25.
 #[test]
 fn recovery_marks_the_slots_of_the_slow_fsyncs_that_it_avoids() {
@@ -267,7 +290,8 @@ fn partition_with_a_quorum_does_not_end_the_marks_of_a_proof_fault() {
         "{ kind = 'withhold-proof', slots = '10-20' }, { kind = 'delay', amount = '497ms' }",
     ] {
         let text = format!(
-            "faults = [{faults}, {{ kind = 'partition', slots = '16-30', groups = [{{ validators = '0' }}] }}]"
+            "protocol.voting_rule = 'frozen-only'\n\
+             faults = [{faults}, {{ kind = 'partition', slots = '16-30', groups = [{{ validators = '0' }}] }}]"
         );
         let run = Run::with_scenario(10, &"p".repeat(50), &text, |_, _| {});
         assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), [(6, 21)], "{text}");

@@ -4,10 +4,11 @@
 //! later ones. Under `loss`, any message can decide a slot, and a failure changes for good which messages are sent.
 //! Under `skip-absent`, another proposer collects other signers, which select another proposer two slots later (S2).
 //! The first blocks after any stall depend on its tip: builders may have to execute it, or can omit its proof.
-//! Under `omit-proof`, each outcome depends on the previous one. Under `slow-disk`, a failure can discard or avoid an fsync.
+//! Under `omit-proof` and a weaker rule, each outcome depends on the previous one. Under `slow-disk`, a failure can discard or avoid an fsync.
 //! Under `delay`, it matters which validators relay a proof, and the signers of the previous certificate select them.
 
 use super::{Checker, OpenFailure, SlotActivity};
+use crate::checker::validity::VIEW_MERGE;
 use crate::{
     FailureKind,
     histogram::BinScale,
@@ -56,6 +57,15 @@ impl Divergence {
     }
 }
 
+/// The times within a slot of its proof's release and of the last arrivals, which are at least `release_time`.
+struct DeliveryTimes {
+    release_time: Nanos,
+    last_payload_time: Nanos,
+    last_proof_time: Nanos,
+    /// Twice the time that the block needed to reach every validator.
+    max_shift: Nanos,
+}
+
 impl Checker {
     /// Returns whether a failure that can change later slots has ended.
     pub fn has_ended_failure(&self) -> bool {
@@ -98,7 +108,10 @@ impl Checker {
         let is_marked = |slot| self.activities.get(&slot).is_some_and(|it| !it.failure_kinds.is_empty());
         let is_tip_marked = is_marked(self.saved_slot + 1);
         let follows_marked_block = is_tip_marked || has_saved && is_marked(self.saved_slot);
-        let has_omitted_proof = follows_marked_block && frame.faults.iter_kinds().any(|kind| kind == "omit-proof");
+        // `view-merge` refuses every block that omits a timely proof, whatever the previous outcome.
+        let has_omitted_proof = follows_marked_block
+            && self.config.voting_rule.name != VIEW_MERGE
+            && frame.faults.iter_kinds().any(|kind| kind == "omit-proof");
         let has_relay_dependency = follows_marked_block && self.can_relays_decide_views(frame);
         // A recovering node omits fsyncs, and so does every node in a slot that saves nothing.
         let affects_all_fsyncs = !has_saved && (is_tip_marked || has_failure);
@@ -182,29 +195,41 @@ impl Checker {
     /// Returns whether `frame` has a `delay`, and a proof that the builder's retries through other relays may not deliver on time.
     fn can_relays_decide_views(&self, frame: &Frame) -> bool {
         let is_proof_fault = |kind| matches!(kind, "withhold-proof" | "split-view" | "prover-killer" | "slow-builder");
+        // The path through another relay has two hops from the proof's release.
+        let is_proof_late = |times: DeliveryTimes| {
+            let latest_time = (times.release_time + times.max_shift).max(times.last_proof_time);
+            (times.release_time - times.max_shift..=latest_time).contains(&self.config.timing.observation_deadline)
+        };
+        let times = self.activities.get(&frame.slot).and_then(|activity| self.get_delivery_times(frame.slot, activity));
         frame.faults.iter_kinds().any(|kind| kind == "delay")
-            && (frame.faults.iter_kinds().any(is_proof_fault)
-                || self.activities.get(&frame.slot).is_some_and(|activity| self.is_near_deadline(frame.slot, activity)))
+            && (frame.faults.iter_kinds().any(is_proof_fault) || times.is_some_and(is_proof_late))
     }
 
     /// Returns whether the block of another proposer could move the payload or the proof of `slot` across the deadline.
     fn is_near_deadline(&self, slot: Slot, activity: &SlotActivity) -> bool {
+        self.get_delivery_times(slot, activity).is_some_and(|times| {
+            let latest_time = times.last_payload_time.max(times.last_proof_time) + times.max_shift;
+            (times.release_time - times.max_shift..=latest_time).contains(&self.config.timing.observation_deadline)
+        })
+    }
+
+    /// Returns `None` if `slot` has no block.
+    fn get_delivery_times(&self, slot: Slot, activity: &SlotActivity) -> Option<DeliveryTimes> {
         let (timing, scale) = (&self.config.timing, BinScale::new(self.config.timing.slot_duration));
         let get_last_arrival = |kind| {
             let groups = activity.arrivals.iter().filter(|(key, _)| key.0 == kind);
             groups.filter_map(|(_, group)| group.times.get_percentile(100)).max().map(|bin| scale.get_time(bin))
         };
-        let Some(block) = activity.find_main_block(None) else { return false };
-        let release_time = match block.get_milestone_time(MilestoneKind::ProofPublished) {
+        let release_time = match activity.find_main_block(None)?.get_milestone_time(MilestoneKind::ProofPublished) {
             Some(time) => time - self.config.get_slot_start(slot),
             None => timing.slot_duration,
         };
         // The builder starts when it has the block. Another proposer shifts that by at most its latency to this proposer,
         // which the last arrival of the block bounds. The factor allows for jitter.
         let max_shift = 2 * get_last_arrival(SampleKind::BlockArrival).unwrap_or(0);
-        let arrival_times = [SampleKind::PayloadArrival, SampleKind::ProofArrival].map(get_last_arrival);
-        let last_time = arrival_times.into_iter().flatten().fold(release_time, Nanos::max);
-        release_time - max_shift <= timing.observation_deadline && last_time + max_shift >= timing.observation_deadline
+        let [last_payload_time, last_proof_time] = [SampleKind::PayloadArrival, SampleKind::ProofArrival]
+            .map(|kind| get_last_arrival(kind).map_or(release_time, |time| time.max(release_time)));
+        Some(DeliveryTimes { release_time, last_payload_time, last_proof_time, max_shift })
     }
 
     /// Returns whether the unplanned restarts of the current frame suffice to prevent the vote certificate of `slot`.
