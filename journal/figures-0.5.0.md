@@ -47,6 +47,9 @@ Both plots of study 3 and the plot of accepted late proofs were exported again. 
 On 4d3d90e, which counts late releases in the percentiles, all of study 3 ran once more and gave the same means and intervals. Twelve runs, at least one from each study,
 have the same digest and rows on both commits.
 
+On 33a28a2, all eight commands of the guide ran again, without the `ideal` column, the variants of the sensitivity table and seeds 104 to 110. Of the outcomes in the guide's tables, only
+those of `whole` at 8 and 16 MB in study 3 moved: 51% of honest blocks of 16 MB are proven instead of 39%. That table and both of its plots are from this run.
+
 ## What was not rerun
 
 - Runs on real networks and on several machines, wall-clock speeds, the API's download times, and the CPU times of `cubic` and `bbr`.
