@@ -50,9 +50,8 @@ pub fn supply_shards(context: &mut Context, assessment: &BidAssessment) -> Vec<F
         && let Some(payload) = assessment.follower.payloads.get_payload(&payload)
         && let Some(encoded) = context.encode_payload(&payload)
     {
-        validators.iter().for_each(|validator| context.send(validator, Message::Shard(encoded.get_shard(validator))));
         let recipients = list_remaining_recipients(context, assessment.parent, &validators);
-        return recipients.into_iter().map(|validator| encoded.get_shard(validator)).collect();
+        return validators.iter().chain(recipients).map(|validator| encoded.get_shard(validator)).collect();
     }
     Vec::new()
 }
