@@ -41,3 +41,17 @@ fn committee_evidence_after_the_wait_makes_no_honest_block_a_noop() {
 fn corrected_slow_clock_and_later_equivocator_cause_no_late_proof() {
     slotsim_fuzz::check_case(include_str!("slow-clock-view-outlasts-offset.toml")).unwrap();
 }
+
+/// See journal/bug-byzantine-vote-implies-flush.md.
+#[test]
+#[should_panic(expected = "rollback: validator 8 had reported slot 110")]
+fn crash_after_an_equivocating_vote_is_no_rollback() {
+    slotsim_fuzz::check_case(include_str!("byzantine-vote-implies-flush.toml")).unwrap();
+}
+
+/// See journal/bug-pushed-shard-misses-prevote.md.
+#[test]
+#[should_panic(expected = "Stall { slot: 7")]
+fn withheld_payload_costs_no_slot_with_three_validators_and_forty_builders() {
+    slotsim_fuzz::check_case(include_str!("pushed-shard-misses-prevote.toml")).unwrap();
+}
