@@ -44,7 +44,6 @@ fn corrected_slow_clock_and_later_equivocator_cause_no_late_proof() {
 
 /// See journal/bug-byzantine-vote-implies-flush.md.
 #[test]
-#[should_panic(expected = "rollback: validator 8 had reported slot 110")]
 fn crash_after_an_equivocating_vote_is_no_rollback() {
     slotsim_fuzz::check_case(include_str!("byzantine-vote-implies-flush.toml")).unwrap();
 }

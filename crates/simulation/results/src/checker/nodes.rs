@@ -184,6 +184,7 @@ impl Checker {
 
     pub(super) fn apply_histories(&mut self, frame: &Frame) {
         let (mut record_count, mut statement_count) = (0, 0);
+        let has_equivocation = frame.faults.iter_kinds().any(|kind| kind == "equivocate");
         for history in &frame.histories {
             for node in history.nodes.iter() {
                 let is_honest = !self.byzantine.contains(node);
@@ -193,9 +194,16 @@ impl Checker {
                     match action {
                         Action::Saved(record) => state.update_unflushed_slots(record),
                         Action::Attested(statement) if statement.kind != StatementKind::Prevote => {
+                            // `equivocate` signs a vote on receipt, before the flush after which the validator signs it again.
+                            let precedes_flush = has_equivocation
+                                && self.byzantine_faults.active.contains(node)
+                                && statement.kind == StatementKind::Vote
+                                && state.voted_slot != Some(statement.slot);
                             state.voted_slot =
                                 (statement.kind == StatementKind::Vote).then_some(statement.slot).or(state.voted_slot);
-                            state.unflushed_slots = Range::default();
+                            if !precedes_flush {
+                                state.unflushed_slots = Range::default();
+                            }
                         }
                         _ => {}
                     }
