@@ -1,4 +1,4 @@
-# A corrected forward step of a host's clock disabled its nodes for the length of the step
+# A corrected forward step of a host's clock disables its nodes for the length of the step
 
 **Found by.** An independent test of recent fixes, by a model.
 
@@ -8,18 +8,18 @@ correct time, but were up to 40 slots behind and answered `payload_unavailable`.
 **Cause.** `CorrectClock` changed only the genesis time. The modelled core, the modelled links and the timers kept times from the stepped clock,
 so each later message left 30 s in the future.
 
-**Fix.** If a correction of over 2% of a slot undoes a forward step of the node's clock, `Driver::rewind_times` moves the queue, the jobs and the
-modelled core back, resets the link and delivers `ClockStepped`. A step back of the coordinator's clock is a step of true time, and is handled as before.
+**Status.** Open.
 
-**Cost.** The messages that wait in the modelled link at the correction are dropped. That slot is marked.
+**First attempt, undone.** Commit 57270802 moved the queue, the jobs and the modelled core back at the correction, reset the link and delivered
+`ClockStepped`. That ended the freeze, but caused [false violations](bug-corrected-step-false-violation.md), which are worse.
 
-**Limits.** A node that starts between the step and its correction has seen no forward step, and is not rewound. Neither is a node whose system clock
-steps back again before any correction. Both come from reading the code.
+**Second attempt, not implemented.** Keeping the rewind needs event logs whose times can decrease. The node cannot change the entries that it has
+written. The readers in `tail.rs` and `remote/events.rs` would have to read past the watermark and reorder a node's entries, and so would the code that
+skips checked entries after a restart. That is no small change, and it was rejected from reading the code.
 
-**Tests.** `corrected_forward_step_delays_no_message_timer_or_client_input` fails if `rewind_times` does nothing.
-`only_the_correction_of_a_forward_step_rewinds` covers the condition.
+**Test.** `corrected_forward_step_delays_no_message` is expected to fail.
 
 **The empty slots after the marks.** With the library's step, the host's validators lost their slots as `bids-refused` until the run ended, with and
-without the fix. The library changes only `clock_gettime`. The kernel's `timerfd` keeps the real time, so each wake-up was 30 s late, which a real step
-does not cause. A second script removed the offset after 3 s, so that the kernel and the library agreed again. Without the fix the host's validators then lost
+without the rewind. The library changes only `clock_gettime`. The kernel's `timerfd` keeps the real time, so each wake-up was 30 s late, which a real step
+does not cause. A second script removed the offset after 3 s, so that the kernel and the library agreed again. Without the rewind the host's validators then lost
 their slots up to slot 147, and with it only slot 56, which is within those 3 s. Neither run lost a slot after the marks.

@@ -45,7 +45,7 @@ pub struct Envelope {
 /// A message that the host has received, on its way to the modelled downlink.
 pub struct InFlight {
     pub envelope: Envelope,
-    pub receipt_time: Nanos,
+    receipt_time: Nanos,
     wire_size: usize,
     held_size: usize,
 }
@@ -96,17 +96,6 @@ impl Network {
             sent_byte_count: 0,
             sent_message_count: 0,
             queue_drop_counts: BTreeMap::new(),
-        }
-    }
-
-    /// Makes the uplink and the downlink idle, and drops the messages that wait in them.
-    pub fn reset_link(&mut self) {
-        (self.uplink, self.downlink) = (Uplink::new(self.node), Downlink::new(self.node));
-        self.sockets = SocketQueues::default();
-        let (mut fair_queue, mut time) = (mem::take(&mut self.fair_queue), Nanos::MAX / 2);
-        while let Some((delivery_time, in_flight)) = fair_queue.pop_message(time) {
-            self.held_bytes -= in_flight.held_size;
-            time = delivery_time;
         }
     }
 

@@ -29,15 +29,6 @@ impl<T> TimeQueue<T> {
         is_ready(due, entry.get()).then(|| (due, entry.remove()))
     }
 
-    /// Replaces each due time with the result of `update_item`, which may also change the item.
-    pub fn reschedule_items(&mut self, mut update_item: impl FnMut(Nanos, &mut T) -> Nanos) {
-        for lane in &mut self.lanes {
-            for ((due, sequence), mut item) in std::mem::take(lane) {
-                lane.insert((update_item(due, &mut item), sequence), item);
-            }
-        }
-    }
-
     /// Returns the earliest item with its due time.
     pub fn peek(&self) -> Option<(Nanos, &T)> {
         let entries = self.lanes.iter().filter_map(BTreeMap::first_key_value);

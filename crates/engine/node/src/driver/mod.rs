@@ -5,7 +5,6 @@
 //! On the protocol clock that is the node's time, and the time scale applies to the CPU time. On the wall clock the
 //! modelled core only lets modelled latency absorb short waits for a real core.
 
-mod clock_correction;
 mod completions;
 mod maintenance;
 mod outputs;

@@ -1,11 +1,9 @@
 //! The event loop on the wall clock. Nodes connect to each other directly, and nothing waits for a slow one.
 
-mod clock_lead;
 mod control;
 mod disk_threads;
 mod transport;
 
-use self::clock_lead::ClockLead;
 use self::control::ControlPipe;
 use self::disk_threads::DiskThread;
 use self::transport::{Received, Transport};
@@ -48,7 +46,6 @@ impl EventLoop for WallLoop {
         let mut threads = threads
             .map(|(name, configure)| DiskThread::new(name, configure, sender.clone(), driver.process.notifier.clone()));
         let start_time = driver.clock.get_time();
-        let mut clock_lead = ClockLead::new(measure_clock_offset(), driver.process.config.timing.slot_duration);
         driver.start_node(stored_state, start_time)?;
         loop {
             self.send_messages(driver)?;
@@ -59,22 +56,13 @@ impl EventLoop for WallLoop {
             let horizon = driver.clock.get_time();
             if readiness[CONTROL_INDEX] || self.control.has_buffered_command() {
                 let Some(command) = self.control.read_command()? else { return Ok(()) };
-                let previous_genesis = clock::convert_to_unix(0);
                 driver.process.apply_command(command)?;
-                let step = clock::convert_to_unix(0) - previous_genesis;
-                if clock_lead.record_correction(step, measure_clock_offset()) {
-                    driver.rewind_times(step, driver.clock.get_time());
-                    self.count_time = None;
-                    // `gate` and `horizon` are ahead by `step`.
-                    continue;
-                }
             }
             if readiness[NOTIFIER_INDEX] {
                 driver.process.notifier.clear_readable();
-                for (result, finished_at) in results.try_iter() {
-                    // `finished_at` can precede a correction of the clock.
-                    driver.queue_completion(result, finished_at.min(driver.clock.get_time()))?;
-                }
+                results
+                    .try_iter()
+                    .try_for_each(|(result, finished_at)| driver.queue_completion(result, finished_at))?;
                 driver.queue_finished_proofs();
                 driver.queue_client_inputs(horizon);
             }
@@ -165,12 +153,6 @@ impl WallLoop {
             self.transport.has_host_drop |= !is_held;
         }
     }
-}
-
-/// Returns true time minus `CLOCK_MONOTONIC`. A preemption between the two reads only lowers a sample.
-fn measure_clock_offset() -> Nanos {
-    let read_sample = || clock::Clock::Wall.get_time() - get_monotonic_time();
-    read_sample().max(read_sample())
 }
 
 fn log_message_loss(driver: &mut Driver, time: Nanos) {
