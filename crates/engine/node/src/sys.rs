@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
+use slotsim_clock::get_monotonic_time;
 use slotsim_types::{MILLISECOND, Nanos, SECOND};
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
@@ -78,19 +79,27 @@ pub fn use_idle_scheduling() {
 }
 
 static RESUME_TIME: AtomicI64 = AtomicI64::new(0);
+static MONOTONIC_RESUME_TIME: AtomicI64 = AtomicI64::new(0);
+
+extern "C" fn record_resume_time(_signal: libc::c_int) {
+    let unix_time = get_unix_time();
+    MONOTONIC_RESUME_TIME.store(get_monotonic_time(), Ordering::Relaxed);
+    RESUME_TIME.store(unix_time, Ordering::Release);
+}
 
 /// Installs the `SIGCONT` handler that [`get_resume_time`] relies on.
 pub fn watch_resumption() {
-    extern "C" fn record_resume_time(_signal: libc::c_int) {
-        RESUME_TIME.store(get_unix_time(), Ordering::Relaxed);
-    }
-    // SAFETY: the handler only reads the clock and stores an atomic integer, which is async-signal-safe.
+    // SAFETY: the handler only reads clocks and stores atomic integers, which is async-signal-safe.
     unsafe { libc::signal(libc::SIGCONT, record_resume_time as *const () as libc::sighandler_t) };
 }
 
-/// Returns the Unix time at which the process last continued after `SIGSTOP`, or 0.
+/// Returns the Unix time at which the process last continued after `SIGSTOP`, or 0. A later step back of the system
+/// clock moves the result back by the same amount.
 pub fn get_resume_time() -> Nanos {
-    RESUME_TIME.load(Ordering::Relaxed)
+    let unix_time = RESUME_TIME.load(Ordering::Acquire);
+    // Both monotonic reads lie between the two reads of the system clock, so without a step the result is `unix_time`.
+    let elapsed = get_monotonic_time() - MONOTONIC_RESUME_TIME.load(Ordering::Relaxed);
+    unix_time.min(get_unix_time() - elapsed)
 }
 
 /// Waits until a descriptor is ready, or returns at once unless `should_block`. A signal ends the wait. Returns whether
@@ -244,5 +253,16 @@ mod tests {
             }
             assert!(Instant::now() < deadline, "{receipt_times:?} are not shortly before {read_time}");
         }
+    }
+
+    #[test]
+    fn resume_time_follows_a_step_back_of_the_system_clock() {
+        record_resume_time(libc::SIGCONT);
+        let recorded_time = RESUME_TIME.load(Ordering::Relaxed);
+        assert_eq!(get_resume_time(), recorded_time);
+        // After a step of -15 s, the recorded time is 15 s ahead of the system clock.
+        RESUME_TIME.fetch_add(15 * SECOND, Ordering::Relaxed);
+        let resume_time = get_resume_time();
+        assert!((recorded_time..=get_unix_time()).contains(&resume_time), "resume_time did not follow the step");
     }
 }
