@@ -9,7 +9,7 @@ although all nodes served the same records. No release has the bug.
 The readers take only the prefix before the watermark, so the later entries reach the checker up to one step late. Since commit 57270802 the votes
 in those entries reached other nodes on time and saved slots.
 
-**Fix.** The behaviour of that commit is undone.
+**Fix.** The behaviour of that commit is undone. Three runs with +2 s and three with +10 s then had no violation.
 
 **Cost.** [The freeze](bug-wall-corrected-step-freezes-nodes.md) that it fixed is open again.
 
