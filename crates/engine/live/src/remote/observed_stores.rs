@@ -255,6 +255,15 @@ mod tests {
         }
     }
 
+    /// A copy can vote while its host lists it as unrepaired. See `journal/bug-short-run-from-copy-forks.md`.
+    #[test]
+    #[should_panic(expected = "the store at offset 100 is not outdated")]
+    fn original_store_is_outdated_after_a_vote_in_an_unrepaired_copy() {
+        let observation = add_report(create_observation().1, 8, 150, false);
+        let is_outdated = is_node_outdated(&observation, create_node_data(100), &[7]);
+        assert!(is_outdated, "the store at offset 100 is not outdated");
+    }
+
     #[test]
     fn report_confirms_a_copy_only_for_the_first_starting_process() {
         let (state, mut observation) = create_observation();
