@@ -310,3 +310,25 @@ fn partition_interrupts_the_marks_of_a_stall_only_without_a_quorum() {
         assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), expected, "{text}");
     }
 }
+
+#[test]
+fn omit_proof_is_marked_under_view_merge_while_proofs_can_be_late() {
+    for (other_fault, noop_count, expected) in
+        [(", { kind = 'withhold-proof', slots = '10-20' }", 0, (11, 21)), ("", 6, (11, 18))]
+    {
+        let text = format!("faults = [{{ kind = 'omit-proof', slots = '10-20' }}{other_fault}]");
+        let outcomes = format!("{}{}{}", "p".repeat(11), "n".repeat(noop_count), "p".repeat(20));
+        let run = Run::with_scenario(10, &outcomes, &text, |_, _| {});
+        assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 12), [expected], "{text}");
+    }
+}
+
+/// An open bug: see journal/bug-slow-disk-marks-renew.md. The fsyncs that are pending during the failure end before slot 40.
+#[test]
+#[should_panic(expected = "the marks outlast the fsyncs")]
+fn later_empty_slots_do_not_renew_the_marks_under_a_slow_disk() {
+    let text = "faults = [{ kind = 'slow-disk', validators = '0', amount = '10s' }]";
+    let run = Run::with_scenario(10, &"ppppppep".repeat(10), text, |_, _| {});
+    let ranges = list_marked_ranges(run, FailureKind::NodeExit, 7);
+    assert!(ranges.iter().all(|range| range.1 < 40), "the marks outlast the fsyncs: {ranges:?}");
+}

@@ -66,6 +66,13 @@ struct DeliveryTimes {
     max_shift: Nanos,
 }
 
+impl DeliveryTimes {
+    /// Allows for the path through another relay, which has two hops from the proof's release.
+    fn get_latest_proof_time(&self) -> Nanos {
+        self.last_proof_time.max(self.release_time + self.max_shift)
+    }
+}
+
 impl Checker {
     /// Returns whether a failure that can change later slots has ended.
     pub fn has_ended_failure(&self) -> bool {
@@ -108,10 +115,14 @@ impl Checker {
         let is_marked = |slot| self.activities.get(&slot).is_some_and(|it| !it.failure_kinds.is_empty());
         let is_tip_marked = is_marked(self.saved_slot + 1);
         let follows_marked_block = is_tip_marked || has_saved && is_marked(self.saved_slot);
-        // `view-merge` refuses every block that omits a timely proof, whatever the previous outcome.
-        let has_omitted_proof = follows_marked_block
-            && self.config.voting_rule.name != VIEW_MERGE
-            && frame.faults.iter_kinds().any(|kind| kind == "omit-proof");
+        let omits_marked_proof = follows_marked_block && frame.faults.iter_kinds().any(|kind| kind == "omit-proof");
+        // `view-merge` stalls behind the first timely proof, so the runs differ only while proofs can be late.
+        let has_omitted_proof = omits_marked_proof
+            && (self.config.voting_rule.name != VIEW_MERGE
+                || frame.faults.iter_kinds().any(|kind| kind != "omit-proof"));
+        let avoids_stall = omits_marked_proof
+            && has_saved
+            && [frame.slot - 1, frame.slot].into_iter().any(|slot| self.may_have_late_proof(slot));
         let has_relay_dependency = follows_marked_block && self.can_relays_decide_views(frame);
         // A recovering node omits fsyncs, and so does every node in a slot that saves nothing.
         let affects_all_fsyncs = !has_saved && (is_tip_marked || has_failure);
@@ -141,6 +152,7 @@ impl Checker {
         divergence.has_relay_dependency |= has_relay_dependency;
         divergence.fsync_end_slot = divergence.fsync_end_slot.max(last_fsync_slot);
         let may_diverge = divergence.has_failed_in_stall
+            || avoids_stall
             || divergence.has_loss
             || divergence.has_proposer_fault
             || (divergence.has_omitted_proof || divergence.has_relay_dependency) && !is_blocked
@@ -195,9 +207,8 @@ impl Checker {
     /// Returns whether `frame` has a `delay`, and a proof that the builder's retries through other relays may not deliver on time.
     fn can_relays_decide_views(&self, frame: &Frame) -> bool {
         let is_proof_fault = |kind| matches!(kind, "withhold-proof" | "split-view" | "prover-killer" | "slow-builder");
-        // The path through another relay has two hops from the proof's release.
         let is_proof_late = |times: DeliveryTimes| {
-            let latest_time = (times.release_time + times.max_shift).max(times.last_proof_time);
+            let latest_time = times.get_latest_proof_time();
             (times.release_time - times.max_shift..=latest_time).contains(&self.config.timing.observation_deadline)
         };
         let times = self.activities.get(&frame.slot).and_then(|activity| self.get_delivery_times(frame.slot, activity));
@@ -211,6 +222,12 @@ impl Checker {
             let latest_time = times.last_payload_time.max(times.last_proof_time) + times.max_shift;
             (times.release_time - times.max_shift..=latest_time).contains(&self.config.timing.observation_deadline)
         })
+    }
+
+    /// Returns whether `slot` has a block whose proof is absent, late or near the deadline.
+    fn may_have_late_proof(&self, slot: Slot) -> bool {
+        let times = self.activities.get(&slot).and_then(|activity| self.get_delivery_times(slot, activity));
+        times.is_some_and(|times| times.get_latest_proof_time() >= self.config.timing.observation_deadline)
     }
 
     /// Returns `None` if `slot` has no block.
