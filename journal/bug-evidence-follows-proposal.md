@@ -10,3 +10,6 @@
 We reverted the change, because it adds a broadcast under every rule that has evidence and does not remove the failure.
 
 **Test.** `withheld_proof_costs_no_slot_beside_false_observers_and_a_slow_validator` is expected to fail.
+
+Seed 190107041 has the same faults of validators and the cause `evidence-late`, with a withheld payload under `sampling`. It was not traced further.
+`withheld_payload_costs_no_slot_beside_false_observers_and_a_slow_validator` is expected to fail.
