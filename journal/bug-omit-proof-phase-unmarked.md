@@ -13,4 +13,4 @@
 **Cost.** The rest of the fault is marked under the weaker rules, even if the phase is unchanged.
 
 **Regression.** The first fix applied to `view-merge` too, where the chain stalls in both runs. The script of `history-builder-exit-marks-33-slots` then showed its bug again.
-The two tests of these marks had used the default rule, and now use `frozen-only` with the same expectations. `omit_proof_extends_no_marks_under_view_merge` covers the default.
+The two tests of these marks had used the default rule, and now use `frozen-only` with the same expectations. `stall_under_omit_proof_extends_no_marks_under_view_merge` covers the default.

@@ -1,12 +1,13 @@
-# Under a continuous `slow-disk`, each empty slot renews the marks of one kill (open)
+# Under a continuous `slow-disk`, each empty slot renewed the marks of one kill
 
-**Found by.** An independent test of recent fixes, by a model.
+**Found by.** An independent test of recent fixes, by a model. It is a regression of the marks for slow fsyncs.
 
-**Symptom.** One of seven validators has a `slow-disk` of 10 s, and another is crashed. A SIGKILL of a third marks the rest of the run.
+**Symptom.** One of seven validators had a `slow-disk` of 10 s, and another was crashed. A SIGKILL of a third marked 145 of 150 slots.
 
-**Cause.** A slot without a save after a marked block extends the marks beyond all pending slow fsyncs. The crashed proposer's slots are empty in the undisturbed run too, but each renews the marks.
+**Cause.** A slot without a save after a marked block extended the marks beyond all pending slow fsyncs. The crashed proposer's slots are empty in the undisturbed run too, but each renewed the marks.
 
-**Attempt.** None was implemented. Without the renewal, a slow disk that causes the stalls itself could shift them into unmarked slots, which is worse than too many marks.
-A fix must tell whether the quorum of an empty slot needed a slow node.
+**Fix.** Once the failure has ended, such a slot renews these marks only under a partition, or if the running, honest nodes without a slow fsync lack a quorum or a builder.
 
-**Test.** `later_empty_slots_do_not_renew_the_marks_under_a_slow_disk` is expected to fail.
+**Test.** `later_empty_slots_renew_the_marks_only_if_the_quorum_needs_a_slow_disk`.
+
+**Cost.** None is known.

@@ -196,9 +196,10 @@ fn omit_proof_is_marked_only_after_a_marked_block() {
 }
 
 #[test]
-fn omit_proof_extends_no_marks_under_view_merge() {
-    let run = create_run("kind = 'omit-proof', slots = '10-20'");
-    assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 12), [(11, 14)]);
+fn stall_under_omit_proof_extends_no_marks_under_view_merge() {
+    let text = "faults = [{ kind = 'omit-proof', slots = '10-20' }]";
+    let run = Run::with_scenario(10, "pppppppppeeeeeeeeeeepppppp", text, |_, _| {});
+    assert_eq!(list_marked_ranges(run, FailureKind::NodeExit, 7), [(6, 9)]);
 }
 
 /// The fsyncs can last until slot 25.
@@ -323,12 +324,17 @@ fn omit_proof_is_marked_under_view_merge_while_proofs_can_be_late() {
     }
 }
 
-/// An open bug: see journal/bug-slow-disk-marks-renew.md. The fsyncs that are pending during the failure end before slot 40.
+/// The fsyncs that are pending during the failure end before slot 40. A quorum is 7 of the 10 validators.
 #[test]
-#[should_panic(expected = "the marks outlast the fsyncs")]
-fn later_empty_slots_do_not_renew_the_marks_under_a_slow_disk() {
-    let text = "faults = [{ kind = 'slow-disk', validators = '0', amount = '10s' }]";
-    let run = Run::with_scenario(10, &"ppppppep".repeat(10), text, |_, _| {});
-    let ranges = list_marked_ranges(run, FailureKind::NodeExit, 7);
-    assert!(ranges.iter().all(|range| range.1 < 40), "the marks outlast the fsyncs: {ranges:?}");
+fn later_empty_slots_renew_the_marks_only_if_the_quorum_needs_a_slow_disk() {
+    for (validators, expected) in [("0", false), ("4-7", true)] {
+        let text = format!("faults = [{{ kind = 'slow-disk', validators = '{validators}', amount = '10s' }}]");
+        for period in 3..=8 {
+            let outcomes: String =
+                (1..=80).map(|slot| if slot >= 7 && (slot - 7) % period == 0 { 'e' } else { 'p' }).collect();
+            let run = Run::with_scenario(10, &outcomes, &text, |_, _| {});
+            let ranges = list_marked_ranges(run, FailureKind::NodeExit, 7);
+            assert_eq!(ranges.iter().any(|range| range.1 >= 40), expected, "{text}, period {period}: {ranges:?}");
+        }
+    }
 }

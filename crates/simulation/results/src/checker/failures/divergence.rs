@@ -45,6 +45,8 @@ pub(super) struct Divergence {
     has_relay_dependency: bool,
     /// The last slot in which an fsync that a failure has discarded or avoided can be pending in the undisturbed run.
     fsync_end_slot: Option<Slot>,
+    /// Whether `fsync_end_slot` applied in the latest frame with a save, or since then.
+    has_fsync_marks: bool,
     /// The failure that has ended last, to which the marks are attributed.
     failure: Option<OpenFailure>,
 }
@@ -125,7 +127,13 @@ impl Checker {
             && [frame.slot - 1, frame.slot].into_iter().any(|slot| self.may_have_late_proof(slot));
         let has_relay_dependency = follows_marked_block && self.can_relays_decide_views(frame);
         // A recovering node omits fsyncs, and so does every node in a slot that saves nothing.
-        let affects_all_fsyncs = !has_saved && (is_tip_marked || has_failure);
+        // A slot that is empty for another reason does not renew the marks of these fsyncs.
+        let is_slow = |node| self.find_last_fsync_slot(frame, std::iter::once(node)).is_some();
+        let can_extend_marks = !self.failures.divergence.has_fsync_marks
+            || self.is_progress_blocked(frame, &[], |node| {
+                is_stopped(node) || is_slow(node) || self.byzantine.contains(node)
+            });
+        let affects_all_fsyncs = !has_saved && (is_tip_marked && can_extend_marks || has_failure);
         let is_recovering = |node| {
             self.failures
                 .open
@@ -151,6 +159,7 @@ impl Checker {
         divergence.has_omitted_proof |= has_omitted_proof;
         divergence.has_relay_dependency |= has_relay_dependency;
         divergence.fsync_end_slot = divergence.fsync_end_slot.max(last_fsync_slot);
+        divergence.has_fsync_marks = divergence.fsync_end_slot.is_some() || divergence.has_fsync_marks && !has_saved;
         let may_diverge = divergence.has_failed_in_stall
             || avoids_stall
             || divergence.has_loss
