@@ -18,3 +18,14 @@ The protocol changed after the 200,000 seeds, so they do not cover its final for
 Of seeds 100,000,000 to 100,199,999 on 7dcbf4a, 9 failed, and 100102746 and 100141266 are open. Seed 80129809 is fixed.
 Of seeds 110,000,000 to 110,199,999 on a8d4c48, 5 failed. Seeds 110118329 and 110167139 were fixed later, and 110164455 is open. Commits 5723bee, 2044f0c and df046ff changed the protocol after those.
 Of seeds 150,000,000 to 150,199,999 on ffc9cfc, 3 failed. Seeds [150030389 and 150047837](bug-half-timely-block-vetoed.md) were fixed later, and [150147480](bug-slow-clock-view-outlasts-offset.md) is open.
+
+## After the last fixes
+
+| Run | Commit | Result |
+|---|---|---|
+| About 100,000 seeds from 120,000,000 | About 03eb78f | 120046553 failed, and is fixed. |
+| About 140,000 seeds from 130,000,000 | acd402d | Four failed, and all are fixed. |
+| Seeds 150,000,000 to 150,199,999 | ffc9cfc | Three failed. [150147480](bug-slow-clock-view-outlasts-offset.md) is open, and the others are fixed. |
+| Seeds 170,000,000 to 170,199,999 | 33a28a2 | Three failed. [170143566](bug-pushed-shard-misses-prevote.md) is open, and the others are fixed. |
+| 136,000 of the seeds from 190,000,000 | f2789fa, which has the final protocol | [190107041](bug-evidence-follows-proposal.md) and [190114429](bug-crashes-delay-proof.md) failed, and are open. |
+| `standard --engine virtual`, 50,000 slots | d2655b1 | Exit status 0, and no empty slot |
