@@ -27,5 +27,6 @@ Of seeds 150,000,000 to 150,199,999 on ffc9cfc, 3 failed. Seeds [150030389 and 1
 | About 140,000 seeds from 130,000,000 | acd402d | Four failed, and all are fixed. |
 | Seeds 150,000,000 to 150,199,999 | ffc9cfc | Three failed. [150147480](bug-slow-clock-view-outlasts-offset.md) is open, and the others are fixed. |
 | Seeds 170,000,000 to 170,199,999 | 33a28a2 | Three failed. [170143566](bug-pushed-shard-misses-prevote.md) is open, and the others are fixed. |
-| 136,000 of the seeds from 190,000,000 | f2789fa, which has the final protocol | [190107041](bug-evidence-follows-proposal.md) and [190114429](bug-crashes-delay-proof.md) failed, and are open. |
-| `standard --engine virtual`, 50,000 slots | d2655b1 | Exit status 0, and no empty slot |
+| Seeds 190,000,000 to 190,199,999 | f2789fa, which has the final protocol | [190107041](bug-evidence-follows-proposal.md) and [190114429](bug-crashes-delay-proof.md) failed, and are open. |
+| `standard --engine virtual`, 50,000 slots | The code of f5ec634 | Exit status 0, and no empty slot |
+| A record of clients' requests at 1,000 validators, with a checker by an independent model | The code of f5ec634 | No violation in 152,842 requests |
