@@ -39,7 +39,7 @@ We tried to let a builder pause after four slots of slow replay. That only moves
 
 Heartbeats later made [such a pause](bug-builders-replay-under-packet-loss.md) work.
 
-**Tests.** `crates/engine/virtual/tests/builder_recovery.rs`. The cases `builders-recover-at-once`, `builders-replay-at-once`, `chain-from-one-slow-peer` and `repair-delays-slow-sync` fail on 0.4.0.
+**Tests.** `crates/virtual/tests/builder_recovery.rs`. The cases `builders-recover-at-once`, `builders-replay-at-once`, `chain-from-one-slow-peer` and `repair-delays-slow-sync` fail on 0.4.0.
 Their mutants are `c6-order`, `c6-replay-order`, `r3-read-ahead`, `r3-timeout` and `p4-after-sync`. The script passes.
 
 **Cost.** Snapshots are twice as frequent by default, and 8 times with `payload.max_size = "16MB"`. A replaying builder holds up to 28 payloads instead of 14.

@@ -3,7 +3,7 @@
 ## Problem
 
 A fault that the protocol shrugs off proves nothing unless it would also break a protocol that lacks the rule. Each
-wrapper was therefore run against copies of the core with one check removed, using the tests in `crates/simulation/faults`.
+wrapper was therefore run against copies of the core with one check removed, using the tests in `crates/model/faults`.
 
 | Check removed | Exposed by |
 |---|---|

@@ -11,7 +11,7 @@ arrival time that is known at sending.
 
 - **Rounds, not packets.** A connection keeps its window, the start of the round and the bytes sent in it. A message leaves in
   flights, so 2 MB in one message costs 8 steps. With loss, each segment has one draw, and the mean window is within 20% of
-  Mathis's formula from 0.01 to 1% (`crates/simulation/link/tests/tcp.rs`).
+  Mathis's formula from 0.01 to 1% (`crates/model/link/tests/tcp.rs`).
 - **A calendar for the uplink.** One finish time, as `ideal` has, cannot express that a connection waits for acknowledgements.
   Holding the link through the wait would serialize the slow starts of 32 children. Charging the bytes at once, and delaying
   only the arrival, would lose the contention of the last flights. Both were reasoned, not built. A sorted list of reserved

@@ -14,7 +14,7 @@ block, and only with every validator up and honest.
 | The same with 16 validators and 100 ms a hop | 12 lost | 0 |
 | A payload given to one of 10 validators, with 40 builders | 9 of 49 successors are no-ops | 0 |
 
-Shorter versions are in `crates/engine/virtual/tests/honest_blocks.rs`. The documentation had attributed 117 no-ops of `real-time-prover` to
+Shorter versions are in `crates/virtual/tests/honest_blocks.rs`. The documentation had attributed 117 no-ops of `real-time-prover` to
 slow start. Only 62 remain (291 against 229 on ideal links), and A2 had caused the others.
 
 ## Two blocks of one builder

@@ -49,5 +49,5 @@ that matters in half of the seeds. Two designs are exact:
 Rounding down to 10 ns gives exactly ten times what the 1.2 s run gets by rounding down to 1 ns. The sites are the link's
 latencies and transmission times, CPU work, proving, clock skew, three random delays and the nodes' estimates of upload
 times. No other change was needed, which confirms the reading: all 60 seeds of every case of
-`crates/engine/virtual/tests/time_scale.rs` then had equal rows, `gossip-overload` and `announced` included. The test requires
+`crates/virtual/tests/time_scale.rs` then had equal rows, `gossip-overload` and `announced` included. The test requires
 eight of eight.

@@ -72,7 +72,7 @@ What is left is one or two TLB misses an event on the node itself, whose state a
 ## Long runs
 
 `cargo run --release -p slotsim-virtual --example endurance -- SCENARIO`, with the files in
-`crates/engine/virtual/examples/scenarios`. `crates/engine/virtual/tests/endurance.rs` has scaled-down versions.
+`crates/virtual/examples/scenarios`. `crates/virtual/tests/endurance.rs` has scaled-down versions.
 
 | Run | Result |
 |---|---|

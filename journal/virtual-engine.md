@@ -5,7 +5,7 @@ Target: the standard run (50,000 slots) in 10 minutes on 32 cores, goal 2 minute
 All timings are from a 32-core AMD EPYC virtual machine that other builds and live clusters were using, at load averages
 of 60 to 1,100. One binary took between 4.7 and 16 ms a slot on one thread depending on that load, so only alternating
 runs can be compared, and differences below about 15% are noise. The command is
-`benchmark standard SLOTS THREADS` (`crates/engine/virtual/examples/benchmark.rs`). No change below altered the digest.
+`benchmark standard SLOTS THREADS` (`crates/virtual/examples/benchmark.rs`). No change below altered the digest.
 
 ## Roofline
 

@@ -67,7 +67,7 @@ test("every reason and every loss cause has an explanation", () => {
     ["LossCause", "LOSS_CAUSES", 14],
   ]) {
     const source = new RegExp(`pub enum ${type} \\{(.*?)\\n\\}`, "s").exec(
-      readSource("../../../simulation/results/src/row.rs"),
+      readSource("../../../analysis/run-directory/src/row.rs"),
     )[1];
     const entries = JSON.parse(readSource("../page/reasons.json"))[table];
     const variants = source.match(/(?<=^ {4})\w+(?=,)/gm);

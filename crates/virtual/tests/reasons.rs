@@ -108,7 +108,7 @@ fn view_that_precedes_a_timely_payload_is_no_eviction() {
             "5",
             "validators = 'all'\noffset = '550ms'\nduration = '50ms'\namount = '400ms'",
         );
-    let text = include_str!("../../../verify/fuzz/regressions/evicted-payload-reason.toml");
+    let text = include_str!("../../verify/fuzz/regressions/evicted-payload-reason.toml");
     let rules = slotsim_core::voting::list_rule_names();
     let eviction_scenario = slotsim_scenario::Scenario::parse("test", text, &Default::default(), &rules).unwrap();
     for (scenario, slot, expected) in
